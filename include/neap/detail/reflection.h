@@ -1,0 +1,64 @@
+// Access to the fields of an aggregate, so that serialization needs no code for each type.
+#pragma once
+
+#include <cstddef>
+#include <type_traits>
+
+namespace neap::detail {
+
+inline constexpr size_t kMaxFieldCount = 20;
+
+struct AnyField {
+  template <class T>
+  operator T() const;  // NOLINT(google-explicit-constructor): initializes a field of any type
+};
+
+/// Returns the number of fields of T, which has no base class and no built-in array field.
+template <class T, class... Fields>
+consteval size_t count_fields() {
+  if constexpr (sizeof...(Fields) <= kMaxFieldCount && requires { T{Fields{}..., AnyField{}}; }) {
+    return count_fields<T, Fields..., AnyField>();
+  } else {
+    return sizeof...(Fields);
+  }
+}
+
+#define NEAP_APPLY_FIELDS(count, ...)   \
+  if constexpr (kFieldCount == count) { \
+    auto& [__VA_ARGS__] = value;        \
+    return function(__VA_ARGS__);       \
+  }
+
+/// Returns `function(fields of value...)`.
+template <class T, class Function>
+constexpr auto apply_to_fields(T& value, Function&& function) {
+  constexpr size_t kFieldCount = count_fields<std::remove_const_t<T>>();
+  static_assert(kFieldCount <= kMaxFieldCount, "a serialized struct has at most 20 fields: group some in a struct");
+  if constexpr (kFieldCount == 0) {
+    return function();
+  }
+  NEAP_APPLY_FIELDS(1, a)
+  NEAP_APPLY_FIELDS(2, a, b)
+  NEAP_APPLY_FIELDS(3, a, b, c)
+  NEAP_APPLY_FIELDS(4, a, b, c, d)
+  NEAP_APPLY_FIELDS(5, a, b, c, d, e)
+  NEAP_APPLY_FIELDS(6, a, b, c, d, e, f)
+  NEAP_APPLY_FIELDS(7, a, b, c, d, e, f, g)
+  NEAP_APPLY_FIELDS(8, a, b, c, d, e, f, g, h)
+  NEAP_APPLY_FIELDS(9, a, b, c, d, e, f, g, h, i)
+  NEAP_APPLY_FIELDS(10, a, b, c, d, e, f, g, h, i, j)
+  NEAP_APPLY_FIELDS(11, a, b, c, d, e, f, g, h, i, j, k)
+  NEAP_APPLY_FIELDS(12, a, b, c, d, e, f, g, h, i, j, k, l)
+  NEAP_APPLY_FIELDS(13, a, b, c, d, e, f, g, h, i, j, k, l, m)
+  NEAP_APPLY_FIELDS(14, a, b, c, d, e, f, g, h, i, j, k, l, m, n)
+  NEAP_APPLY_FIELDS(15, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)
+  NEAP_APPLY_FIELDS(16, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p)
+  NEAP_APPLY_FIELDS(17, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q)
+  NEAP_APPLY_FIELDS(18, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r)
+  NEAP_APPLY_FIELDS(19, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s)
+  NEAP_APPLY_FIELDS(20, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, q, r, s, t)
+}
+
+#undef NEAP_APPLY_FIELDS
+
+}  // namespace neap::detail

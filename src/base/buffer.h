@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+namespace neap {
+
+/// An immutable, reference-counted byte string. Copies and slices share storage and may cross threads.
+class Buffer {
+ public:
+  Buffer() = default;
+  /// Wraps `size` bytes at `data`, whose control block keeps the storage alive.
+  Buffer(std::shared_ptr<std::byte> data, size_t size) : data_(std::move(data)), size_(size) {}
+
+  /// Returns `size` uninitialized bytes, to be filled through get_mutable_data() before the buffer is shared.
+  static Buffer allocate(size_t size);
+  static Buffer copy_from(std::span<const std::byte> bytes);
+  static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
+
+  const std::byte* data() const { return data_.get(); }
+  size_t size() const { return data_ ? size_ : 0; }
+  bool empty() const { return size() == 0; }
+  std::byte* get_mutable_data() { return data_.get(); }
+  std::span<const std::byte> as_span() const { return {data(), size()}; }
+  std::string_view as_string_view() const { return {reinterpret_cast<const char*>(data()), size()}; }
+
+  /// Returns `length` bytes from `offset` without copying. The slice keeps the whole storage alive.
+  Buffer get_slice(size_t offset, size_t length) const;
+
+  friend bool operator==(const Buffer& left, const Buffer& right) {
+    return left.as_string_view() == right.as_string_view();
+  }
+
+ private:
+  std::shared_ptr<std::byte> data_;
+  size_t size_ = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,143 @@
+// Binary serialization for the wire, the disk and the worker ring: cereal with archives that write to a Message.
+//
+// An aggregate needs no code: its fields are serialized in order. Any other class has a cereal `serialize` member.
+// The field order of a serialized type, and the order of a variant's alternatives, are part of the versioned formats.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <neap/detail/reflection.h>
+#include <cereal/cereal.hpp>
+#include <cereal/types/array.hpp>
+#include <cereal/types/map.hpp>
+#include <cereal/types/optional.hpp>
+#include <cereal/types/set.hpp>
+#include <cereal/types/string.hpp>
+#include <cereal/types/utility.hpp>
+#include <cereal/types/variant.hpp>
+#include <cereal/types/vector.hpp>
+
+#include <algorithm>
+#include <concepts>
+
+#include "base/message.h"
+
+namespace neap {
+
+/// Thrown by decode() for a truncated or malformed message.
+using DecodeError = cereal::Exception;
+
+/// A Buffer of at least this size becomes an attachment; a smaller one is copied into the header.
+inline constexpr size_t kMinAttachmentBytes = 2048;
+
+class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
+ public:
+  Encoder() : OutputArchive(this) {}
+
+  void write_bytes(const void* data, size_t size);
+  void write_buffer(const Buffer& buffer);
+  Message take_message();
+
+ private:
+  absl::InlinedVector<std::byte, 512> header_;
+  std::vector<Buffer> attachments_;
+};
+
+class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
+ public:
+  explicit Decoder(const Message& message)
+      : InputArchive(this), header_(message.header.as_span()), attachments_(message.attachments) {}
+
+  void read_bytes(void* data, size_t size) { std::ranges::copy(take_bytes(size), static_cast<std::byte*>(data)); }
+  /// Reads a container's element count, and refuses one that the remaining bytes cannot hold.
+  uint32_t read_count();
+  Buffer read_buffer();
+  void expect_end() const;
+
+ private:
+  std::span<const std::byte> take_bytes(size_t size) {
+    if (size > header_.size()) {
+      throw DecodeError("message is truncated");
+    }
+    const auto bytes = header_.first(size);
+    header_ = header_.subspan(size);
+    return bytes;
+  }
+
+  std::span<const std::byte> header_;
+  std::span<const Buffer> attachments_;
+};
+
+template <class T>
+concept Archive = std::same_as<T, Encoder> || std::same_as<T, Decoder>;
+
+template <class T>
+concept Number = std::is_arithmetic_v<T>;
+
+template <class T>
+concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T> && !std::is_empty_v<T> && !std::ranges::range<T>;
+
+template <Number T>
+void save(Encoder& encoder, const T& value) {
+  encoder.write_bytes(&value, sizeof value);
+}
+
+template <Number T>
+void load(Decoder& decoder, T& value) {
+  std::conditional_t<std::same_as<T, bool>, uint8_t, T> stored{};
+  decoder.read_bytes(&stored, sizeof stored);
+  value = static_cast<T>(stored);
+}
+
+template <class T>
+void save(Encoder& encoder, const cereal::SizeTag<T>& tag) {
+  encoder(static_cast<uint32_t>(tag.size));
+}
+
+template <class T>
+void load(Decoder& decoder, cereal::SizeTag<T>& tag) {
+  tag.size = decoder.read_count();
+}
+
+template <class T>
+void save(Encoder& encoder, const cereal::BinaryData<T>& bytes) {
+  encoder.write_bytes(bytes.data, bytes.size);
+}
+
+template <class T>
+void load(Decoder& decoder, cereal::BinaryData<T>& bytes) {
+  decoder.read_bytes(bytes.data, bytes.size);
+}
+
+inline void save(Encoder& encoder, const Buffer& buffer) { encoder.write_buffer(buffer); }
+inline void load(Decoder& decoder, Buffer& buffer) { buffer = decoder.read_buffer(); }
+
+template <Archive A, class T>
+void serialize(A& archive, cereal::NameValuePair<T>& pair) {
+  archive(pair.value);
+}
+
+template <Archive A, PlainStruct T>
+void serialize(A& archive, T& value) {
+  detail::apply_to_fields(value, [&archive](auto&... fields) { (archive(fields), ...); });
+}
+
+template <class T>
+Message encode(const T& value) {
+  Encoder encoder;
+  encoder(value);
+  return encoder.take_message();
+}
+
+/// Throws DecodeError unless `message` is exactly one encoded T.
+template <class T>
+T decode(const Message& message) {
+  Decoder decoder(message);
+  T value{};
+  decoder(value);
+  decoder.expect_end();
+  return value;
+}
+
+}  // namespace neap
+
+CEREAL_SETUP_ARCHIVE_TRAITS(neap::Decoder, neap::Encoder)

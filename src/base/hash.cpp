@@ -1,0 +1,47 @@
+#include "base/hash.h"
+
+#include <fmt/core.h>
+#include <openssl/sha.h>
+#include <xxhash.h>
+
+#include <charconv>
+
+namespace neap {
+namespace {
+
+constexpr size_t kWordDigitCount = 16;
+
+bool parse_word(std::string_view digits, uint64_t& word) {
+  return std::from_chars(digits.begin(), digits.end(), word, 16).ptr == digits.end();
+}
+
+}  // namespace
+
+Uid hash_bytes(std::span<const std::byte> bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.high64, hash.low64};
+}
+
+Uid derive_uid(const Uid& parent, uint64_t counter) {
+  const std::array words{parent.high, parent.low, counter};
+  return hash_bytes(std::as_bytes(std::span(words)));
+}
+
+Sha256Digest compute_sha256(std::span<const std::byte> bytes) {
+  Sha256Digest digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  return digest;
+}
+
+std::string format_uid(const Uid& uid) { return fmt::format("{:016x}{:016x}", uid.high, uid.low); }
+
+std::optional<Uid> parse_uid(std::string_view text) {
+  Uid uid;
+  if (text.size() == 2 * kWordDigitCount && parse_word(text.substr(0, kWordDigitCount), uid.high) &&
+      parse_word(text.substr(kWordDigitCount), uid.low)) {
+    return uid;
+  }
+  return std::nullopt;
+}
+
+}  // namespace neap

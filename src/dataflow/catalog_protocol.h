@@ -1,0 +1,175 @@
+// The requests that clients make of the cluster's data. Every request may be repeated, through any site, and counts
+// once. A submission is CreateProgram, then PutInput for the module and each input (in parallel), then StartProgram.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "task/item_id.h"
+
+namespace neap::catalog {
+
+inline constexpr size_t kMaxMetadataBytes = 256;
+inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;
+
+/// Identifies a write across retries. A client has at most one write in flight for each name.
+struct WriteId {
+  Uid client;
+  uint64_t sequence_number = 0;  ///< Increases with each new write of the client.
+  /// A site's wall clock when the write was first sent. An item remembers a bounded number of clients, and answers
+  /// kOutcomeUnknown to a write that is as old as one it has forgotten.
+  int64_t unix_time_ms = 0;
+};
+
+struct PutItem {  // -> WriteReply
+  std::string name;
+  WriteId write_id;
+  Buffer value;
+  std::string metadata;  ///< Stored beside the value for clients; programs do not see it.
+};
+
+struct DeleteItem {  // -> WriteReply
+  std::string name;
+  WriteId write_id;
+};
+
+struct GetItem {  // -> ItemReply, or kNotFound
+  std::string name;
+  bool is_value_omitted = false;
+};
+
+struct ListItems {  // -> ItemList
+  ShardId catalog_shard = kNoShard;
+  std::string start_after;
+};
+
+struct ProgramSpec {
+  std::string name;
+  Sha256Digest module_digest{};
+  std::vector<std::string> arguments;
+  bool is_durable = false;
+  int64_t deadline_unix_ms = 0;  ///< 0 means none.
+};
+
+struct CreateProgram {  // -> ProgramStatus
+  ProgramUid program;
+  ProgramSpec spec;
+};
+
+struct PutInput {  // -> Done
+  ProgramUid program;
+  std::string key;  ///< Empty for the module.
+  Buffer value;
+};
+
+struct StartProgram {  // -> ProgramStatus
+  ProgramUid program;
+};
+
+struct GetProgram {  // -> ProgramStatus
+  ProgramUid program;
+  uint32_t wait_ms = 0;  ///< Delays the reply until the program ends, by at most this long (up to 10 s).
+};
+
+struct CancelProgram {  // -> ProgramStatus
+  ProgramUid program;
+};
+
+/// Deletes the record and the output of a program that has ended.
+struct RemoveProgram {  // -> Done
+  ProgramUid program;
+};
+
+struct ExplainProgram {  // -> Explanation
+  ProgramUid program;
+};
+
+struct GetOutput {  // -> OutputPage
+  ProgramUid program;
+  std::string cursor;  ///< Empty for the first page.
+};
+
+struct ListPrograms {  // -> ProgramList
+  ShardId catalog_shard = kNoShard;
+};
+
+using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
+                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms>;
+
+struct Done {};
+
+/// Except for kOutcomeUnknown, the request changed nothing.
+struct Failure {
+  enum class Code : uint8_t { kNotFound, kInvalidRequest, kOutcomeUnknown };
+
+  Code code = Code::kInvalidRequest;
+  std::string message;
+};
+
+struct WriteReply {
+  bool did_exist = false;
+  std::string previous_metadata;
+};
+
+struct ItemReply {
+  uint64_t byte_count = 0;
+  Buffer value;
+  std::string metadata;
+};
+
+struct ItemListEntry {
+  std::string name;
+  /// A program has moved the item to another shard: only GetItem tells whether it exists, and the fields below.
+  bool is_remote = false;
+  uint64_t byte_count = 0;
+  std::string metadata;
+};
+
+struct ItemList {
+  std::vector<ItemListEntry> entries;  ///< In name order.
+  bool has_more = false;
+};
+
+enum class ProgramPhase : uint8_t { kUploading, kRunning, kSucceeded, kFailed, kCancelled };
+
+struct ProgramStatus {
+  ProgramUid program;
+  std::string name;
+  ProgramPhase phase = ProgramPhase::kUploading;
+  std::string error;
+  uint32_t attempt_number = 0;
+  int64_t deadline_unix_ms = 0;
+  int64_t submit_unix_ms = 0;
+  int64_t end_unix_ms = 0;
+  // The counts below describe the current attempt. They lag while it runs, and are exact once it has succeeded.
+  uint64_t task_count = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t completed_units = 0;
+  uint64_t total_units = 0;
+  uint32_t shard_count = 0;
+};
+
+struct Explanation {
+  std::vector<std::string> lines;
+};
+
+struct OutputEntry {
+  std::string key;
+  Buffer value;
+};
+
+struct OutputPage {
+  std::vector<OutputEntry> entries;
+  std::string next_cursor;  ///< Empty on the last page.
+};
+
+struct ProgramList {
+  std::vector<ProgramStatus> programs;
+};
+
+using Reply =
+    std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage, ProgramList>;
+
+}  // namespace neap::catalog

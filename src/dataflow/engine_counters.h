@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+namespace neap {
+
+/// One site's activity, for status reports.
+struct EngineCounters {
+  // Totals since the process started.
+  uint64_t committed_frame_count = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t stolen_frame_count = 0;   ///< Ready frames received from other shards.
+  uint64_t migrated_item_count = 0;  ///< Items whose ownership arrived here.
+  uint64_t copied_item_count = 0;    ///< Read copies received.
+  uint64_t invalidation_count = 0;   ///< Copies and delta permissions given up.
+  // Current values, over the shards of which the site is the primary.
+  uint64_t program_count = 0;
+  uint64_t frame_count = 0;
+  uint64_t running_task_count = 0;
+  uint64_t private_item_count = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <variant>
+#include <vector>
+
+#include "membership/view.h"
+#include "platform/event_loop.h"
+
+namespace neap {
+
+/// Compare-and-swap of a shard's replicas: if its epoch is `expected_epoch`, sets them and increments the epoch.
+struct ReconfigureShard {
+  ShardId shard = kNoShard;
+  uint64_t expected_epoch = 0;
+  ProcessId primary;
+  ProcessId backup;
+};
+
+/// States that the recomputable state which `replica` held in `expected_epoch` no longer exists. The shard is lost
+/// once this is known of both its replicas.
+struct AbandonReplica {
+  ShardId shard = kNoShard;
+  uint64_t expected_epoch = 0;
+  ProcessId replica;
+};
+
+using ShardProposal = std::variant<ReconfigureShard, AbandonReplica>;
+
+/// The entries that were added, modified or removed since the previous notification.
+struct ViewChange {
+  std::vector<SiteId> sites;
+  std::vector<ShardId> shards;
+};
+
+/// This site's access to the agreed views. Handlers and callbacks never run inside a call of this interface.
+class Membership {
+ public:
+  using ViewHandler = std::function<void(const ViewChange& change)>;
+
+  virtual ~Membership() = default;
+
+  virtual ProcessId get_local_process() const = 0;
+  /// The newest committed view known here: number 0 before the first. It may be arbitrarily old, and may skip numbers.
+  virtual const View& get_view() const = 0;
+  /// Handlers run in the order in which they were added.
+  virtual void add_view_handler(ViewHandler handler) = 0;
+  /// Resends `proposal` until it is applied or the shard's epoch has passed. The outcome shows in a later view.
+  virtual void propose_change(ShardProposal proposal) = 0;
+  /// Calls `on_current` once get_view() includes every view that was committed before this call.
+  virtual void synchronize_view(Callback on_current) = 0;
+};
+
+}  // namespace neap

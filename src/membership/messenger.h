@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "membership/view.h"
+
+namespace neap {
+
+/// Selects the receiving layer.
+enum class Service : uint8_t { kMembership, kReplication, kScheduler, kGateway, kStatus };
+
+/// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.
+///
+/// Delivery is at most once, and in order for one receiver and priority except around an interruption. A message to a
+/// site whose address is unknown here is dropped. Sending to the local site works. Handlers never run inside a call.
+class Messenger {
+ public:
+  using MessageHandler = std::function<void(const ProcessId& sender, Message message)>;
+  using InterruptionHandler = std::function<void(SiteId peer)>;
+
+  virtual ~Messenger() = default;
+
+  virtual void send_message(SiteId receiver, Service service, Priority priority, Message message) = 0;
+  virtual void set_message_handler(Service service, MessageHandler handler) = 0;
+  /// `handler` learns that messages to or from `peer` may have been lost or reordered. It is a cue to resend early;
+  /// protocols still need a timeout.
+  virtual void add_interruption_handler(InterruptionHandler handler) = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/message.h"
+
+namespace neap {
+
+inline constexpr uint32_t kWireProtocolVersion = 1;
+/// Senders split larger transfers; a peer that announces a larger message is disconnected.
+inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+
+/// A site's advertised "host:port". A peer that does not listen (a client) appears under a name that is unique to its
+/// connection, and can be sent to only while that connection lasts.
+using Address = std::string;
+
+/// Selects the receiving handler.
+enum class Port : uint8_t { kSite, kClient };
+
+/// Control messages are never queued behind bulk messages.
+enum class Priority : uint8_t { kControl, kBulk };
+
+enum class DisconnectReason : uint8_t {
+  kRefused,      ///< The host answered that nothing listens on the port.
+  kReset,        ///< An established connection broke.
+  kUnreachable,  ///< Name resolution, connection or handshake failed or timed out.
+  kRejected,     ///< The peer has another cluster key or wire protocol version.
+};
+
+/// Authenticated, encrypted messaging. Connections open on demand; idle ones close without loss or notification.
+///
+/// Messages of one priority to one address arrive in order and at most once. If some are lost, the sender's disconnect
+/// handler is eventually called, and messages sent later may still arrive. Handlers never run inside send_message().
+class Network {
+ public:
+  using MessageHandler = std::function<void(const Address& sender, Message message)>;
+  using DisconnectHandler =
+      std::function<void(const Address& peer, DisconnectReason reason, const std::string& detail)>;
+
+  virtual ~Network() = default;
+
+  virtual const Address& get_local_address() const = 0;
+  virtual void send_message(const Address& receiver, Port port, Priority priority, Message message) = 0;
+  /// A DecodeError that escapes from `handler` closes the sender's connection and is logged.
+  virtual void set_message_handler(Port port, MessageHandler handler) = 0;
+  virtual void add_disconnect_handler(DisconnectHandler handler) = 0;
+};
+
+}  // namespace neap

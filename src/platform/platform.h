@@ -1,0 +1,33 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <string_view>
+
+#include "platform/event_loop.h"
+#include "platform/network.h"
+#include "platform/storage.h"
+
+namespace neap {
+
+/// All that one site process can do to the outside world, real or simulated. It outlives the site's layers, and calls
+/// none of their handlers once their destruction has begun.
+struct Platform {
+  EventLoop& loop;
+  Network& network;
+  Storage& storage;
+  spdlog::logger& logger;
+  /// Empty outside the simulator.
+  std::function<void(std::string_view name)> fault_point_handler;
+
+  /// Marks a protocol step, such as "steal.sent". The simulator counts it, and may crash, pause or disconnect the site
+  /// when the current callback returns.
+  void reach_fault_point(std::string_view name) const {
+    if (fault_point_handler) {
+      fault_point_handler(name);
+    }
+  }
+};
+
+}  // namespace neap

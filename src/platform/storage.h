@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/message.h"
+#include "platform/event_loop.h"
+
+namespace neap {
+
+inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr size_t kMaxKeyBytes = 400;
+
+/// One change to an ordered key-value map.
+struct Mutation {
+  enum class Kind : uint8_t { kPut, kErase, kErasePrefix };
+
+  Kind kind = Kind::kPut;
+  std::string key;
+  Message value;  ///< Used by kPut only.
+};
+
+/// A site's disk: an ordered key-value map. Each layer keeps its keys under a prefix of its own.
+///
+/// The disk is fail-stop: a failed write or a checksum mismatch ends the site with an error that names the cause.
+class Storage {
+ public:
+  using Visitor = std::function<void(std::string_view key, Message value)>;
+
+  virtual ~Storage() = default;
+
+  /// Visits the synced records under `prefix` in key order. It blocks, so it is meant for start-up.
+  virtual void scan_prefix(std::string_view prefix, const Visitor& visitor) = 0;
+  /// Applies `mutations` in order and atomically, after all earlier batches. `on_synced` runs on the event loop once
+  /// they would survive a power loss. Concurrent batches share one fsync.
+  virtual void write_batch(std::vector<Mutation> mutations, Callback on_synced) = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,65 @@
+// What the layers above see of replication: shards that can be slow and, rarely, lost.
+//
+// A shard's replicated state is an ordered map of opaque records. On the primary, a StateMachine keeps that state in
+// its own data structures and remembers what it changed. Between two event loop callbacks, replication cuts a batch:
+// the net changes since the last cut, the messages sent and the count of messages received. A batch is saved
+// atomically and in order. After a failover, a new StateMachine is restored from a prefix of the batches that includes
+// every saved one, and the messages that this prefix had not consumed are delivered again.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "membership/view.h"
+#include "platform/storage.h"
+
+namespace neap {
+
+inline constexpr size_t kMaxRecordKeyBytes = 360;
+/// The largest record value and the largest channel message. A batch has no size limit.
+inline constexpr size_t kMaxRecordBytes = size_t{192} << 20;
+
+using RecordMap = absl::btree_map<std::string, Message>;
+
+/// The primary's handle on its shard. It outlives the StateMachine, and never calls it from inside these functions.
+class Shard {
+ public:
+  virtual ~Shard() = default;
+
+  virtual ShardId get_id() const = 0;
+  virtual ShardKind get_kind() const = 0;
+
+  /// Notes that collect_changes() has something to report. If nothing waits on it, the batch is cut at an age limit.
+  /// It is cheap enough to call for every change.
+  virtual void mark_changed() = 0;
+  /// Sends on the FIFO, exactly-once channel to `receiver` (which may be this shard) once the current batch is saved.
+  /// Messages to a lost shard are discarded.
+  virtual void send_message(ShardId receiver, Message message) = 0;
+  /// Calls `on_saved` once a batch cut after this call is saved, even an empty one: this also proves that the site was
+  /// still the primary at the time of the call. Callbacks run in order, and never after the StateMachine is destroyed.
+  virtual void call_when_saved(Callback on_saved) = 0;
+};
+
+/// The contents of one shard. It exists only on the primary, and is destroyed when the site loses that role.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  /// Appends the net changes since the previous call. It must not call the Shard.
+  virtual void collect_changes(std::vector<Mutation>& mutations) = 0;
+  /// Never called for a `sender` that is lost in the local view.
+  virtual void handle_message(ShardId sender, const Message& message) = 0;
+};
+
+class StateMachineFactory {
+ public:
+  virtual ~StateMachineFactory() = default;
+
+  /// Restores a shard's contents from `records`, which are valid during the call only. It may call `shard`.
+  virtual std::unique_ptr<StateMachine> restore_state_machine(Shard& shard, const RecordMap& records) = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_layer(task USES neap_base)

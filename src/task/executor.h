@@ -1,0 +1,46 @@
+#pragma once
+
+#include "task/task.h"
+
+namespace neap {
+
+/// Receives an Executor's events on the event loop, never inside a call of the Executor. It may call the Executor.
+class ExecutorListener {
+ public:
+  virtual ~ExecutorListener() = default;
+
+  virtual void handle_task_result(TaskResult result) = 0;
+  /// The task is suspended until resume_task() or cancel_task(), and uses no capacity meanwhile.
+  virtual void handle_access_request(TaskId task, const abi::Access& access) = 0;
+  /// has_capacity() may have become true. It follows each batch of the other two events.
+  virtual void handle_capacity_change() = 0;
+};
+
+/// Runs tasks: in sandboxed worker processes on a site, in the same process in the simulator.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  virtual void set_listener(ExecutorListener* listener) = 0;
+  virtual uint32_t get_worker_count() const = 0;
+
+  /// Prepares to run tasks of `program` with a cached module, which then stays cached until close_program(). Returns
+  /// false if the module is not cached.
+  virtual bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) = 0;
+  /// Caches a module, so that an immediately following open_program() succeeds. If `code` does not match the digest or
+  /// cannot be loaded, its tasks fail with the reason.
+  virtual void add_module(const Sha256Digest& module_digest, const Buffer& code) = 0;
+  /// Stops the tasks of an open program, running ones included, and its workers. No more events arrive for them.
+  virtual void close_program(const ProgramUid& program) = 0;
+
+  /// Whether to submit another task. The executor queues just enough measured run time to keep its workers busy, since
+  /// a submitted task can no longer be stolen.
+  virtual bool has_capacity() const = 0;
+  /// The task's program is open. Tasks submitted in one event loop callback travel as one batch.
+  virtual void submit_task(Task task) = 0;
+  virtual void resume_task(TaskId task, ItemSnapshot snapshot) = 0;
+  /// No more events arrive for `task`. If it is running, it may run to its end.
+  virtual void cancel_task(TaskId task) = 0;
+};
+
+}  // namespace neap

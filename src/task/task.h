@@ -1,0 +1,110 @@
+// A task is one run of a frame: the dataflow layer supplies a Task, and an Executor returns its buffered effects.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "task/item_id.h"
+
+namespace neap {
+
+/// Unique within one site process.
+using TaskId = uint64_t;
+/// The n-th frame, update or item that a task creates has the id derive_uid(id of the task's frame, n).
+using FrameId = Uid;
+
+/// The value of an item for one access. A write's task copies `body` before changing it.
+struct ItemSnapshot {
+  abi::Access access;
+  bool exists = false;
+  Buffer body;  ///< The whole item.
+};
+
+struct Task {
+  TaskId id = 0;
+  ProgramUid program;
+  FrameId frame;
+  ShardId shard = kNoShard;  ///< Goes into the slot ids and item ids that the task creates.
+  uint32_t microthread = 0;
+  Buffer arguments;
+  std::vector<Buffer> slots;
+  /// The declared reads and writes. The executor requests any access that these and earlier answers do not cover in
+  /// mode and range. Reads of a named item are never covered, except by the task's own write: each is requested, so
+  /// that it returns the latest write.
+  std::vector<ItemSnapshot> items;
+};
+
+struct FrameSpec {
+  uint32_t microthread = 0;
+  uint32_t slot_count = 0;
+  Buffer arguments;
+  std::vector<abi::Access> accesses;
+
+  bool operator==(const FrameSpec&) const = default;
+};
+
+struct NewFrame {
+  FrameId id;
+  FrameSpec spec;
+  bool is_update = false;  ///< Runs at the owner of the item of spec.accesses[0], and has no slots.
+};
+
+struct Token {
+  SlotId slot;
+  Buffer value;
+};
+
+struct KeyedToken {
+  ItemId anchor;
+  uint64_t key = 0;
+  FrameSpec spec;
+  uint32_t slot_index = 0;
+  Buffer value;
+};
+
+/// The net effect of a task's exclusive accesses to one item.
+struct ItemWrite {
+  ItemId item;
+  AccessMode mode = AccessMode::kWrite;  ///< kCommutativeWrite if the task accessed the item in that mode only.
+  bool is_created = false;               ///< A kSingle item that this task created.
+  bool is_sealed = false;
+  bool is_freed = false;
+  std::optional<Buffer> body;  ///< The new value, if there is one.
+};
+
+struct ItemDelta {
+  ItemId item;
+  AccessMode mode = AccessMode::kWriteRange;
+  uint32_t offset = 0;
+  Buffer data;
+};
+
+struct TaskOutput {
+  std::string key;
+  Buffer value;
+};
+
+/// The executor guarantees the following even if the module overwrote its worker's memory: enumerators are valid; the
+/// limits of neap/abi.h hold; microthread indexes and keyed slot indexes are in range; anchors are private items;
+/// inputs are only read; an item is in `writes` at most once and then not in `deltas`; the deltas of one item have one
+/// mode, are not empty and are aligned to get_element_size(); an update has an access, a write, and no slots.
+struct TaskResult {
+  TaskId id = 0;
+  /// If not empty, the task failed and has no effects. It names the microthread.
+  std::string error;
+  std::vector<NewFrame> frames;
+  std::vector<Token> tokens;
+  std::vector<KeyedToken> keyed_tokens;
+  std::vector<ItemWrite> writes;
+  std::vector<ItemDelta> deltas;
+  std::vector<TaskOutput> outputs;
+  std::vector<std::string> resolved_names;     ///< Names that the task resolved to kNamed items.
+  std::vector<std::string> microthread_names;  ///< The module's table; set by the entry microthread only.
+  uint64_t completed_units = 0;
+  uint64_t total_units = 0;
+  uint64_t run_time_ns = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_test(base_test USES neap_base)
