@@ -1,0 +1,16 @@
+// Checks of a module that do not load it. CMake target: neap_module_inspection, which uses no other layer.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+
+namespace neap {
+
+/// Returns why `code` is not an acceptable module, or nothing if it is one: an x86-64 ELF shared object that exports
+/// neap_get_module and imports no CPU-dependent math function, clock or random source. The error names the symbol.
+/// `code` may be arbitrary bytes.
+std::optional<std::string> inspect_module(std::span<const std::byte> code);
+
+}  // namespace neap

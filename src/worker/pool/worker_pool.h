@@ -1,0 +1,28 @@
+// An Executor that runs tasks in sandboxed worker processes (see docs/sandbox.md). CMake target: neap_worker_pool.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "task/executor.h"
+
+namespace neap {
+
+class RealEventLoop;
+
+struct WorkerPoolOptions {
+  /// The number of tasks that may run at once, across all programs.
+  uint32_t worker_count = 1;
+  /// The neap-worker executable. If empty, it is the one in the directory of the running executable.
+  std::filesystem::path worker_executable;
+  /// Processes kept beyond `worker_count`, so that alternating among programs does not start a process each time.
+  uint32_t max_idle_process_count = 16;
+  /// The limit on the cached modules that no open program uses.
+  uint64_t module_cache_bytes = 256U << 20U;
+};
+
+/// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws
+/// std::runtime_error if the worker executable is missing. Workers die with the thread that runs `loop`.
+std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPoolOptions& options);
+
+}  // namespace neap
