@@ -1,0 +1,69 @@
+// One site's part in cluster membership: the implementation of Membership and Messenger on a Platform.
+//
+// Life cycle of a site process:
+//   1. Construction. The site asks its seeds and the members it remembers to admit this incarnation. It is a member
+//      once get_view().sites holds get_local_process().
+//   2. begin_leave() marks it kLeaving. Its replicas and its vote move to other sites.
+//   3. Either `on_left` runs, and the process may exit; or is_leave_blocked() holds, so the caller saves its replicas
+//      to disk and calls exit_as_offline().
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "membership/membership.h"
+#include "membership/messenger.h"
+#include "platform/platform.h"
+
+namespace neap {
+
+struct MembershipOptions {
+  /// Addresses of any members. The list may be empty, and may contain the local address.
+  std::vector<Address> seed_addresses;
+  std::string zone;
+  bool is_always_on = false;
+  uint32_t worker_count = 0;
+};
+
+/// Returns whether `storage` belongs to a site already.
+bool has_site_state(Storage& storage);
+
+/// Makes `storage`, which has no site state, the disk of the first site of a new cluster. `cluster_id` is random.
+void initialize_cluster(Storage& storage, const Uid& cluster_id, Callback on_synced);
+
+class MembershipService {
+ public:
+  /// Reads the site's state from the disk and starts to join. No handler runs before the event loop does.
+  MembershipService(Platform& platform, MembershipOptions options);
+  MembershipService(const MembershipService&) = delete;
+  MembershipService& operator=(const MembershipService&) = delete;
+  ~MembershipService();
+
+  Membership& get_membership();
+  Messenger& get_messenger();
+
+  /// Returns whether the local view holds this incarnation.
+  bool is_member() const;
+
+  /// Starts a graceful leave; call it at most once. `on_left` runs when the site holds no replica and the view has
+  /// removed it (or lists it as offline, if its vote is still needed), and at once if it never joined a cluster.
+  void begin_leave(Callback on_left);
+
+  /// Returns whether the leave cannot complete now: there are too few active sites to take over this site's replicas,
+  /// or the voters have not answered for several seconds. Poll it: it can change without a new view.
+  bool is_leave_blocked() const;
+
+  /// Asks the voters to list this site as kOffline, so that its replicas are awaited. Call it once they are saved to
+  /// disk. `on_finished` runs when that is committed, or after a short timeout without a quorum. `on_left` is dropped.
+  void exit_as_offline(Callback on_finished);
+
+  /// Returns what a join or a leave waits for, as a sentence for the operator, or an empty string.
+  std::string describe_wait() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace neap
