@@ -19,6 +19,11 @@
 namespace neap {
 
 inline constexpr size_t kMaxRecordKeyBytes = 360;
+/// Keys that begin with this byte hold the channels. A StateMachine never sees them, and its keys and erased prefixes
+/// must be non-empty and begin with another byte.
+inline constexpr char kReservedKeyByte = '\xff';
+/// How long a change on which nothing waits stays out of a batch, if the link to the backup keeps up.
+inline constexpr Duration kBatchAgeLimit = std::chrono::milliseconds(100);
 /// The largest record value and the largest channel message. A batch has no size limit.
 inline constexpr size_t kMaxRecordBytes = size_t{192} << 20;
 

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "membership/membership.h"
+#include "membership/messenger.h"
+#include "platform/platform.h"
+#include "replication/replication_counters.h"
+#include "replication/shard.h"
+
+namespace neap {
+
+/// The replication layer of one site: it plays the roles that the view gives to the site, and moves the replicas to
+/// their targets. A leaving site may exit once no shard of the view names it as primary or backup.
+class ReplicaManager {
+ public:
+  /// Loads the replicas on disk. `factory` is first called from the event loop. All arguments must outlive the manager,
+  /// and must call no handler after its destruction.
+  ReplicaManager(Platform& platform, Membership& membership, Messenger& messenger, StateMachineFactory& factory);
+  ReplicaManager(const ReplicaManager&) = delete;
+  ReplicaManager& operator=(const ReplicaManager&) = delete;
+  ~ReplicaManager();
+
+  /// For a site that exits while it still holds replicas: destroys the state machines, stops acknowledging for good,
+  /// and calls `on_closed` once the replicas of both storage classes are on disk. It needs no quorum and no peer, and
+  /// works from the event loop, never inside this call. Call it at most once.
+  void close(Callback on_closed);
+
+  ReplicationCounters get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace neap

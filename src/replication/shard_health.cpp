@@ -1,0 +1,35 @@
+#include "replication/shard_health.h"
+
+namespace neap {
+
+std::optional<ProcessId> find_live_process(const View& view, SiteId site) {
+  const auto entry = view.sites.find(site);
+  if (entry == view.sites.end() ||
+      (entry->second.state != SiteState::kActive && entry->second.state != SiteState::kLeaving)) {
+    return std::nullopt;
+  }
+  return entry->second.process;
+}
+
+bool is_process_live(const View& view, const ProcessId& process) {
+  return find_live_process(view, process.site) == process;
+}
+
+ShardHealth get_shard_health(const View& view, const ShardConfig& config) {
+  ShardHealth health;
+  int live_count = 0;
+  for (const ProcessId& replica : {config.primary, config.backup}) {
+    if (is_process_live(view, replica)) {
+      ++live_count;
+    } else if (replica.site != kNoSite && !find_live_process(view, replica.site)) {
+      health.awaited_sites.push_back(replica.site);
+    }
+  }
+  health.is_under_replicated = live_count < 2;
+  health.is_unavailable = live_count == 0;
+  health.is_moving = (config.target_primary != kNoSite && config.target_primary != config.primary.site) ||
+                     (config.target_backup != kNoSite && config.target_backup != config.backup.site);
+  return health;
+}
+
+}  // namespace neap
