@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,13 @@ namespace neap {
 
 inline constexpr uint32_t kDiskFormatVersion = 1;
 inline constexpr size_t kMaxKeyBytes = 400;
+inline constexpr size_t kMaxValueBytes = size_t{192} << 20;
+
+/// A disk failure. scan_prefix() throws it to its caller; a failed write throws it out of the event loop.
+class StorageError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// One change to an ordered key-value map.
 struct Mutation {
@@ -20,6 +28,12 @@ struct Mutation {
   Kind kind = Kind::kPut;
   std::string key;
   Message value;  ///< Used by kPut only.
+
+  /// Storage::write_batch() asserts this. Only kErasePrefix may have an empty key.
+  bool is_within_limits() const {
+    return (!key.empty() || kind == Kind::kErasePrefix) && key.size() <= kMaxKeyBytes &&
+           value.get_byte_count() <= kMaxValueBytes;
+  }
 };
 
 /// A site's disk: an ordered key-value map. Each layer keeps its keys under a prefix of its own.

@@ -1,0 +1,58 @@
+#include "platform/real/cluster_key.h"
+
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/rand.h>
+
+#include "base/assert.h"
+#include "platform/real/file_descriptor.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kMaxKeyFileBytes = 256;
+
+}  // namespace
+
+ClusterKey generate_cluster_key() {
+  ClusterKey key;
+  const int status = RAND_priv_bytes(key.bytes.data(), static_cast<int>(key.bytes.size()));
+  NEAP_ASSERT(status == 1);
+  return key;
+}
+
+ClusterKey create_key_file(const std::filesystem::path& path) {
+  const FileDescriptor file(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (!file.is_open()) {
+    throw fmt::system_error(errno, "cannot create key file {}", path.string());
+  }
+  const ClusterKey key = generate_cluster_key();
+  const std::string text = fmt::format("{:02x}\n", fmt::join(key.bytes, ""));
+  if (::write(file.get_number(), text.data(), text.size()) != std::ssize(text) || ::fsync(file.get_number()) != 0 ||
+      !sync_directory_entry(path)) {
+    const int error_number = errno;
+    ::unlink(path.c_str());
+    throw fmt::system_error(error_number, "cannot write key file {}", path.string());
+  }
+  return key;
+}
+
+ClusterKey load_key_file(const std::filesystem::path& path) {
+  std::string text(kMaxKeyFileBytes, ' ');
+  const FileDescriptor file(path, O_RDONLY);
+  if (!file.is_open() || ::read(file.get_number(), text.data(), text.size()) < 0) {
+    throw fmt::system_error(errno, "cannot read key file {}", path.string());
+  }
+  text.erase(text.find_last_not_of(" \t\r\n") + 1);
+  ClusterKey key;
+  size_t byte_count = 0;
+  if (text.size() != 2 * key.bytes.size() ||
+      OPENSSL_hexstr2buf_ex(key.bytes.data(), key.bytes.size(), &byte_count, text.c_str(), '\0') != 1 ||
+      byte_count != key.bytes.size()) {
+    throw std::runtime_error(
+        fmt::format("key file {} is malformed: expected {} hexadecimal digits", path.string(), 2 * key.bytes.size()));
+  }
+  return key;
+}
+
+}  // namespace neap

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+namespace neap {
+
+/// An open file that child processes do not inherit. A file that it creates has mode 0600.
+class FileDescriptor {
+ public:
+  /// On failure, is_open() is false and errno has the cause.
+  FileDescriptor(const std::filesystem::path& path, int flags)
+      : number_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+  FileDescriptor(const FileDescriptor&) = delete;
+  FileDescriptor& operator=(const FileDescriptor&) = delete;
+  ~FileDescriptor() {
+    if (is_open()) {
+      ::close(number_);
+    }
+  }
+
+  bool is_open() const { return number_ >= 0; }
+  int get_number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+/// Makes the directory entry of the existing `path` survive a power loss. Returns false and sets errno on failure.
+inline bool sync_directory_entry(const std::filesystem::path& path) {
+  const FileDescriptor directory(std::filesystem::canonical(path).parent_path(), O_RDONLY | O_DIRECTORY);
+  return directory.is_open() && ::fsync(directory.get_number()) == 0;
+}
+
+}  // namespace neap

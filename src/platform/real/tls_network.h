@@ -1,0 +1,49 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <memory>
+
+#include "platform/network.h"
+#include "platform/real/cluster_key.h"
+#include "platform/real/real_event_loop.h"
+
+namespace neap {
+
+struct NetworkOptions {
+  ClusterKey key;
+  /// "host:port" or "[ipv6]:port"; port 0 selects a free port. Empty for a client, which does not listen.
+  Address listen_address;
+  /// The address under which peers reach this site. The default is `listen_address` with the bound port, and with the
+  /// machine's host name instead of a wildcard host.
+  Address advertised_address;
+
+  /// Emulated round trip. A connection uses the larger setting of its two ends.
+  double link_rtt_ms = 0;
+  /// Emulated bandwidth: the site's total, each way; 0 is unlimited.
+  double link_mbit = 0;
+
+  /// Bounds name resolution, connection and handshake together.
+  Duration handshake_timeout = std::chrono::seconds(10);
+  /// A connection breaks when the peer's machine has accepted no data or keepalive probe for this long.
+  Duration dead_peer_timeout = std::chrono::seconds(20);
+  /// A connection between two sites closes, without loss, after this long with no message.
+  Duration idle_timeout = std::chrono::seconds(60);
+  /// Above this count, the least recently used connections between sites close after 1/60 of `idle_timeout`.
+  size_t soft_max_connection_count = 128;
+  /// At this count of incomplete inbound handshakes, further connections wait in the listen backlog.
+  size_t max_unauthenticated_count = 256;
+  /// A peer's connection is reset when more than this is queued for it.
+  size_t max_send_queue_bytes = 4 * kMaxMessageBytes;
+  /// Only tests change this.
+  uint32_t wire_protocol_version = kWireProtocolVersion;
+};
+
+/// Returns a Network over TCP and TLS 1.3, to be used and destroyed on the thread that runs `loop` (or while no thread
+/// runs it), but not destroyed inside one of its own handlers. It never raises SIGPIPE.
+///
+/// Messages on a connection that this end opened appear under the address that was given to send_message(). Throws
+/// std::runtime_error if an address in `options` is malformed or cannot be bound.
+std::unique_ptr<Network> create_tls_network(RealEventLoop& loop, spdlog::logger& logger, const NetworkOptions& options);
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_layer(platform_simulation USES neap_platform)
