@@ -1,0 +1,42 @@
+"""Fixtures for tests on real site processes. NEAP_BUILD_DIR selects the build directory (default: build)."""
+
+import ctypes
+
+import pytest
+
+from commands import NEAP
+from local_cluster import LocalCluster
+
+PR_SET_CHILD_SUBREAPER = 36
+
+
+@pytest.fixture(scope="session", autouse=True)
+def become_child_subreaper():
+    """Makes this process the parent of the sites once `neap cluster up` has exited."""
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Returns a function that starts a LocalCluster. The test fails if a site exits without being told to.
+
+    `site_options` go to `neap cluster up`. With `join`, the new sites join that LocalCluster.
+    """
+    clusters = []
+
+    def start(site_count, *site_options, join=None, program=NEAP):
+        if join is not None:
+            site_options += ("--join", ",".join(join.addresses), "--key-file", join.key_file)
+        clusters.append(LocalCluster(tmp_path / f"cluster-{len(clusters)}", site_options, program))
+        clusters[-1].start_sites(site_count)
+        return clusters[-1]
+
+    yield start
+    unexpected_exit_codes = [cluster.destroy() for cluster in clusters]
+    assert not any(unexpected_exit_codes), f"sites exited by themselves: {unexpected_exit_codes}"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A new cluster of four one-worker sites."""
+    return start_cluster(4)
