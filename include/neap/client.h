@@ -1,0 +1,213 @@
+// The client library: named items, programs and status of a Neap cluster. Link the CMake target Neap::client.
+//
+//   neap::Client client = neap::Client::connect();  // NEAP_CONNECT and NEAP_KEY_FILE
+//   const std::string program = client.submit_program({.module_path = "fibonacci.so", .arguments = {"30"}});
+//   if (client.wait_for_program(program).state == neap::ProgramInfo::State::kSucceeded) {
+//     client.read_output(program, [](std::string_view key, std::string_view value) { std::cout << value; });
+//   }
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <iosfwd>
+#include <map>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#define NEAP_CLIENT_API __attribute__((visibility("default")))
+
+namespace neap {
+inline namespace client_v1 {
+
+/// Every failure of a Client. Unless the code is kOutcomeUnknown, a failed write or submission changed nothing.
+class NEAP_CLIENT_API ClientError : public std::runtime_error {
+ public:
+  enum class Code : uint8_t {
+    kNotFound,        ///< There is no such item, program or site.
+    kOutcomeUnknown,  ///< A write was sent but not answered before the timeout. It may still take effect.
+    kInvalid,         ///< A bad argument, file or module, or an exceeded limit.
+    kUnavailable,     ///< There was no answer before the timeout. what() gives the reason.
+    kRejected,        ///< The sites have another cluster key or protocol version.
+  };
+
+  ClientError(Code code, const std::string& message) : std::runtime_error(message), code_(code) {}
+
+  Code get_code() const { return code_; }
+
+ private:
+  Code code_;
+};
+
+struct ConnectOptions {
+  /// "host:port" of any sites; an element may be a comma-separated list. If empty, NEAP_CONNECT is used.
+  std::vector<std::string> addresses = {};
+  /// If empty, NEAP_KEY_FILE is used.
+  std::filesystem::path key_file = {};
+  /// How long each request retries and fails over. Each chunk, input and output page is a request of its own.
+  std::chrono::milliseconds timeout = std::chrono::seconds(60);
+};
+
+struct LocalOptions {
+  uint32_t worker_count = 0;  ///< 0 means one for each available core.
+};
+
+struct NamedItemInfo {
+  std::string name;
+  uint64_t byte_count = 0;
+};
+
+/// A sealed item of up to 64 MiB that travels with a submission, and that the program reads by its key.
+struct SubmissionInput {
+  std::string key = {};  ///< 1 to 255 bytes, unique in the submission.
+  std::string value = {};
+  /// If set, it replaces `value`. It is called once, on the submitting thread and in the order of the inputs, just
+  /// before the upload, so the inputs need not be in memory together.
+  std::function<std::string()> produce_value = {};
+};
+
+struct Submission {
+  std::filesystem::path module_path = {};
+  std::vector<std::string> arguments = {};
+  std::string name = {};  ///< For listings. If empty, the stem of `module_path`.
+  std::vector<SubmissionInput> inputs = {};
+  /// Keeps all the program's state on two disks. Required to write named items.
+  bool is_durable = false;
+  /// Programs with earlier deadlines run first. Missing the deadline does not end the program.
+  std::optional<std::chrono::system_clock::time_point> deadline = {};
+};
+
+struct ProgramInfo {
+  enum class State : uint8_t { kUploading, kRunning, kSucceeded, kFailed, kCancelled };
+
+  std::string id;  ///< 32 hexadecimal digits.
+  std::string name;
+  State state = State::kUploading;
+  std::string error;  ///< Why the program failed.
+  uint32_t attempt_number = 0;
+  int64_t deadline_unix_ms = 0;  ///< 0 if there is none.
+  int64_t submit_unix_ms = 0;
+  int64_t end_unix_ms = 0;  ///< 0 until the program ends.
+  // The counts below describe the current attempt. They lag while it runs, and are exact once it has succeeded.
+  uint64_t task_count = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t completed_units = 0;  ///< Progress, as the program reports it.
+  uint64_t total_units = 0;
+  uint32_t shard_count = 0;
+
+  bool has_ended() const { return state >= State::kSucceeded; }
+};
+
+struct ProgramOutput {
+  std::string key;
+  std::string value;
+
+  bool operator==(const ProgramOutput&) const = default;
+};
+
+struct SiteStatus {
+  enum class State : uint8_t { kActive, kJoining, kLeaving, kSuspect, kOffline };
+
+  std::string address;
+  State state = State::kActive;
+  std::string zone;
+  bool is_always_on = false;
+  bool is_voter = false;
+  uint32_t worker_count = 0;
+  uint32_t primary_shard_count = 0;
+  uint32_t backup_shard_count = 0;
+  /// Activity by counter name, such as "committed_frame_count" and "migrated_item_count" (see docs/client.md). Empty
+  /// if the site did not report in time.
+  std::map<std::string, uint64_t> counters;
+};
+
+struct ClusterStatus {
+  std::string cluster_id;
+  uint64_t view_number = 0;
+  /// Whether the voters confirmed that this status is current. Otherwise it is the last state known to one site.
+  bool has_quorum = false;
+  uint32_t shard_count = 0;
+  /// 0 only when any one site may safely die: every shard has two live replicas, and the voters would keep a quorum.
+  uint32_t under_replicated_shard_count = 0;
+  /// Shards that cannot acknowledge a write now.
+  uint32_t unavailable_shard_count = 0;
+  /// The sites whose return the unavailable shards, or the voters' quorum, wait for.
+  std::vector<std::string> awaited_addresses;
+  std::vector<SiteStatus> sites;  ///< One entry for each address, in address order.
+};
+
+/// Returns the lowercase name of `state`, such as "succeeded" or "active".
+NEAP_CLIENT_API std::string_view get_state_name(ProgramInfo::State state);
+NEAP_CLIENT_API std::string_view get_state_name(SiteStatus::State state);
+
+/// A connection to a cluster, or a single-machine runtime. Any number of threads may call one Client at once.
+///
+/// Every function blocks, and throws ClientError. Until the timeout, a request is retried and fails over between
+/// sites, including members that were not given in ConnectOptions. A retried write or submission counts once.
+/// Callbacks run on the calling thread, and their exceptions propagate.
+class NEAP_CLIENT_API Client {
+ public:
+  using ProgressHandler = std::function<void(const ProgramInfo& program)>;
+  using OutputHandler = std::function<void(std::string_view key, std::string_view value)>;
+
+  /// Checks `options` and reads the key. The first request opens the first connection.
+  static Client connect(const ConnectOptions& options = {});
+  /// Starts a runtime in this process, with sandboxed workers but no sockets or disk. It ends with the Client.
+  static Client start_local(const LocalOptions& options = {});
+
+  Client(Client&& other) noexcept;
+  Client& operator=(Client&& other) noexcept;
+  ~Client();
+
+  /// Creates or atomically overwrites an item. A name has 1 to 255 bytes and does not start with ".neap/". A value over
+  /// 64 MiB is stored as chunks, which clients can read but programs cannot.
+  void put_item(std::string_view name, std::string_view value);
+  /// Reads `input` to its end, in bounded memory.
+  void put_item(std::string_view name, std::istream& input);
+  /// Returns the latest saved value. Throws kNotFound if there is none.
+  std::string get_item(std::string_view name);
+  /// Writes the latest saved value to `output`, in bounded memory. Nothing is written unless all of it was read.
+  void get_item(std::string_view name, std::ostream& output);
+  /// Returns whether the item existed.
+  bool delete_item(std::string_view name);
+  /// Returns all items in name order. It is not a snapshot across names.
+  std::vector<NamedItemInfo> list_items();
+
+  /// Uploads and starts a program, which then runs without this client. Returns its id.
+  std::string submit_program(const Submission& submission);
+  ProgramInfo get_program(std::string_view program_id);
+  /// Returns once the program has succeeded, failed or been cancelled. Calls `on_progress` a few times a second, and
+  /// with the final state. Without a `timeout` it outlasts any outage, provided that this Client has reached a site.
+  ProgramInfo wait_for_program(std::string_view program_id, const ProgressHandler& on_progress = {},
+                               std::optional<std::chrono::milliseconds> timeout = {});
+  /// Passes the output of a program that succeeded to `on_output` in key order, in bounded memory.
+  void read_output(std::string_view program_id, const OutputHandler& on_output);
+  std::vector<ProgramOutput> get_output(std::string_view program_id);
+  /// Returns the resulting state. A program that has already ended stays as it is.
+  ProgramInfo cancel_program(std::string_view program_id);
+  /// Deletes the record and the output of a program that has ended.
+  void remove_program(std::string_view program_id);
+  /// Returns all programs in submission order.
+  std::vector<ProgramInfo> list_programs();
+  /// Returns lines of text that say what the program waits for.
+  std::vector<std::string> explain_program(std::string_view program_id);
+
+  /// Answers without a quorum too.
+  ClusterStatus get_status();
+  /// Asks the site that advertises `address` to leave gracefully. Returns once it has begun to.
+  void request_leave(std::string_view address);
+
+ private:
+  class Implementation;
+  explicit Client(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace client_v1
+}  // namespace neap

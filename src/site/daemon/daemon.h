@@ -1,0 +1,37 @@
+// A site as a real process. Link neap_daemon and include "daemon/daemon.h".
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace neap {
+
+struct DaemonOptions {
+  std::string listen_address;  ///< "host:port".
+  /// The "host:port" at which others reach this site. If empty, `listen_address`; a wildcard host is replaced by the
+  /// address of one of this machine's interfaces.
+  std::string advertise_address;
+  std::filesystem::path data_directory;  ///< Created if absent. An empty one makes a new site.
+  std::filesystem::path key_file;
+  std::vector<std::string> join_addresses;  ///< May include the site's own address.
+  std::optional<uint32_t> worker_count;     ///< By default, one for each available core. With 0 it only stores data.
+  uint64_t memory_limit_bytes = 0;          ///< 0 means no limit.
+  std::string zone;
+  bool is_always_on = false;
+  double link_mbit = 0;            ///< Shapes the site's bandwidth; 0 means no limit.
+  double link_rtt_ms = 0;          ///< Added to the round trip between two sites with this setting.
+  std::string log_level = "info";  ///< trace, debug, info, warn, error or off. The log goes to stderr.
+};
+
+/// Creates a cluster: a new key in `key_file` (mode 0600), and the data directory of its first site. Throws
+/// std::runtime_error, having changed nothing, if `key_file` exists or `data_directory` is not empty.
+void initialize_cluster(const std::filesystem::path& data_directory, const std::filesystem::path& key_file);
+
+/// Runs a site on the calling thread. Returns once it has left gracefully, after SIGTERM, SIGINT or a client's request.
+/// Throws a std::exception that names the cause if the site cannot start or continue.
+void run_site(const DaemonOptions& options);
+
+}  // namespace neap
