@@ -1,11 +1,18 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "platform/event_loop.h"
 
 namespace neap {
+
+/// Returns `now + delay`, with a negative delay taken as zero and a huge one limited so that the sum cannot overflow.
+inline TimePoint compute_deadline(TimePoint now, Duration delay) {
+  constexpr Duration kMaxDelay = std::chrono::years(10);
+  return now + std::clamp(delay, Duration::zero(), kMaxDelay);
+}
 
 /// Callbacks ordered by deadline, then by insertion. Cancellation takes amortized constant time.
 class TimerQueue {

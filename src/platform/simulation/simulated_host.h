@@ -98,6 +98,7 @@ class SimulatedHost {
  private:
   friend class SimulatedNetwork;
   friend class SimulatedSocket;
+  friend class Simulator;
   struct Process;
   enum class Termination : uint8_t { kNone, kExit, kCrash, kPowerLoss };
 

@@ -11,8 +11,8 @@
 // Simulators share no state, so several may run at once, each on one thread.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <memory>
@@ -67,7 +67,7 @@ class Simulator final : public EventLoop {
   void heal_network();
 
   /// `hook` runs once for each fault point reached, after the callback that reached it. It may inject any fault.
-  void set_fault_point_hook(FaultPointHook hook) { fault_point_hook_ = std::move(hook); }
+  void set_fault_point_hook(FaultPointHook hook);
   const FaultPointCounts& get_fault_point_counts() const { return fault_point_counts_; }
   uint64_t get_fault_point_count(std::string_view name) const;
 
@@ -86,8 +86,8 @@ class Simulator final : public EventLoop {
   std::mt19937_64 random_;
   TimerQueue timers_;
   uint64_t trace_hash_ = 0;
-  absl::flat_hash_set<std::pair<size_t, size_t>> blocked_links_;
-  FaultPointHook fault_point_hook_;
+  absl::btree_set<std::pair<size_t, size_t>> blocked_links_;
+  std::shared_ptr<FaultPointHook> fault_point_hook_;
   FaultPointCounts fault_point_counts_;
   std::vector<std::pair<SimulatedHost*, std::string_view>> reached_fault_points_;
   absl::flat_hash_map<Address, SimulatedHost*> hosts_by_address_;

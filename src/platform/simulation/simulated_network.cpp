@@ -1,0 +1,95 @@
+#include "platform/simulation/simulated_network.h"
+
+#include "base/assert.h"
+#include "base/hash.h"
+#include "platform/simulation/simulator.h"
+
+namespace neap {
+
+void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority priority, Message message) {
+  const size_t byte_count = message.get_byte_count();
+  NEAP_ASSERT(byte_count <= kMaxMessageBytes);
+  if (is_closed_) {
+    return;
+  }
+  ++host_.traffic_.sent_message_count;
+  host_.traffic_.sent_byte_count += byte_count;
+  if (const auto entry = sending_sockets_.find(receiver); entry != sending_sockets_.end()) {
+    entry->second->send_message(port, priority, std::move(message));
+  } else if (is_client_name(receiver)) {
+    post_disconnect(receiver, DisconnectReason::kReset, "the client's connection has ended");
+  } else {
+    const SocketPointer socket = add_socket(host_.simulator_.find_host(receiver), receiver);
+    socket->start_connecting();
+    socket->send_message(port, priority, std::move(message));
+  }
+}
+
+void SimulatedNetwork::close_sockets(Duration linger) {
+  is_closed_ = true;
+  for (const auto& [peer_name, socket] : sockets_) {
+    socket->close_socket(linger);
+  }
+}
+
+void SimulatedNetwork::reset_sockets(const SimulatedHost& peer) {
+  for (auto entry = sockets_.begin(); entry != sockets_.end();) {
+    const SocketPointer socket = (entry++)->second;
+    if (socket->get_peer_host() == &peer) {
+      socket->fail_socket(DisconnectReason::kReset, "connection reset");
+    }
+  }
+}
+
+SimulatedNetwork::SocketPointer SimulatedNetwork::accept_socket(SimulatedHost& peer) {
+  if (!peer.get_options().is_listening) {
+    return add_socket(&peer, make_client_name(peer.get_address(), ++host_.next_socket_id_));
+  }
+  reset_half_open_sockets(peer.get_address());
+  return add_socket(&peer, peer.get_address());
+}
+
+void SimulatedNetwork::reset_half_open_sockets(const Address& peer_name) {
+  for (auto [entry, end] = sockets_.equal_range(peer_name); entry != end;) {
+    const SocketPointer socket = (entry++)->second;
+    if (socket->is_half_open()) {
+      socket->fail_socket(DisconnectReason::kReset, "the peer has reconnected");
+    }
+  }
+}
+
+void SimulatedNetwork::receive_message(const SocketPointer& socket, Port port, Message message) {
+  const size_t byte_count = message.get_byte_count();
+  ++host_.traffic_.received_message_count;
+  host_.traffic_.received_byte_count += byte_count;
+  host_.simulator_.add_to_trace(hash_bytes(message.header.as_span()).low + byte_count);
+  loop_.schedule_timer(Duration::zero(), [this, socket, port, message = std::move(message)]() mutable {
+    if (const auto error = dispatch_message(socket->get_peer_name(), port, std::move(message))) {
+      socket->fail_socket(DisconnectReason::kReset, *error);
+    }
+  });
+}
+
+void SimulatedNetwork::remove_socket(const SocketPointer& socket, DisconnectReason reason, const std::string& detail) {
+  const Address& peer_name = socket->get_peer_name();
+  if (const auto entry = sending_sockets_.find(peer_name);
+      entry != sending_sockets_.end() && entry->second == socket.get()) {
+    sending_sockets_.erase(entry);
+  }
+  sockets_.erase(std::find_if(sockets_.lower_bound(peer_name), sockets_.end(),
+                              [&](const auto& entry) { return entry.second == socket; }));
+  post_disconnect(peer_name, reason, detail);
+}
+
+SimulatedNetwork::SocketPointer SimulatedNetwork::add_socket(SimulatedHost* peer, const Address& peer_name) {
+  auto socket = std::make_shared<SimulatedSocket>(host_, peer, peer_name);
+  sockets_.emplace(peer_name, socket);
+  sending_sockets_.try_emplace(peer_name, socket.get());
+  return socket;
+}
+
+void SimulatedNetwork::post_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail) {
+  loop_.schedule_timer(Duration::zero(), [this, peer, reason, detail] { dispatch_disconnect(peer, reason, detail); });
+}
+
+}  // namespace neap

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "platform/network_handlers.h"
+#include "platform/simulation/simulated_socket.h"
+
+namespace neap {
+
+/// The sockets of one simulated process. It sends to a peer on one socket, and receives on all.
+class SimulatedNetwork final : public NetworkHandlers {
+ public:
+  using SocketPointer = std::shared_ptr<SimulatedSocket>;
+
+  SimulatedNetwork(SimulatedHost& host, EventLoop& loop) : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
+
+  const Address& get_local_address() const override { return host_.get_address(); }
+  void send_message(const Address& receiver, Port port, Priority priority, Message message) override;
+
+  /// Closes all sockets (see SimulatedSocket::close_socket) and drops all later messages.
+  void close_sockets(Duration linger);
+  void reset_sockets(const SimulatedHost& peer);
+
+  /// Ensures that no message of an earlier connection with `peer_name` arrives after one of a new connection.
+  void reset_half_open_sockets(const Address& peer_name);
+  SocketPointer accept_socket(SimulatedHost& peer);
+  void receive_message(const SocketPointer& socket, Port port, Message message);
+  void remove_socket(const SocketPointer& socket, DisconnectReason reason, const std::string& detail);
+
+ private:
+  SocketPointer add_socket(SimulatedHost* peer, const Address& peer_name);
+  void post_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
+
+  SimulatedHost& host_;
+  EventLoop& loop_;
+  std::multimap<Address, SocketPointer> sockets_;
+  absl::flat_hash_map<Address, SimulatedSocket*> sending_sockets_;
+  bool is_closed_ = false;
+};
+
+}  // namespace neap

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+
+#include "platform/simulation/simulated_host.h"
+
+namespace neap {
+
+/// One process's access to its host's disk. Batches that are written during an fsync share the next one.
+class SimulatedStorage final : public Storage {
+ public:
+  SimulatedStorage(Simulator& simulator, SimulatedHost& host, EventLoop& loop);
+
+  void scan_prefix(std::string_view prefix, const Visitor& visitor) override;
+  void write_batch(std::vector<Mutation> mutations, Callback on_synced) override;
+  /// Applies a random prefix of the unsynced batches, as the end of the process does.
+  void apply_random_prefix();
+
+ private:
+  struct Batch {
+    std::vector<Mutation> mutations;
+    Callback on_synced;
+  };
+
+  void start_sync();
+  void finish_sync(size_t batch_count);
+
+  Simulator& simulator_;
+  SimulatedHost& host_;
+  EventLoop& loop_;
+  std::deque<Batch> unsynced_;
+  Timer sync_timer_;
+};
+
+}  // namespace neap

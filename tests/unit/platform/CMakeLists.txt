@@ -1,0 +1,1 @@
+neap_add_test(platform_test USES neap_platform_real neap_platform_simulation)
