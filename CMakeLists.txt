@@ -1,12 +1,19 @@
 cmake_minimum_required(VERSION 3.25)
 project(Neap VERSION 0.1.0 LANGUAGES C CXX)
 
+# add_subdirectory and FetchContent provide only the SDK.
+if(NOT PROJECT_IS_TOP_LEVEL)
+  add_subdirectory(src/sdk)
+  return()
+endif()
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(NEAP_MODULE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/modules)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()

@@ -1,0 +1,130 @@
+// Reads and writes of items. As a microthread's parameter, each type declares an access, which is prefetched; the
+// caller passes an Item<T>. Context returns the same types for undeclared accesses.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "neap/detail/task_host.h"
+#include "neap/item.h"
+
+namespace neap::inline sdk {
+
+/// The accessed elements of an item, as a contiguous range that converts to std::span. Index 0 is the first element of
+/// the accessed range. It is valid until the task ends, or replaces or frees the item through another object.
+template <class T, abi::AccessMode kAccessMode>
+class ItemAccess {
+  static_assert(std::is_trivially_copyable_v<T> && !std::is_pointer_v<T> && alignof(T) <= 16,
+                "neap: an item's element type is trivially copyable, is not a pointer, and is aligned to at most 16");
+  static constexpr bool kIsWrite = abi::is_write(kAccessMode);
+
+ public:
+  static constexpr abi::AccessMode kMode = kAccessMode;
+  using Element = std::conditional_t<kIsWrite, T, const T>;
+  /// What the caller passes for a parameter of this type.
+  using Target = std::conditional_t<kIsWrite, Item<T>, ItemRange<T>>;
+
+  static abi::Access get_access(const Target& target) { return ItemRange<T>(target).get_access(kMode); }
+
+  ItemAccess(internal::TaskHost host, const Target& target) : host_(host) {
+    const abi::Access access = get_access(target);
+    item_ = Item<T>(access.item);
+    abi::ItemView view;
+    host_.call<&abi::Host::access_item>(&access, &view);
+    if (view.size % sizeof(T) != 0) {
+      internal::throw_error<std::invalid_argument>("the item has ", view.size,
+                                                   " bytes, which is not a multiple of the element size ", sizeof(T));
+    }
+    const size_t end = std::min<size_t>(access.end, view.size) / sizeof(T);
+    const size_t begin = std::min(access.begin / sizeof(T), end);
+    elements_ = {static_cast<Element*>(view.data) + begin, end - begin};
+    exists_ = view.exists;
+  }
+
+  /// Replaces the item with `count` zeroed elements, without fetching its old value.
+  ItemAccess(internal::TaskHost host, const Item<T>& item, size_t count)
+    requires kIsWrite
+      : host_(host), item_(item) {
+    reset(count);
+  }
+
+  /// An absent item has no elements. reset, assign and resize create it.
+  bool exists() const { return exists_; }
+  const Item<T>& get_item() const { return item_; }
+
+  Element* data() const { return elements_.data(); }
+  size_t size() const { return elements_.size(); }
+  bool empty() const { return elements_.empty(); }
+  Element* begin() const { return data(); }
+  Element* end() const { return data() + size(); }
+  Element& operator[](size_t index) const { return elements_[index]; }
+  /// As operator[], but throws if `index` is out of range.
+  Element& at(size_t index) const {
+    internal::check_index("element index", index, size());
+    return elements_[index];
+  }
+
+  /// Replaces the item with `count` zeroed elements. Like assign and resize, it invalidates pointers to elements.
+  void reset(size_t count)
+    requires kIsWrite
+  {
+    abi::ItemView view;
+    host_.call<&abi::Host::replace_item>(&item_.get_id(), internal::to_item_bytes<T>("element count", count), &view);
+    elements_ = {static_cast<T*>(view.data), count};
+    exists_ = true;
+  }
+
+  /// Replaces the item with a copy of `values`, which may be a part of it.
+  void assign(std::span<const T> values)
+    requires kIsWrite
+  {
+    replace_elements(values, values.size());
+  }
+
+  /// Keeps the first `count` elements, and appends zeroed ones if there are fewer.
+  void resize(size_t count)
+    requires kIsWrite
+  {
+    replace_elements(elements_.first(std::min(count, size())), count);
+  }
+
+ private:
+  void replace_elements(std::span<const T> prefix, size_t count) {
+    std::span<const std::byte> bytes = std::as_bytes(prefix);
+    std::vector<std::byte> copy;
+    if (!std::less<const T*>()(prefix.data(), begin()) && std::less<const T*>()(prefix.data(), end())) {
+      copy.assign(bytes.begin(), bytes.end());
+      bytes = copy;
+    }
+    reset(count);
+    std::copy(bytes.begin(), bytes.end(), reinterpret_cast<std::byte*>(data()));
+  }
+
+  internal::TaskHost host_;
+  Item<T> item_;
+  std::span<Element> elements_;
+  bool exists_ = false;
+};
+
+/// A read of an Item<T>, or of `item.get_range(begin, end)`.
+template <class T>
+using Read = ItemAccess<T, abi::AccessMode::kRead>;
+
+/// A read of a named item that delays the frame until the item exists. It can only be declared.
+template <class T>
+using Await = ItemAccess<T, abi::AccessMode::kAwait>;
+
+/// An exclusive write that sees the old value.
+template <class T>
+using Write = ItemAccess<T, abi::AccessMode::kWrite>;
+
+/// A write that does not conflict with other commutative writes: the author asserts that their order is irrelevant.
+template <class T>
+using CommutativeWrite = ItemAccess<T, abi::AccessMode::kCommutativeWrite>;
+
+}  // namespace neap::inline sdk
+
+template <class T, neap::abi::AccessMode kMode>
+inline constexpr bool std::ranges::enable_borrowed_range<neap::sdk::ItemAccess<T, kMode>> = true;  // NOLINT
