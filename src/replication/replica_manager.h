@@ -27,6 +27,9 @@ class ReplicaManager {
   void close(Callback on_closed);
 
   ReplicationCounters get_counters() const;
+  /// Calls `visitor` with the rest of the key and the value of each record under `prefix` in this site's copy of
+  /// `shard`. The copy may be old or unsaved, so this serves only checks and diagnosis.
+  void scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const;
 
  private:
   class Implementation;

@@ -1,0 +1,1 @@
+neap_add_layer(replication USES neap_membership)

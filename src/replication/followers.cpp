@@ -1,0 +1,120 @@
+#include "replication/followers.h"
+
+#include <algorithm>
+
+#include "replication/shard_health.h"
+
+namespace neap::replication {
+namespace {
+
+/// A candidate that falls this far behind slows the batches down, or it might never catch up.
+constexpr size_t kMaxCandidateBacklogBytes = size_t{64} << 20;
+
+}  // namespace
+
+void Followers::update_streams() {
+  const ShardConfig& config = context_.get_config();
+  if (std::exchange(epoch_, config.epoch) != config.epoch) {
+    if (candidate_ && candidate_->get_follower() == config.backup) {
+      backup_ = std::move(candidate_);
+    }
+    if (backup_ && backup_->get_follower() == config.backup) {
+      backup_->handle_epoch_change();
+    } else if (config.backup.site != kNoSite) {
+      backup_ = std::make_unique<LogSender>(context_, store_, config.backup, last_batch_);
+    }
+    // A candidate promises to keep its copy only for the epoch in which its stream was opened.
+    replace_candidate(std::nullopt);
+  }
+  if (candidate_state_ != CandidateState::kProposed) {
+    const std::optional<ProcessId> selected = select_candidate();
+    if (!candidate_ || candidate_->get_follower() != selected) {
+      replace_candidate(selected);
+    }
+  }
+}
+
+void Followers::replace_candidate(const std::optional<ProcessId>& process) {
+  candidate_ = process ? std::make_unique<LogSender>(context_, store_, *process, last_batch_) : nullptr;
+  candidate_state_ = CandidateState::kCatchingUp;
+}
+
+bool Followers::is_backup_next_primary() const {
+  const ShardConfig& config = context_.get_config();
+  // Handing over to the target backup lets it replace this site with the target primary, which takes one copy, not two.
+  return config.primary.site != config.target_primary &&
+         (config.backup.site == config.target_primary || config.backup.site == config.target_backup) &&
+         is_process_live(context_.get_view(), config.backup);
+}
+
+std::optional<ProcessId> Followers::select_candidate() const {
+  if (is_backup_next_primary()) {
+    return std::nullopt;
+  }
+  const ShardConfig& config = context_.get_config();
+  for (const SiteId site : {config.target_primary, config.target_backup}) {
+    const std::optional<ProcessId> process = find_live_process(context_.get_view(), site);
+    if (process && site != config.primary.site) {
+      return process == config.backup ? std::nullopt : process;
+    }
+  }
+  return std::nullopt;
+}
+
+uint64_t Followers::send_batch(std::span<const Change> changes, const LogPosition& position) {
+  ++last_batch_;
+  for (LogSender* stream : get_streams()) {
+    if (stream != nullptr) {
+      stream->send_batch(last_batch_, changes, position);
+    }
+  }
+  return last_batch_;
+}
+
+uint64_t Followers::get_held_batch() const {
+  uint64_t held_batch = backup_ ? backup_->get_held_batch().value_or(0) : 0;
+  if (candidate_state_ != CandidateState::kCatchingUp) {
+    held_batch = std::min(held_batch, candidate_->get_held_batch().value_or(0));
+  }
+  return held_batch;
+}
+
+bool Followers::can_accept_batch() const {
+  return backup_ && backup_->get_backlog_bytes() < kWindowBytes &&
+         (!candidate_ || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
+}
+
+void Followers::advance_candidate(uint64_t saved_batch) {
+  if (!candidate_ || !candidate_->get_held_batch() || candidate_state_ == CandidateState::kProposed) {
+    return;
+  }
+  candidate_state_ = CandidateState::kRequired;
+  if (candidate_->get_held_batch() >= saved_batch) {
+    candidate_state_ = CandidateState::kProposed;
+    context_.propose_replicas(context_.get_local_process(), candidate_->get_follower(),
+                              "replication.candidate_proposed");
+  }
+}
+
+bool Followers::is_swap_due() const {
+  return !candidate_ && backup_ && backup_->get_held_batch() && is_backup_next_primary();
+}
+
+LogSender* Followers::find_stream(const ProcessId& follower, uint64_t stream_id) const {
+  for (LogSender* stream : get_streams()) {
+    if (stream != nullptr && stream->get_follower() == follower && stream->get_stream_id() == stream_id) {
+      return stream;
+    }
+  }
+  return nullptr;
+}
+
+void Followers::handle_interruption(SiteId peer) {
+  for (LogSender* stream : get_streams()) {
+    if (stream != nullptr && stream->get_follower().site == peer) {
+      stream->handle_interruption();
+    }
+  }
+}
+
+}  // namespace neap::replication

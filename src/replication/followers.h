@@ -1,0 +1,54 @@
+// The followers of a primary, and the steps that move a shard's replicas to their targets.
+//
+// Replacing the backup:
+//   1. A candidate on a target site catches up, while batches are saved with the backup alone.
+//   2. Once it has caught up, the candidate is required: a batch is saved only when both hold it.
+//   3. Once it holds every saved batch, it is proposed. It stays required until the view shows the next epoch.
+// Moving the primary is a replacement followed by a swap of the roles. So each configuration names two complete copies.
+#pragma once
+
+#include "replication/log_sender.h"
+
+namespace neap::replication {
+
+class Followers {
+ public:
+  Followers(ShardContext& context, const ReplicaStore& store) : context_(context), store_(store) {}
+
+  /// Opens and closes streams according to the view.
+  void update_streams();
+
+  /// Sends a batch to all followers and returns its number. Numbers start at 1.
+  uint64_t send_batch(std::span<const Change> changes, const LogPosition& position);
+  /// Returns the last batch that all required followers hold, or 0.
+  uint64_t get_held_batch() const;
+  /// Returns whether another batch may be cut: there is a backup, and no follower is too far behind.
+  bool can_accept_batch() const;
+
+  /// Takes steps 2 and 3 when they are due. `saved_batch` is the last batch that was reported as saved.
+  void advance_candidate(uint64_t saved_batch);
+  /// Returns whether the next step towards the targets is to swap roles with the backup.
+  bool is_swap_due() const;
+
+  /// Returns nullptr if the stream is closed.
+  LogSender* find_stream(const ProcessId& follower, uint64_t stream_id) const;
+  void handle_interruption(SiteId peer);
+
+ private:
+  enum class CandidateState : uint8_t { kCatchingUp, kRequired, kProposed };
+
+  bool is_backup_next_primary() const;
+  std::optional<ProcessId> select_candidate() const;
+  void replace_candidate(const std::optional<ProcessId>& process);
+  std::array<LogSender*, 2> get_streams() const { return {backup_.get(), candidate_.get()}; }
+
+  ShardContext& context_;
+  const ReplicaStore& store_;
+  std::optional<uint64_t> epoch_;
+  uint64_t last_batch_ = 0;
+  std::unique_ptr<LogSender> backup_;
+  std::unique_ptr<LogSender> candidate_;
+  CandidateState candidate_state_ = CandidateState::kCatchingUp;
+};
+
+}  // namespace neap::replication

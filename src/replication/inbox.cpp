@@ -1,0 +1,83 @@
+#include "replication/inbox.h"
+
+#include "base/codec.h"
+#include "replication/record_key.h"
+
+namespace neap::replication {
+namespace {
+
+/// Followed by the sender. The value is the count of packets delivered.
+constexpr std::string_view kReceivedCountPrefix = "\xffr";
+static_assert(kReceivedCountPrefix.starts_with(kReservedKeyByte));
+
+}  // namespace
+
+Inbox::Inbox(const ShardContext& context, const ReplicaStore& store) : context_(context) {
+  store.scan_prefix(kReceivedCountPrefix, [this](std::string_view key, const Message& value) {
+    const auto sender = parse_key_number<ShardId>(key);
+    channels_[sender].window.received_count = decode<uint64_t>(value);
+    drop_if_lost(sender);
+  });
+}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): terminating is the contract.
+void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) noexcept {
+  if (context_.get_view().is_shard_lost(segment.sender)) {
+    return;
+  }
+  Channel& channel = channels_[segment.sender];
+  channel.source = source;
+  const auto packets = channel.window.accept_entries(segment.segment);
+  if (packets.empty()) {
+    send_receipt(source, segment.sender, channel.window.answer_segment(segment.segment));
+  }
+  if (channel.window.received_count > channel.window.acknowledged_count) {
+    changed_senders_.insert(segment.sender);
+  }
+  for (const Message& packet : packets) {
+    uncollected_bytes_ += packet.get_byte_count();
+    for (const Message& message : decode<std::vector<Message>>(packet)) {
+      ++context_.get_counters().delivered_message_count;
+      state_machine.handle_message(segment.sender, message);
+    }
+    context_.get_platform().reach_fault_point("replication.packet_delivered");
+  }
+}
+
+void Inbox::drop_if_lost(ShardId sender) {
+  if (channels_.contains(sender) && context_.get_view().is_shard_lost(sender)) {
+    channels_.erase(sender);
+    changed_senders_.insert(sender);
+  }
+}
+
+std::vector<Inbox::ReceivedCount> Inbox::collect_changes(std::vector<Mutation>& mutations) {
+  uncollected_bytes_ = 0;
+  std::vector<ReceivedCount> counts;
+  for (const ShardId sender : std::exchange(changed_senders_, {})) {
+    std::string key = make_key(kReceivedCountPrefix, sender);
+    if (const auto entry = channels_.find(sender); entry != channels_.end()) {
+      counts.push_back({sender, entry->second.window.received_count});
+      mutations.push_back({Mutation::Kind::kPut, std::move(key), encode(counts.back().packet_count)});
+    } else {
+      mutations.push_back({Mutation::Kind::kErase, std::move(key)});
+    }
+  }
+  return counts;
+}
+
+void Inbox::acknowledge_counts(const std::vector<ReceivedCount>& counts) {
+  for (const auto& [sender, packet_count] : counts) {
+    if (const auto entry = channels_.find(sender); entry != channels_.end()) {
+      Channel& channel = entry->second;
+      channel.window.acknowledged_count = packet_count;
+      send_receipt(channel.source, sender, channel.window.make_receipt());
+    }
+  }
+}
+
+void Inbox::send_receipt(SiteId source, ShardId sender, const Receipt& receipt) const {
+  context_.send_payload(source, sender, Priority::kControl, ChannelReceipt{context_.get_id(), receipt});
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,102 @@
+#include "replication/log_receiver.h"
+
+#include "base/assert.h"
+#include "base/codec.h"
+
+namespace neap::replication {
+namespace {
+
+/// A smaller value is sent again, because listing its version would save little.
+constexpr size_t kMinRetainedBytes = 128;
+/// Bounds LogOpened to 32 MiB. Records beyond it are sent again.
+constexpr size_t kMaxHeldVersionCount = size_t{4} << 20;
+
+}  // namespace
+
+LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const ProcessId& primary,
+                         const OpenLog& request)
+    : context_(context),
+      store_(store),
+      primary_(primary),
+      stream_id_(request.stream_id),
+      needs_snapshot_(store.get_position() != request.position) {}
+
+void LogReceiver::send_opened() const {
+  LogOpened opened{stream_id_, needs_snapshot_, {}};
+  if (needs_snapshot_) {
+    for (const auto& [key, record] : store_.get_records()) {
+      if (record.value.get_byte_count() >= kMinRetainedBytes && opened.held_versions.size() < kMaxHeldVersionCount) {
+        opened.held_versions.push_back(record.version);
+      }
+    }
+  }
+  const Priority priority = opened.held_versions.empty() ? Priority::kControl : Priority::kBulk;
+  context_.send_payload(primary_.site, context_.get_id(), priority, std::move(opened));
+  context_.get_platform().reach_fault_point("replication.log_opened");
+}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): terminating is the contract.
+void LogReceiver::handle_segment(const Segment& segment) noexcept {
+  const auto entries = window_.accept_entries(segment);
+  if (entries.empty()) {
+    send_receipt(window_.answer_segment(segment));
+    return;
+  }
+  for (const Message& entry : entries) {
+    if (needs_snapshot_) {
+      apply_snapshot_part(decode<LogPart>(entry));
+    } else {
+      apply_batch_part(decode<LogPart>(entry));
+    }
+  }
+  pending_receipts_.push_back({store_.get_write_count(), window_.received_count});
+  acknowledge_synced_entries();
+}
+
+void LogReceiver::acknowledge_synced_entries() {
+  const uint64_t previous_count = window_.acknowledged_count;
+  while (!pending_receipts_.empty() && pending_receipts_.front().write_count <= store_.get_synced_count()) {
+    window_.acknowledged_count = pending_receipts_.front().entry_count;
+    pending_receipts_.pop_front();
+  }
+  if (window_.acknowledged_count != previous_count) {
+    send_receipt(window_.make_receipt());
+  }
+}
+
+void LogReceiver::apply_batch_part(LogPart part) {
+  if (partial_batch_.empty()) {
+    partial_batch_ = std::move(part.changes);
+  } else {
+    std::ranges::move(part.changes, std::back_inserter(partial_batch_));
+  }
+  if (part.position) {
+    store_.apply_batch(std::exchange(partial_batch_, {}), *part.position);
+    context_.get_platform().reach_fault_point("replication.batch_applied");
+  } else {
+    context_.get_platform().reach_fault_point("replication.batch_part_received");
+  }
+}
+
+void LogReceiver::apply_snapshot_part(LogPart part) {
+  for (Change& change : part.changes) {
+    if (change.is_retained) {
+      const auto held = store_.get_records().find(change.mutation.key);
+      NEAP_ASSERT(held != store_.get_records().end() && held->second.version == change.version);
+      change.mutation.value = held->second.value;
+    }
+    apply_change(partial_snapshot_, std::move(change));
+  }
+  if (part.position) {
+    store_.install_snapshot(std::exchange(partial_snapshot_, {}), *part.position);
+    needs_snapshot_ = false;
+    ++context_.get_counters().catch_up_count;
+    context_.get_platform().reach_fault_point("replication.snapshot_installed");
+  }
+}
+
+void LogReceiver::send_receipt(const Receipt& receipt) const {
+  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl, LogReceipt{stream_id_, receipt});
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,179 @@
+#include "replication/primary.h"
+
+#include "base/assert.h"
+#include "base/overloaded.h"
+#include "replication/shard_health.h"
+
+namespace neap::replication {
+
+Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory& factory)
+    : context_(context),
+      store_(store),
+      followers_(context, store),
+      outbox_(context, store),
+      inbox_(context, store),
+      scheduler_(context.get_platform().loop, [this] { cut_batch(); }),
+      next_version_(context.get_platform().loop.generate_random()),
+      initial_write_count_(store.get_write_count()) {
+  RecordMap records;
+  for (const auto& [key, record] : store.get_records()) {
+    if (!key.starts_with(kReservedKeyByte)) {
+      records.emplace_hint(records.end(), key, record.value);
+    }
+  }
+  state_machine_ = factory.restore_state_machine(*this, records);
+  if (outbox_.has_restored_packets()) {
+    scheduler_.request_prompt_cut();
+  }
+  ++context.get_counters().promotion_count;
+  context.get_platform().reach_fault_point("replication.state_machine_restored");
+}
+
+void Primary::send_message(ShardId receiver, Message message) {
+  ++context_.get_counters().sent_message_count;
+  outbox_.add_message(receiver, std::move(message));
+  scheduler_.request_prompt_cut();
+}
+
+void Primary::call_when_saved(Callback on_saved) {
+  next_batch_callbacks_.push_back(std::move(on_saved));
+  scheduler_.request_prompt_cut();
+}
+
+void Primary::stop_state_machine() {
+  // All copies of a shard in epoch 0 are empty, which is why the view may assign its primary freely.
+  if (!is_stopped() && context_.get_config().epoch > 0) {
+    cut_batch();
+  }
+  state_machine_.reset();
+  update_scheduler();
+}
+
+void Primary::cut_batch() {
+  std::vector<Mutation> mutations;
+  state_machine_->collect_changes(mutations);
+  for (const auto& [kind, key, value] : mutations) {
+    NEAP_ASSERT(!key.empty() && key.size() <= kMaxRecordKeyBytes && !key.starts_with(kReservedKeyByte));
+    NEAP_ASSERT(value.get_byte_count() <= kMaxRecordBytes);
+  }
+  UnsavedBatch& batch = unsaved_batches_.emplace_back();
+  batch.cut_time = context_.get_platform().loop.get_time();
+  batch.packets = outbox_.collect_changes(mutations);
+  batch.received_counts = inbox_.collect_changes(mutations);
+  batch.callbacks = std::exchange(next_batch_callbacks_, {});
+
+  std::vector<Change> changes;
+  changes.reserve(mutations.size());
+  for (Mutation& mutation : mutations) {
+    changes.push_back({std::move(mutation), next_version_++});
+  }
+  // An empty batch keeps the position, so it needs no fsync. The first of an epoch is an exception: it saves what this
+  // primary inherited, which must then outrank the unsaved batches that earlier primaries left on their disks.
+  LogPosition position = store_.get_position().value_or(LogPosition{});
+  if (!changes.empty() || position.epoch != context_.get_config().epoch) {
+    position = {context_.get_config().epoch, position.sequence + 1};
+  }
+  batch.number = followers_.send_batch(changes, position);
+  store_.apply_batch(std::move(changes), position);
+  batch.write_count = store_.get_write_count();
+  update_scheduler();
+  context_.get_platform().reach_fault_point("replication.batch_cut");
+}
+
+void Primary::advance_pipeline() {
+  release_saved_batches();
+  // Recovery from two disks relies on both having had a copy before the shard left epoch 0.
+  if (store_.get_synced_count() >= initial_write_count_) {
+    if (!is_stopped()) {
+      followers_.advance_candidate(saved_batch_);
+    }
+    advance_swap();
+  }
+  update_scheduler();
+}
+
+void Primary::release_saved_batches() {
+  while (!unsaved_batches_.empty() && unsaved_batches_.front().number <= followers_.get_held_batch() &&
+         unsaved_batches_.front().write_count <= store_.get_synced_count()) {
+    UnsavedBatch batch = std::move(unsaved_batches_.front());
+    unsaved_batches_.pop_front();
+    saved_batch_ = batch.number;
+    ++context_.get_counters().saved_batch_count;
+    scheduler_.record_save_duration(context_.get_platform().loop.get_time() - batch.cut_time);
+    outbox_.release_packets(std::move(batch.packets));
+    inbox_.acknowledge_counts(batch.received_counts);
+    if (!is_stopped()) {
+      for (Callback& callback : batch.callbacks) {
+        callback();
+      }
+    }
+    context_.get_platform().reach_fault_point("replication.batch_saved");
+  }
+}
+
+void Primary::advance_swap() {
+  if (!is_stopped() && followers_.is_swap_due()) {
+    stop_state_machine();
+    context_.get_platform().reach_fault_point("replication.swap_started");
+  }
+  if (!is_stopped()) {
+    return;
+  }
+  const ShardConfig& config = context_.get_config();
+  if (!is_process_live(context_.get_view(), config.backup)) {
+    // The next epoch restores the state machine here, and tells the layers above to repeat their requests.
+    context_.propose_same_replicas();
+  } else if (unsaved_batches_.empty()) {
+    context_.propose_replicas(config.backup, config.primary, "replication.swap_proposed");
+  }
+}
+
+void Primary::update_scheduler() {
+  if (inbox_.is_receipt_urgent()) {
+    scheduler_.request_prompt_cut();
+  } else if (inbox_.has_changes() || outbox_.has_changes()) {
+    scheduler_.request_lazy_cut();
+  }
+  scheduler_.update_pipeline(unsaved_batches_.size(), !is_stopped() && followers_.can_accept_batch());
+}
+
+void Primary::handle_view_change(const ViewChange& change) {
+  followers_.update_streams();
+  for (const ShardId shard : change.shards) {
+    outbox_.update_route(shard);
+    inbox_.drop_if_lost(shard);
+  }
+  advance_pipeline();
+}
+
+void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
+  std::visit(Overloaded{
+                 [&](const LogOpened& opened) {
+                   if (LogSender* stream = followers_.find_stream(sender, opened.stream_id)) {
+                     stream->handle_opened(opened);
+                   }
+                 },
+                 [&](const LogReceipt& receipt) {
+                   if (LogSender* stream = followers_.find_stream(sender, receipt.stream_id)) {
+                     stream->handle_receipt(receipt.receipt);
+                     advance_pipeline();
+                   }
+                 },
+                 [&](const ChannelSegment& segment) {
+                   if (!is_stopped()) {
+                     inbox_.deliver_segment(sender.site, segment, *state_machine_);
+                   }
+                 },
+                 [&](const ChannelReceipt& receipt) { outbox_.handle_receipt(receipt); },
+                 [](const auto&) {},
+             },
+             payload);
+  update_scheduler();
+}
+
+void Primary::handle_interruption(SiteId peer) {
+  followers_.handle_interruption(peer);
+  outbox_.handle_interruption(peer);
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,71 @@
+// The primary role of one shard: it runs the state machine and saves its batches.
+//
+// A batch is cut from the state machine's and the channels' changes, sent to the followers and applied to the local
+// store. It is saved when the required followers hold it and the local disk has synced it. Only then do its packets,
+// receipts and callbacks leave. The store that a primary starts from may end in batches that were never saved; they are
+// saved with its first own batch.
+//
+// A planned swap cuts a last batch, destroys the state machine, and is proposed when that batch is saved.
+#pragma once
+
+#include "replication/batch_scheduler.h"
+#include "replication/followers.h"
+#include "replication/inbox.h"
+#include "replication/outbox.h"
+
+namespace neap::replication {
+
+class Primary final : public Shard {
+ public:
+  /// Restores the state machine from `store`. Call handle_view_change() next.
+  Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory& factory);
+
+  ShardId get_id() const override { return context_.get_id(); }
+  ShardKind get_kind() const override { return context_.get_config().kind; }
+  void mark_changed() override { scheduler_.request_lazy_cut(); }
+  void send_message(ShardId receiver, Message message) override;
+  void call_when_saved(Callback on_saved) override;
+
+  /// Puts the last changes into the store and destroys the state machine, if it still runs.
+  void stop_state_machine();
+  bool is_stopped() const { return state_machine_ == nullptr; }
+
+  void handle_view_change(const ViewChange& change);
+  /// Handles the answers of followers and the traffic of channels.
+  void handle_payload(const ProcessId& sender, const Payload& payload);
+  void handle_interruption(SiteId peer);
+  /// Releases the batches that are saved by now, and takes the next step of a reconfiguration.
+  void advance_pipeline();
+
+ private:
+  struct UnsavedBatch {
+    uint64_t number = 0;
+    uint64_t write_count = 0;
+    TimePoint cut_time;
+    std::vector<Outbox::Packet> packets;
+    std::vector<Inbox::ReceivedCount> received_counts;
+    std::vector<Callback> callbacks;
+  };
+
+  void cut_batch();
+  void release_saved_batches();
+  void advance_swap();
+  void update_scheduler();
+
+  ShardContext& context_;
+  ReplicaStore& store_;
+  Followers followers_;
+  Outbox outbox_;
+  Inbox inbox_;
+  BatchScheduler scheduler_;
+  /// Starts at a random value, so that no two primaries assign the same version.
+  uint64_t next_version_;
+  uint64_t initial_write_count_;
+  uint64_t saved_batch_ = 0;
+  std::vector<Callback> next_batch_callbacks_;
+  std::deque<UnsavedBatch> unsaved_batches_;
+  /// Last, so that its destructor may call the Shard.
+  std::unique_ptr<StateMachine> state_machine_;
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,101 @@
+// The messages of Service::kReplication. The protocols are described in log_sender.h, outbox.h and recovery.h.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "membership/view.h"
+#include "platform/storage.h"
+
+namespace neap::replication {
+
+/// Identifies the contents of a replica: the epoch in which its last batch was cut, and the count of batches up to it.
+/// An epoch has one primary, so equal positions mean equal contents.
+struct LogPosition {
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+struct Change {
+  Mutation mutation;
+  /// Identifies the value of a kPut among all values that the shard ever had.
+  uint64_t version = 0;
+  /// In a snapshot: the value is omitted, because the follower holds this version.
+  bool is_retained = false;
+};
+
+/// An entry of a log stream. The changes up to and including a part with a `position` apply atomically.
+struct LogPart {
+  std::vector<Change> changes;
+  std::optional<LogPosition> position;
+};
+
+/// Consecutive entries of a log stream or a channel. One with no entries is a probe.
+struct Segment {
+  uint64_t attempt = 0;
+  uint64_t first_index = 0;
+  std::vector<Message> entries;
+};
+
+struct Receipt {
+  /// The entries before this index are safe at the receiver, so the sender forgets them.
+  uint64_t acknowledged_count = 0;
+  uint64_t received_count = 0;
+  /// The attempt of a segment that began after `received_count`.
+  std::optional<uint64_t> gap_attempt;
+};
+
+struct OpenLog {
+  uint64_t stream_id = 0;
+  uint64_t epoch = 0;
+  ProcessId follower;
+  LogPosition position;
+};
+
+struct LogOpened {
+  uint64_t stream_id = 0;
+  bool needs_snapshot = false;
+  std::vector<uint64_t> held_versions;
+};
+
+struct LogSegment {
+  uint64_t stream_id = 0;
+  Segment segment;
+};
+
+struct LogReceipt {
+  uint64_t stream_id = 0;
+  /// Empty if the follower has closed the stream.
+  std::optional<Receipt> receipt;
+};
+
+struct ChannelSegment {
+  ShardId sender = kNoShard;
+  Segment segment;
+};
+
+struct ChannelReceipt {
+  ShardId receiver = kNoShard;
+  Receipt receipt;
+};
+
+struct DiskReport {
+  uint64_t epoch = 0;
+  /// Empty if the disk has no copy of the shard.
+  std::optional<LogPosition> position;
+};
+
+using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport>;
+
+struct Envelope {
+  /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.
+  uint64_t view_number = 0;
+  /// The shard whose replica on the receiving site handles the payload.
+  ShardId shard = kNoShard;
+  Payload payload;
+};
+
+}  // namespace neap::replication

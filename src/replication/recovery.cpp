@@ -1,0 +1,62 @@
+#include "replication/recovery.h"
+
+#include "replication/shard_health.h"
+
+namespace neap::replication {
+
+Recovery::Recovery(ShardContext& context, const ReplicaStore& store)
+    : context_(context), store_(store), report_timer_(context.get_platform().loop, [this] { send_disk_report(); }) {}
+
+bool Recovery::was_primary() const { return context_.get_config().primary.site == context_.get_local_process().site; }
+
+const ProcessId& Recovery::get_predecessor() const {
+  return was_primary() ? context_.get_config().primary : context_.get_config().backup;
+}
+
+const ProcessId& Recovery::get_partner() const {
+  return was_primary() ? context_.get_config().backup : context_.get_config().primary;
+}
+
+bool Recovery::is_recovery_needed() const {
+  const ProcessId local = context_.get_local_process();
+  // In epoch 0 the shard is empty, and the placement policy assigns another primary.
+  return context_.get_config().epoch > 0 && get_predecessor().site == local.site && get_predecessor() != local &&
+         !is_process_live(context_.get_view(), get_partner());
+}
+
+void Recovery::handle_view_change() {
+  bool should_report = false;
+  if (is_recovery_needed()) {
+    if (store_.is_closed_by(get_predecessor())) {
+      context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.closed_copy_proposed");
+    } else if (context_.get_config().kind == ShardKind::kRecomputable) {
+      context_.propose_abandonment(get_predecessor());
+    } else {
+      should_report = find_live_process(context_.get_view(), get_partner().site).has_value();
+    }
+  }
+  if (!should_report) {
+    report_timer_.stop();
+  } else if (!report_timer_.is_waiting()) {
+    report_timer_.start();
+    send_disk_report();
+  }
+}
+
+void Recovery::send_disk_report() const {
+  context_.send_payload(get_partner().site, context_.get_id(), Priority::kControl,
+                        DiskReport{context_.get_config().epoch, store_.get_position()});
+}
+
+void Recovery::handle_disk_report(const ProcessId& sender, const DiskReport& report) {
+  if (!is_recovery_needed() || report.epoch != context_.get_config().epoch || sender.site != get_partner().site) {
+    return;
+  }
+  // If neither disk has a copy, both are old, and the shard stays unavailable rather than appear empty.
+  const std::optional<LogPosition>& position = store_.get_position();
+  if (position && (position > report.position || (position == report.position && was_primary()))) {
+    context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.newer_disk_proposed");
+  }
+}
+
+}  // namespace neap::replication

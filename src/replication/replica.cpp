@@ -1,0 +1,125 @@
+#include "replication/replica.h"
+
+#include "base/assert.h"
+#include "replication/shard_health.h"
+
+namespace neap::replication {
+
+bool is_site_assigned(const ShardConfig& config, SiteId site) {
+  return site == config.primary.site || site == config.backup.site || site == config.target_primary ||
+         site == config.target_backup;
+}
+
+Replica::Replica(SiteContext& site, ShardId shard, StateMachineFactory& factory)
+    : factory_(factory),
+      context_(site, shard),
+      store_(site.platform.storage, shard, [this] { handle_disk_synced(); }),
+      recovery_(context_, store_) {}
+
+void Replica::handle_view_change(const ViewChange& change) {
+  const View& view = context_.get_view();
+  const ShardConfig& config = view.shards.at(context_.get_id());
+  const ProcessId local = context_.get_local_process();
+  const bool is_new_epoch = config.epoch != context_.get_config().epoch;
+  context_.set_config(config);
+  store_.set_durable(config.kind != ShardKind::kRecomputable);
+
+  if (receiver_ && receiver_->get_primary() != config.primary) {
+    receiver_.reset();
+  }
+  if (config.primary == local || config.backup == local) {
+    if (config.epoch == 0) {
+      store_.apply_batch({}, {});
+    } else {
+      NEAP_ASSERT(store_.get_position().has_value());
+      store_.clear_closed_marks();
+    }
+    promised_epoch_ = config.epoch;
+  }
+  update_primary_role(change, is_new_epoch);
+
+  if (config.backup == local && !is_process_live(view, config.primary) && is_process_live(view, local)) {
+    context_.propose_replicas(local, config.primary, "replication.failover_proposed");
+  } else if (is_surplus() && !is_obsolete()) {
+    context_.propose_same_replicas();
+  }
+  recovery_.handle_view_change();
+}
+
+void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
+  if (context_.get_config().primary != context_.get_local_process()) {
+    primary_.reset();
+    return;
+  }
+  if (!primary_ || (is_new_epoch && primary_->is_stopped())) {
+    primary_ = std::make_unique<Primary>(context_, store_, factory_);
+  }
+  primary_->handle_view_change(change);
+}
+
+bool Replica::is_surplus() const {
+  const ShardConfig& config = context_.get_config();
+  return !is_site_assigned(config, context_.get_local_process().site) &&
+         !get_shard_health(context_.get_view(), config).is_under_replicated;
+}
+
+bool Replica::is_obsolete() const { return is_surplus() && promised_epoch_ != context_.get_config().epoch; }
+
+void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
+  if (const auto* request = std::get_if<OpenLog>(&payload)) {
+    handle_open_request(sender, *request);
+  } else if (const auto* segment = std::get_if<LogSegment>(&payload)) {
+    handle_log_segment(sender, *segment);
+  } else if (const auto* report = std::get_if<DiskReport>(&payload)) {
+    recovery_.handle_disk_report(sender, *report);
+  } else if (primary_) {
+    primary_->handle_payload(sender, payload);
+  }
+}
+
+void Replica::handle_open_request(const ProcessId& sender, const OpenLog& request) {
+  const ShardConfig& config = context_.get_config();
+  if (sender != config.primary || request.epoch != config.epoch || request.follower != context_.get_local_process() ||
+      (receiver_ && request.stream_id < receiver_->get_stream_id())) {
+    return;
+  }
+  if (!receiver_ || request.stream_id > receiver_->get_stream_id()) {
+    receiver_ = std::make_unique<LogReceiver>(context_, store_, sender, request);
+  }
+  promised_epoch_ = config.epoch;
+  receiver_->send_opened();
+}
+
+void Replica::handle_log_segment(const ProcessId& sender, const LogSegment& segment) {
+  if (receiver_ && receiver_->get_primary() == sender && receiver_->get_stream_id() == segment.stream_id) {
+    receiver_->handle_segment(segment.segment);
+  } else {
+    context_.send_payload(sender.site, context_.get_id(), Priority::kControl, LogReceipt{segment.stream_id, {}});
+  }
+}
+
+void Replica::handle_disk_synced() {
+  if (receiver_) {
+    receiver_->acknowledge_synced_entries();
+  } else if (primary_) {
+    primary_->advance_pipeline();
+  }
+}
+
+void Replica::handle_interruption(SiteId peer) {
+  if (primary_) {
+    primary_->handle_interruption(peer);
+  }
+}
+
+void Replica::close() {
+  if (primary_) {
+    primary_->stop_state_machine();
+  }
+  // Without a promise no configuration can name this process, and the disk is as it was loaded.
+  if (promised_epoch_) {
+    store_.close(context_.get_local_process());
+  }
+}
+
+}  // namespace neap::replication

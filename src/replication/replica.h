@@ -1,0 +1,53 @@
+// One site's part in one shard: it maps the shard's entry in the view to a role.
+//
+// Invariant: each process that a configuration names holds, for as long as it lives, a copy that includes every saved
+// batch. So either of them may become primary at any time, and a backup that sees its primary fail proposes the swap.
+// A candidate can be named by a proposal in flight, so it keeps its copy until the epoch of its stream has passed.
+#pragma once
+
+#include "replication/log_receiver.h"
+#include "replication/primary.h"
+#include "replication/recovery.h"
+
+namespace neap::replication {
+
+/// Returns whether `site` has a replica of the shard or is one of its targets.
+bool is_site_assigned(const ShardConfig& config, SiteId site);
+
+class Replica {
+ public:
+  Replica(SiteContext& site, ShardId shard, StateMachineFactory& factory);
+
+  ReplicaStore& get_store() { return store_; }
+  const ReplicaStore& get_store() const { return store_; }
+  bool has_state_machine() const { return primary_ && !primary_->is_stopped(); }
+
+  /// Takes the role that the view assigns. It must precede all other events, and the view must have the shard.
+  void handle_view_change(const ViewChange& change);
+  /// Returns whether the site has no role, and no proposal in flight can give it one.
+  bool is_obsolete() const;
+
+  void handle_payload(const ProcessId& sender, const Payload& payload);
+  void handle_interruption(SiteId peer);
+  /// Ends every role and writes the copy to disk. The replica must be destroyed afterwards.
+  void close();
+
+ private:
+  void update_primary_role(const ViewChange& change, bool is_new_epoch);
+  /// Returns whether other live sites hold both replicas, and this site is no target.
+  bool is_surplus() const;
+  void handle_open_request(const ProcessId& sender, const OpenLog& request);
+  void handle_log_segment(const ProcessId& sender, const LogSegment& segment);
+  void handle_disk_synced();
+
+  StateMachineFactory& factory_;
+  ShardContext context_;
+  ReplicaStore store_;
+  Recovery recovery_;
+  /// The last epoch in which a proposal may have named this process.
+  std::optional<uint64_t> promised_epoch_;
+  std::unique_ptr<LogReceiver> receiver_;
+  std::unique_ptr<Primary> primary_;
+};
+
+}  // namespace neap::replication

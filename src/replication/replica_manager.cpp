@@ -1,0 +1,197 @@
+#include "replication/replica_manager.h"
+
+#include <map>
+
+#include "base/codec.h"
+#include "replication/replica.h"
+
+namespace neap {
+
+using replication::ChannelSegment;
+using replication::Envelope;
+using replication::Replica;
+
+class ReplicaManager::Implementation {
+ public:
+  Implementation(Platform& platform, Membership& membership, Messenger& messenger, StateMachineFactory& factory)
+      // Stream ids start at a random value, so that a receipt for an earlier process of this site matches no stream.
+      : site_{platform, membership, messenger, {}, platform.loop.generate_random() / 2},
+        factory_(factory),
+        life_cycle_timer_(platform.loop),
+        view_timer_(platform.loop) {
+    replication::ReplicaStore::load_stores(platform.storage,
+                                           [this](ShardId shard) -> auto& { return add_replica(shard).get_store(); });
+    membership.add_view_handler([this](const ViewChange& change) { handle_view_change(change); });
+    messenger.set_message_handler(Service::kReplication, [this](const ProcessId& sender, const Message& message) {
+      route_message({sender, decode<Envelope>(message), message.get_byte_count()});
+    });
+    messenger.add_interruption_handler([this](SiteId peer) {
+      for (auto& [shard, replica] : replicas_) {
+        replica.handle_interruption(peer);
+      }
+    });
+    life_cycle_timer_.start(Duration::zero(), [this] { handle_view_change({}); });
+  }
+
+  void close(Callback on_closed) {
+    life_cycle_timer_.start(Duration::zero(), [this, on_closed = std::move(on_closed)]() mutable {
+      state_ = State::kClosed;
+      for (auto& [shard, replica] : replicas_) {
+        replica.close();
+      }
+      replicas_.clear();
+      site_.platform.storage.write_batch({}, std::move(on_closed));
+      site_.platform.reach_fault_point("replication.closing");
+    });
+  }
+
+  ReplicationCounters get_counters() const {
+    ReplicationCounters counters = site_.counters;
+    for (const auto& [shard, replica] : replicas_) {
+      counters.primary_count += replica.has_state_machine() ? 1 : 0;
+      counters.replica_count += replica.get_store().get_position() ? 1 : 0;
+      counters.held_bytes += replica.get_store().get_byte_count();
+    }
+    return counters;
+  }
+
+  void scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {
+    if (const auto entry = replicas_.find(shard); entry != replicas_.end()) {
+      entry->second.get_store().scan_prefix(prefix, visitor);
+    }
+  }
+
+ private:
+  /// A view that has admitted this process is newer than every view that an earlier process of the site acted on.
+  enum class State : uint8_t { kAwaitingAdmission, kRunning, kClosed };
+
+  struct IncomingMessage {
+    ProcessId sender;
+    Envelope envelope;
+    size_t byte_count = 0;
+  };
+
+  /// Further early messages are dropped, and resent after their sender's timeout.
+  static constexpr size_t kMaxDeferredBytes = size_t{16} << 20;
+  /// How long a view that a peer already has may take to arrive before it is requested.
+  static constexpr Duration kViewTimeout = std::chrono::milliseconds(20);
+
+  Replica& add_replica(ShardId shard) { return replicas_.try_emplace(shard, site_, shard, factory_).first->second; }
+
+  void add_replica_if_assigned(ShardId shard, const ShardConfig& config) {
+    if (replication::is_site_assigned(config, site_.membership.get_local_process().site)) {
+      add_replica(shard);
+    }
+  }
+
+  void handle_view_change(const ViewChange& change) {
+    const View& view = site_.membership.get_view();
+    const ProcessId local = site_.membership.get_local_process();
+    if (state_ == State::kAwaitingAdmission && view.sites.contains(local.site) &&
+        view.sites.at(local.site).process == local) {
+      state_ = State::kRunning;
+      for (const auto& [shard, config] : view.shards) {
+        add_replica_if_assigned(shard, config);
+      }
+    }
+    if (state_ != State::kRunning) {
+      return;
+    }
+    for (const ShardId shard : change.shards) {
+      if (const auto entry = view.shards.find(shard); entry != view.shards.end()) {
+        add_replica_if_assigned(shard, entry->second);
+      }
+    }
+    update_replicas(change);
+    deferred_bytes_ = 0;
+    view_timer_.cancel();
+    for (IncomingMessage& message : std::exchange(deferred_messages_, {})) {
+      route_message(std::move(message));
+    }
+  }
+
+  void update_replicas(const ViewChange& change) {
+    const View& view = site_.membership.get_view();
+    for (auto entry = replicas_.begin(); entry != replicas_.end();) {
+      auto& [shard, replica] = *entry;
+      const bool is_lost = view.is_shard_lost(shard);
+      if (!is_lost) {
+        replica.handle_view_change(change);
+      }
+      if (is_lost || replica.is_obsolete()) {
+        replica.get_store().erase_from_disk();
+        entry = replicas_.erase(entry);
+        site_.platform.reach_fault_point("replication.copy_discarded");
+      } else {
+        ++entry;
+      }
+    }
+  }
+
+  void route_message(IncomingMessage message) {
+    if (state_ == State::kClosed) {
+      return;
+    }
+    const auto entry = replicas_.find(message.envelope.shard);
+    Replica* replica = entry != replicas_.end() ? &entry->second : nullptr;
+    if (state_ == State::kAwaitingAdmission || needs_newer_view(message.envelope, replica)) {
+      defer_message(std::move(message));
+    } else if (replica != nullptr) {
+      replica->handle_payload(message.sender, message.envelope.payload);
+    }
+  }
+
+  /// Established streams and channels never wait for a view, so views that spread unevenly do not delay commits.
+  bool needs_newer_view(const Envelope& envelope, const Replica* replica) const {
+    const View& view = site_.membership.get_view();
+    if (envelope.view_number <= view.number) {
+      return false;
+    }
+    if (const auto* segment = std::get_if<ChannelSegment>(&envelope.payload)) {
+      return replica == nullptr || !replica->has_state_machine() || segment->sender >= view.next_shard_id;
+    }
+    return std::holds_alternative<replication::OpenLog>(envelope.payload) ||
+           std::holds_alternative<replication::DiskReport>(envelope.payload);
+  }
+
+  void defer_message(IncomingMessage message) {
+    if (deferred_bytes_ >= kMaxDeferredBytes) {
+      return;
+    }
+    deferred_bytes_ += sizeof message + message.byte_count;
+    deferred_messages_.push_back(std::move(message));
+    site_.platform.reach_fault_point("replication.message_deferred");
+    if (state_ == State::kRunning && !view_timer_.is_pending() && !is_synchronizing_) {
+      view_timer_.start(kViewTimeout, [this] {
+        is_synchronizing_ = true;
+        site_.membership.synchronize_view([this] { is_synchronizing_ = false; });
+      });
+    }
+  }
+
+  replication::SiteContext site_;
+  StateMachineFactory& factory_;
+  State state_ = State::kAwaitingAdmission;
+  Timer life_cycle_timer_;
+  Timer view_timer_;
+  bool is_synchronizing_ = false;
+  std::vector<IncomingMessage> deferred_messages_;
+  size_t deferred_bytes_ = 0;
+  std::map<ShardId, Replica> replicas_;
+};
+
+ReplicaManager::ReplicaManager(Platform& platform, Membership& membership, Messenger& messenger,
+                               StateMachineFactory& factory)
+    : implementation_(std::make_unique<Implementation>(platform, membership, messenger, factory)) {}
+
+ReplicaManager::~ReplicaManager() = default;
+
+void ReplicaManager::close(Callback on_closed) { implementation_->close(std::move(on_closed)); }
+
+ReplicationCounters ReplicaManager::get_counters() const { return implementation_->get_counters(); }
+
+void ReplicaManager::scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {
+  implementation_->scan_records(shard, prefix, visitor);
+}
+
+}  // namespace neap

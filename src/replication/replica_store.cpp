@@ -1,0 +1,160 @@
+#include "replication/replica_store.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "replication/record_key.h"
+
+namespace neap::replication {
+namespace {
+
+// A disk key is kDiskPrefix, the shard id and one of the tags. kRecordTag is followed by the record's key.
+constexpr std::string_view kDiskPrefix = "replica/";
+constexpr char kClosedTag = 'c';
+constexpr char kPositionTag = 'p';
+constexpr char kRecordTag = 'r';
+static_assert(kDiskPrefix.size() + sizeof(ShardId) + 1 + kMaxRecordKeyBytes <= kMaxKeyBytes);
+
+int64_t count_bytes(const VersionedRecords::value_type& entry) {
+  return static_cast<int64_t>(entry.first.size() + entry.second.value.get_byte_count());
+}
+
+}  // namespace
+
+int64_t apply_change(VersionedRecords& records, Change change) {
+  auto& [kind, key, value] = change.mutation;
+  int64_t removed_bytes = 0;
+  if (kind == Mutation::Kind::kPut) {
+    const auto [entry, is_new] = records.try_emplace(std::move(key));
+    removed_bytes = is_new ? 0 : count_bytes(*entry);
+    entry->second = {change.version, std::move(value)};
+    return count_bytes(*entry) - removed_bytes;
+  }
+  auto entry = records.lower_bound(key);
+  while (entry != records.end() &&
+         (kind == Mutation::Kind::kErase ? entry->first == key : entry->first.starts_with(key))) {
+    removed_bytes += count_bytes(*entry);
+    entry = records.erase(entry);
+  }
+  return -removed_bytes;
+}
+
+void ReplicaStore::load_stores(Storage& storage, const std::function<ReplicaStore&(ShardId shard)>& get_store) {
+  storage.scan_prefix(kDiskPrefix, [&](std::string_view key, const Message& value) {
+    key.remove_prefix(kDiskPrefix.size());
+    get_store(parse_key_number<ShardId>(key)).load_record(key.substr(sizeof(ShardId)), value);
+  });
+}
+
+ReplicaStore::ReplicaStore(Storage& storage, ShardId shard, Callback on_synced)
+    : storage_(storage),
+      key_prefix_(make_key(kDiskPrefix, shard)),
+      on_synced_(std::make_shared<Callback>(std::move(on_synced))) {}
+
+void ReplicaStore::load_record(std::string_view key, const Message& value) {
+  if (key.starts_with(kClosedTag)) {
+    closed_by_ = decode<std::vector<ProcessId>>(value);
+  } else if (key.starts_with(kPositionTag)) {
+    position_ = decode<std::optional<LogPosition>>(value);
+  } else {
+    byte_count_ += count_bytes(*records_.emplace_hint(records_.end(), key.substr(1), decode<Record>(value)));
+  }
+}
+
+void ReplicaStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const {
+  for (auto entry = records_.lower_bound(prefix); entry != records_.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    visitor(std::string_view(entry->first).substr(prefix.size()), entry->second.value);
+  }
+}
+
+void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& position) {
+  if (position == position_) {
+    NEAP_ASSERT(changes.empty());
+    return;
+  }
+  position_ = position;
+  if (is_durable_) {
+    std::vector<Mutation> mutations;
+    mutations.reserve(changes.size() + 1);
+    for (const auto& [mutation, version, is_retained] : changes) {
+      mutations.push_back(mutation.kind == Mutation::Kind::kPut
+                              ? make_record_mutation(mutation.key, {version, mutation.value})
+                              : Mutation{mutation.kind, key_prefix_ + kRecordTag + mutation.key});
+    }
+    write_with_position(std::move(mutations));
+  }
+  for (Change& change : changes) {
+    byte_count_ += apply_change(records_, std::move(change));
+  }
+}
+
+void ReplicaStore::install_snapshot(VersionedRecords records, const LogPosition& position) {
+  std::vector<Change> changes;
+  for (const auto& [key, record] : records_) {
+    if (!records.contains(key)) {
+      changes.push_back({{Mutation::Kind::kErase, key}});
+    }
+  }
+  for (auto& [key, record] : records) {
+    const auto held = records_.find(key);
+    if (held == records_.end() || held->second.version != record.version) {
+      changes.push_back({{Mutation::Kind::kPut, key, std::move(record.value)}, record.version});
+    }
+  }
+  apply_batch(std::move(changes), position);
+}
+
+void ReplicaStore::erase_from_disk() {
+  if (position_ && (is_durable_ || !closed_by_.empty())) {
+    write_mutations({{Mutation::Kind::kErasePrefix, key_prefix_}});
+  }
+}
+
+void ReplicaStore::close(const ProcessId& process) {
+  if (!position_) {
+    return;
+  }
+  std::vector<Mutation> mutations;
+  if (!is_durable_) {
+    mutations.push_back({Mutation::Kind::kErasePrefix, key_prefix_});
+    for (const auto& [key, record] : records_) {
+      mutations.push_back(make_record_mutation(key, record));
+    }
+  }
+  closed_by_.push_back(process);
+  mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kClosedTag, encode(closed_by_)});
+  write_with_position(std::move(mutations));
+}
+
+bool ReplicaStore::is_closed_by(const ProcessId& process) const {
+  return std::ranges::find(closed_by_, process) != closed_by_.end();
+}
+
+void ReplicaStore::clear_closed_marks() {
+  if (!closed_by_.empty()) {
+    closed_by_.clear();
+    // No acknowledgement waits for this write: a mark that outlives its purpose is never matched.
+    storage_.write_batch({{Mutation::Kind::kErasePrefix, is_durable_ ? key_prefix_ + kClosedTag : key_prefix_}}, [] {});
+  }
+}
+
+Mutation ReplicaStore::make_record_mutation(std::string_view key, const Record& record) const {
+  return {Mutation::Kind::kPut, (key_prefix_ + kRecordTag).append(key), encode(record)};
+}
+
+void ReplicaStore::write_with_position(std::vector<Mutation> mutations) {
+  mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kPositionTag, encode(position_)});
+  write_mutations(std::move(mutations));
+}
+
+void ReplicaStore::write_mutations(std::vector<Mutation> mutations) {
+  storage_.write_batch(std::move(mutations), [this, count = ++write_count_, handle = std::weak_ptr(on_synced_)] {
+    if (const auto on_synced = handle.lock()) {
+      synced_count_ = count;
+      (*on_synced)();
+    }
+  });
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,78 @@
+// One site's copy of a shard, in memory and on disk.
+//
+// The copy is always the state after some batch: a batch or a snapshot replaces it in one step, in memory and in one
+// disk transaction. A durable copy is written through. A recomputable one reaches the disk only when it is closed.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/protocol.h"
+#include "replication/shard.h"
+
+namespace neap::replication {
+
+struct Record {
+  uint64_t version = 0;
+  Message value;
+};
+
+using VersionedRecords = absl::btree_map<std::string, Record, std::less<>>;
+
+/// Applies `change`, which has its value, and returns by how many bytes of keys and values `records` grew.
+int64_t apply_change(VersionedRecords& records, Change change);
+
+class ReplicaStore {
+ public:
+  /// Passes each shard's disk records to the store that `get_store` returns for it.
+  static void load_stores(Storage& storage, const std::function<ReplicaStore&(ShardId shard)>& get_store);
+
+  /// `on_synced` runs whenever get_synced_count() has grown.
+  ReplicaStore(Storage& storage, ShardId shard, Callback on_synced);
+
+  /// Selects whether changes are written through to the disk.
+  void set_durable(bool is_durable) { is_durable_ = is_durable; }
+
+  /// Is empty while the site has no copy.
+  const std::optional<LogPosition>& get_position() const { return position_; }
+  const VersionedRecords& get_records() const { return records_; }
+  uint64_t get_byte_count() const { return static_cast<uint64_t>(byte_count_); }
+  /// Calls `visitor` with the rest of the key and the value of each record under `prefix`, in key order.
+  void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const;
+
+  void apply_batch(std::vector<Change> changes, const LogPosition& position);
+  /// Replaces the copy. Only the records that differ are written.
+  void install_snapshot(VersionedRecords records, const LogPosition& position);
+  /// Erases the copy from the disk. The store must be destroyed afterwards.
+  void erase_from_disk();
+
+  /// Writes the copy with a mark that it includes every batch that `process` acknowledged, or ever will.
+  void close(const ProcessId& process);
+  bool is_closed_by(const ProcessId& process) const;
+  /// Forgets the marks, once the view names the local process and so never again an earlier one.
+  void clear_closed_marks();
+
+  /// The present state would survive a power loss once get_synced_count() reaches the present get_write_count().
+  uint64_t get_write_count() const { return write_count_; }
+  uint64_t get_synced_count() const { return synced_count_; }
+
+ private:
+  void load_record(std::string_view key, const Message& value);
+  Mutation make_record_mutation(std::string_view key, const Record& record) const;
+  void write_mutations(std::vector<Mutation> mutations);
+  void write_with_position(std::vector<Mutation> mutations);
+
+  Storage& storage_;
+  std::string key_prefix_;
+  /// Shared with pending writes, which may outlive the store.
+  std::shared_ptr<Callback> on_synced_;
+  bool is_durable_ = false;
+  std::optional<LogPosition> position_;
+  VersionedRecords records_;
+  int64_t byte_count_ = 0;
+  std::vector<ProcessId> closed_by_;
+  uint64_t write_count_ = 0;
+  uint64_t synced_count_ = 0;
+};
+
+}  // namespace neap::replication

@@ -1,0 +1,30 @@
+#include "replication/shard_context.h"
+
+#include "base/codec.h"
+
+namespace neap::replication {
+
+void ShardContext::send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
+  site_.messenger.send_message(receiver, Service::kReplication, priority,
+                               encode(Envelope{get_view().number, shard, std::move(payload)}));
+}
+
+void ShardContext::propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point) {
+  propose_once(ReconfigureShard{id_, config_.epoch, primary, backup}, fault_point);
+}
+
+void ShardContext::propose_abandonment(const ProcessId& replica) {
+  propose_once(AbandonReplica{id_, config_.epoch, replica}, "replication.abandonment_proposed");
+}
+
+void ShardContext::propose_once(ShardProposal proposal, std::string_view fault_point) {
+  if (proposal_epoch_ == config_.epoch) {
+    return;
+  }
+  proposal_epoch_ = config_.epoch;
+  site_.platform.logger.debug("{} shard={} epoch={}", fault_point, id_, config_.epoch);
+  site_.membership.propose_change(proposal);
+  site_.platform.reach_fault_point(fault_point);
+}
+
+}  // namespace neap::replication

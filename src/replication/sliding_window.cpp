@@ -1,0 +1,93 @@
+#include "replication/sliding_window.h"
+
+#include <algorithm>
+
+namespace neap::replication {
+
+SendWindow::SendWindow(const ShardContext& context, uint64_t first_index, Transmitter transmit)
+    : context_(context),
+      transmit_(std::move(transmit)),
+      first_index_(first_index),
+      next_index_(first_index),
+      retry_timer_(context.get_platform().loop, [this] { send_probe(); }) {}
+
+void SendWindow::append_entry(Message entry) {
+  queued_bytes_ += entry.get_byte_count();
+  entries_.push_back(std::move(entry));
+}
+
+void SendWindow::send_entries() {
+  while (next_index_ < get_appended_count() && in_flight_bytes_ < kWindowBytes) {
+    Segment segment{attempt_, next_index_, {}};
+    const size_t limit_bytes = in_flight_bytes_ + kEntryBytes;
+    while (next_index_ < get_appended_count() && in_flight_bytes_ < limit_bytes) {
+      segment.entries.push_back(entries_[next_index_++ - first_index_]);
+      in_flight_bytes_ += segment.entries.back().get_byte_count();
+    }
+    transmit_(std::move(segment));
+    retry_timer_.start();
+  }
+}
+
+void SendWindow::handle_receipt(const Receipt& receipt) {
+  // The count can exceed what this sender has sent, if an earlier primary sent the same entries.
+  for (; first_index_ < receipt.acknowledged_count && !entries_.empty(); ++first_index_) {
+    const size_t entry_bytes = entries_.front().get_byte_count();
+    queued_bytes_ -= entry_bytes;
+    in_flight_bytes_ -= first_index_ < next_index_ ? entry_bytes : 0;
+    entries_.pop_front();
+    retry_timer_.record_progress();
+  }
+  next_index_ = std::max(next_index_, first_index_);
+  if (receipt.gap_attempt == attempt_) {
+    rewind_to(receipt.received_count);
+  }
+  if (entries_.empty()) {
+    retry_timer_.stop();
+  }
+  send_entries();
+}
+
+void SendWindow::resend_entries() {
+  rewind_to(first_index_);
+  send_entries();
+}
+
+void SendWindow::send_probe() {
+  if (next_index_ > first_index_) {
+    transmit_({attempt_, next_index_, {}});
+  }
+}
+
+void SendWindow::rewind_to(uint64_t index) {
+  index = std::max(index, first_index_);
+  if (index >= next_index_) {
+    return;
+  }
+  while (next_index_ > index) {
+    in_flight_bytes_ -= entries_[--next_index_ - first_index_].get_byte_count();
+  }
+  ++attempt_;
+  retry_timer_.record_progress();
+  ++context_.get_counters().retransmission_count;
+  context_.get_platform().reach_fault_point("replication.entries_resent");
+}
+
+std::span<const Message> ReceiveWindow::accept_entries(const Segment& segment) {
+  if (segment.first_index > received_count || received_count - segment.first_index >= segment.entries.size()) {
+    return {};
+  }
+  const auto entries = std::span(segment.entries).subspan(received_count - segment.first_index);
+  received_count += entries.size();
+  return entries;
+}
+
+Receipt ReceiveWindow::answer_segment(const Segment& segment) const {
+  Receipt receipt = make_receipt();
+  if (segment.first_index > received_count) {
+    receipt.gap_attempt = segment.attempt;
+  }
+  return receipt;
+}
+
+}  // namespace neap::replication
