@@ -111,7 +111,7 @@ void LogSender::handle_receipt(const std::optional<Receipt>& receipt) {
 
 void LogSender::handle_epoch_change() {
   if (open_timer_.is_waiting()) {
-    send_open_request();
+    open_stream();
   }
 }
 

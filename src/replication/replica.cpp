@@ -34,6 +34,8 @@ void Replica::handle_view_change(const ViewChange& change) {
       NEAP_ASSERT(store_.get_position().has_value());
       store_.clear_closed_marks();
     }
+  }
+  if (config.primary.site == local.site || config.backup.site == local.site) {
     promised_epoch_ = config.epoch;
   }
   update_primary_role(change, is_new_epoch);
