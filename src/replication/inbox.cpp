@@ -20,7 +20,6 @@ Inbox::Inbox(const ShardContext& context, const ReplicaStore& store) : context_(
   });
 }
 
-// NOLINTNEXTLINE(bugprone-exception-escape): terminating is the contract.
 void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) noexcept {
   if (context_.get_view().is_shard_lost(segment.sender)) {
     return;

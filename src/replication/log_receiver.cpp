@@ -35,7 +35,6 @@ void LogReceiver::send_opened() const {
   context_.get_platform().reach_fault_point("replication.log_opened");
 }
 
-// NOLINTNEXTLINE(bugprone-exception-escape): terminating is the contract.
 void LogReceiver::handle_segment(const Segment& segment) noexcept {
   const auto entries = window_.accept_entries(segment);
   if (entries.empty()) {
