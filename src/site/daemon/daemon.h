@@ -12,17 +12,16 @@ namespace neap {
 struct DaemonOptions {
   std::string listen_address;  ///< "host:port".
   /// The "host:port" at which others reach this site. If empty, `listen_address`; a wildcard host is replaced by the
-  /// address of one of this machine's interfaces.
+  /// machine's host name.
   std::string advertise_address;
   std::filesystem::path data_directory;  ///< Created if absent. An empty one makes a new site.
   std::filesystem::path key_file;
   std::vector<std::string> join_addresses;  ///< May include the site's own address.
   std::optional<uint32_t> worker_count;     ///< By default, one for each available core. With 0 it only stores data.
-  uint64_t memory_limit_bytes = 0;          ///< 0 means no limit.
   std::string zone;
   bool is_always_on = false;
   double link_mbit = 0;            ///< Shapes the site's bandwidth; 0 means no limit.
-  double link_rtt_ms = 0;          ///< Added to the round trip between two sites with this setting.
+  double link_rtt_ms = 0;          ///< Emulated round trip of the site's connections.
   std::string log_level = "info";  ///< trace, debug, info, warn, error or off. The log goes to stderr.
 };
 

@@ -1,0 +1,85 @@
+// The retry core of a client. It has no threads and no I/O of its own, so it also runs in the simulator.
+//
+// A call is queued, then open on the selected site; it is queued again when the selection changes or the site refuses
+// it. It ends with the first answer or at its deadline. Invariants:
+// - A write gets its WriteId when it is first sent and keeps it, so that the cluster applies it once.
+// - At most one write for each name has been sent and has not ended.
+// - A call ends as kOutcomeUnknown only if it changes state and a copy of it was sent and not refused.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/site_selector.h"
+
+namespace neap {
+
+struct SessionOptions {
+  std::vector<Address> seed_addresses;  ///< Not empty.
+  /// Whether the session may fail over to members that are not among the seeds.
+  bool is_discovery_enabled = true;
+};
+
+class ClientSession {
+ public:
+  using ReplyHandler = absl::AnyInvocable<void(client_protocol::Reply)>;
+
+  /// Takes over Port::kClient of `network`, which must call no handler once the session is destroyed.
+  ClientSession(EventLoop& loop, Network& network, const SessionOptions& options);
+
+  /// Calls `on_reply` once, never inside this call. The session fills in the WriteId of a write. There is no bound on
+  /// the calls that wait here: each belongs to a caller that waits for it.
+  void send_request(client_protocol::Request request, Duration timeout, ReplyHandler on_reply);
+  /// Ends all calls with `code`, or with kOutcomeUnknown where that applies.
+  void fail_calls(ClientError::Code code, const std::string& reason);
+
+  const SiteSelector& get_selector() const { return selector_; }
+
+ private:
+  using CallId = client_protocol::CallId;
+
+  struct PendingCall {
+    client_protocol::Request request;
+    ReplyHandler on_reply;
+    TimePoint start_time;
+    Duration timeout;
+    size_t open_bytes = 0;  ///< The size of the message, while the call is open on the selected site.
+    uint32_t unrefused_copy_count = 0;
+    std::optional<std::string> locked_name;
+    std::string stall_reason;
+  };
+
+  void handle_message(const Address& sender, const Message& message);
+  void handle_pong(const Address& sender, const client_protocol::Pong& pong);
+  void handle_answer(const Address& sender, client_protocol::Answer answer);
+  void handle_refusal(const Address& sender, const client_protocol::Refusal& refusal);
+  void handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
+  void handle_tick();
+  void fail_calls_if_rejected();
+
+  void send_queued_calls();
+  bool is_sendable(const PendingCall& call) const;
+  /// Returns false if `call` is a write that must wait for another write to the same name.
+  bool assign_write_id(PendingCall& call);
+  void requeue_call(CallId id, PendingCall& call);
+  /// Also releases them on `previous_site`, unless that is empty.
+  void requeue_open_calls(const Address& previous_site);
+  void send_release(const Address& site, CallId id);
+  void fail_call(CallId id, ClientError::Code code, const std::string& reason);
+  void finish_call(CallId id, client_protocol::Reply reply);
+
+  EventLoop& loop_;
+  Network& network_;
+  bool is_discovery_enabled_;
+  SiteSelector selector_;
+  Timer tick_timer_;
+  Uid client_id_;
+  uint64_t last_sequence_number_ = 0;
+  CallId last_call_id_ = 0;
+  std::map<CallId, PendingCall> calls_;
+  std::set<CallId> queued_calls_;  ///< All other calls are open on the selected site.
+  size_t open_bytes_ = 0;
+  std::set<std::string> locked_names_;
+};
+
+}  // namespace neap

@@ -1,0 +1,69 @@
+// The site's end of client/client_protocol.h.
+#pragma once
+
+#include "client/client_protocol.h"
+#include "dataflow/engine.h"
+#include "site/status_service.h"
+
+namespace neap {
+
+/// What the client service needs of the site's life cycle.
+class SiteLifeCycle {
+ public:
+  virtual ~SiteLifeCycle() = default;
+
+  virtual bool is_member() const = 0;
+  virtual bool is_leaving() const = 0;
+  /// Returns what the join or the leave waits for, or an empty string.
+  virtual std::string describe_wait() const = 0;
+  /// Starts a graceful leave, unless one has begun.
+  virtual void begin_leave() = 0;
+};
+
+class ClientService {
+ public:
+  /// Takes over Port::kClient. All arguments must outlive the service, and call no handler once it is destroyed.
+  ClientService(Platform& platform, Membership& membership, Engine& engine, StatusService& status_service,
+                SiteLifeCycle& life_cycle);
+
+  /// Counts the calls of all clients.
+  size_t get_open_call_count() const;
+
+ private:
+  using CallId = client_protocol::CallId;
+
+  struct OpenCall {
+    std::optional<Engine::RequestId> engine_request;
+    std::optional<StatusService::RequestId> status_request;
+    size_t unreleased_bytes = 0;
+  };
+
+  struct Connection {
+    std::map<CallId, OpenCall> calls;
+    std::map<CallId, Message> unsent_answers;  ///< Large answers to open calls.
+    size_t unreleased_bytes = 0;
+  };
+
+  void handle_message(const Address& client, const Message& message);
+  void handle_ping(const Address& client, const client_protocol::Ping& ping);
+  void handle_call(const Address& client, client_protocol::Call call);
+  void handle_release(const Address& client, CallId id);
+  void handle_disconnect(const Address& client);
+
+  std::string describe_join() const;
+  client_protocol::Reply leave_cluster(const client_protocol::LeaveCluster& request);
+  OpenCall* find_call(const Address& client, CallId id);
+  void cancel_work(const OpenCall& call);
+  void answer_call(const Address& client, CallId id, client_protocol::Reply reply);
+  void send_large_answers(const Address& client, Connection& connection);
+  void send_to_client(const Address& client, const client_protocol::SiteMessage& message);
+
+  Platform& platform_;
+  Membership& membership_;
+  Engine& engine_;
+  StatusService& status_service_;
+  SiteLifeCycle& life_cycle_;
+  std::map<Address, Connection> connections_;
+};
+
+}  // namespace neap

@@ -1,0 +1,58 @@
+// Gathers a report from many sites over Service::kStatus.
+//
+// A Query names the sites for which its receiver is responsible. The receiver divides them among up to kFanOut of them,
+// with half of its own timeout, and returns one Response when all have answered or the timeout passes. Nothing is
+// resent: the sites below a dead one are missing from the result.
+#pragma once
+
+#include <set>
+
+#include "dataflow/engine_counters.h"
+#include "membership/messenger.h"
+#include "platform/event_loop.h"
+#include "replication/replication_counters.h"
+
+namespace neap {
+
+struct SiteReport {
+  ProcessId process;
+  EngineCounters engine;
+  ReplicationCounters replication;
+};
+
+using SiteReports = std::map<SiteId, SiteReport>;
+
+class ReportCollector {
+ public:
+  /// Two levels reach 1,056 other sites.
+  static constexpr size_t kFanOut = 32;
+
+  using ReportSource = std::function<SiteReport()>;
+  using ResultHandler = absl::AnyInvocable<void(SiteReports)>;
+
+  ReportCollector(EventLoop& loop, Messenger& messenger, ReportSource get_local_report);
+
+  /// Calls `on_result` within `timeout`, never inside this call, with the reports of the local site and of those
+  /// `other_sites` that answered. The first kFanOut of them are asked directly.
+  void collect_reports(const std::vector<SiteId>& other_sites, Duration timeout, ResultHandler on_result);
+
+ private:
+  struct Collection {
+    explicit Collection(EventLoop& loop) : timer(loop) {}
+
+    Timer timer;
+    std::set<SiteId> awaited_children;
+    SiteReports reports;
+    ResultHandler on_result;
+  };
+
+  void handle_message(const ProcessId& sender, const Message& message);
+  void finish_collection(uint64_t id);
+
+  EventLoop& loop_;
+  Messenger& messenger_;
+  ReportSource get_local_report_;
+  std::map<uint64_t, Collection> collections_;  ///< Bounded, since each site starts one at a time.
+};
+
+}  // namespace neap

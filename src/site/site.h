@@ -1,0 +1,51 @@
+// The layers of one site, assembled on a Platform. The daemon and the simulator both run this class.
+//
+// A leave stops the workers and marks the site as leaving. It ends in one of two ways:
+// - The replicas and the vote have moved to other sites, and the view no longer needs this one.
+// - There is no successor or no quorum. The replicas are closed to disk, and the site stays an offline member.
+#pragma once
+
+#include "membership/membership_service.h"
+#include "replication/replica_manager.h"
+#include "site/client_service.h"
+
+namespace neap {
+
+class Site final : public SiteLifeCycle {
+ public:
+  /// Starts to join. `on_exit` runs once, from the event loop, when a leave has ended and the process should exit.
+  /// `platform` and `executor` must outlive the site.
+  Site(Platform& platform, Executor& executor, MembershipOptions options, Callback on_exit);
+
+  bool is_member() const override { return membership_service_.is_member(); }
+  bool is_leaving() const override { return phase_ != Phase::kRunning; }
+  std::string describe_wait() const override { return membership_service_.describe_wait(); }
+  void begin_leave() override;
+  /// Ends a leave that has begun without waiting for successors: the site stays an offline member.
+  void close_replicas();
+
+  const View& get_view() { return membership_service_.get_membership().get_view(); }
+  SiteReport get_report();
+  size_t get_open_call_count() const { return client_service_.get_open_call_count(); }
+
+ private:
+  enum class Phase : uint8_t { kRunning, kHandingOver, kClosing, kFinished };
+
+  void poll_leave();
+  void finish_leave(std::string_view outcome);
+  /// Logs what a slow join or leave waits for, until it is over.
+  void schedule_wait_log();
+
+  Platform& platform_;
+  Callback on_exit_;
+  MembershipService membership_service_;
+  std::unique_ptr<Engine> engine_;
+  ReplicaManager replica_manager_;
+  StatusService status_service_;
+  ClientService client_service_;
+  Phase phase_ = Phase::kRunning;
+  Timer leave_timer_;
+  Timer wait_log_timer_;
+};
+
+}  // namespace neap
