@@ -26,7 +26,8 @@ void Followers::update_streams() {
     // A candidate promises to keep its copy only for the epoch in which its stream was opened.
     replace_candidate(std::nullopt);
   }
-  if (candidate_state_ != CandidateState::kProposed) {
+  // In epoch 0 nothing is saved, so a proposed candidate need not stay required.
+  if (candidate_state_ != CandidateState::kProposed || config.epoch == 0) {
     const std::optional<ProcessId> selected = select_candidate();
     if (!candidate_ || candidate_->get_follower() != selected) {
       replace_candidate(selected);

@@ -18,7 +18,7 @@ void ShardContext::propose_abandonment(const ProcessId& replica) {
 }
 
 void ShardContext::propose_once(ShardProposal proposal, std::string_view fault_point) {
-  if (proposal_epoch_ == config_.epoch) {
+  if (config_.epoch > 0 && proposal_epoch_ == config_.epoch) {
     return;
   }
   proposal_epoch_ = config_.epoch;

@@ -36,7 +36,7 @@ class ShardContext {
   void send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const;
 
   /// Proposes the next configuration and reaches `fault_point`. A replica makes at most one proposal in an epoch, so
-  /// further calls do nothing until the epoch changes.
+  /// further calls do nothing until the epoch changes. Epoch 0 is exempt, because the voters may drop its proposals.
   void propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point);
   /// Proposes a new epoch with the same replicas, which voids every other proposal in flight.
   void propose_same_replicas() { propose_replicas(config_.primary, config_.backup, "replication.epoch_proposed"); }
@@ -48,7 +48,7 @@ class ShardContext {
   SiteContext& site_;
   ShardId id_;
   ShardConfig config_;
-  std::optional<uint64_t> proposal_epoch_;
+  uint64_t proposal_epoch_ = 0;
 };
 
 }  // namespace neap::replication

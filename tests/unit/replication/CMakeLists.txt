@@ -1,0 +1,1 @@
+neap_add_test(replication_test USES neap_replication neap_platform_simulation)
