@@ -52,3 +52,7 @@ def wait_until(predicate, description, timeout_s=120):
         assert time.monotonic() < deadline, f"timed out after {timeout_s} s waiting until {description}"
         time.sleep(0.05)
     return value
+
+
+def get_module_path(name):
+    return BUILD_DIRECTORY / "modules" / f"{name}.so"

@@ -1,6 +1,7 @@
 """Fixtures for tests on real site processes. NEAP_BUILD_DIR selects the build directory (default: build)."""
 
 import ctypes
+import itertools
 
 import pytest
 
@@ -23,13 +24,15 @@ def start_cluster(tmp_path):
     `site_options` go to `neap cluster up`. With `join`, the new sites join that LocalCluster.
     """
     clusters = []
+    cluster_numbers = itertools.count()
 
     def start(site_count, *site_options, join=None, program=NEAP):
         if join is not None:
             site_options += ("--join", ",".join(join.addresses), "--key-file", join.key_file)
-        clusters.append(LocalCluster(tmp_path / f"cluster-{len(clusters)}", site_options, program))
-        clusters[-1].start_sites(site_count)
-        return clusters[-1]
+        cluster = LocalCluster(tmp_path / f"cluster-{next(cluster_numbers)}", site_options, program)
+        clusters.append(cluster)
+        cluster.start_sites(site_count)
+        return cluster
 
     yield start
     unexpected_exit_codes = [cluster.destroy() for cluster in clusters]

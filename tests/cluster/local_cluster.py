@@ -50,6 +50,23 @@ class LocalCluster:
     def run_json(self, command, *arguments, **options):
         return json.loads(self.run_neap(command, "--json", *arguments, **options).stdout)
 
+    def put_item(self, name, value):
+        self.run_neap("put", name, "-", stdin=value)
+
+    def get_item(self, name):
+        return self.run_neap("get", name).stdout
+
+    def submit_program(self, *arguments):
+        return self.run_json("submit", *arguments)["id"]
+
+    def get_program(self, program_id):
+        [program] = [program for program in self.run_json("programs")["programs"] if program["id"] == program_id]
+        return program
+
+    def get_counters(self, name):
+        """Returns one counter by site address; it is 0 for a site that did not report."""
+        return {site["address"]: site["counters"].get(name, 0) for site in self.get_status()["sites"]}
+
     def get_status(self):
         return self.run_json("status")
 
@@ -66,6 +83,10 @@ class LocalCluster:
             return is_noticed and status["under_replicated_shard_count"] == 0
 
         wait_until(is_replicated, "no shard is under-replicated")
+
+    def wait_until_site_commits(self, index):
+        address = self.addresses[index]
+        wait_until(lambda: self.get_counters("committed_frame_count").get(address), f"site {index} commits a frame")
 
     def start_sites(self, site_count):
         """Restarts the stopped sites, adds new ones up to `site_count`, and waits until all have joined."""
