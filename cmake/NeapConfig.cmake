@@ -2,4 +2,4 @@
 include(${CMAKE_CURRENT_LIST_DIR}/NeapTargets.cmake)
 include(${CMAKE_CURRENT_LIST_DIR}/NeapModule.cmake)
 set_target_properties(Neap::sdk PROPERTIES NEAP_SUPPORT_DIRECTORY ${CMAKE_CURRENT_LIST_DIR}/support
-                                           NEAP_MATH_OBJECT ${CMAKE_CURRENT_LIST_DIR}/support/math.o)
+                                           NEAP_MATH_DIRECTORY ${CMAKE_CURRENT_LIST_DIR}/support)

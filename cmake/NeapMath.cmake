@@ -11,3 +11,27 @@ function(neap_get_math_functions inexact_variable exact_variable)
     set(${${group}_variable} ${${group}} ${float_versions} PARENT_SCOPE)
   endforeach()
 endfunction()
+
+# Adds the options that make arithmetic independent of the instruction set. They override earlier options, and SHELL:
+# keeps CMake from dropping one that repeats an earlier one.
+function(_neap_add_math_options target)
+  # The optimizer evaluates a call with constant arguments more accurately than the library does, and which arguments
+  # it finds constant depends on the vector width.
+  neap_get_math_functions(builtin_options exact_functions)
+  list(TRANSFORM builtin_options PREPEND -fno-builtin-)
+  target_compile_options(${target} PRIVATE ${builtin_options}
+    "SHELL:-O3 -mfpmath=sse -fno-fast-math -fno-unsafe-math-optimizations -fno-associative-math -fno-reciprocal-math"
+    "SHELL:-fno-finite-math-only -fsigned-zeros -ffp-contract=off -fno-math-errno -fno-trapping-math"
+    "SHELL:-include \"$<TARGET_PROPERTY:Neap::sdk,NEAP_MATH_DIRECTORY>/opaque_math.h\"")
+endfunction()
+
+# neap_use_reproducible_math(<target>)
+#
+# Gives an ordinary C++ executable or library the arithmetic of a module, such as for a sequential reference program.
+function(neap_use_reproducible_math target)
+  get_target_property(math_directory Neap::sdk NEAP_MATH_DIRECTORY)
+  _neap_add_math_options(${target})
+  target_sources(${target} PRIVATE ${math_directory}/math.o)
+  # A link with fast math adds a static initializer that makes the whole process flush subnormal numbers to zero.
+  target_link_options(${target} PRIVATE "SHELL:-O3 -fno-fast-math -fno-unsafe-math-optimizations")
+endfunction()

@@ -10,17 +10,16 @@ include(${CMAKE_CURRENT_LIST_DIR}/NeapMath.cmake)
 # Adds an object library for the microarchitecture `level`. The required options follow the user's, and override them.
 function(_neap_add_objects target level)
   cmake_parse_arguments(PARSE_ARGV 2 objects "" "" "SOURCES;OPTIONS")
-  # -march does not cancel an explicit option such as -mavx2.
+  # -march does not cancel an explicit option such as -mavx2. For -mno-fma, see link_variant.cmake.
   set(options_v1 "-march=x86-64 -mno-sse3 -mno-popcnt -mno-bmi -mno-bmi2 -mno-lzcnt -mno-movbe")
-  set(options_v3 "-march=x86-64-v3 -mno-avx512f")
+  set(options_v3 "-march=x86-64-v3 -mno-avx512f -mno-fma")
   set(options_v4 "-march=x86-64-v4")
   add_library(${target} OBJECT EXCLUDE_FROM_ALL ${objects_SOURCES})
   target_link_libraries(${target} PRIVATE Neap::sdk)
-  # SHELL: keeps CMake from dropping an option that repeats an earlier one.
-  target_compile_options(${target} PRIVATE ${objects_OPTIONS} "SHELL:${options_${level}} -mfpmath=sse"
-    "SHELL:-O3 -fno-fast-math -fno-unsafe-math-optimizations -ffp-contract=off -fno-math-errno -fno-trapping-math"
+  target_compile_options(${target} PRIVATE ${objects_OPTIONS} "SHELL:${options_${level}}"
     "SHELL:-fno-lto -fno-sanitize=all -fvisibility=hidden -ffunction-sections -fdata-sections"
     $<$<CXX_COMPILER_ID:GNU>:-fno-gnu-unique>)
+  _neap_add_math_options(${target})
   set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON INTERPROCEDURAL_OPTIMIZATION OFF)
   if(NOT level STREQUAL "v1")
     set_target_properties(${target} PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
@@ -33,13 +32,12 @@ function(neap_add_module target)
     message(FATAL_ERROR "neap_add_module(${target}): expected SOURCES <file>..., but got: ${ARGN}")
   endif()
   get_target_property(support_directory Neap::sdk NEAP_SUPPORT_DIRECTORY)
-  get_target_property(math_object Neap::sdk NEAP_MATH_OBJECT)
   if(NOT TARGET neap_sdk_variant)
     _neap_add_objects(neap_sdk_variant v1 SOURCES ${support_directory}/variant.cpp)
     _neap_add_objects(neap_sdk_dispatch v1 SOURCES ${support_directory}/dispatch.cpp)
   endif()
 
-  add_library(${target} MODULE $<TARGET_OBJECTS:neap_sdk_dispatch> ${math_object})
+  add_library(${target} MODULE $<TARGET_OBJECTS:neap_sdk_dispatch>)
   foreach(level IN ITEMS v1 v3 v4)
     set(variant ${target}_${level})
     _neap_add_objects(${variant} ${level} SOURCES ${module_SOURCES} OPTIONS ${module_OPTIONS})
@@ -48,18 +46,17 @@ function(neap_add_module target)
     set(inputs $<TARGET_OBJECTS:${variant}> $<TARGET_OBJECTS:neap_sdk_variant>)
     set(output ${CMAKE_CURRENT_BINARY_DIR}/${variant}.o)
     add_custom_command(OUTPUT ${output}
-      COMMAND ld.bfd -r --force-group-allocation -T ${support_directory}/variant.ld ${inputs} -o ${output}
-      COMMAND objcopy --redefine-sym neap_get_variant=neap_get_variant_${level}
-              --keep-global-symbol neap_get_variant_${level} ${output}
-      DEPENDS ${variant} neap_sdk_variant ${inputs} ${support_directory}/variant.ld
-      COMMAND_EXPAND_LISTS VERBATIM)
+      COMMAND ${CMAKE_COMMAND} -DLEVEL=${level} "-DINPUTS=${inputs}" -DOUTPUT=${output}
+              -P ${support_directory}/link_variant.cmake
+      DEPENDS ${variant} neap_sdk_variant ${inputs} ${support_directory}/link_variant.cmake
+              ${support_directory}/variant.ld
+      VERBATIM)
     target_sources(${target} PRIVATE ${output})
   endforeach()
 
-  # Without libm, a math function that math.o lacks is a link error. With fast math, the link would add a static
-  # initializer that makes the worker flush subnormal numbers to zero.
-  target_link_options(${target} PRIVATE -nodefaultlibs
-    "SHELL:-O3 -fno-fast-math -fno-unsafe-math-optimizations -fno-sanitize=all"
+  neap_use_reproducible_math(${target})
+  # Without libm, a math function that math.o lacks is a link error.
+  target_link_options(${target} PRIVATE -nodefaultlibs -fno-sanitize=all
     LINKER:--no-undefined,--gc-sections,-z,now,-z,noexecstack LINKER:--version-script=${support_directory}/exports.map)
   target_link_libraries(${target} PRIVATE -lstdc++ -lc -lgcc_s -lgcc)
   set_target_properties(${target} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX INTERPROCEDURAL_OPTIMIZATION OFF)

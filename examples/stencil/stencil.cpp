@@ -13,7 +13,7 @@ struct Ring {
 void send_halos(neap::Context& context, const Ring& ring, unsigned tile, unsigned step, std::span<const double> cells);
 
 void advance_tile(neap::Context& context, const Ring& ring, unsigned tile, unsigned step, neap::Write<double> cells,
-                  double left_halo, double right_halo) {
+                  double left_halo, double right_halo, neap::Done /*previous_step*/) {
   double left = left_halo;
   for (size_t i = 0; i < cells.size(); ++i) {
     const double right = i + 1 < cells.size() ? cells[i + 1] : right_halo;
@@ -26,12 +26,13 @@ void send_halos(neap::Context& context, const Ring& ring, unsigned tile, unsigne
   if (step == ring.step_count) {
     return context.emit_text(tile, "tile ", tile, ": ", std::accumulate(cells.begin(), cells.end(), 0.0), "\n");
   }
-  // Both neighbours of a tile address its frame by (anchor, key). The parameters left unbound are the slots.
-  const auto get_halo_slots = [&](unsigned target) {
+  // A tile and its neighbours address its frame by (anchor, key). The parameters left unbound are the slots.
+  const auto get_slots = [&](unsigned target) {
     return context.get_keyed_frame<advance_tile>(ring.tiles[target], step, ring, target, step, ring.tiles[target]);
   };
-  context.send(std::get<0>(get_halo_slots((tile + 1) % ring.tile_count)), cells.back());
-  context.send(std::get<1>(get_halo_slots((tile + ring.tile_count - 1) % ring.tile_count)), cells.front());
+  context.send(std::get<0>(get_slots((tile + 1) % ring.tile_count)), cells.back());
+  context.send(std::get<1>(get_slots((tile + ring.tile_count - 1) % ring.tile_count)), cells.front());
+  context.send(std::get<2>(get_slots(tile)), neap::Done());
 }
 
 void initialize_tile(neap::Context& context, const Ring& ring, unsigned tile, unsigned cell_count) {

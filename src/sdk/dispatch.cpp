@@ -8,15 +8,18 @@
 using neap::abi::Module;
 
 extern "C" const Module* neap_get_variant_v1();
-extern "C" const Module* neap_get_variant_v3();
-extern "C" const Module* neap_get_variant_v4();
+// Null if link_variant.cmake omitted the variant.
+extern "C" [[gnu::weak, gnu::visibility("hidden")]] const Module* neap_get_variant_v3();
+extern "C" [[gnu::weak, gnu::visibility("hidden")]] const Module* neap_get_variant_v4();
 
 extern "C" [[gnu::visibility("default")]] const Module* neap_get_module(uint32_t cpu_level) {
   const Module* baseline = neap_get_variant_v1();
-  if (cpu_level < 3) {
-    return baseline;
+  const Module* variant = baseline;
+  if (cpu_level >= 4 && neap_get_variant_v4 != nullptr) {
+    variant = neap_get_variant_v4();
+  } else if (cpu_level >= 3 && neap_get_variant_v3 != nullptr) {
+    variant = neap_get_variant_v3();
   }
-  const Module* variant = cpu_level == 3 ? neap_get_variant_v3() : neap_get_variant_v4();
   // Frames carry microthread indexes between CPUs. A variant that numbers its microthreads differently, because the
   // source names one under `#ifdef __AVX2__`, would run the wrong function.
   const bool has_equal_indexes =

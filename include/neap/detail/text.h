@@ -3,6 +3,7 @@
 
 #include <array>
 #include <charconv>
+#include <cmath>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -14,12 +15,16 @@ template <class...>
 inline constexpr bool kAlwaysFalse = false;
 
 template <class T>
-void append_text(std::string& text, const T& value) {
+[[gnu::noinline]] void append_text(std::string& text, const T& value) {
   if constexpr (std::is_convertible_v<const T&, std::string_view> || std::is_same_v<T, char>) {
     text += value;
   } else if constexpr (std::is_same_v<T, bool>) {
     text += value ? "true" : "false";
   } else if constexpr (std::is_arithmetic_v<T>) {
+    if (std::isnan(value)) {
+      text += "nan";  // The sign of a NaN depends on the order of operands that the compiler chose.
+      return;
+    }
     std::array<char, 48> digits{};
     text.append(digits.data(), std::to_chars(digits.data(), digits.data() + digits.size(), value).ptr);
   } else {

@@ -1,0 +1,19 @@
+# cmake -DLEVEL=<v1|v3|v4> -DINPUTS=<objects> -DOUTPUT=<object> -P link_variant.cmake
+#
+# Links the objects of one variant into one, whose only global symbol is neap_get_variant_<LEVEL>.
+execute_process(COMMAND ld.bfd -r --force-group-allocation -T ${CMAKE_CURRENT_LIST_DIR}/variant.ld ${INPUTS}
+                        -o ${OUTPUT}.partial COMMAND_ERROR_IS_FATAL ANY)
+
+# GCC 12.2 vectorizes alternating additions and subtractions of products, as in complex multiplication, with fused
+# instructions despite -ffp-contract=off. They round differently, and AVX-512 code cannot be compiled without them.
+set(symbol neap_get_variant_${LEVEL})
+execute_process(COMMAND objdump --disassemble --no-show-raw-insn ${OUTPUT}.partial OUTPUT_VARIABLE disassembly
+                COMMAND_ERROR_IS_FATAL ANY)
+if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
+  message(STATUS "Omitting ${OUTPUT} from its module: it contains ${CMAKE_MATCH_1}. CPUs will use a lower variant.")
+  set(symbol neap_omitted_variant_${LEVEL})
+endif()
+
+execute_process(COMMAND objcopy --redefine-sym neap_get_variant=${symbol} --keep-global-symbol ${symbol}
+                        ${OUTPUT}.partial ${OUTPUT} COMMAND_ERROR_IS_FATAL ANY)
+file(REMOVE ${OUTPUT}.partial)

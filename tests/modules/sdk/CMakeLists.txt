@@ -1,0 +1,6 @@
+set(warnings -Wall -Wextra -Wshadow)
+neap_add_module(sdk_features SOURCES features.cpp frame_cases.cpp item_cases.cpp OPTIONS ${warnings})
+neap_add_module(sdk_arithmetic SOURCES arithmetic.cpp OPTIONS ${warnings})
+neap_add_module(sdk_complex_product SOURCES complex_product.cpp OPTIONS ${warnings})
+neap_add_module(sdk_variants SOURCES variants.cpp OPTIONS ${warnings})
+neap_add_module(sdk_unequal_variants SOURCES variants.cpp DEFINITIONS UNEQUAL_VARIANTS OPTIONS ${warnings})
