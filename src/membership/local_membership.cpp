@@ -43,7 +43,7 @@ void LocalMessenger::send_message(SiteId receiver, Service service, Priority /*p
   }
   messages_.emplace_back(service, std::move(message));
   if (!delivery_timer_.is_pending()) {
-    delivery_timer_.start(Duration::zero(), [this] { deliver_messages(); });
+    delivery_timer_.start(Duration::zero(), [this] { deliver_queued_messages(); });
   }
 }
 
@@ -51,11 +51,15 @@ void LocalMessenger::set_message_handler(Service service, MessageHandler handler
   handlers_[service] = std::move(handler);
 }
 
-void LocalMessenger::deliver_messages() {
+void LocalMessenger::deliver_message(const ProcessId& sender, Service service, Message message) {
+  if (const auto handler = handlers_.find(service); handler != handlers_.end()) {
+    handler->second(sender, std::move(message));
+  }
+}
+
+void LocalMessenger::deliver_queued_messages() {
   for (auto& [service, message] : std::exchange(messages_, {})) {
-    if (const auto handler = handlers_.find(service); handler != handlers_.end()) {
-      handler->second(process_, std::move(message));
-    }
+    deliver_message(process_, service, std::move(message));
   }
 }
 

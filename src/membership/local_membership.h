@@ -42,8 +42,11 @@ class LocalMessenger final : public Messenger {
   void set_message_handler(Service service, MessageHandler handler) override;
   void add_interruption_handler(InterruptionHandler /*handler*/) override {}
 
+  /// Calls the handler of `service`, if there is one.
+  void deliver_message(const ProcessId& sender, Service service, Message message);
+
  private:
-  void deliver_messages();
+  void deliver_queued_messages();
 
   ProcessId process_;
   std::map<Service, MessageHandler> handlers_;

@@ -10,11 +10,16 @@
 namespace neap {
 
 /// Compare-and-swap of a shard's replicas: if its epoch is `expected_epoch`, sets them and increments the epoch.
+///
+/// If it names a site that the view has removed, the replicas stay as they are: a positive epoch is incremented all the
+/// same, and in epoch 0 the proposal is dropped. In epoch 0 it is also dropped unless `primary` is the current primary.
 struct ReconfigureShard {
   ShardId shard = kNoShard;
   uint64_t expected_epoch = 0;
   ProcessId primary;
   ProcessId backup;
+
+  bool operator==(const ReconfigureShard&) const = default;
 };
 
 /// States that the recomputable state which `replica` held in `expected_epoch` no longer exists. The shard is lost
@@ -23,6 +28,8 @@ struct AbandonReplica {
   ShardId shard = kNoShard;
   uint64_t expected_epoch = 0;
   ProcessId replica;
+
+  bool operator==(const AbandonReplica&) const = default;
 };
 
 using ShardProposal = std::variant<ReconfigureShard, AbandonReplica>;
@@ -42,6 +49,7 @@ class Membership {
 
   virtual ProcessId get_local_process() const = 0;
   /// The newest committed view known here: number 0 before the first. It may be arbitrarily old, and may skip numbers.
+  /// The first one holds get_local_process(), so it is newer than every view committed before this process started.
   virtual const View& get_view() const = 0;
   /// Handlers run in the order in which they were added.
   virtual void add_view_handler(ViewHandler handler) = 0;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/hash.h"
@@ -32,7 +34,14 @@ struct SiteInfo {
   std::string zone;
   bool is_always_on = false;
   uint32_t worker_count = 0;
-  uint64_t join_view_number = 0;  ///< The view that admitted this incarnation; lower means longer-lived.
+  uint64_t join_view_number = 0;   ///< The view that admitted this incarnation; lower means longer-lived.
+  uint64_t state_view_number = 0;  ///< The view that last set `state`.
+  bool is_replaced = false;        ///< A new site took the address of this suspect one, so its process is dead.
+
+  /// Returns whether the process is believed to run.
+  bool is_live() const { return state == SiteState::kActive || state == SiteState::kLeaving; }
+  std::string_view get_host() const { return std::string_view(address).substr(0, address.rfind(':')); }
+  bool operator==(const SiteInfo&) const = default;
 };
 
 enum class ShardKind : uint8_t {
@@ -43,13 +52,18 @@ enum class ShardKind : uint8_t {
 
 struct ShardConfig {
   ShardKind kind = ShardKind::kRecomputable;
-  /// Increases with every change of `primary` or `backup`, which happens only by compare-and-swap on it.
+  /// Increases with every change of `primary` or `backup`, which happens only by compare-and-swap on it. The exception
+  /// is epoch 0, in which the placement policy replaces a primary that is not active.
   uint64_t epoch = 0;
   ProcessId primary;
   ProcessId backup;  ///< kNoSite in a new shard (epoch 0), which is empty and has acknowledged nothing.
   /// Where the placement policy wants the replicas. Advisory: the replicas converge on it by their own proposals.
   SiteId target_primary = kNoSite;
   SiteId target_backup = kNoSite;
+  bool is_primary_abandoned = false;  ///< See AbandonReplica.
+  bool is_backup_abandoned = false;
+
+  bool operator==(const ShardConfig&) const = default;
 };
 
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
@@ -60,9 +74,28 @@ struct View {
   std::vector<SiteId> voters;
   std::map<ShardId, ShardConfig> shards;
   ShardId next_shard_id = 1;
+  SiteId leader = kNoSite;  ///< The voter that proposed this view.
+  uint64_t term = 0;        ///< The Raft term in which it did.
+
+  /// Returns null if `site` is not a member.
+  const SiteInfo* find_site(SiteId site) const {
+    const auto entry = sites.find(site);
+    return entry == sites.end() ? nullptr : &entry->second;
+  }
+  bool is_site_live(SiteId site) const {
+    const SiteInfo* info = find_site(site);
+    return info != nullptr && info->is_live();
+  }
+  bool has_process(const ProcessId& process) const {
+    const SiteInfo* info = find_site(process.site);
+    return info != nullptr && info->process == process;
+  }
+  bool is_voter(SiteId site) const { return std::ranges::find(voters, site) != voters.end(); }
 
   /// Loss is irreversible. An id from `next_shard_id` on belongs to a later view.
   bool is_shard_lost(ShardId shard) const { return shard < next_shard_id && !shards.contains(shard); }
+
+  bool operator==(const View&) const = default;
 };
 
 }  // namespace neap

@@ -1,0 +1,68 @@
+// Watches a few sites: the replica partners, the neighbours in the ring of site ids, and the leader or its voters.
+//
+// A watched process is reported to the leader when its host refuses a connection, or when no path to it has carried a
+// round trip for two seconds. The leader believes a refusal at once. It verifies silence with probes of its own, so an
+// observer that is overloaded, or cannot receive, makes nobody suspect.
+//
+// Silence is counted in timer ticks, so a pause of the observer counts as one tick; late ticks also extend the timeout.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "membership/routing_messenger.h"
+
+namespace neap {
+
+class FailureDetector {
+ public:
+  struct Handlers {
+    std::function<void()> on_new_report;
+    std::function<void(const ProcessId& process)> on_verified_failure;
+  };
+
+  FailureDetector(EventLoop& loop, SiteId site, const View& view, RoutingMessenger& messenger, Handlers handlers);
+
+  void handle_view(const ViewChange& change);
+  /// Notes that messages pass in both directions between this site and `process`.
+  void record_contact(const ProcessId& process);
+  void record_refusal(SiteId site);
+
+  /// Returns the watched processes that appear dead now.
+  std::vector<FailureReport> get_reports() const;
+  /// Probes `process`, and calls on_verified_failure unless it answers soon.
+  void verify_failure(const ProcessId& process);
+
+ private:
+  struct Watch {
+    ProcessId process;
+    uint32_t silent_ticks = 0;
+    bool has_answered = false;
+    bool is_reported = false;
+    bool is_refused = false;
+  };
+
+  std::set<SiteId> select_watched_sites() const;
+  void update_watches();
+  void schedule_tick();
+  void handle_tick(Duration lateness);
+  void advance_watches();
+  void advance_verifications();
+
+  EventLoop& loop_;
+  SiteId site_;
+  const View& view_;
+  RoutingMessenger& messenger_;
+  Handlers handlers_;
+
+  std::map<ShardId, SiteId> partners_;  ///< The other replica of each shard of which this site has one.
+  std::map<SiteId, Watch> watches_;
+  std::map<ProcessId, uint32_t> verification_ticks_;
+  Duration timeout_extension_{};
+  size_t ring_width_ = 1;     ///< Watched neighbours in each direction.
+  uint32_t quiet_ticks_ = 0;  ///< Since the last timeout.
+  Timer tick_timer_;
+};
+
+}  // namespace neap

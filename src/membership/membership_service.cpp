@@ -1,0 +1,269 @@
+#include "membership/membership_service.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "membership/site_departure.h"
+#include "membership/view_coordinator.h"
+#include "membership/view_disseminator.h"
+#include "membership/view_editing.h"
+
+namespace neap {
+namespace {
+
+/// Lets the seeds answer first. They may know a leader, or a newer view than a disk on which this is the only voter.
+constexpr Duration kFirstElectionDelay = std::chrono::milliseconds(200);
+
+ViewChange list_all_entries(const View& view) {
+  ViewChange change;
+  for (const auto& [site, info] : view.sites) {
+    change.sites.push_back(site);
+  }
+  for (const auto& [shard, config] : view.shards) {
+    change.shards.push_back(shard);
+  }
+  return change;
+}
+
+std::string describe_voters(const View& view) {
+  std::vector<Address> addresses;
+  addresses.reserve(view.voters.size());
+  for (const SiteId voter : view.voters) {
+    addresses.push_back(view.sites.at(voter).address);
+  }
+  return fmt::format("a quorum of the voters, last known at {}", fmt::join(addresses, ", "));
+}
+
+}  // namespace
+
+/// Owns the parts of the layer, and routes messages and views between them.
+class MembershipService::Components final : public Membership {
+ public:
+  Components(Platform& platform, MembershipOptions options)
+      : platform_(platform),
+        replica_(platform, options.seed_addresses.empty() ? Duration::zero() : kFirstElectionDelay,
+                 {.send_message = std::bind_front(&Components::send_raft_message, this),
+                  .on_view = std::bind_front(&Components::handle_view, this),
+                  .on_raft_step = std::bind_front(&Components::update_coordinator, this)}),
+        view_(replica_.get_view()),
+        transport_(platform, replica_.get_process(), view_, std::bind_front(&Components::handle_envelope, this)),
+        messenger_(platform, replica_.get_process(), view_, transport_,
+                   std::bind_front(&Components::handle_refusal, this)),
+        disseminator_(platform.loop, replica_, transport_, messenger_),
+        detector_(platform.loop, replica_.get_process().site, view_, messenger_,
+                  {.on_new_report = [this] { sender_.schedule_send(); },
+                   .on_verified_failure = std::bind_front(&Components::handle_verified_failure, this)}),
+        dialer_(platform, std::move(options.seed_addresses), view_, transport_),
+        sender_(platform.loop,
+                {.process = replica_.get_process(),
+                 .address = platform.network.get_local_address(),
+                 .zone = std::move(options.zone),
+                 .is_always_on = options.is_always_on,
+                 .worker_count = options.worker_count},
+                replica_, messenger_, detector_, dialer_),
+        departure_(platform, replica_, sender_) {
+    // Only the messages that this site sends to itself arrive here.
+    messenger_.set_message_handler(Service::kMembership, [this](const ProcessId& sender, const Message& message) {
+      dispatch_message({.process = sender, .view_number = view_.number}, decode<MembershipMessage>(message));
+    });
+  }
+
+  ProcessId get_local_process() const override { return replica_.get_process(); }
+  const View& get_view() const override { return is_view_published_ ? view_ : empty_view_; }
+  void add_view_handler(ViewHandler handler) override { view_handlers_.push_back(std::move(handler)); }
+  void propose_change(ShardProposal proposal) override { sender_.propose_change(proposal); }
+  void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
+
+  Messenger& get_messenger() { return messenger_; }
+  SiteDeparture& get_departure() { return departure_; }
+
+  std::string describe_wait() const {
+    if (view_.number == 0) {
+      return fmt::format("waiting for a member of the cluster: {}", dialer_.describe_seeds());
+    }
+    if (departure_.is_departing()) {
+      if (departure_.lacks_quorum()) {
+        return fmt::format("the leave waits for {}", describe_voters(view_));
+      }
+      return fmt::format("the leave waits for {} shard replicas to move{}", departure_.count_replicas(),
+                         departure_.lacks_successors() ? ", which needs two other active sites" : "");
+    }
+    if (view_.has_process(get_local_process())) {
+      return {};
+    }
+    if (view_.sites.size() >= kMaxSiteCount && !view_.sites.contains(get_local_process().site)) {
+      return fmt::format("the join is refused: the cluster has the maximum of {} sites", kMaxSiteCount);
+    }
+    return fmt::format("the join waits for {}", describe_voters(view_));
+  }
+
+ private:
+  void send_raft_message(SiteId receiver, RaftMessage message) {
+    if (std::holds_alternative<VoteRequest>(message.body)) {
+      messenger_.probe_peer(receiver);  // Followers do not watch each other, so the path is untested.
+    }
+    messenger_.send_membership_message(receiver, std::move(message));
+  }
+
+  void handle_envelope(const Origin& origin, Service service, Message payload) {
+    if (service != Service::kMembership) {
+      messenger_.observe_origin(origin);
+      disseminator_.observe_origin(origin, false);
+      messenger_.deliver_message(origin.process, service, std::move(payload));
+      return;
+    }
+    auto message = decode<MembershipMessage>(payload);
+    if (!std::holds_alternative<Probe>(message) && !std::holds_alternative<ProbeReply>(message)) {
+      messenger_.observe_origin(origin);
+    }
+    const bool awaits_view = std::holds_alternative<ViewUpdate>(message) || std::holds_alternative<ReadReply>(message);
+    dispatch_message(origin, std::move(message));
+    disseminator_.observe_origin(origin, awaits_view || replica_.get_raft().needs_snapshot());
+  }
+
+  void dispatch_message(const Origin& origin, MembershipMessage message) {
+    std::visit(
+        Overloaded{
+            [&](const Probe& probe) {
+              transport_.send_reply(origin, ProbeReply{});
+              if (probe.confirms_contact) {
+                detector_.record_contact(origin.process);
+              }
+            },
+            [&](const ProbeReply&) {
+              detector_.record_contact(origin.process);
+              messenger_.handle_probe_reply(origin);
+            },
+            [&](const Hello&) { transport_.send_reply(origin, ViewUpdate{}); },
+            [&](const ViewRequest&) { transport_.send_reply(origin, replica_.build_update(origin.view_number)); },
+            [&](const ViewUpdate& update) { disseminator_.handle_update(origin, update); },
+            [&](ChangeRequest& request) {
+              if (coordinator_) {
+                coordinator_->handle_change_request(origin.view_number, std::move(request));
+              }
+            },
+            [&](const ReadRequest& request) {
+              if (coordinator_) {
+                coordinator_->handle_read_request(origin.process.site, request);
+              }
+            },
+            [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
+            [&](const RaftMessage& raft_message) { handle_raft_message(origin, raft_message); },
+        },
+        message);
+  }
+
+  void handle_raft_message(const Origin& origin, const RaftMessage& message) {
+    if (view_.number != 0) {
+      replica_.get_raft().handle_message(origin.process.site, message, platform_.loop.get_time());
+      replica_.process_raft_output();
+    }
+  }
+
+  void handle_refusal(SiteId site) {
+    detector_.record_refusal(site);
+    replica_.get_raft().handle_site_death(site, platform_.loop.get_time());
+    replica_.process_raft_output();
+  }
+
+  void handle_verified_failure(const ProcessId& process) {
+    if (coordinator_) {
+      coordinator_->handle_verified_failure(process);
+    }
+  }
+
+  void handle_view(const ViewAdvance& advance) {
+    disseminator_.push_view(advance);
+    if (is_view_published_) {
+      publish_view(advance.change);
+    } else if (replica_.was_admitted()) {
+      is_view_published_ = true;
+      platform_.logger.info("joined cluster {} in view {}, which has {} sites", format_uid(view_.cluster_id),
+                            view_.number, view_.sites.size());
+      publish_view(list_all_entries(view_));
+    }
+    sender_.handle_view(advance.change);
+    departure_.handle_view();
+  }
+
+  void publish_view(const ViewChange& change) {
+    detector_.handle_view(change);
+    // By index, since a handler may add another one.
+    for (size_t index = 0, count = view_handlers_.size(); index < count; ++index) {
+      view_handlers_[index](change);
+    }
+  }
+
+  void update_coordinator() {
+    const RaftNode& raft = replica_.get_raft();
+    if (!raft.is_leader()) {
+      coordinator_.reset();
+      return;
+    }
+    if (!coordinator_) {
+      coordinator_ = std::make_unique<ViewCoordinator>(platform_, replica_, messenger_, detector_);
+    }
+    coordinator_->schedule_step();
+  }
+
+  Platform& platform_;
+  ViewReplica replica_;
+  const View& view_;
+  SiteTransport transport_;
+  RoutingMessenger messenger_;
+  ViewDisseminator disseminator_;
+  FailureDetector detector_;
+  SeedDialer dialer_;
+  RequestSender sender_;
+  SiteDeparture departure_;
+  std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
+
+  View empty_view_;
+  bool is_view_published_ = false;
+  std::deque<ViewHandler> view_handlers_;
+};
+
+bool has_site_state(Storage& storage) { return read_site_record(storage).has_value(); }
+
+void initialize_cluster(Storage& storage, const Uid& cluster_id, Callback on_synced) {
+  // The first site is an offline member and the only voter, so its first start is an ordinary restart.
+  const ProcessId process{.site = std::max<SiteId>(derive_uid(cluster_id, 0).low, 1)};
+  View view{.cluster_id = cluster_id, .number = 1, .voters = {process.site}, .leader = process.site};
+  view.sites[process.site] = {
+      .process = process, .state = SiteState::kOffline, .join_view_number = 1, .state_view_number = 1};
+  while (view.next_shard_id <= kCatalogShardCount) {
+    view.shards[view.next_shard_id++] = {.kind = ShardKind::kCatalog, .primary = process};
+  }
+  const RaftState raft{.log = {.committed = {.index = view.number}, .committed_voters = view.voters}};
+  write_site_record(storage, process.site, raft, view, std::move(on_synced));
+}
+
+MembershipService::MembershipService(Platform& platform, MembershipOptions options) {
+  std::erase(options.seed_addresses, platform.network.get_local_address());
+  components_ = std::make_unique<Components>(platform, std::move(options));
+}
+
+MembershipService::~MembershipService() = default;
+
+Membership& MembershipService::get_membership() { return *components_; }
+
+Messenger& MembershipService::get_messenger() { return components_->get_messenger(); }
+
+bool MembershipService::is_member() const {
+  return components_->get_view().has_process(components_->get_local_process());
+}
+
+void MembershipService::begin_leave(Callback on_left) { components_->get_departure().begin_leave(std::move(on_left)); }
+
+bool MembershipService::is_leave_blocked() const { return components_->get_departure().is_leave_blocked(); }
+
+void MembershipService::exit_as_offline(Callback on_finished) {
+  components_->get_departure().exit_as_offline(std::move(on_finished));
+}
+
+std::string MembershipService::describe_wait() const { return components_->describe_wait(); }
+
+}  // namespace neap

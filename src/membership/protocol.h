@@ -1,0 +1,59 @@
+// The messages of Service::kMembership. Each travels in an envelope that names its sender and the sender's view number.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "membership/membership.h"
+#include "membership/raft_node.h"
+
+namespace neap {
+
+/// Tests one path to a site. The ProbeReply returns on the same path.
+struct Probe {
+  /// The sender has heard from the receiver recently, so this probe is as good as a reply.
+  bool confirms_contact = false;
+};
+
+struct ProbeReply {};
+
+/// Sent to an address whose site may be unknown. It is answered by an empty ViewUpdate, so both sides learn which of
+/// them has the newer view.
+struct Hello {};
+
+/// Asks for a ViewUpdate that starts at the sender's view.
+struct ViewRequest {};
+
+/// Committed state: either a whole view, or the log entries that produce the views from `first_number` on.
+struct ViewUpdate {
+  uint64_t first_number = 0;
+  std::vector<RaftEntry> entries;
+  std::optional<View> snapshot;
+};
+
+struct FailureReport {
+  ProcessId process;
+  bool is_refused = false;  ///< Its host refused a connection; otherwise it is only silent.
+};
+
+/// Asks the leader for changes. There is no reply: the sender repeats each part until a view shows the outcome.
+struct ChangeRequest {
+  std::vector<ShardProposal> proposals;
+  std::vector<FailureReport> failures;
+  std::optional<SiteInfo> announcement;  ///< The entry that the sender should have: this joins, refutes and leaves.
+};
+
+struct ReadRequest {
+  uint64_t read_id = 0;
+};
+
+/// The view number in its envelope is at least that of every view committed before the ReadRequest was sent.
+struct ReadReply {
+  uint64_t read_id = 0;
+};
+
+using MembershipMessage =
+    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage>;
+
+}  // namespace neap

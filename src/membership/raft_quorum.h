@@ -1,0 +1,61 @@
+// Quorums that tolerate one voter whose disk is older than what it acknowledged.
+//
+// A restarted voter is *recovering* until it holds a committed entry that was proposed after its restart. A quorum is
+// either a majority of voters that are not recovering, or a majority plus one of any voters (all, if there are no
+// more). Without any one recovering voter it is still a majority, so it overlaps every earlier quorum in a voter that
+// has forgotten nothing. That entry also voids the votes that the restarted voter may have forgotten: their candidates
+// lack it, so the quorum that committed it refuses them.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "membership/view.h"
+
+namespace neap {
+
+/// The highest value, such as a log index, that each site has acknowledged.
+class QuorumTracker {
+ public:
+  void record_value(SiteId site, uint64_t value, bool is_recovering) {
+    Values& values = values_[site];
+    values.highest = std::max(values.highest, value);
+    if (!is_recovering) {
+      values.highest_recovered = std::max(values.highest_recovered, value);
+    }
+  }
+
+  uint64_t get_value(SiteId site) const { return get_values(site).highest; }
+
+  /// Returns whether a quorum of `voters` has acknowledged at least `value`.
+  bool has_quorum(const std::vector<SiteId>& voters, uint64_t value) const {
+    size_t total_count = 0;
+    size_t recovered_count = 0;
+    for (const SiteId voter : voters) {
+      const Values values = get_values(voter);
+      total_count += values.highest >= value ? 1 : 0;
+      recovered_count += values.highest_recovered >= value ? 1 : 0;
+    }
+    const size_t majority = voters.size() / 2 + 1;
+    return recovered_count >= majority || total_count >= std::min(majority + 1, voters.size());
+  }
+
+  void clear() { values_.clear(); }
+
+ private:
+  // Two values, so that a delayed reply of a previous incarnation cannot vouch for the reply of a recovering one.
+  struct Values {
+    uint64_t highest = 0;
+    uint64_t highest_recovered = 0;
+  };
+
+  Values get_values(SiteId site) const {
+    const auto entry = values_.find(site);
+    return entry == values_.end() ? Values{} : entry->second;
+  }
+
+  std::map<SiteId, Values> values_;
+};
+
+}  // namespace neap

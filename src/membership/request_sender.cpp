@@ -1,0 +1,168 @@
+#include "membership/request_sender.h"
+
+#include <absl/algorithm/container.h>
+
+#include "membership/view_editing.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
+constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
+/// Sites are often started together with their seed, which listens a moment later.
+constexpr Duration kFirstDialInterval = std::chrono::milliseconds(30);
+
+}  // namespace
+
+RequestSender::RequestSender(EventLoop& loop, SiteInfo announcement, const ViewReplica& replica,
+                             RoutingMessenger& messenger, const FailureDetector& detector, SeedDialer& dialer)
+    : loop_(loop),
+      announcement_(std::move(announcement)),
+      replica_(replica),
+      view_(replica.get_view()),
+      messenger_(messenger),
+      detector_(detector),
+      dialer_(dialer),
+      retry_interval_(kFirstDialInterval),
+      send_timer_(loop),
+      retry_timer_(loop) {
+  retry_timer_.start(Duration::zero(), [this] { handle_retry_timeout(view_.number); });
+}
+
+void RequestSender::announce_state(SiteState state) {
+  announcement_.state = state;
+  is_announcement_sent_ = false;
+  schedule_send();
+}
+
+void RequestSender::propose_change(const ShardProposal& proposal) {
+  if (is_proposal_pending(view_, proposal) && !absl::c_linear_search(unsent_proposals_, proposal) &&
+      !absl::c_linear_search(sent_proposals_, proposal)) {
+    unsent_proposals_.push_back(proposal);
+    schedule_send();
+  }
+}
+
+void RequestSender::synchronize_view(Callback on_current) {
+  next_read_callbacks_.push_back(std::move(on_current));
+  schedule_send();
+}
+
+void RequestSender::schedule_send() {
+  if (!send_timer_.is_pending()) {
+    send_timer_.start(Duration::zero(), [this] { send_requests(); });
+  }
+}
+
+void RequestSender::handle_view(const ViewChange& change) {
+  const auto is_decided = [this](const ShardProposal& proposal) { return !is_proposal_pending(view_, proposal); };
+  std::erase_if(unsent_proposals_, is_decided);
+  std::erase_if(sent_proposals_, is_decided);
+  const bool is_new_term = std::exchange(term_, view_.term) != view_.term;
+  complete_read();
+  if (!has_pending_requests()) {
+    reset_retries();
+  } else if (is_new_term || absl::c_binary_search(change.sites, announcement_.process.site)) {
+    // The leader ignores what this site sent before it knew its own entry.
+    reset_retries();
+    mark_all_unsent();
+    schedule_send();
+  } else if (!retry_timer_.is_pending()) {
+    schedule_send();
+  }
+}
+
+void RequestSender::handle_read_reply(uint64_t view_number, const ReadReply& reply) {
+  if (read_ && read_->read_id == reply.read_id && !read_->view_number) {
+    read_->view_number = view_number;
+    complete_read();
+  }
+}
+
+bool RequestSender::needs_announcement() const {
+  const SiteInfo* info = view_.find_site(announcement_.process.site);
+  if (info == nullptr) {
+    return announcement_.state == SiteState::kActive;
+  }
+  // The leader itself turns a leaving voter into an offline one.
+  return info->process != announcement_.process ||
+         (info->state != announcement_.state && info->state != SiteState::kOffline);
+}
+
+bool RequestSender::has_pending_requests() const {
+  return needs_announcement() || !unsent_proposals_.empty() || !sent_proposals_.empty() || read_ ||
+         !detector_.get_reports().empty();
+}
+
+void RequestSender::send_requests() {
+  ChangeRequest request{.proposals = std::exchange(unsent_proposals_, {}), .failures = detector_.get_reports()};
+  absl::c_copy(request.proposals, std::back_inserter(sent_proposals_));
+  if (needs_announcement() && !std::exchange(is_announcement_sent_, true)) {
+    request.announcement = announcement_;
+  }
+  if (request.announcement || !request.proposals.empty() || !request.failures.empty()) {
+    messenger_.send_membership_message(view_.leader, std::move(request));
+  }
+  send_read();
+  if (!retry_timer_.is_pending() && has_pending_requests()) {
+    retry_timer_.start(retry_interval_, [this, view_number = view_.number] { handle_retry_timeout(view_number); });
+  }
+}
+
+void RequestSender::send_read() {
+  if (!read_ && !next_read_callbacks_.empty()) {
+    // The id is random, so a reply to a previous incarnation does not match.
+    read_ = Read{.read_id = loop_.generate_random(), .callbacks = std::exchange(next_read_callbacks_, {})};
+  }
+  if (read_ && !std::exchange(read_->is_sent, true)) {
+    messenger_.send_membership_message(view_.leader, ReadRequest{.read_id = read_->read_id});
+  }
+}
+
+void RequestSender::mark_all_unsent() {
+  is_announcement_sent_ = false;
+  unsent_proposals_.insert(unsent_proposals_.begin(), sent_proposals_.begin(), sent_proposals_.end());
+  sent_proposals_.clear();
+  if (read_) {
+    read_->is_sent = false;
+  }
+}
+
+void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
+  if (!has_pending_requests()) {
+    reset_retries();
+    return;
+  }
+  if (view_.number == previous_view_number) {
+    dialer_.dial_sites();
+  }
+  if (view_.leader != kNoSite && view_.leader != announcement_.process.site) {
+    messenger_.probe_peer(view_.leader);
+  }
+  mark_all_unsent();
+  send_requests();
+  retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+}
+
+void RequestSender::complete_read() {
+  // The other layers see no view before the one that admits this process.
+  if (!read_ || !read_->view_number || view_.number < *read_->view_number || !replica_.was_admitted()) {
+    return;
+  }
+  std::vector<Callback> callbacks = std::move(read_->callbacks);
+  read_.reset();
+  if (!has_pending_requests()) {
+    reset_retries();
+  }
+  schedule_send();
+  for (Callback& callback : callbacks) {
+    callback();
+  }
+}
+
+void RequestSender::reset_retries() {
+  retry_timer_.cancel();
+  retry_interval_ = kMinRetryInterval;
+}
+
+}  // namespace neap

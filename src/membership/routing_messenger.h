@@ -1,0 +1,75 @@
+// The Messenger of a cluster site: chooses for each peer between the direct link and one relay.
+//
+// A path is usable if a Probe and its reply both cross it. A search for one starts when the network reports a loss,
+// when a peer's messages arrive through a relay, and whenever the failure detector asks. It tries the current path
+// first and then other relays, and ends with the first reply. A direct reply always wins, and a relayed route in use
+// keeps probing the direct link, so it ends soon after the link is repaired.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "membership/local_membership.h"
+#include "membership/site_transport.h"
+
+namespace neap {
+
+class RoutingMessenger final : public Messenger {
+ public:
+  /// `on_refused` learns that nothing listens at the address of a site.
+  RoutingMessenger(Platform& platform, const ProcessId& process, const View& view, SiteTransport& transport,
+                   std::function<void(SiteId site)> on_refused);
+
+  void send_message(SiteId receiver, Service service, Priority priority, Message message) override;
+  void set_message_handler(Service service, MessageHandler handler) override;
+  void add_interruption_handler(InterruptionHandler handler) override;
+
+  void send_membership_message(SiteId receiver, const MembershipMessage& message);
+  /// Passes a message from another site to the handler of `service`.
+  void deliver_message(const ProcessId& sender, Service service, Message message);
+
+  /// Starts a search for a path to `peer` with `probe`, unless one is in progress.
+  void probe_peer(SiteId peer, Probe probe = {});
+  /// Like probe_peer(), but tries relays at once.
+  void probe_all_paths(SiteId peer);
+  void handle_probe_reply(const Origin& origin);
+  /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
+  void observe_origin(const Origin& origin);
+
+ private:
+  struct RelayedRoute {
+    SiteId relay = kNoSite;
+    TimePoint confirmation_time;
+  };
+
+  struct Search {
+    uint32_t tick_count = 0;
+    uint32_t redial_count = 0;
+  };
+
+  void handle_disconnect(SiteId peer, DisconnectReason reason);
+  void advance_searches();
+  void schedule_search_tick();
+  void send_probe(SiteId peer, SiteId relay, Probe probe = {});
+  void probe_relays(SiteId peer);
+  void remember_neighbor(const Origin& origin);
+  void report_interruption(SiteId peer);
+
+  Platform& platform_;
+  SiteId site_;
+  const View& view_;
+  SiteTransport& transport_;
+  std::function<void(SiteId site)> on_refused_;
+  LocalMessenger loopback_;
+  std::vector<InterruptionHandler> interruption_handlers_;
+
+  std::map<SiteId, RelayedRoute> relayed_routes_;
+  std::map<SiteId, Search> searches_;
+  std::vector<SiteId> neighbors_;  ///< Sites recently heard on a direct link: the most promising relays.
+  Timer search_timer_;
+};
+
+/// Returns the member that follows the id `site` in the ring of ids. `view` has at least one member.
+const SiteInfo& find_ring_successor(const View& view, SiteId site);
+
+}  // namespace neap

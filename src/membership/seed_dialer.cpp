@@ -1,0 +1,77 @@
+#include "membership/seed_dialer.h"
+
+#include <fmt/format.h>
+
+#include "membership/routing_messenger.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kSeedsPerAttempt = 8;
+constexpr size_t kMembersPerAttempt = 2;
+constexpr Duration kMinRedialInterval = std::chrono::seconds(2);
+/// A seed receives two idle redials a second, whatever the size of the cluster.
+constexpr Duration kRedialIntervalPerSite = std::chrono::milliseconds(500);
+
+}  // namespace
+
+SeedDialer::SeedDialer(Platform& platform, std::vector<Address> seed_addresses, const View& view,
+                       SiteTransport& transport)
+    : platform_(platform),
+      seed_addresses_(std::move(seed_addresses)),
+      view_(view),
+      transport_(transport),
+      next_seed_index_(platform.loop.generate_random()),
+      next_voter_index_(platform.loop.generate_random()),
+      last_dialed_site_(platform.loop.generate_random()),
+      redial_timer_(platform.loop) {
+  platform_.network.add_disconnect_handler(
+      [this](const Address& address, DisconnectReason /*reason*/, const std::string& detail) {
+        if (view_.number == 0 && std::ranges::find(seed_addresses_, address) != seed_addresses_.end()) {
+          last_error_ = fmt::format(" ({}: {})", address, detail);
+        }
+      });
+  if (!seed_addresses_.empty()) {
+    schedule_redial();
+  }
+}
+
+void SeedDialer::dial_sites() {
+  if (view_.number == 0) {
+    dial_seeds(kSeedsPerAttempt);
+    return;
+  }
+  dial_seeds(1);
+  dial_address(view_.sites.at(view_.voters[next_voter_index_++ % view_.voters.size()]).address);
+  for (size_t count = 0; count < kMembersPerAttempt; ++count) {
+    const SiteInfo& info = find_ring_successor(view_, last_dialed_site_);
+    last_dialed_site_ = info.process.site;
+    dial_address(info.address);
+  }
+}
+
+std::string SeedDialer::describe_seeds() const {
+  return seed_addresses_.empty() ? "no seed address of another site was given"
+                                 : fmt::format("no answer from {}{}", fmt::join(seed_addresses_, ", "), last_error_);
+}
+
+void SeedDialer::dial_seeds(size_t count) {
+  for (size_t index = 0; index < std::min(count, seed_addresses_.size()); ++index) {
+    dial_address(seed_addresses_[next_seed_index_++ % seed_addresses_.size()]);
+  }
+}
+
+void SeedDialer::dial_address(const Address& address) {
+  transport_.send_to_address(address, kNoSite, encode_membership_message(Hello{}));
+}
+
+void SeedDialer::schedule_redial() {
+  // The random part keeps sites that started together from dialling together.
+  const auto spread = static_cast<uint64_t>((2 * kRedialIntervalPerSite).count()) * (view_.sites.size() + 1);
+  redial_timer_.start(kMinRedialInterval + Duration(platform_.loop.generate_random() % spread), [this] {
+    dial_seeds(1);
+    schedule_redial();
+  });
+}
+
+}  // namespace neap

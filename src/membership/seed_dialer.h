@@ -1,0 +1,37 @@
+// Finds sites with a newer view when the known leader is of no use: before the first view, and after a long absence.
+// Members also keep dialling their seeds slowly, so that a seed that lost its disk is found and joins again.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "membership/site_transport.h"
+
+namespace neap {
+
+class SeedDialer {
+ public:
+  SeedDialer(Platform& platform, std::vector<Address> seed_addresses, const View& view, SiteTransport& transport);
+
+  /// Sends a Hello to the next few seeds, to a voter and to some other members.
+  void dial_sites();
+  /// Names the seeds and the latest connection error of any of them.
+  std::string describe_seeds() const;
+
+ private:
+  void dial_seeds(size_t count);
+  void dial_address(const Address& address);
+  void schedule_redial();
+
+  Platform& platform_;
+  std::vector<Address> seed_addresses_;
+  const View& view_;
+  SiteTransport& transport_;
+  size_t next_seed_index_;
+  size_t next_voter_index_;
+  SiteId last_dialed_site_;
+  std::string last_error_;
+  Timer redial_timer_;
+};
+
+}  // namespace neap

@@ -1,0 +1,248 @@
+#include "membership/shard_placement.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace neap {
+namespace {
+
+/// A site that may be a target, with its load in the kind of shard being placed.
+struct Candidate {
+  SiteId site = kNoSite;
+  size_t host_index = 0;
+  size_t zone_index = 0;
+  bool is_always_on = false;
+  SiteId partner = kNoSite;  ///< Its latest backup, of any kind. Fewer distinct pairs make a double crash less harmful.
+  std::vector<ShardConfig*> primaries;
+  size_t backup_count = 0;
+};
+
+/// Returns the active sites, the longest-lived first: ties go to the earlier candidate.
+std::vector<Candidate> list_candidates(const View& view) {
+  std::vector<const SiteInfo*> sites;
+  for (const auto& [site, info] : view.sites) {
+    if (info.state == SiteState::kActive) {
+      sites.push_back(&info);
+    }
+  }
+  std::ranges::stable_sort(sites, {}, &SiteInfo::join_view_number);
+  absl::flat_hash_map<std::string_view, size_t> hosts;
+  absl::flat_hash_map<std::string_view, size_t> zones;
+  std::vector<Candidate> candidates;
+  candidates.reserve(sites.size());
+  for (const SiteInfo* info : sites) {
+    candidates.push_back({.site = info->process.site,
+                          .host_index = hosts.try_emplace(info->get_host(), hosts.size()).first->second,
+                          .zone_index = zones.try_emplace(info->zone, zones.size()).first->second,
+                          .is_always_on = info->is_always_on});
+  }
+  return candidates;
+}
+
+size_t get_primary_count(const Candidate& candidate) { return candidate.primaries.size(); }
+
+/// Places the shards of one kind.
+class KindPlanner {
+ public:
+  KindPlanner(View& draft, ShardKind kind, std::vector<Candidate>& candidates)
+      : draft_(draft), kind_(kind), candidates_(candidates) {
+    for (Candidate& candidate : candidates_) {
+      candidate.primaries.clear();
+      candidate.backup_count = 0;
+      candidates_by_site_[candidate.site] = &candidate;
+    }
+  }
+
+  void place_shards() {
+    collect_movable_shards();
+    if (candidates_.empty()) {
+      return;
+    }
+    assign_primaries();
+    balance_primaries();
+    replace_empty_primaries();
+    backup_limit_ = (shards_.size() + candidates_.size() - 1) / candidates_.size() + 1;
+    assign_backups();
+    if (candidates_.size() > 1) {
+      balance_backups();
+    }
+  }
+
+ private:
+  /// Returns the first of `sites` that is a candidate other than `excluded`, or null.
+  Candidate* find_candidate(std::initializer_list<SiteId> sites, SiteId excluded = kNoSite) const {
+    for (const SiteId site : sites) {
+      if (const auto entry = candidates_by_site_.find(site); entry != candidates_by_site_.end() && site != excluded) {
+        return entry->second;
+      }
+    }
+    return nullptr;
+  }
+
+  Candidate& get_candidate(SiteId site) const { return *candidates_by_site_.at(site); }
+  Candidate& find_least_loaded() const { return *std::ranges::min_element(candidates_, {}, get_primary_count); }
+
+  void collect_movable_shards() {
+    for (auto& [shard, config] : draft_.shards) {
+      if (config.kind != kind_) {
+        continue;
+      }
+      if (!candidates_.empty() &&
+          (config.epoch == 0 || draft_.is_site_live(config.primary.site) || draft_.is_site_live(config.backup.site))) {
+        shards_.push_back(&config);
+      } else {
+        config.target_primary = kNoSite;
+        config.target_backup = kNoSite;
+      }
+    }
+  }
+
+  static void set_primary(ShardConfig& config, Candidate& candidate) {
+    config.target_primary = candidate.site;
+    candidate.primaries.push_back(&config);
+  }
+
+  void assign_primaries() {
+    std::vector<ShardConfig*> unplaced_shards;
+    for (ShardConfig* config : shards_) {
+      if (Candidate* candidate = find_candidate(
+              {config->target_primary, config->primary.site, config->backup.site, config->target_backup})) {
+        set_primary(*config, *candidate);
+      } else {
+        unplaced_shards.push_back(config);
+      }
+    }
+    for (ShardConfig* config : unplaced_shards) {
+      set_primary(*config, find_least_loaded());
+    }
+  }
+
+  bool should_move_primary(const Candidate& source, const Candidate& destination) const {
+    return source.primaries.size() >= destination.primaries.size() + 2 &&
+           (kind_ == ShardKind::kCatalog || destination.primaries.empty());
+  }
+
+  static void move_primary(ShardConfig& config, Candidate& source, Candidate& destination) {
+    std::erase(source.primaries, &config);
+    set_primary(config, destination);
+    // The move ends with a swap, which leaves the current primary as the backup at no further cost.
+    config.target_backup = kNoSite;
+  }
+
+  void balance_primaries() {
+    // A move to a site that has a replica copies nothing.
+    for (ShardConfig* config : shards_) {
+      Candidate& source = get_candidate(config->target_primary);
+      Candidate* destination = find_candidate({config->primary.site, config->backup.site}, source.site);
+      if (destination != nullptr && should_move_primary(source, *destination)) {
+        move_primary(*config, source, *destination);
+      }
+    }
+    while (true) {
+      Candidate& source = *std::ranges::max_element(candidates_, {}, get_primary_count);
+      Candidate& destination = find_least_loaded();
+      if (!should_move_primary(source, destination)) {
+        break;
+      }
+      // A shard that has yet to reach the source is the cheapest to redirect.
+      ShardConfig* config = *std::ranges::min_element(source.primaries, {}, [&](const ShardConfig* shard) {
+        return std::pair(shard->primary.site == source.site, shard->backup.site == source.site);
+      });
+      move_primary(*config, source, destination);
+    }
+    for (Candidate& candidate : candidates_) {
+      if (kind_ != ShardKind::kCatalog && candidate.primaries.empty()) {
+        ShardConfig& config = draft_.shards[draft_.next_shard_id++] = {.kind = kind_};
+        shards_.push_back(&config);
+        set_primary(config, candidate);
+      }
+    }
+  }
+
+  void replace_empty_primaries() {
+    for (ShardConfig* config : shards_) {
+      if (config->epoch == 0 &&
+          !(draft_.has_process(config->primary) && draft_.sites.at(config->primary.site).state == SiteState::kActive)) {
+        config->primary = draft_.sites.at(config->target_primary).process;
+      }
+    }
+  }
+
+  void set_backup(ShardConfig& config, Candidate& candidate) {
+    config.target_backup = candidate.site;
+    ++candidate.backup_count;
+    get_candidate(config.target_primary).partner = candidate.site;
+  }
+
+  /// Requires two candidates.
+  Candidate& find_best_backup(const Candidate& primary) const {
+    return *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
+      return std::tuple(candidate.site == primary.site, candidate.backup_count >= backup_limit_,
+                        candidate.host_index == primary.host_index, candidate.zone_index == primary.zone_index,
+                        candidate.site != primary.partner, candidate.backup_count);
+    });
+  }
+
+  void assign_backups() {
+    std::vector<ShardConfig*> unplaced_shards;
+    for (ShardConfig* config : shards_) {
+      if (Candidate* candidate = find_candidate({config->target_backup, config->primary.site, config->backup.site},
+                                                config->target_primary)) {
+        set_backup(*config, *candidate);
+      } else if (candidates_.size() > 1) {
+        unplaced_shards.push_back(config);
+      } else {
+        config->target_backup = kNoSite;
+      }
+    }
+    for (ShardConfig* config : unplaced_shards) {
+      set_backup(*config, find_best_backup(get_candidate(config->target_primary)));
+    }
+  }
+
+  void balance_backups() {
+    // Targets that are not backups yet move first.
+    std::ranges::stable_partition(
+        shards_, [](const ShardConfig* config) { return config->target_backup != config->backup.site; });
+    // One failed search for each host is enough: this keeps a cluster on one host at O(shards).
+    std::vector<bool> lacks_remote_backup(draft_.sites.size());
+    for (ShardConfig* config : shards_) {
+      const Candidate& primary = get_candidate(config->target_primary);
+      Candidate& backup = get_candidate(config->target_backup);
+      const bool is_overloaded = backup.backup_count > backup_limit_;
+      if (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index])) {
+        continue;
+      }
+      Candidate& best = find_best_backup(primary);
+      if (best.backup_count < backup_limit_ && (is_overloaded || best.host_index != primary.host_index)) {
+        --backup.backup_count;
+        set_backup(*config, best);
+      } else {
+        lacks_remote_backup[primary.host_index] = true;
+      }
+    }
+  }
+
+  View& draft_;
+  ShardKind kind_;
+  std::vector<Candidate>& candidates_;
+  absl::flat_hash_map<SiteId, Candidate*> candidates_by_site_;
+  std::vector<ShardConfig*> shards_;
+  size_t backup_limit_ = 0;
+};
+
+}  // namespace
+
+void plan_placement(View& draft) {
+  std::vector<Candidate> candidates = list_candidates(draft);
+  KindPlanner(draft, ShardKind::kDurable, candidates).place_shards();
+  KindPlanner(draft, ShardKind::kRecomputable, candidates).place_shards();
+  if (std::ranges::count_if(candidates, &Candidate::is_always_on) >= 2) {
+    std::erase_if(candidates, [](const Candidate& candidate) { return !candidate.is_always_on; });
+  }
+  KindPlanner(draft, ShardKind::kCatalog, candidates).place_shards();
+}
+
+}  // namespace neap

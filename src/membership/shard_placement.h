@@ -1,0 +1,20 @@
+// The placement policy: a pure function from a view to the targets of its shards.
+//
+// Each kind of shard is placed by itself, on the active sites (catalog shards: on the always-on ones, if there are
+// two).
+//  1. A target that is still eligible stays. Otherwise a site that has a replica takes over, else the least loaded one.
+//  2. A site with no work shard adopts one from a site with several, or gets a new one. Catalog shards move until the
+//     sites' counts differ by at most one.
+//  3. A backup moves only off a site that has over one more than the average, or off the host of its primary.
+// A shard with no live replica cannot move, so it has no targets and counts for no site.
+#pragma once
+
+#include "membership/view.h"
+
+namespace neap {
+
+/// Sets the targets of the shards of `draft`, creates the missing work shards, and gives each shard in epoch 0 an
+/// active primary. It takes O(shards) time, plus O(sites) for each target that changes.
+void plan_placement(View& draft);
+
+}  // namespace neap

@@ -1,0 +1,102 @@
+#include "membership/site_departure.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kQuorumCheckInterval = std::chrono::seconds(1);
+/// Long enough for the election that follows the silent death of a leader.
+constexpr uint32_t kMaxUnansweredChecks = 6;
+constexpr Duration kExitTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender)
+    : platform_(platform),
+      replica_(replica),
+      view_(replica.get_view()),
+      sender_(sender),
+      release_timer_(platform.loop),
+      quorum_timer_(platform.loop),
+      exit_timer_(platform.loop) {}
+
+void SiteDeparture::begin_leave(Callback on_left) {
+  on_finished_ = std::move(on_left);
+  sender_.announce_state(SiteState::kLeaving);
+  release_timer_.start(Duration::zero(), [this] { check_release(); });
+  quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
+  platform_.reach_fault_point("membership.leave_begun");
+}
+
+void SiteDeparture::exit_as_offline(Callback on_finished) {
+  on_finished_ = std::move(on_finished);
+  sender_.announce_state(SiteState::kOffline);
+  release_timer_.start(Duration::zero(), [this] { check_release(); });
+  exit_timer_.start(kExitTimeout, [this] { finish_departure(); });
+}
+
+bool SiteDeparture::lacks_quorum() const { return unanswered_check_count_ >= kMaxUnansweredChecks; }
+
+bool SiteDeparture::lacks_successors() const {
+  const auto successor_count = std::ranges::count_if(view_.sites, [this](const auto& entry) {
+    return entry.second.state == SiteState::kActive && entry.first != replica_.get_process().site;
+  });
+  return successor_count < 2 && count_replicas() > 0;
+}
+
+size_t SiteDeparture::count_replicas() const {
+  const SiteId site = replica_.get_process().site;
+  return static_cast<size_t>(std::ranges::count_if(view_.shards, [site](const auto& entry) {
+    return entry.second.primary.site == site || entry.second.backup.site == site;
+  }));
+}
+
+void SiteDeparture::handle_view() {
+  unanswered_check_count_ = 0;
+  check_release();
+}
+
+bool SiteDeparture::is_released() const {
+  const SiteInfo* info = view_.find_site(replica_.get_process().site);
+  return info == nullptr || (info->process == replica_.get_process() && info->state == SiteState::kOffline);
+}
+
+void SiteDeparture::check_release() {
+  if (!is_departing() || !is_released()) {
+    return;
+  }
+  const bool is_vote_needed =
+      view_.is_voter(replica_.get_process().site) &&
+      std::ranges::any_of(view_.sites, [](const auto& entry) { return entry.second.state == SiteState::kLeaving; });
+  if (!is_vote_needed) {
+    finish_departure();
+  } else if (!exit_timer_.is_pending()) {
+    exit_timer_.start(kExitTimeout, [this] { finish_departure(); });
+  }
+}
+
+void SiteDeparture::check_quorum() {
+  if (++unanswered_check_count_ > 1 && !std::exchange(is_read_pending_, true)) {
+    sender_.synchronize_view([this] {
+      is_read_pending_ = false;
+      unanswered_check_count_ = 0;
+    });
+  }
+  quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
+}
+
+void SiteDeparture::finish_departure() {
+  exit_timer_.cancel();
+  if (std::exchange(is_finishing_, true)) {
+    return;
+  }
+  platform_.reach_fault_point("membership.departure_finishing");
+  // The next start looks for the members of this view.
+  replica_.persist_state([this] {
+    is_finishing_ = false;
+    quorum_timer_.cancel();
+    exit_timer_.cancel();
+    std::exchange(on_finished_, nullptr)();
+  });
+}
+
+}  // namespace neap

@@ -1,0 +1,50 @@
+// The end of a site process: decides when a leave or an offline exit is complete, and when a leave is blocked.
+//
+// The view *releases* a site by removing it or by listing it as offline. A released voter keeps running for a moment
+// while other sites are still leaving: when all sites leave together, they need its vote to be recorded as offline.
+#pragma once
+
+#include <string>
+
+#include "membership/request_sender.h"
+
+namespace neap {
+
+class SiteDeparture {
+ public:
+  SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender);
+
+  /// See MembershipService for these three.
+  void begin_leave(Callback on_left);
+  void exit_as_offline(Callback on_finished);
+  bool is_leave_blocked() const { return is_departing() && (lacks_quorum() || lacks_successors()); }
+
+  bool is_departing() const { return on_finished_ != nullptr; }
+  /// Returns whether the voters have not answered for several seconds of the departure.
+  bool lacks_quorum() const;
+  /// Returns whether this site holds a replica while fewer than two sites are active.
+  bool lacks_successors() const;
+  size_t count_replicas() const;
+
+  void handle_view();
+
+ private:
+  bool is_released() const;
+  void check_release();
+  void check_quorum();
+  void finish_departure();
+
+  Platform& platform_;
+  ViewReplica& replica_;
+  const View& view_;
+  RequestSender& sender_;
+  Callback on_finished_;
+  bool is_finishing_ = false;
+  bool is_read_pending_ = false;
+  uint32_t unanswered_check_count_ = 0;
+  Timer release_timer_;
+  Timer quorum_timer_;
+  Timer exit_timer_;
+};
+
+}  // namespace neap

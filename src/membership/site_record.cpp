@@ -1,0 +1,25 @@
+#include "membership/site_record.h"
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+constexpr std::string_view kRecordKey = "membership/site";
+
+}  // namespace
+
+std::optional<SiteRecord> read_site_record(Storage& storage) {
+  std::optional<SiteRecord> record;
+  storage.scan_prefix(kRecordKey,
+                      [&](std::string_view /*key*/, const Message& value) { record = decode<SiteRecord>(value); });
+  return record;
+}
+
+void write_site_record(Storage& storage, SiteId site, const RaftState& raft, const View& view, Callback on_synced) {
+  Encoder encoder;
+  encoder(site, raft, view);  // The fields of a SiteRecord, without a copy of the view.
+  storage.write_batch({{.key = std::string(kRecordKey), .value = encoder.take_message()}}, std::move(on_synced));
+}
+
+}  // namespace neap

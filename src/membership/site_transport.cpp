@@ -1,0 +1,132 @@
+#include "membership/site_transport.h"
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kMaxUnlistedProcesses = 2048;
+
+}  // namespace
+
+struct SiteTransport::Envelope {
+  Uid cluster_id;  ///< Meaningless if `view_number` is 0.
+  uint64_t view_number = 0;
+  ProcessId sender;
+  SiteId receiver = kNoSite;
+  SiteId relay = kNoSite;
+  Service service = Service::kMembership;
+  Priority priority = Priority::kControl;
+  Message payload;
+};
+
+Message encode_membership_message(const MembershipMessage& message) { return encode(message); }
+
+SiteTransport::SiteTransport(Platform& platform, const ProcessId& process, const View& view, Handler handler)
+    : platform_(platform), process_(process), view_(view), handler_(std::move(handler)) {
+  platform_.network.set_message_handler(
+      Port::kSite, [this](const Address& sender, Message message) { handle_message(sender, std::move(message)); });
+}
+
+void SiteTransport::send_message(SiteId receiver, SiteId relay, Service service, Priority priority, Message payload) {
+  if (const Address* address = find_address(relay == kNoSite ? receiver : relay)) {
+    send_envelope(*address, receiver, relay, service, priority, std::move(payload));
+  }
+}
+
+void SiteTransport::send_to_address(const Address& address, SiteId receiver, Message payload) {
+  send_envelope(address, receiver, kNoSite, Service::kMembership, Priority::kControl, std::move(payload));
+}
+
+void SiteTransport::send_reply(const Origin& origin, const MembershipMessage& message) {
+  send_envelope(origin.address, origin.process.site, origin.relay, Service::kMembership, Priority::kControl,
+                encode(message));
+}
+
+std::vector<SiteId> SiteTransport::find_sites(const Address& address) const {
+  std::vector<SiteId> sites;
+  for (const auto& [site, info] : view_.sites) {
+    if (info.address == address && find_address(site) == &info.address) {
+      sites.push_back(site);
+    }
+  }
+  for (const auto& [site, origin] : unlisted_processes_) {
+    if (origin.address == address && is_newer_than_view(origin)) {
+      sites.push_back(site);
+    }
+  }
+  return sites;
+}
+
+void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service,
+                                  Priority priority, Message payload) {
+  if (!is_remote_address(address)) {
+    return;
+  }
+  platform_.network.send_message(address, Port::kSite, priority,
+                                 encode(Envelope{.cluster_id = view_.cluster_id,
+                                                 .view_number = view_.number,
+                                                 .sender = process_,
+                                                 .receiver = receiver,
+                                                 .relay = relay,
+                                                 .service = service,
+                                                 .priority = priority,
+                                                 .payload = std::move(payload)}));
+}
+
+void SiteTransport::handle_message(const Address& sender, Message message) {
+  auto envelope = decode<Envelope>(message);
+  if (envelope.priority > Priority::kBulk) {
+    throw DecodeError("envelope has an unknown priority");
+  }
+  if (envelope.view_number != 0 && view_.number != 0 && envelope.cluster_id != view_.cluster_id) {
+    if (std::exchange(last_foreign_cluster_, envelope.cluster_id) != envelope.cluster_id) {
+      platform_.logger.warn("ignoring {}: it belongs to cluster {}, and this site to cluster {}", sender,
+                            format_uid(envelope.cluster_id), format_uid(view_.cluster_id));
+      send_to_address(sender, kNoSite, encode_membership_message(Hello{}));  // The sender logs the mismatch too.
+    }
+    return;
+  }
+  if (envelope.sender.site == process_.site) {
+    return;  // A seed address can be an alias of the local address.
+  }
+  const Origin origin{
+      .process = envelope.sender, .view_number = envelope.view_number, .relay = envelope.relay, .address = sender};
+  const bool is_relay = envelope.relay == process_.site;
+  if ((envelope.relay == kNoSite || is_relay) && is_newer_than_view(origin)) {
+    if (unlisted_processes_.size() >= kMaxUnlistedProcesses) {
+      unlisted_processes_.clear();  // Nearly all are obsolete, and the others return with their next message.
+    }
+    unlisted_processes_[origin.process.site] = origin;
+  }
+  if (envelope.receiver == process_.site || envelope.receiver == kNoSite) {
+    handler_(origin, envelope.service, std::move(envelope.payload));
+  } else if (is_relay) {
+    const Address* address = find_address(envelope.receiver);
+    if (address != nullptr && is_remote_address(*address)) {
+      platform_.network.send_message(*address, Port::kSite, envelope.priority, std::move(message));
+    }
+  }
+}
+
+bool SiteTransport::is_remote_address(const Address& address) const {
+  // The first site has no address until its first start; the local address may be that of a dead site, or a seed.
+  return !address.empty() && address != platform_.network.get_local_address();
+}
+
+bool SiteTransport::is_newer_than_view(const Origin& origin) const {
+  // An earlier incarnation cannot have seen the view that admitted a later one.
+  const SiteInfo* info = view_.find_site(origin.process.site);
+  return info == nullptr || (info->process != origin.process && origin.view_number >= info->join_view_number);
+}
+
+const Address* SiteTransport::find_address(SiteId site) const {
+  if (const auto entry = unlisted_processes_.find(site);
+      entry != unlisted_processes_.end() && is_newer_than_view(entry->second)) {
+    return &entry->second.address;
+  }
+  const SiteInfo* info = view_.find_site(site);
+  return info == nullptr ? nullptr : &info->address;
+}
+
+}  // namespace neap

@@ -1,0 +1,59 @@
+// Envelopes between sites: maps site ids to addresses, forwards for other sites, and drops what is meant for another
+// site or another cluster.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "membership/messenger.h"
+#include "membership/protocol.h"
+#include "platform/platform.h"
+
+namespace neap {
+
+/// Where a message came from, which is also a path for a reply.
+struct Origin {
+  ProcessId process;
+  uint64_t view_number = 0;  ///< Of the sender's view when it sent the message.
+  SiteId relay = kNoSite;
+  Address address;  ///< Of the relay, if there is one.
+};
+
+Message encode_membership_message(const MembershipMessage& message);
+
+class SiteTransport {
+ public:
+  using Handler = std::function<void(const Origin& origin, Service service, Message payload)>;
+
+  /// `view` is the site's current view, and outlives the transport.
+  SiteTransport(Platform& platform, const ProcessId& process, const View& view, Handler handler);
+
+  /// Sends through `relay`, or directly for kNoSite. Drops the message if the address of that first hop is unknown.
+  void send_message(SiteId receiver, SiteId relay, Service service, Priority priority, Message payload);
+  /// Sends a membership message. With kNoSite as `receiver`, any site at `address` accepts it.
+  void send_to_address(const Address& address, SiteId receiver, Message payload);
+  void send_reply(const Origin& origin, const MembershipMessage& message);
+
+  /// Returns the sites whose messages go to `address`.
+  std::vector<SiteId> find_sites(const Address& address) const;
+
+ private:
+  struct Envelope;
+
+  void send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service, Priority priority,
+                     Message payload);
+  void handle_message(const Address& sender, Message message);
+  bool is_remote_address(const Address& address) const;
+  bool is_newer_than_view(const Origin& origin) const;
+  const Address* find_address(SiteId site) const;
+
+  Platform& platform_;
+  ProcessId process_;
+  const View& view_;
+  Handler handler_;
+  /// Processes that the view does not hold yet. Restarted voters must reach each other before they can commit a view.
+  std::map<SiteId, Origin> unlisted_processes_;
+  Uid last_foreign_cluster_;
+};
+
+}  // namespace neap

@@ -1,0 +1,218 @@
+#include "membership/view_coordinator.h"
+
+#include "base/codec.h"
+#include "membership/shard_placement.h"
+#include "membership/view_delta.h"
+#include "membership/view_editing.h"
+
+namespace neap {
+namespace {
+
+/// Senders repeat the requests that are dropped beyond this.
+constexpr size_t kMaxQueuedRequests = 4 * kMaxSiteCount;
+/// A view costs a message for each site, so a token bucket limits their rate. The burst covers a whole failover.
+constexpr Duration kViewIntervalPerSite = std::chrono::microseconds(100);
+constexpr int kViewBurstCount = 8;
+/// A new entry would make the successor's log too short to win, so proposals pause for this long after a transfer.
+constexpr Duration kTransferPause = std::chrono::milliseconds(300);
+constexpr Duration kTransferRetryInterval = std::chrono::seconds(1);
+constexpr Duration kExpiryCheckInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+ViewCoordinator::ViewCoordinator(Platform& platform, ViewReplica& replica, RoutingMessenger& messenger,
+                                 FailureDetector& detector)
+    : platform_(platform),
+      replica_(replica),
+      raft_(replica.get_raft()),
+      messenger_(messenger),
+      detector_(detector),
+      site_(replica.get_process().site),
+      step_timer_(platform.loop),
+      pacing_timer_(platform.loop),
+      expiry_timer_(platform.loop) {
+  platform_.logger.info("elected as the leader of the voters in term {}", raft_.get_state().term);
+  platform_.reach_fault_point("membership.elected");
+  // The reports about the previous leader were sent to that leader.
+  const View& view = replica_.get_view();
+  if (const SiteInfo* previous_leader = view.find_site(view.leader)) {
+    handle_failure_report({.process = previous_leader->process});
+  }
+}
+
+void ViewCoordinator::handle_change_request(uint64_t sender_view_number, ChangeRequest request) {
+  for (const FailureReport& report : request.failures) {
+    handle_failure_report(report);
+  }
+  if ((request.announcement || !request.proposals.empty()) && requests_.size() < kMaxQueuedRequests) {
+    requests_.push_back({.sender_view_number = sender_view_number, .request = std::move(request)});
+    request_plan();
+  }
+}
+
+void ViewCoordinator::handle_read_request(SiteId sender, const ReadRequest& request) {
+  queued_reads_[sender] = request.read_id;
+  schedule_step();
+}
+
+void ViewCoordinator::handle_verified_failure(const ProcessId& process) {
+  failures_.insert(process);
+  request_plan();
+}
+
+void ViewCoordinator::schedule_step() {
+  if (!step_timer_.is_pending()) {
+    step_timer_.start(Duration::zero(), [this] { run_step(); });
+  }
+}
+
+void ViewCoordinator::handle_failure_report(const FailureReport& report) {
+  const View& view = replica_.get_view();
+  if (report.process.site == site_ || !view.has_process(report.process) || !view.is_site_live(report.process.site)) {
+    return;
+  }
+  if (report.is_refused && refused_processes_.insert(report.process).second) {
+    handle_verified_failure(report.process);
+  } else {
+    detector_.verify_failure(report.process);
+  }
+}
+
+void ViewCoordinator::request_plan() {
+  planned_view_number_ = 0;
+  schedule_step();
+}
+
+void ViewCoordinator::run_step() {
+  serve_reads();
+  if (!raft_.can_propose()) {
+    return;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  if (now >= next_transfer_time_ && transfer_leadership()) {
+    next_view_time_ = now + kTransferPause;
+    next_transfer_time_ = now + kTransferRetryInterval;
+  }
+  const View& view = replica_.get_view();
+  if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.is_learner_current())) {
+    return;
+  }
+  if (now < next_view_time_) {
+    pacing_timer_.start(next_view_time_ - now, [this] { run_step(); });
+    return;
+  }
+  propose_view();
+  replica_.process_raft_output();
+}
+
+void ViewCoordinator::serve_reads() {
+  if (!started_reads_.empty() && raft_.is_read_confirmed(read_round_)) {
+    for (const auto& [reader, read_id] : std::exchange(started_reads_, {})) {
+      messenger_.send_membership_message(reader, ReadReply{.read_id = read_id});
+    }
+  }
+  if (started_reads_.empty() && !queued_reads_.empty()) {
+    started_reads_.swap(queued_reads_);
+    read_round_ = raft_.begin_read();
+    replica_.process_raft_output();
+  }
+}
+
+bool ViewCoordinator::transfer_leadership() {
+  const View& view = replica_.get_view();
+  const bool is_departing =
+      view.has_process(replica_.get_process()) &&
+      (view.sites.at(site_).state == SiteState::kLeaving || view.sites.at(site_).state == SiteState::kOffline);
+  if (!is_departing && view.is_voter(site_) && voter_change_.removed != site_) {
+    return false;
+  }
+  const bool has_transferred = std::ranges::any_of(view.voters, [&](SiteId voter) {
+    return voter != site_ && view.sites.at(voter).state == SiteState::kActive && raft_.transfer_leadership(voter);
+  });
+  if (has_transferred) {
+    platform_.reach_fault_point("membership.leadership_transferred");
+    replica_.process_raft_output();
+  }
+  return has_transferred;
+}
+
+void ViewCoordinator::propose_view() {
+  const View& view = replica_.get_view();
+  planned_view_number_ = view.number;
+  View draft = view;
+  ++draft.number;
+  apply_requests(draft);
+  track_suspicions(draft);
+  remove_lost_shards(draft, find_expired_sites(kShardLossGracePeriod));
+  plan_placement(draft);
+  voter_change_ = plan_voter_change(draft);
+  // Sites are removed before the voters change, so a voter stays a member until its removal is committed.
+  remove_unused_sites(draft, find_expired_sites(kSiteRemovalGracePeriod), voter_change_ == VoterChange{});
+  apply_voter_change(draft);
+
+  const ViewDelta delta = compute_delta(view, draft);
+  if (delta.is_empty() && draft.voters == view.voters) {
+    return;
+  }
+  platform_.reach_fault_point(draft.voters == view.voters ? "membership.view_proposed" : "membership.voters_proposed");
+  raft_.propose_entry(std::move(draft.voters), encode(delta));
+  const Duration interval = kViewIntervalPerSite * std::ssize(draft.sites);
+  next_view_time_ = std::max(next_view_time_, platform_.loop.get_time() - kViewBurstCount * interval) + interval;
+}
+
+void ViewCoordinator::apply_requests(View& draft) {
+  for (const ProcessId& process : std::exchange(failures_, {})) {
+    apply_failure(draft, process);
+  }
+  for (const auto& [sender_view_number, request] : std::exchange(requests_, {})) {
+    if (request.announcement) {
+      apply_announcement(draft, *request.announcement, sender_view_number);
+    }
+    for (const ShardProposal& proposal : request.proposals) {
+      apply_proposal(draft, proposal, sender_view_number);
+    }
+  }
+  std::erase_if(refused_processes_, [&](const ProcessId& process) { return !draft.has_process(process); });
+}
+
+void ViewCoordinator::track_suspicions(const View& draft) {
+  std::erase_if(suspicions_, [&](const auto& entry) {
+    const SiteInfo* info = draft.find_site(entry.first);
+    return info == nullptr || info->state_view_number != entry.second.view_number;
+  });
+  for (const auto& [site, info] : draft.sites) {
+    if (info.state == SiteState::kSuspect && !suspicions_.contains(site)) {
+      suspicions_[site] = {.view_number = info.state_view_number, .start_time = platform_.loop.get_time()};
+      platform_.logger.info("site {} is suspect since view {}", info.address, info.state_view_number);
+    }
+  }
+  if (!suspicions_.empty()) {
+    expiry_timer_.start(kExpiryCheckInterval, [this] { request_plan(); });
+  }
+}
+
+std::set<SiteId> ViewCoordinator::find_expired_sites(Duration grace_period) const {
+  const TimePoint now = platform_.loop.get_time();
+  std::set<SiteId> sites;
+  for (const auto& [site, suspicion] : suspicions_) {
+    if (now - suspicion.start_time >= grace_period) {
+      sites.insert(site);
+    }
+  }
+  return sites;
+}
+
+void ViewCoordinator::apply_voter_change(View& draft) {
+  raft_.set_learner(voter_change_.added);
+  if (voter_change_.added != kNoSite) {
+    if (raft_.is_learner_current()) {
+      draft.voters.push_back(std::exchange(voter_change_.added, kNoSite));
+    } else {
+      messenger_.probe_peer(voter_change_.added);
+    }
+  } else if (voter_change_.removed != site_) {  // The leader is removed by its successor.
+    std::erase(draft.voters, voter_change_.removed);
+  }
+}
+
+}  // namespace neap

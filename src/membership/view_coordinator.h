@@ -1,0 +1,80 @@
+// The leader's work: turns the requests that arrived during the previous commit into the next view, and answers reads.
+//
+// It keeps nothing that a successor needs: senders repeat their requests when a view shows a new term, and the periods
+// after which suspect sites expire start again.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "membership/failure_detector.h"
+#include "membership/view_replica.h"
+#include "membership/voter_selection.h"
+
+namespace neap {
+
+/// A recomputable shard is lost when both its replicas have been suspect for this long.
+inline constexpr Duration kShardLossGracePeriod = std::chrono::minutes(3);
+/// A site with no replica and no vote is removed when it has been suspect for this long.
+inline constexpr Duration kSiteRemovalGracePeriod = std::chrono::minutes(10);
+
+/// Lives for one term of leadership: its owner destroys it as soon as the Raft node is no longer the leader.
+class ViewCoordinator {
+ public:
+  ViewCoordinator(Platform& platform, ViewReplica& replica, RoutingMessenger& messenger, FailureDetector& detector);
+
+  void handle_change_request(uint64_t sender_view_number, ChangeRequest request);
+  void handle_read_request(SiteId sender, const ReadRequest& request);
+  void handle_verified_failure(const ProcessId& process);
+  /// Continues with whatever waited for the Raft node.
+  void schedule_step();
+
+ private:
+  struct QueuedRequest {
+    uint64_t sender_view_number = 0;
+    ChangeRequest request;
+  };
+
+  struct Suspicion {
+    uint64_t view_number = 0;
+    TimePoint start_time;
+  };
+
+  void handle_failure_report(const FailureReport& report);
+  void request_plan();
+  void run_step();
+  void serve_reads();
+  bool transfer_leadership();
+  void propose_view();
+  void apply_requests(View& draft);
+  void track_suspicions(const View& draft);
+  std::set<SiteId> find_expired_sites(Duration grace_period) const;
+  void apply_voter_change(View& draft);
+
+  Platform& platform_;
+  ViewReplica& replica_;
+  RaftNode& raft_;
+  RoutingMessenger& messenger_;
+  FailureDetector& detector_;
+  SiteId site_;
+
+  std::vector<QueuedRequest> requests_;
+  std::set<ProcessId> failures_;
+  /// A refusal is believed once for each process: one that outlives it is behind a firewall, and must not flap.
+  std::set<ProcessId> refused_processes_;
+  std::map<SiteId, Suspicion> suspicions_;
+  VoterChange voter_change_;
+  uint64_t planned_view_number_ = 0;  ///< The view for which planning has nothing left to do, or 0.
+
+  std::map<SiteId, uint64_t> queued_reads_;
+  std::map<SiteId, uint64_t> started_reads_;
+  uint64_t read_round_ = 0;
+
+  TimePoint next_view_time_ = TimePoint::min();
+  TimePoint next_transfer_time_ = TimePoint::min();
+  Timer step_timer_;
+  Timer pacing_timer_;
+  Timer expiry_timer_;
+};
+
+}  // namespace neap

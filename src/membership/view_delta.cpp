@@ -1,0 +1,60 @@
+#include "membership/view_delta.h"
+
+#include <algorithm>
+
+namespace neap {
+namespace {
+
+template <class Key, class Value>
+std::map<Key, std::optional<Value>> compute_edits(const std::map<Key, Value>& previous,
+                                                  const std::map<Key, Value>& next) {
+  std::map<Key, std::optional<Value>> edits;
+  auto old_entry = previous.begin();
+  for (const auto& [key, value] : next) {
+    for (; old_entry != previous.end() && old_entry->first < key; ++old_entry) {
+      edits.emplace(old_entry->first, std::nullopt);
+    }
+    const bool existed = old_entry != previous.end() && old_entry->first == key;
+    if (!existed || old_entry->second != value) {
+      edits.emplace(key, value);
+    }
+    if (existed) {
+      ++old_entry;
+    }
+  }
+  for (; old_entry != previous.end(); ++old_entry) {
+    edits.emplace(old_entry->first, std::nullopt);
+  }
+  return edits;
+}
+
+template <class Key, class Value>
+void apply_edits(const std::map<Key, std::optional<Value>>& edits, std::map<Key, Value>& entries,
+                 std::vector<Key>& changed_keys) {
+  for (const auto& [key, value] : edits) {
+    if (value) {
+      entries.insert_or_assign(key, *value);
+    } else {
+      entries.erase(key);
+    }
+    changed_keys.push_back(key);
+  }
+  std::inplace_merge(changed_keys.begin(), changed_keys.end() - std::ssize(edits), changed_keys.end());
+  changed_keys.erase(std::unique(changed_keys.begin(), changed_keys.end()), changed_keys.end());
+}
+
+}  // namespace
+
+ViewDelta compute_delta(const View& previous, const View& next) {
+  return {.sites = compute_edits(previous.sites, next.sites),
+          .shards = compute_edits(previous.shards, next.shards),
+          .next_shard_id = next.next_shard_id};
+}
+
+void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
+  apply_edits(delta.sites, view.sites, change.sites);
+  apply_edits(delta.shards, view.shards, change.shards);
+  view.next_shard_id = delta.next_shard_id;
+}
+
+}  // namespace neap

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "membership/membership.h"
+
+namespace neap {
+
+/// The difference between the sites and shards of two views. An entry with no value is removed.
+struct ViewDelta {
+  std::map<SiteId, std::optional<SiteInfo>> sites;
+  std::map<ShardId, std::optional<ShardConfig>> shards;
+  ShardId next_shard_id = 1;
+
+  bool is_empty() const { return sites.empty() && shards.empty(); }
+};
+
+ViewDelta compute_delta(const View& previous, const View& next);
+
+/// Applies `delta` to `view`, and adds the ids that it names to `change`, whose lists stay sorted and unique.
+void apply_delta(const ViewDelta& delta, View& view, ViewChange& change);
+
+}  // namespace neap

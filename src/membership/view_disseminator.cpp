@@ -1,0 +1,119 @@
+#include "membership/view_disseminator.h"
+
+#include <limits>
+#include <set>
+
+namespace neap {
+namespace {
+
+constexpr unsigned kBitsPerLevel = 3;
+constexpr SiteId kAllBits = std::numeric_limits<SiteId>::max();
+constexpr Duration kPullDelay = std::chrono::milliseconds(20);
+constexpr Duration kPullTimeout = std::chrono::milliseconds(500);
+/// The leader sends a view straight to the replicas that it concerns if they are this few, as in a failover.
+constexpr size_t kMaxDirectReceivers = 8;
+
+/// Returns the first live site from `first` to `last` inclusive, or kNoSite.
+SiteId find_head(const View& view, SiteId first, SiteId last) {
+  for (auto entry = view.sites.lower_bound(first); entry != view.sites.end() && entry->first <= last; ++entry) {
+    if (entry->second.is_live()) {
+      return entry->first;
+    }
+  }
+  return kNoSite;
+}
+
+/// Appends the heads of the subranges of the range of ids that differ from `site` only in the bits of `mask`.
+void append_subrange_heads(const View& view, SiteId site, SiteId mask, std::vector<SiteId>& heads) {
+  const SiteId last = site | mask;
+  for (SiteId head = find_head(view, site & ~mask, last); head != kNoSite;) {
+    if (head != site) {
+      heads.push_back(head);
+    }
+    const SiteId subrange_last = head | (mask >> kBitsPerLevel);
+    head = subrange_last == last ? kNoSite : find_head(view, subrange_last + 1, last);
+  }
+}
+
+std::set<SiteId> find_concerned_sites(const View& view, const ViewChange& change) {
+  std::set<SiteId> sites;
+  for (const ShardId shard : change.shards) {
+    if (const auto entry = view.shards.find(shard); entry != view.shards.end()) {
+      sites.insert({entry->second.primary.site, entry->second.backup.site, entry->second.target_backup});
+    }
+  }
+  std::erase_if(sites, [&](SiteId site) { return !view.is_site_live(site); });
+  return sites.size() <= kMaxDirectReceivers ? sites : std::set<SiteId>{};
+}
+
+}  // namespace
+
+std::vector<SiteId> get_tree_children(const View& view, SiteId site) {
+  std::vector<SiteId> children;
+  if (site == view.leader) {
+    append_subrange_heads(view, site, kAllBits, children);
+  }
+  const SiteId successor = site == kAllBits ? kNoSite : find_head(view, site + 1, kAllBits);
+  for (SiteId mask = kAllBits >> kBitsPerLevel; successor != kNoSite && successor <= (site | mask);
+       mask >>= kBitsPerLevel) {
+    if (find_head(view, site & ~mask, site) == site) {
+      append_subrange_heads(view, site, mask, children);
+    }
+  }
+  return children;
+}
+
+void ViewDisseminator::push_view(const ViewAdvance& advance) {
+  const View& view = replica_.get_view();
+  const SiteId site = replica_.get_process().site;
+  const std::vector<SiteId> children = get_tree_children(view, site);
+  if (children.empty() && site != view.leader) {
+    return;
+  }
+  const Message update = encode_membership_message(replica_.build_latest_update());
+  std::set<SiteId> receivers(children.begin(), children.end());
+  if (site == view.leader) {
+    receivers.merge(find_concerned_sites(view, advance.change));
+    receivers.insert(view.voters.begin(), view.voters.end());
+    receivers.erase(site);
+    // These are no longer in the tree, but wait for this view in order to exit or to refute a suspicion.
+    for (const SiteInfo& info : advance.departed_sites) {
+      transport_.send_to_address(info.address, info.process.site, update);
+    }
+  }
+  for (const SiteId receiver : receivers) {
+    messenger_.send_message(receiver, Service::kMembership, Priority::kControl, update);
+  }
+}
+
+void ViewDisseminator::observe_origin(const Origin& origin, bool is_urgent) {
+  if (origin.view_number <= replica_.get_view().number) {
+    return;
+  }
+  next_source_ = origin;
+  if (is_urgent && pending_source_ == kNoSite) {
+    pull_view();
+  } else if (!pull_timer_.is_pending()) {
+    pull_timer_.start(kPullDelay, [this] { pull_view(); });
+  }
+}
+
+void ViewDisseminator::handle_update(const Origin& origin, const ViewUpdate& update) {
+  replica_.apply_update(update);
+  if (origin.process.site == pending_source_ && origin.view_number <= replica_.get_view().number) {
+    pull_view();
+  }
+}
+
+void ViewDisseminator::pull_view() {
+  pending_source_ = kNoSite;
+  pull_timer_.cancel();
+  const std::optional<Origin> source = std::exchange(next_source_, std::nullopt);
+  if (source && source->view_number > replica_.get_view().number) {
+    pending_source_ = source->process.site;
+    transport_.send_reply(*source, ViewRequest{});
+    pull_timer_.start(kPullTimeout, [this] { pull_view(); });
+  }
+}
+
+}  // namespace neap

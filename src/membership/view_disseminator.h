@@ -1,0 +1,42 @@
+// Spreads committed views: a push down a tree, and a pull by any site that learns that it is behind.
+//
+// The tree is the prefix tree of the random site ids, with 8 branches a level. The first live site of an id range is
+// its head, and forwards to the heads of the range's subranges; the leader sends to the heads of the top level. A join
+// or a leave changes only the edges next to it, so connections are reused from view to view.
+//
+// Every envelope carries its sender's view number. A site that a push missed therefore notices with the next message
+// or probe from any site that has the view, and asks that site.
+#pragma once
+
+#include <optional>
+
+#include "membership/routing_messenger.h"
+#include "membership/view_replica.h"
+
+namespace neap {
+
+/// Returns the sites to which `site` forwards `view`.
+std::vector<SiteId> get_tree_children(const View& view, SiteId site);
+
+class ViewDisseminator {
+ public:
+  ViewDisseminator(EventLoop& loop, ViewReplica& replica, SiteTransport& transport, RoutingMessenger& messenger)
+      : replica_(replica), transport_(transport), messenger_(messenger), pull_timer_(loop) {}
+
+  void push_view(const ViewAdvance& advance);
+  /// Pulls from `origin` if it has a newer view: at once if `is_urgent`, else after the push has had time to arrive.
+  void observe_origin(const Origin& origin, bool is_urgent);
+  void handle_update(const Origin& origin, const ViewUpdate& update);
+
+ private:
+  void pull_view();
+
+  ViewReplica& replica_;
+  SiteTransport& transport_;
+  RoutingMessenger& messenger_;
+  std::optional<Origin> next_source_;
+  SiteId pending_source_ = kNoSite;  ///< The site whose answer to a ViewRequest is outstanding.
+  Timer pull_timer_;
+};
+
+}  // namespace neap

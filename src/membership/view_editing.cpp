@@ -1,0 +1,152 @@
+#include "membership/view_editing.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace neap {
+namespace {
+
+void set_state(const View& draft, SiteInfo& info, SiteState state) {
+  info.state = state;
+  info.state_view_number = draft.number;
+}
+
+void admit_process(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
+  const SiteId site = announcement.process.site;
+  const bool is_new_site = !draft.sites.contains(site);
+  if (is_new_site && (announcement.state != SiteState::kActive || draft.sites.size() >= kMaxSiteCount)) {
+    return;
+  }
+  std::vector<SiteInfo*> displaced_sites;
+  for (auto& [other_site, info] : draft.sites) {
+    if (other_site == site || info.address == announcement.address) {
+      // A process that died before this one was admitted cannot have seen that view, so its delayed join ends here.
+      if (sender_view_number < info.join_view_number) {
+        return;
+      }
+      displaced_sites.push_back(&info);
+    }
+  }
+  for (SiteInfo* info : displaced_sites) {
+    apply_failure(draft, info->process);
+    // Known sites that exchange addresses still have their disks, and may have saved their replicas without a quorum.
+    info->is_replaced = info->is_replaced || (is_new_site && info->state == SiteState::kSuspect);
+  }
+  SiteInfo& info = draft.sites[site] = announcement;
+  info.join_view_number = draft.number;
+  info.state_view_number = draft.number;
+}
+
+/// The abandonment of a dead incarnation outlives the epoch; a running one may be a replica again with a new copy.
+bool stays_abandoned(const View& draft, const ShardConfig& config, const ProcessId& replica) {
+  return !draft.has_process(replica) && ((replica == config.primary && config.is_primary_abandoned) ||
+                                         (replica == config.backup && config.is_backup_abandoned));
+}
+
+bool names_members(const View& view, const ReconfigureShard& proposal) {
+  return view.sites.contains(proposal.primary.site) && view.sites.contains(proposal.backup.site);
+}
+
+void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64_t sender_view_number) {
+  ShardConfig& config = draft.shards.at(proposal.shard);
+  // In epoch 0 a process can lose the shard while suspect and get it back, so the epoch does not date a proposal.
+  if (config.epoch == 0 && sender_view_number < draft.sites.at(config.primary.site).state_view_number) {
+    return;
+  }
+  ++config.epoch;
+  if (names_members(draft, proposal)) {
+    const ShardConfig previous = config;
+    config.primary = proposal.primary;
+    config.backup = proposal.backup;
+    config.is_primary_abandoned = stays_abandoned(draft, previous, proposal.primary);
+    config.is_backup_abandoned = stays_abandoned(draft, previous, proposal.backup);
+  }
+}
+
+}  // namespace
+
+void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
+  if (!draft.has_process(announcement.process)) {
+    admit_process(draft, announcement, sender_view_number);
+    return;
+  }
+  SiteInfo& info = draft.sites.at(announcement.process.site);
+  // A process only moves from active to leaving to offline. Only a refutation can be out of date.
+  const bool is_accepted = info.state == SiteState::kSuspect && announcement.is_live()
+                               ? sender_view_number >= info.state_view_number
+                               : announcement.state > info.state;
+  if (is_accepted) {
+    set_state(draft, info, announcement.state);
+    info.is_replaced = false;
+  }
+}
+
+void apply_failure(View& draft, const ProcessId& process) {
+  if (draft.has_process(process) && draft.is_site_live(process.site)) {
+    set_state(draft, draft.sites.at(process.site), SiteState::kSuspect);
+  }
+}
+
+bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
+  const auto [shard, epoch] =
+      std::visit([](const auto& change) { return std::pair(change.shard, change.expected_epoch); }, proposal);
+  const auto entry = view.shards.find(shard);
+  if (entry == view.shards.end() || entry->second.epoch != epoch) {
+    return false;
+  }
+  const ShardConfig& config = entry->second;
+  if (const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal)) {
+    return epoch > 0 || (reconfiguration->primary == config.primary && names_members(view, *reconfiguration));
+  }
+  const ProcessId& replica = std::get<AbandonReplica>(proposal).replica;
+  return config.kind == ShardKind::kRecomputable && epoch > 0 &&
+         ((replica == config.primary && !config.is_primary_abandoned) ||
+          (replica == config.backup && !config.is_backup_abandoned));
+}
+
+void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_view_number) {
+  if (!is_proposal_pending(draft, proposal)) {
+    return;
+  }
+  if (const auto* abandonment = std::get_if<AbandonReplica>(&proposal)) {
+    ShardConfig& config = draft.shards.at(abandonment->shard);
+    (abandonment->replica == config.primary ? config.is_primary_abandoned : config.is_backup_abandoned) = true;
+  } else {
+    apply_reconfiguration(draft, std::get<ReconfigureShard>(proposal), sender_view_number);
+  }
+}
+
+void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites) {
+  std::set<SiteId> dead_sites = expired_sites;
+  for (const auto& [site, info] : draft.sites) {
+    if (info.is_replaced) {
+      dead_sites.insert(site);
+    }
+  }
+  std::erase_if(draft.shards, [&](const auto& entry) {
+    const ShardConfig& config = entry.second;
+    return config.kind == ShardKind::kRecomputable &&
+           (config.is_primary_abandoned || dead_sites.contains(config.primary.site)) &&
+           (config.is_backup_abandoned || dead_sites.contains(config.backup.site));
+  });
+}
+
+void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, bool are_voters_final) {
+  absl::flat_hash_set<SiteId> replica_sites;
+  for (const auto& [shard, config] : draft.shards) {
+    replica_sites.insert({config.primary.site, config.backup.site});
+  }
+  std::erase_if(draft.sites, [&](const auto& entry) {
+    const auto& [site, info] = entry;
+    const bool has_ended = info.state == SiteState::kLeaving || info.state == SiteState::kOffline || info.is_replaced ||
+                           expired_sites.contains(site);
+    return has_ended && !replica_sites.contains(site) && !draft.is_voter(site) && site != draft.leader;
+  });
+  for (const SiteId voter : draft.voters) {
+    SiteInfo& info = draft.sites.at(voter);
+    if (are_voters_final && info.state == SiteState::kLeaving && !replica_sites.contains(voter)) {
+      set_state(draft, info, SiteState::kOffline);
+    }
+  }
+}
+
+}  // namespace neap

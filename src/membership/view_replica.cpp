@@ -1,0 +1,170 @@
+#include "membership/view_replica.h"
+
+#include "base/assert.h"
+#include "base/codec.h"
+#include "membership/view_delta.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kMaxHistoryEntries = 256;
+/// About the size of a snapshot of 1,000 sites.
+constexpr size_t kMaxHistoryBytes = size_t{256} << 10;
+/// A site that does not vote needs its stored view only to find members after a restart.
+constexpr Duration kLazyPersistDelay = std::chrono::seconds(10);
+/// Raft tolerates the loss of the messages beyond this, which pile up only behind a stalled disk.
+constexpr size_t kMaxMessagesPerWrite = 1024;
+
+SiteRecord read_or_create_record(Platform& platform) {
+  if (std::optional<SiteRecord> record = read_site_record(platform.storage)) {
+    return std::move(*record);
+  }
+  SiteRecord record{.site = std::max<SiteId>(platform.loop.generate_random(), 1)};
+  // Writes are ordered, so a disk that holds anything of any layer also holds the id.
+  write_site_record(platform.storage, record.site, record.raft, record.view, [] {});
+  return record;
+}
+
+}  // namespace
+
+ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers handlers)
+    : ViewReplica(platform, election_delay, std::move(handlers), read_or_create_record(platform)) {}
+
+ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers handlers, SiteRecord record)
+    : platform_(platform),
+      handlers_(std::move(handlers)),
+      process_{.site = record.site, .incarnation = platform.loop.generate_random()},
+      view_(std::move(record.view)),
+      raft_(record.site, std::move(record.raft), platform.loop.generate_random(),
+            platform.loop.get_time() + election_delay),
+      raft_timer_(platform.loop),
+      persist_timer_(platform.loop) {
+  schedule_raft_timeout();
+}
+
+void ViewReplica::process_raft_output() { finish_step(std::nullopt); }
+
+ViewUpdate ViewReplica::build_update(uint64_t known_number) const {
+  if (known_number >= view_.number) {
+    return {};
+  }
+  const uint64_t missing_count = view_.number - known_number;
+  if (missing_count > history_.size()) {
+    return {.snapshot = view_};
+  }
+  return {.first_number = known_number + 1,
+          .entries = {history_.end() - static_cast<ptrdiff_t>(missing_count), history_.end()}};
+}
+
+ViewUpdate ViewReplica::build_latest_update() const {
+  return history_.empty() ? ViewUpdate{} : build_update(view_.number - 1);
+}
+
+void ViewReplica::apply_update(const ViewUpdate& update) {
+  const uint64_t previous_number = view_.number;
+  ViewAdvance advance;
+  if (update.snapshot && update.snapshot->number > view_.number) {
+    const View& snapshot = *update.snapshot;
+    apply_delta(compute_delta(view_, snapshot), view_, advance.change);
+    view_.cluster_id = snapshot.cluster_id;
+    view_.number = snapshot.number;
+    view_.voters = snapshot.voters;
+    view_.leader = snapshot.leader;
+    view_.term = snapshot.term;
+    history_.clear();
+    history_bytes_ = 0;
+    platform_.reach_fault_point("membership.snapshot_installed");
+  }
+  for (size_t offset = 0; offset < update.entries.size(); ++offset) {
+    if (update.first_number + offset == view_.number + 1) {
+      apply_entry(update.entries[offset], advance);
+    }
+  }
+  if (view_.number == previous_number) {
+    return;
+  }
+  raft_.install_snapshot({.term = view_.term, .index = view_.number}, view_.voters, platform_.loop.get_time());
+  finish_step(std::move(advance));
+}
+
+void ViewReplica::persist_state(Callback on_synced) {
+  NEAP_ASSERT(view_.number == raft_.get_state().log.committed.index);
+  persist_timer_.cancel();
+  unsynced_writes_.emplace_back();
+  write_site_record(platform_.storage, process_.site, raft_.get_state(), view_,
+                    [this, on_synced = std::move(on_synced)]() mutable {
+                      for (auto& [receiver, message] : unsynced_writes_.front()) {
+                        handlers_.send_message(receiver, std::move(message));
+                      }
+                      unsynced_writes_.pop_front();
+                      on_synced();
+                    });
+}
+
+void ViewReplica::apply_entry(const RaftEntry& entry, ViewAdvance& advance) {
+  if (!entry.payload.header.empty()) {
+    const auto delta = decode<ViewDelta>(entry.payload);
+    for (const auto& [site, info] : delta.sites) {
+      if (!(info && info->is_live()) && view_.is_site_live(site)) {
+        advance.departed_sites.push_back(view_.sites.at(site));
+      }
+    }
+    apply_delta(delta, view_, advance.change);
+  }
+  ++view_.number;
+  view_.voters = entry.voters;
+  view_.leader = entry.leader;
+  view_.term = entry.term;
+
+  history_.push_back(entry);
+  history_bytes_ += entry.payload.get_byte_count();
+  while (history_.size() > kMaxHistoryEntries || (history_.size() > 1 && history_bytes_ > kMaxHistoryBytes)) {
+    history_bytes_ -= history_.front().payload.get_byte_count();
+    history_.pop_front();
+  }
+}
+
+void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
+  RaftOutput output = raft_.take_output();
+  for (const RaftEntry& entry : output.committed_entries) {
+    apply_entry(entry, advance ? *advance : advance.emplace());
+  }
+  if (!was_admitted_ && view_.has_process(process_)) {
+    was_admitted_ = true;
+    raft_.finish_recovery();
+    // The cluster id must precede on the disk whatever the other layers write as members.
+    output.must_persist = true;
+    platform_.reach_fault_point("membership.admitted");
+  }
+  if (output.must_persist) {
+    persist_state([this] { platform_.reach_fault_point("membership.state_synced"); });
+  } else if (advance && !persist_timer_.is_pending()) {
+    persist_timer_.start(kLazyPersistDelay, [this] { persist_state([] {}); });
+  }
+  for (auto& [receiver, message] : output.messages) {
+    if (unsynced_writes_.empty() || std::holds_alternative<AppendRequest>(message.body)) {
+      handlers_.send_message(receiver, std::move(message));
+    } else if (unsynced_writes_.back().size() < kMaxMessagesPerWrite) {
+      unsynced_writes_.back().emplace_back(receiver, std::move(message));
+    }
+  }
+  schedule_raft_timeout();
+  if (advance) {
+    handlers_.on_view(*advance);
+  }
+  handlers_.on_raft_step();
+}
+
+void ViewReplica::schedule_raft_timeout() {
+  const std::optional<TimePoint> deadline = raft_.get_deadline();
+  if (!deadline) {
+    raft_timer_.cancel();
+    return;
+  }
+  raft_timer_.start(std::max(*deadline - platform_.loop.get_time(), Duration::zero()), [this] {
+    raft_.handle_timeout(platform_.loop.get_time());
+    process_raft_output();
+  });
+}
+
+}  // namespace neap

@@ -1,0 +1,73 @@
+// A site's copy of the view, which is the state machine of the Raft log: entry number n produces view number n.
+//
+// Every site has a RaftNode, which is passive unless the site is a voter or a learner. The view advances by the node's
+// commits and by ViewUpdates from any other site; both carry committed entries only, so they cannot disagree.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "membership/protocol.h"
+#include "membership/site_record.h"
+#include "platform/platform.h"
+
+namespace neap {
+
+struct ViewAdvance {
+  ViewChange change;
+  std::vector<SiteInfo> departed_sites;  ///< The previous entries of the sites that are no longer live.
+};
+
+class ViewReplica {
+ public:
+  struct Handlers {
+    std::function<void(SiteId receiver, RaftMessage message)> send_message;
+    std::function<void(const ViewAdvance& advance)> on_view;
+    std::function<void()> on_raft_step;
+  };
+
+  /// Reads the site's record, or creates a new site. A voter starts no election for `election_delay`.
+  ViewReplica(Platform& platform, Duration election_delay, Handlers handlers);
+
+  const ProcessId& get_process() const { return process_; }
+  const View& get_view() const { return view_; }
+  /// Returns whether any view so far has held this incarnation.
+  bool was_admitted() const { return was_admitted_; }
+
+  /// A call that changes the node must be followed by process_raft_output().
+  RaftNode& get_raft() { return raft_; }
+  void process_raft_output();
+
+  /// Returns what a site with view `known_number` lacks.
+  ViewUpdate build_update(uint64_t known_number) const;
+  /// Returns the entry that produced the current view, or an empty update if the view came as a snapshot.
+  ViewUpdate build_latest_update() const;
+  void apply_update(const ViewUpdate& update);
+
+  /// Writes the current state to the disk.
+  void persist_state(Callback on_synced);
+
+ private:
+  using RaftMessages = std::vector<std::pair<SiteId, RaftMessage>>;
+
+  ViewReplica(Platform& platform, Duration election_delay, Handlers handlers, SiteRecord record);
+
+  void apply_entry(const RaftEntry& entry, ViewAdvance& advance);
+  void finish_step(std::optional<ViewAdvance> advance);
+  void schedule_raft_timeout();
+
+  Platform& platform_;
+  Handlers handlers_;
+  ProcessId process_;
+  View view_;
+  RaftNode raft_;
+  bool was_admitted_ = false;
+
+  std::deque<RaftEntry> history_;  ///< The entries that produced the latest views.
+  size_t history_bytes_ = 0;
+  std::deque<RaftMessages> unsynced_writes_;  ///< For each write in progress, the messages that wait for it.
+  Timer raft_timer_;
+  Timer persist_timer_;
+};
+
+}  // namespace neap

@@ -1,0 +1,103 @@
+#include "membership/voter_selection.h"
+
+#include <optional>
+#include <tuple>
+
+namespace neap {
+namespace {
+
+/// What a site contributes to the other voters.
+struct Contribution {
+  bool is_always_on = false;
+  bool adds_zone = true;
+  bool adds_host = true;
+
+  auto operator<=>(const Contribution&) const = default;
+};
+
+struct Rank {
+  Contribution contribution;
+  bool is_leader = false;
+  uint64_t age = 0;
+  SiteId site = kNoSite;
+
+  auto operator<=>(const Rank&) const = default;
+};
+
+using Sites = std::vector<const SiteInfo*>;
+
+Rank compute_rank(const View& view, const SiteInfo& info, const Sites& voters) {
+  Contribution contribution{.is_always_on = info.is_always_on};
+  for (const SiteInfo* voter : voters) {
+    if (voter != &info) {
+      contribution.adds_zone = contribution.adds_zone && voter->zone != info.zone;
+      contribution.adds_host = contribution.adds_host && voter->get_host() != info.get_host();
+    }
+  }
+  const SiteId site = info.process.site;
+  return {.contribution = contribution,
+          .is_leader = site == view.leader,
+          .age = view.number - info.join_view_number,
+          .site = site};
+}
+
+std::optional<Rank> find_best_candidate(const View& view, const Sites& voters) {
+  std::optional<Rank> best;
+  for (const auto& [site, info] : view.sites) {
+    if (info.state == SiteState::kActive && !view.is_voter(site)) {
+      best = std::max(best, std::optional(compute_rank(view, info, voters)));
+    }
+  }
+  return best;
+}
+
+Rank find_worst_voter(const View& view, const Sites& voters) {
+  Rank worst = compute_rank(view, *voters.front(), voters);
+  for (const SiteInfo* voter : voters) {
+    worst = std::min(worst, compute_rank(view, *voter, voters));
+  }
+  return worst;
+}
+
+}  // namespace
+
+VoterChange plan_voter_change(const View& view) {
+  Sites active_voters;
+  SiteId dead_voter = kNoSite;
+  SiteId leaving_voter = kNoSite;
+  for (const SiteId voter : view.voters) {
+    const SiteInfo& info = view.sites.at(voter);
+    if (info.state == SiteState::kActive) {
+      active_voters.push_back(&info);
+    } else if (!info.is_live()) {
+      dead_voter = dead_voter == kNoSite || dead_voter == view.leader ? voter : dead_voter;
+    } else if (leaving_voter == kNoSite || leaving_voter == view.leader) {
+      leaving_voter = voter;
+    }
+  }
+  // A dead voter only enlarges the quorum, so it goes first. A leaving one still votes, so its successor comes first.
+  const bool can_shrink = view.voters.size() > kMinVoterCount;
+  if (dead_voter != kNoSite && can_shrink) {
+    return {.removed = dead_voter};
+  }
+  if (active_voters.size() < kTargetVoterCount && view.voters.size() <= kTargetVoterCount) {
+    if (const std::optional<Rank> candidate = find_best_candidate(view, active_voters)) {
+      return {.added = candidate->site};
+    }
+  }
+  if (leaving_voter != kNoSite && can_shrink) {
+    return {.removed = leaving_voter};
+  }
+  if (active_voters.size() < kTargetVoterCount) {
+    return {};
+  }
+  const Rank worst = find_worst_voter(view, active_voters);
+  if (active_voters.size() > kTargetVoterCount) {
+    return {.removed = worst.site};
+  }
+  std::erase(active_voters, view.find_site(worst.site));
+  const std::optional<Rank> candidate = find_best_candidate(view, active_voters);
+  return {.added = candidate && candidate->contribution > worst.contribution ? candidate->site : kNoSite};
+}
+
+}  // namespace neap
