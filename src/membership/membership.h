@@ -11,8 +11,8 @@ namespace neap {
 
 /// Compare-and-swap of a shard's replicas: if its epoch is `expected_epoch`, sets them and increments the epoch.
 ///
-/// If it names a site that the view has removed, the replicas stay as they are: a positive epoch is incremented all the
-/// same, and in epoch 0 the proposal is dropped. In epoch 0 it is also dropped unless `primary` is the current primary.
+/// If it adds a process that has left or restarted, it only increments the epoch. In epoch 0, it is applied if
+/// `primary` is the current primary and the site of `backup` is a member, and is dropped otherwise.
 struct ReconfigureShard {
   ShardId shard = kNoShard;
   uint64_t expected_epoch = 0;

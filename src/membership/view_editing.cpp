@@ -42,8 +42,9 @@ bool stays_abandoned(const View& draft, const ShardConfig& config, const Process
                                          (replica == config.backup && config.is_backup_abandoned));
 }
 
-bool names_members(const View& view, const ReconfigureShard& proposal) {
-  return view.sites.contains(proposal.primary.site) && view.sites.contains(proposal.backup.site);
+/// A candidate that has left or restarted must not displace a replica.
+bool can_hold_replica(const View& view, const ShardConfig& config, const ProcessId& process) {
+  return process == config.primary || process == config.backup || view.has_process(process);
 }
 
 void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64_t sender_view_number) {
@@ -53,7 +54,8 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
     return;
   }
   ++config.epoch;
-  if (names_members(draft, proposal)) {
+  if (config.backup.site == kNoSite ||
+      (can_hold_replica(draft, config, proposal.primary) && can_hold_replica(draft, config, proposal.backup))) {
     const ShardConfig previous = config;
     config.primary = proposal.primary;
     config.backup = proposal.backup;
@@ -95,7 +97,8 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
   }
   const ShardConfig& config = entry->second;
   if (const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal)) {
-    return epoch > 0 || (reconfiguration->primary == config.primary && names_members(view, *reconfiguration));
+    return epoch > 0 ||
+           (reconfiguration->primary == config.primary && view.sites.contains(reconfiguration->backup.site));
   }
   const ProcessId& replica = std::get<AbandonReplica>(proposal).replica;
   return config.kind == ShardKind::kRecomputable && epoch > 0 &&
