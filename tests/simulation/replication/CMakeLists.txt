@@ -1,0 +1,1 @@
+neap_add_test(replication_simulation_test USES neap_replication neap_platform_simulation)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/shard.h"
+#include "write_history.h"
+
+namespace neap {
+
+/// A state machine that fails the test if a batch is torn, a saved write is lost, a stale state is confirmed, or a
+/// message arrives twice, out of order or before its batch is saved.
+class CheckingStateMachine final : public StateMachine {
+ public:
+  using Registry = std::map<ShardId, CheckingStateMachine*>;
+  using SavedHandler = std::function<void(ShardId shard, WriteId write)>;
+
+  static constexpr std::string_view kSummaryKey = "summary";
+
+  /// The record under kSummaryKey, which every write changes.
+  struct Summary {
+    WriteId write = 0;
+    uint64_t data_checksum = 0;
+    std::map<ShardId, uint64_t> sent_counts;
+    std::map<ShardId, uint64_t> received_counts;
+  };
+
+  /// It is in `registry` while it exists. `on_saved` learns each write that is shown to be saved.
+  CheckingStateMachine(Shard& shard, const RecordMap& records, WriteHistory& history, Registry& registry,
+                       SavedHandler on_saved);
+  CheckingStateMachine(const CheckingStateMachine&) = delete;
+  CheckingStateMachine& operator=(const CheckingStateMachine&) = delete;
+  ~CheckingStateMachine() override { registry_.erase(shard_.get_id()); }
+
+  void put_record(const std::string& key, size_t byte_count);
+  void erase_records(Mutation::Kind kind, const std::string& key);
+  void send_message(ShardId receiver, size_t byte_count);
+  /// Has the present state confirmed, as for the reply to a read or a write.
+  void confirm_state(Callback on_confirmed = [] {});
+  const Summary& get_summary() const { return summary_; }
+
+  void collect_changes(std::vector<Mutation>& mutations) override;
+  void handle_message(ShardId sender, const Message& message) override;
+
+ private:
+  void record_write();
+  void record_saved_write(ShardId shard, WriteId write);
+
+  Shard& shard_;
+  WriteHistory& history_;
+  Registry& registry_;
+  SavedHandler on_saved_;
+  Summary summary_;
+  WriteId collected_write_ = 0;
+  std::map<std::string, uint64_t> checksums_;
+  std::vector<Mutation> mutations_;
+};
+
+}  // namespace neap

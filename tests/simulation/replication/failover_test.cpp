@@ -1,0 +1,125 @@
+#include "replication/shard_health.h"
+#include "shard_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using FailoverTest = ShardFixture;
+using RestartTest = ShardFixture;
+
+TEST_F(FailoverTest, CrashOfThePrimaryStallsCommitsAndChannelsBriefly) {
+  const WriteId write = save_records(100, 1000);
+  cluster.crash_site(*primary);
+  const Duration stall = measure_confirmation();
+  RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
+  EXPECT_LE(stall, 100ms);
+  expect_state(write);
+}
+
+TEST_F(FailoverTest, ReplacedPrimaryConfirmsNoRead) {
+  save_records(1, 10);
+  simulator.isolate_host(*primary->host);
+  ASSERT_TRUE(cluster.wait_until([&] { return get_config().primary != primary->process; }));
+  measure_confirmation();
+  bool is_confirmed = false;
+  primary->state_machines.at(shard)->confirm_state([&] { is_confirmed = true; });
+  simulator.heal_network();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_FALSE(is_confirmed);
+}
+
+TEST_F(FailoverTest, LeaveOfBothReplicasKeepsUnsavedWrites) {
+  const WriteId write = put_records(20, kMebibyte);
+  cluster.begin_leave(*primary);
+  cluster.begin_leave(*backup);
+  wait_until_exited(*primary);
+  wait_until_exited(*backup);
+  expect_state(write);
+}
+
+TEST_F(FailoverTest, CommitsContinueWhileACandidateCatchesUp) {
+  save_records(1000, kMebibyte / 4);
+  const TimePoint start = simulator.get_time();
+  cluster.begin_leave(*backup);
+  Duration longest_stall{};
+  for (size_t index = 0; backup->host->is_running() && !HasFailure(); ++index) {
+    get_state_machine().put_record(fmt::format("data/{}", index * 37 % 1000), 10);
+    get_state_machine().erase_records(Mutation::Kind::kErasePrefix, fmt::format("data/{}", 90 + index * 53 % 900));
+    longest_stall = std::max(longest_stall, measure_confirmation());
+  }
+  RecordProperty("longest_stall_ms", static_cast<int>(longest_stall / 1ms));
+  EXPECT_GT(simulator.get_time() - start, 1s);
+  EXPECT_LE(longest_stall, 50ms);
+  const WriteId write = get_last_write();
+  cluster.crash_site(*primary);
+  expect_state(write);
+}
+
+TEST_F(RestartTest, RecomputableShardIsLostWhenBothReplicasRestart) {
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  cluster.start_stopped_sites();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_view().is_shard_lost(shard); }, 10s));
+}
+
+TEST_F(RestartTest, OneClosedDiskIsEnough) {
+  for (const ShardKind kind : {ShardKind::kRecomputable, ShardKind::kCatalog}) {
+    select_shard(kind);
+    const WriteId write = put_records(5, 1000);
+    cluster.close_site(*primary);
+    cluster.crash_site(*backup);
+    wait_until_exited(*primary);
+    cluster.start_site(*primary);
+    expect_state(write);
+    cluster.start_stopped_sites();
+    simulator.run_for(10s);
+  }
+}
+
+TEST_F(RestartTest, DurableShardWaitsForBothDisksAndTheNewerWins) {
+  select_shard(ShardKind::kCatalog);
+  save_records(2, 1000);
+  const SimulatedDisk old_disk = primary->host->get_disk();
+  const WriteId write = save_records(3, 1000);
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  primary->host->get_disk() = old_disk;
+  cluster.start_site(*primary);
+  EXPECT_FALSE(cluster.wait_until_confirmed(shard, 30s));
+  cluster.start_site(*backup);
+  expect_state(write);
+}
+
+TEST_F(RestartTest, DurableShardNamesThePartnerWhoseDiskWasErased) {
+  select_shard(ShardKind::kCatalog);
+  save_records(1, 10);
+  const SiteId erased_site = backup->process.site;
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  backup->host->get_disk() = {};
+  cluster.start_stopped_sites();
+  EXPECT_FALSE(cluster.wait_until_confirmed(shard, 60s));
+  const ShardHealth health = get_shard_health(cluster.get_view(), get_config());
+  EXPECT_TRUE(health.is_unavailable);
+  EXPECT_EQ(health.awaited_sites, std::vector{erased_site});
+}
+
+TEST(TwoSiteTest, ReturningReplicaReceivesOnlyTheRecordsThatDiffer) {
+  constexpr size_t kRecordBytes = 100'000;
+  ReplicatedCluster cluster(1, 2);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  for (int index = 0; index < 100; ++index) {
+    cluster.find_state_machine(1)->put_record(fmt::format("data/{}", index), kRecordBytes);
+  }
+  ASSERT_TRUE(cluster.wait_until_confirmed(1));
+  cluster.crash_site(cluster.get_site(cluster.get_view().shards.at(1).backup.site));
+  cluster.find_state_machine(1)->put_record("data/7", kRecordBytes);
+  cluster.get_simulator().run_for(3s);
+  cluster.start_stopped_sites();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(cluster.sum_counter(&ReplicationCounters::sent_catch_up_bytes) / kRecordBytes, 1);
+}
+
+}  // namespace
+}  // namespace neap
