@@ -1,0 +1,1 @@
+neap_add_layer(memory USES neap_replication neap_task)

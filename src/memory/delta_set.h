@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "memory/depth_marks.h"
+#include "task/task.h"
+
+namespace neap {
+
+/// Committed deltas of one mode that are not yet part of an item's body. Sets from different shards merge in any order
+/// to the same result: accumulations commute, and of two range writes the deeper one wins.
+class DeltaSet {
+ public:
+  /// The caller has checked `delta` against the depth marks, so it supersedes the range writes already here.
+  void add_delta(const ItemDelta& delta, const Accessor& accessor);
+  /// Returns a race if the sets hold overlapping range writes of equal depth.
+  std::optional<Race> merge_set(const DeltaSet& other, AccessMode mode);
+  /// Returns a copy of `body` with the deltas applied.
+  Buffer apply_to(const Buffer& body, AccessMode mode) const;
+  bool empty() const { return ranges_.segments.empty() && chunks_.empty(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(ranges_, chunks_);
+  }
+
+ private:
+  struct RangeWrite {
+    uint32_t offset = 0;  ///< Of `data` in the item; a segment may use only part of it.
+    Buffer data;
+    Accessor accessor;
+  };
+
+  void accumulate_bytes(AccessMode mode, uint32_t offset, std::span<const std::byte> operand);
+
+  IntervalMap<RangeWrite> ranges_;
+  /// Accumulated operands by offset, in fixed-size chunks so that a sparse update of a large item stays small.
+  std::map<uint32_t, std::vector<uint8_t>> chunks_;
+};
+
+}  // namespace neap

@@ -1,0 +1,117 @@
+#include "memory/depth_marks.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace neap {
+namespace {
+
+bool is_conflict(AccessMode first, AccessMode second) {
+  return first != second || first == AccessMode::kWrite || first == AccessMode::kWriteRange;
+}
+
+/// An awaiting access is a read, and a write covers the whole item.
+abi::Access normalize_access(const abi::Access& access) {
+  if (is_write(access.mode)) {
+    return {access.item, access.mode};
+  }
+  return {access.item, access.mode == AccessMode::kAwait ? AccessMode::kRead : access.mode, access.begin, access.end};
+}
+
+std::string_view describe_mode(AccessMode mode) {
+  switch (mode) {
+    case AccessMode::kRead:
+      return "read";
+    case AccessMode::kWrite:
+      return "write";
+    case AccessMode::kCommutativeWrite:
+      return "commutative write";
+    case AccessMode::kWriteRange:
+      return "range write";
+    default:
+      return "accumulation";
+  }
+}
+
+}  // namespace
+
+std::optional<Race> DepthMarks::find_race(uint64_t program_tag, const abi::Access& access,
+                                          const Accessor& accessor) const {
+  const auto [item, mode, begin, end] = normalize_access(access);
+  for (const Layer& layer : layers_) {
+    if (begin >= end || layer.program_tag != program_tag || !is_conflict(layer.mode, mode)) {
+      continue;
+    }
+    for (const auto& [start, segment] : layer.accessors.find_overlaps(begin, end)) {
+      const Accessor& earlier = segment.value;
+      if (earlier.depth >= accessor.depth && earlier.frame_tag != accessor.frame_tag) {
+        return Race{earlier, layer.mode, accessor, mode};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+bool DepthMarks::record_access(uint64_t program_tag, const abi::Access& access, const Accessor& accessor) {
+  const abi::Access range = normalize_access(access);
+  if (range.mode == AccessMode::kWrite) {
+    // This mark conflicts with everything and is the deepest, so the others can never matter again.
+    std::erase_if(layers_, [&](const Layer& old) { return old.program_tag == program_tag && old.mode != range.mode; });
+  }
+  auto layer = std::ranges::find_if(
+      layers_, [&](const Layer& old) { return old.program_tag == program_tag && old.mode == range.mode; });
+  if (layer == layers_.end()) {
+    layer = layers_.insert(layer, Layer{program_tag, range.mode});
+  }
+  const size_t segment_count = layer->accessors.segments.size();
+  bool is_changed = false;
+  layer->accessors.overlay_value(range.begin, range.end, accessor, [&](Accessor& mark, const Accessor& added) {
+    if (added.depth > mark.depth) {
+      mark = added;
+      is_changed = true;
+    } else if (added.depth == mark.depth && added.frame_tag != mark.frame_tag) {
+      is_changed |= std::exchange(mark.frame_tag, Accessor::kSeveralFrames) != Accessor::kSeveralFrames;
+    }
+  });
+  return is_changed || layer->accessors.segments.size() != segment_count;
+}
+
+DepthMarks DepthMarks::select_conflicting(AccessMode mode) const {
+  DepthMarks selection;
+  std::ranges::copy_if(layers_, std::back_inserter(selection.layers_),
+                       [mode](const Layer& layer) { return is_conflict(layer.mode, mode); });
+  return selection;
+}
+
+void DepthMarks::merge_mode(const DepthMarks& other, AccessMode mode) {
+  for (const Layer& layer : other.layers_) {
+    if (layer.mode == mode) {
+      for (const auto& [begin, segment] : layer.accessors.segments) {
+        record_access(layer.program_tag, {{}, mode, begin, segment.end}, segment.value);
+      }
+    }
+  }
+}
+
+bool DepthMarks::erase_program(uint64_t program_tag) {
+  return std::erase_if(layers_, [program_tag](const Layer& layer) { return layer.program_tag == program_tag; }) > 0;
+}
+
+std::string get_microthread_name(const std::vector<std::string>& names, uint32_t microthread) {
+  if (microthread < names.size()) {
+    return names[microthread];
+  }
+  return microthread == abi::kEntryMicrothread ? "the entry microthread" : fmt::format("microthread {}", microthread);
+}
+
+std::string describe_race(const Race& race, const ItemId& item, const std::vector<std::string>& microthread_names) {
+  const auto describe_access = [&](const Accessor& accessor, AccessMode mode) {
+    return fmt::format("the {} by {} (depth {})", describe_mode(mode),
+                       get_microthread_name(microthread_names, accessor.microthread), accessor.depth);
+  };
+  return fmt::format("data race on {}: no chain of tokens orders {} and {}", describe_item(item),
+                     describe_access(race.first, race.first_mode), describe_access(race.second, race.second_mode));
+}
+
+}  // namespace neap

@@ -1,0 +1,72 @@
+// The depth rule, which makes the output of a program independent of its schedule.
+//
+// A frame's depth is 1 + the largest depth of its creator and its slot senders, so it is the same in every schedule,
+// and a frame is deeper than all that happen before it. An access must be deeper than every earlier conflicting access
+// by another frame. Conflicting accesses therefore take effect in depth order in every run that succeeds.
+#pragma once
+
+#include <neap/abi.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "memory/interval_map.h"
+#include "task/item_id.h"
+
+namespace neap {
+
+/// The frame that makes an access.
+struct Accessor {
+  /// The value of `frame_tag` in a mark that several frames of equal depth have made.
+  static constexpr uint64_t kSeveralFrames = 0;
+
+  uint64_t depth = 0;
+  uint64_t frame_tag = kSeveralFrames;
+  uint32_t microthread = 0;
+};
+
+/// Two conflicting accesses that no chain of tokens orders.
+struct Race {
+  Accessor first;
+  AccessMode first_mode = AccessMode::kRead;
+  Accessor second;
+  AccessMode second_mode = AccessMode::kRead;
+};
+
+/// For one item: the deepest access so far in each mode and byte range. Programs that share a named item are told
+/// apart by `program_tag`, and never conflict with each other.
+class DepthMarks {
+ public:
+  std::optional<Race> find_race(uint64_t program_tag, const abi::Access& access, const Accessor& accessor) const;
+  /// Returns whether any mark changed.
+  bool record_access(uint64_t program_tag, const abi::Access& access, const Accessor& accessor);
+
+  /// Returns the marks against which a holder of a `mode` permission checks its accesses.
+  DepthMarks select_conflicting(AccessMode mode) const;
+  /// Adds the `mode` marks that such a holder returned.
+  void merge_mode(const DepthMarks& other, AccessMode mode);
+  /// Returns whether the program had any marks.
+  bool erase_program(uint64_t program_tag);
+  bool empty() const { return layers_.empty(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(layers_);
+  }
+
+ private:
+  struct Layer {
+    uint64_t program_tag = 0;
+    AccessMode mode = AccessMode::kRead;
+    IntervalMap<Accessor> accessors;
+  };
+
+  std::vector<Layer> layers_;
+};
+
+/// Returns the name of `microthread` in the module's table `names`, which is empty until the entry frame has run.
+std::string get_microthread_name(const std::vector<std::string>& names, uint32_t microthread);
+std::string describe_race(const Race& race, const ItemId& item, const std::vector<std::string>& microthread_names);
+
+}  // namespace neap

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "memory/body_exchange.h"
+#include "memory/item_messages.h"
+
+namespace neap {
+
+/// A body up to this size travels in the grant and is replicated with the copy; a larger one uses the BodyExchange.
+inline constexpr uint32_t kMaxSmallBodyBytes = 4096;
+
+struct Item;
+
+/// A local party that waits for a permission on one item.
+class ItemWaiter {
+ public:
+  virtual ~ItemWaiter() = default;
+
+  /// The permission is usable, and may be pinned, during this call. `item` is null if it has been freed.
+  virtual void handle_permission(Item* item) = 0;
+};
+
+/// The replicated part of a shard's entry for an item, apart from the body and the deltas.
+struct ItemState {
+  bool is_owned = false;
+  /// Valid at the owner and while a permission is held.
+  ValueHeader value;
+  DepthMarks marks;
+  /// At the owner, the permission that it shares with `holders`. Elsewhere, the permission held.
+  std::optional<Permission> shared_permission;
+  /// The owner that granted the permission held.
+  ShardId grantor = kNoShard;
+  /// At the directory: the shard that owned the item after `move_count` moves.
+  ShardId registered_owner = kNoShard;
+  uint64_t move_count = 0;
+  std::vector<OwnerMessage> parked_messages;  ///< At the directory, until the next owner registers.
+  std::vector<PermissionRequest> queue;       ///< At the owner.
+  std::vector<ShardId> holders;               ///< At the owner, in the order of their grants.
+  std::vector<ShardId> awaited_releases;
+  /// At a holder: the shard that waits for its release, and the permission concerned.
+  ShardId revoker = kNoShard;
+  Permission revoked_permission = Permission::kRead;
+};
+
+/// All that one shard knows about one item, as its owner, its directory, a holder of a permission or a requester.
+struct Item {
+  struct Wait {
+    ItemWaiter* waiter = nullptr;
+    Permission permission = Permission::kRead;
+    bool needs_existence = false;
+  };
+
+  /// Whether another shard may still use the shared permission.
+  bool has_remote_holders() const { return !state.holders.empty() || !state.awaited_releases.empty(); }
+
+  ItemId id;
+  ItemState state;
+  Buffer body;
+  DeltaSet deltas;
+
+  // The rest is soft state, which a failover discards together with the running frames.
+  std::list<Wait> waits;
+  std::unique_ptr<BodyExchange::Handle> body_handle;
+  uint32_t requested_permissions = 0;  ///< One bit for each permission with a request under way.
+  uint32_t delta_pin_count = 0;
+  bool is_write_pinned = false;
+  bool is_freed = false;
+  bool is_scheduled = false;
+  uint8_t changed_parts = 0;
+  uint8_t saved_parts = 0;
+};
+
+}  // namespace neap

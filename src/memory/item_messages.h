@@ -1,0 +1,91 @@
+// The messages of the coherence protocol, which item_space.h describes. All travel on the shards' channels.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "base/message.h"
+#include "memory/delta_set.h"
+
+namespace neap {
+
+/// What a shard may do with an item: kRead, kWrite (which is ownership) or one delta mode.
+using Permission = AccessMode;
+
+/// What every holder of a permission knows about the item's value.
+struct ValueHeader {
+  /// Random, and new with every value. A counter could repeat after a failover, with another value.
+  Uid version;
+  uint32_t size = 0;
+  bool exists = false;
+  bool is_sealed = false;
+  /// A client has stored the real value, which exceeds the item size limit, in chunks. Tasks must not see this one.
+  bool is_manifest = false;
+};
+
+struct PermissionRequest {
+  ShardId requester = kNoShard;
+  Permission permission = Permission::kRead;
+};
+
+/// A request, or a payload of the layer above, on its way to the item's owner.
+struct OwnerMessage {
+  ItemId item;
+  ShardId origin = kNoShard;
+  bool is_forwarded = false;
+  /// The directory holds the message until it knows of this many moves, since older owners have already been tried.
+  uint64_t min_move_count = 0;
+  std::variant<Permission, Message> content;
+};
+
+/// "The sender owns the item": a registration for the directory, a hint for any other shard.
+struct OwnerNotice {
+  ItemId item;
+  uint64_t move_count = 0;
+};
+
+/// A kSingle item no longer exists: from its last owner to the directory, and from either to requesters.
+struct FreeNotice {
+  ItemId item;
+};
+
+struct PermissionGrant {
+  ItemId item;
+  Permission permission = Permission::kRead;
+  ValueHeader value;
+  DepthMarks marks;
+  Buffer small_body;
+  ShardId body_source = kNoShard;
+};
+
+struct OwnershipTransfer {
+  ItemId item;
+  ValueHeader value;
+  DepthMarks marks;
+  Buffer body;
+  uint64_t move_count = 0;
+  std::vector<PermissionRequest> queue;
+  Message attachment;
+};
+
+struct Revocation {
+  ItemId item;
+  Permission permission = Permission::kRead;
+  std::vector<ShardId> subordinates;  ///< Holders that the receiver revokes in turn, and answers for.
+};
+
+struct PermissionRelease {
+  ItemId item;
+  DepthMarks marks;
+  DeltaSet deltas;
+};
+
+/// Asks the owner to revoke the sender's copy.
+struct EvictionRequest {
+  ItemId item;
+};
+
+using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
+                                 PermissionRelease, EvictionRequest>;
+
+}  // namespace neap

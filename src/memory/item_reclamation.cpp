@@ -1,0 +1,45 @@
+// How the entries of shared items are reclaimed. Private items go with their program attempt.
+#include "memory/item_space.h"
+
+namespace neap {
+
+void ItemSpace::forget_lost_shards() {
+  const View& view = services_.membership.get_view();
+  const auto is_lost = [&view](ShardId shard) { return view.is_shard_lost(shard); };
+  for (const ItemId& id : table_.list_ids()) {
+    Item& item = table_.insert_item(id);
+    if (std::erase_if(item.state.holders, is_lost) + std::erase_if(item.state.awaited_releases, is_lost) > 0) {
+      table_.mark_changed(item, ItemTable::kState);
+      schedule_item(item);
+    }
+  }
+}
+
+void ItemSpace::forget_program(const ProgramUid& program) {
+  for (const ItemId& id : table_.list_ids()) {
+    Item& item = table_.insert_item(id);
+    if (id.kind == ItemKind::kInput) {
+      if (Uid{id.high, id.low} == program && item.waits.empty()) {
+        table_.erase_item(item);
+      }
+      continue;
+    }
+    if (item.state.marks.erase_program(program.low)) {
+      table_.mark_changed(item, ItemTable::kState);
+      schedule_item(item);
+    }
+    if (!item.state.is_owned && item.state.shared_permission && item.waits.empty()) {
+      host_.send_item_message(item.state.grantor, EvictionRequest{id});
+    }
+  }
+}
+
+void ItemSpace::receive(ShardId sender, EvictionRequest& request) {
+  // The owner starts every release. A holder's own could be overtaken by its next request, which takes another route.
+  Item* item = find_item(request.item);
+  if (item != nullptr && std::erase(item->state.holders, sender) > 0) {
+    revoke_holders(*item, Permission::kRead, std::span(&sender, 1));
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,161 @@
+// Attraction memory: one shard's part in the coherence of a set of items.
+//
+// Each item has one owner shard. The owner either has it to itself, or shares one permission (read, or one delta mode)
+// with a set of holders. It serves requests in order of arrival, its own included:
+//   - the shared permission is granted at once;
+//   - any other first revokes the holders, down a tree; their releases bring back depth marks and deltas;
+//   - a write permission is ownership: the item moves to the requester, together with the rest of the queue.
+// So no copy outlives its value, and a read sees every committed delta.
+//
+// A message for the owner goes to the sender's hint, or else to the item's directory shard. A shard that is not the
+// owner passes it to the directory, which forwards it to the registered owner. If it comes back, the item has moved,
+// and the directory parks it until the new owner registers. There are no forwarding chains. An item that has never been
+// written is owned by its directory shard, and creating an item takes no message.
+//
+// Channels are exactly-once and this state commits with them, so the protocol has no timeouts or retries. A pin delays
+// other requests while a frame runs or collects its permissions. Frames wait for pins in ascending order of item id,
+// which rules out deadlock.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "memory/item_table.h"
+
+namespace neap {
+
+struct MemoryCounters {
+  uint64_t migrated_item_count = 0;
+  uint64_t copied_item_count = 0;
+  uint64_t invalidation_count = 0;
+};
+
+/// What all item spaces of a site share.
+struct MemoryServices {
+  Platform& platform;
+  const Membership& membership;
+  BodyExchange body_exchange;
+  MemoryCounters counters;
+};
+
+/// The layer above an ItemSpace.
+class ItemSpaceHost {
+ public:
+  virtual ~ItemSpaceHost() = default;
+
+  virtual void send_item_message(ShardId receiver, ItemMessage message) = 0;
+  /// Receives, at the item's owner, a payload of ItemSpace::send_to_owner().
+  virtual void handle_payload(const ItemId& /*item*/, const Message& /*payload*/) {}
+  /// A payload was addressed to a freed item.
+  virtual void handle_undeliverable_payload(const ItemId& /*item*/, const Message& /*payload*/) {}
+  /// Removes and returns the state that moves with `item`, and appends payloads that follow it to the new owner.
+  virtual Message export_attachment(const ItemId& /*item*/, std::vector<Message>& /*payloads*/) { return {}; }
+  virtual void import_attachment(const ItemId& /*item*/, const Message& /*attachment*/) {}
+  /// Deltas from different shards conflict.
+  virtual void handle_race(const ItemId& /*item*/, const Race& /*race*/) {}
+};
+
+/// Waiters are called only from handle_message(), serve_scheduled_items() and a timer, so the other functions are safe
+/// to call from a waiter. An Item reference stays valid while it has a pin or a waiter, and otherwise until one of
+/// those calls.
+class ItemSpace {
+ public:
+  ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host, std::string key_prefix,
+            const RecordMap& records);
+
+  // Local access (item_space.cpp).
+
+  /// Returns the entry for `id`, creating one if needed.
+  Item& get_item(const ItemId& id);
+  Item* find_item(const ItemId& id) { return table_.find_item(id); }
+  /// Adds a kSingle item, absent and owned by this shard.
+  Item& create_item(const ItemId& id);
+  /// Returns whether `permission` can be used right now, switching to it if that takes no message.
+  bool try_permission(Item& item, Permission permission);
+  /// As try_permission(), but false if a pin would overtake a waiting request.
+  bool try_pinnable_permission(Item& item, Permission permission);
+  /// Starts to obtain `permission`, unless a request is under way.
+  void request_permission(Item& item, Permission permission);
+  void add_waiter(Item& item, const Item::Wait& wait);
+  void remove_waiter(Item& item, const ItemWaiter& waiter);
+  void pin_item(Item& item, Permission permission);
+  void unpin_item(Item& item, Permission permission);
+
+  /// Replaces the value, or with nullopt frees it. This and seal_item() need the write permission.
+  void set_value(Item& item, std::optional<Buffer> body, bool is_manifest = false);
+  void seal_item(Item& item);
+  /// Needs the delta's permission or the write permission.
+  void add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor);
+  void record_access(Item& item, uint64_t program_tag, const abi::Access& access, const Accessor& accessor);
+
+  // Routing (item_routing.cpp).
+
+  void send_to_owner(const ItemId& id, Message payload);
+
+  // Coherence (item_coherence.cpp).
+
+  /// Moves an owned item to `receiver` if nothing else uses it.
+  void offer_ownership(const ItemId& id, ShardId receiver);
+  void handle_message(ShardId sender, ItemMessage message);
+  /// Does the deferred work now. Afterwards the space sends nothing until it is called or a waiter's body arrives.
+  void serve_scheduled_items();
+
+  // Reclamation of shared items (item_reclamation.cpp).
+
+  /// Voids the copies and requests of shards that the view has declared lost.
+  void forget_lost_shards();
+  /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
+  void forget_program(const ProgramUid& program);
+
+  size_t get_item_count() const { return table_.size(); }
+  void collect_changes(std::vector<Mutation>& mutations) { table_.collect_changes(mutations); }
+
+ private:
+  static constexpr uint32_t get_permission_bit(Permission permission) {
+    return 1U << static_cast<uint32_t>(permission);
+  }
+
+  bool is_directory(const ItemId& id) const { return id.directory_shard == shard_id_; }
+  void schedule_item(Item& item);
+  void switch_permission(Item& item, Permission permission);
+  bool load_copy_body(Item& item, ShardId source);
+
+  void send_routed(OwnerMessage message);
+  void route_message(OwnerMessage message);
+  void accept_message(Item& item, const OwnerMessage& message);
+  void reject_message(const OwnerMessage& message);
+  void record_owner(Item& item, ShardId owner, uint64_t move_count);
+  void set_hint(const ItemId& id, ShardId owner);
+  void mark_freed(Item& item);
+
+  void serve_item(Item& item);
+  void serve_queue(Item& item);
+  void serve_holder(Item& item);
+  void wake_waiters(Item& item, Permission permission);
+  bool is_redundant(const Item& item) const;
+  void grant_permission(Item& item, const PermissionRequest& request);
+  void offer_body(Item& item);
+  void transfer_ownership(Item& item, ShardId receiver);
+  void revoke_holders(Item& item, Permission permission, std::span<const ShardId> holders);
+  void clear_value(Item& item);
+
+  void receive(ShardId sender, OwnerMessage& message);
+  void receive(ShardId sender, OwnerNotice& notice);
+  void receive(ShardId sender, FreeNotice& notice);
+  void receive(ShardId sender, PermissionGrant& grant);
+  void receive(ShardId sender, OwnershipTransfer& transfer);
+  void receive(ShardId sender, Revocation& revocation);
+  void receive(ShardId sender, PermissionRelease& release);
+  void receive(ShardId sender, EvictionRequest& request);
+
+  MemoryServices& services_;
+  ShardId shard_id_;
+  ItemSpaceHost& host_;
+  ItemTable table_;
+  absl::flat_hash_map<ItemId, ShardId> owner_hints_;
+  std::deque<ItemId> scheduled_ids_;
+  Timer service_timer_;
+};
+
+}  // namespace neap

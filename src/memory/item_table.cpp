@@ -1,0 +1,100 @@
+#include "memory/item_table.h"
+
+#include "base/codec.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+std::optional<Message> encode_part(const Item& item, ItemTable::Part part) {
+  if (part == ItemTable::kState) {
+    return encode(item.state);
+  }
+  if (part == ItemTable::kBody) {
+    const bool is_replicated = item.state.is_owned || item.body.size() <= kMaxSmallBodyBytes;
+    return is_replicated && !item.body.empty() ? std::optional(encode(item.body)) : std::nullopt;
+  }
+  return item.deltas.empty() ? std::nullopt : std::optional(encode(item.deltas));
+}
+
+}  // namespace
+
+ItemTable::ItemTable(Shard& shard, std::string key_prefix, const RecordMap& records)
+    : shard_(shard), key_prefix_(std::move(key_prefix)) {
+  for (const auto& [key, value] : select_records(records, key_prefix_)) {
+    Item& item = insert_item(read_key_part<ItemId>(key, key_prefix_.size()));
+    const auto part = static_cast<Part>(key.back());
+    item.saved_parts |= part;
+    if (part == kState) {
+      item.state = decode<ItemState>(value);
+    } else if (part == kBody) {
+      item.body = decode<Buffer>(value);
+    } else {
+      item.deltas = decode<DeltaSet>(value);
+    }
+  }
+}
+
+Item* ItemTable::find_item(const ItemId& id) {
+  const auto found = items_.find(id);
+  return found == items_.end() ? nullptr : &found->second;
+}
+
+Item& ItemTable::insert_item(const ItemId& id) {
+  Item& item = items_[id];
+  item.id = id;
+  return item;
+}
+
+void ItemTable::erase_item(Item& item) {
+  if (item.saved_parts != 0) {
+    erased_ids_.push_back(item.id);
+    shard_.mark_changed();
+  }
+  items_.erase(items_.find(item.id));
+}
+
+std::vector<ItemId> ItemTable::list_ids() const {
+  std::vector<ItemId> ids;
+  ids.reserve(items_.size());
+  for (const auto& [id, item] : items_) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void ItemTable::mark_changed(Item& item, uint8_t parts) {
+  if (item.changed_parts == 0) {
+    changed_ids_.push_back(item.id);
+    shard_.mark_changed();
+  }
+  item.changed_parts |= parts;
+}
+
+void ItemTable::collect_changes(std::vector<Mutation>& mutations) {
+  for (const ItemId& id : std::exchange(erased_ids_, {})) {
+    mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(key_prefix_, id)});
+  }
+  for (const ItemId& id : std::exchange(changed_ids_, {})) {
+    Item* item = find_item(id);
+    if (item == nullptr) {
+      continue;
+    }
+    for (const Part part : {kState, kBody, kDeltas}) {
+      if ((item->changed_parts & part) == 0) {
+        continue;
+      }
+      if (auto value = item->is_freed ? std::nullopt : encode_part(*item, part)) {
+        mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, id, part), std::move(*value)});
+        item->saved_parts |= part;
+      } else if ((item->saved_parts & part) != 0) {
+        mutations.push_back({Mutation::Kind::kErase, make_record_key(key_prefix_, id, part)});
+        item->saved_parts ^= part;
+      }
+    }
+    item->changed_parts = 0;
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "memory/item_space.h"
+
+namespace neap {
+
+/// The memory that the frames of one program attempt see in one shard.
+struct ProgramMemory {
+  ItemSpace& private_items;
+  ItemSpace& shared_items;
+  ProgramUid program;
+  bool is_durable = false;
+  const std::vector<std::string>& microthread_names;
+};
+
+/// The accesses of one run of one frame: it acquires their permissions, applies the depth rule and commits the writes.
+///
+/// A read takes effect when it is acquired, and needs no pin. An item to be written stays pinned while the task runs.
+/// A transaction that has to wait later drops its pins first, and the commit then verifies that the values it saw are
+/// still current.
+class Transaction : private ItemWaiter {
+ public:
+  enum class Status : uint8_t {
+    kDone,
+    kWaiting,  ///< `on_finished` will report the outcome.
+    kFailed,   ///< The program is at fault; see get_error().
+    kStale,    ///< Another frame has changed an item that this one wrote, so it must run again.
+  };
+
+  Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  /// It may be destroyed inside `on_finished`.
+  ~Transaction() override;
+
+  Status acquire_declared(std::span<const abi::Access> accesses);
+  Status acquire_undeclared(const abi::Access& access);
+  /// Returns the values that the last acquisition found.
+  std::vector<ItemSnapshot> take_snapshots() { return std::exchange(snapshots_, {}); }
+
+  /// Applies the writes and deltas of `result`, all or none, at the moment of kDone. `result` must live until then.
+  Status commit_result(const TaskResult& result);
+
+  const std::string& get_error() const { return error_; }
+  /// Returns the access that the transaction waits for, if any.
+  const abi::Access* get_awaited_access() const { return awaited_item_ != nullptr ? &steps_[next_step_] : nullptr; }
+  bool has_read_named_item() const { return has_read_named_item_; }
+
+ private:
+  enum class Phase : uint8_t { kDeclared, kUndeclared, kCommit };
+
+  ItemSpace& get_space(const ItemId& id) const;
+  Status start_phase(Phase phase);
+  bool try_all_steps();
+  Status advance();
+  bool perform_step(Item* item);
+  void handle_permission(Item* item) override;
+  void release_pins();
+
+  bool check_handle(const abi::Access& access);
+  bool check_depth(const Item& item, const abi::Access& access);
+  bool check_write(const ItemWrite& write);
+  bool check_delta(const ItemDelta& delta);
+  void record_access(Item& item, const abi::Access& access);
+  Status apply_result();
+  bool fail_access(const ItemId& id, std::string_view action, std::string_view reason);
+
+  const ProgramMemory& memory_;
+  Accessor accessor_;
+  absl::AnyInvocable<void(Status)> on_finished_;
+  Phase phase_ = Phase::kDeclared;
+  std::vector<abi::Access> steps_;
+  size_t next_step_ = 0;
+  Item* awaited_item_ = nullptr;
+  std::vector<std::pair<Item*, Permission>> pins_;
+  std::vector<ItemSnapshot> snapshots_;
+  absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.
+  const TaskResult* result_ = nullptr;
+  std::string error_;
+  bool has_read_named_item_ = false;
+};
+
+}  // namespace neap
