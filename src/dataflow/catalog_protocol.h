@@ -27,7 +27,7 @@ struct PutItem {  // -> WriteReply
   std::string name;
   WriteId write_id;
   Buffer value;
-  std::string metadata;  ///< Stored beside the value for clients; programs do not see it.
+  std::string metadata;  ///< If not empty, a manifest of the chunks of a value too large for programs to access.
 };
 
 struct DeleteItem {  // -> WriteReply

@@ -1,0 +1,1 @@
+neap_add_layer(dataflow USES neap_memory)

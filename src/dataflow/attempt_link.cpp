@@ -1,0 +1,135 @@
+#include "dataflow/attempt_link.h"
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The delay of a passive report adds to the program's run time, so it is a small fraction of the time so far.
+constexpr int kPassiveDelayDivisor = 64;
+constexpr Duration kMinPassiveDelay = 200us;
+constexpr Duration kMaxPassiveDelay = 100ms;
+constexpr Duration kMinProgressInterval = 250ms;
+constexpr Duration kProgressIntervalPerSite = 10ms;
+
+}  // namespace
+
+AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id,
+                         std::string key, const RecordMap& records, Inspector inspector)
+    : loop_(platform.loop),
+      membership_(membership),
+      shard_(shard),
+      id_(id),
+      state_key_(std::move(key)),
+      counts_key_(state_key_ + 'c'),
+      inspector_(std::move(inspector)),
+      start_time_(loop_.get_time()),
+      passive_timer_(loop_),
+      progress_timer_(loop_) {
+  if (const auto record = records.find(state_key_); record != records.end()) {
+    state_ = decode<State>(record->second);
+    counts_ = decode<Counts>(records.at(counts_key_));
+  }
+}
+
+std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
+  return neap::get_microthread_name(state_.info.microthread_names, microthread);
+}
+
+void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
+  AttemptEnvelope envelope{id_, std::nullopt, std::move(message)};
+  if (state_.peers.insert(receiver).second) {
+    envelope.info = state_.info;
+    state_.unreported_peers.push_back(receiver);
+    is_state_changed_ = true;
+  }
+  shard_.send_message(receiver, encode_shard_message(std::move(envelope)));
+  ++counts_.sent_count;
+  mark_counts_changed();
+}
+
+void AttemptLink::count_received(std::optional<AttemptInfo> info) {
+  if (info && state_.info.microthread_names.empty()) {
+    state_.info = std::move(*info);
+    is_state_changed_ = true;
+  }
+  ++counts_.received_count;
+  mark_counts_changed();
+}
+
+void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
+  if (!result.microthread_names.empty()) {
+    state_.info.microthread_names = std::move(result.microthread_names);
+    is_state_changed_ = true;
+  }
+  for (size_t index = 0; index < result.outputs.size(); ++index) {
+    send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index])});
+  }
+  for (std::string& name : result.resolved_names) {
+    if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
+      shard_.send_message(catalog_shard, encode_shard_message(NameRegistration{std::move(name)}));
+    }
+  }
+  AttemptTotals& totals = counts_.totals;
+  ++totals.task_count;
+  totals.run_time_ns += result.run_time_ns;
+  totals.completed_units += result.completed_units;
+  totals.total_units += result.total_units;
+  totals.has_read_named_item |= has_read_named_item;
+  mark_counts_changed();
+}
+
+void AttemptLink::mark_counts_changed() {
+  if (!std::exchange(are_counts_changed_, true)) {
+    shard_.mark_changed();
+  }
+  if (!progress_timer_.is_pending()) {
+    const Duration interval = kProgressIntervalPerSite * std::ssize(membership_.get_view().sites);
+    progress_timer_.start(std::max(interval, kMinProgressInterval), [this] { send_report(0); });
+  }
+}
+
+void AttemptLink::fail_program(std::string error) {
+  if (!std::exchange(has_failed_, true)) {
+    send_to_catalog(AttemptFailure{id_, std::move(error)});
+  }
+}
+
+void AttemptLink::schedule_report(bool is_passive) {
+  if (!is_passive) {
+    passive_timer_.cancel();
+  } else if (!passive_timer_.is_pending()) {
+    const Duration delay = (loop_.get_time() - start_time_) / kPassiveDelayDivisor;
+    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { send_report(0); });
+  }
+}
+
+void AttemptLink::send_report(uint64_t probe_id) {
+  AttemptReport report{.attempt = id_, .probe_id = probe_id};
+  inspector_(report);
+  report.activity.sent_count = counts_.sent_count;
+  report.activity.received_count = counts_.received_count;
+  report.totals = counts_.totals;
+  report.new_peers = std::exchange(state_.unreported_peers, {});
+  is_state_changed_ |= !report.new_peers.empty();
+  passive_timer_.cancel();
+  progress_timer_.cancel();
+  send_to_catalog(std::move(report));
+}
+
+void AttemptLink::send_to_catalog(const ShardMessage& message) {
+  shard_.send_message(get_catalog_shard(id_.program), encode_shard_message(message));
+}
+
+void AttemptLink::collect_changes(std::vector<Mutation>& mutations) {
+  if (std::exchange(is_state_changed_, false)) {
+    mutations.push_back({Mutation::Kind::kPut, state_key_, encode(state_)});
+  }
+  if (std::exchange(are_counts_changed_, false)) {
+    mutations.push_back({Mutation::Kind::kPut, counts_key_, encode(counts_)});
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "dataflow/shard_messages.h"
+#include "membership/membership.h"
+#include "platform/platform.h"
+#include "replication/shard.h"
+
+namespace neap {
+
+/// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
+/// catalog shard (see termination_detector.h).
+///
+/// A report goes out when the shard has been passive for a short delay, and at a slow interval while it is active, so
+/// the catalog shard's load does not grow with the number of tasks. Reports name the peers that the shard has sent to.
+/// Every participant is thus known to the catalog shard or to a known participant, which is how a lost one is noticed.
+class AttemptLink {
+ public:
+  /// Sets `activity.is_passive`, `frame_count` and, for a probe, `details`.
+  using Inspector = std::function<void(AttemptReport& report)>;
+
+  AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id, std::string key,
+              const RecordMap& records, Inspector inspector);
+
+  const AttemptId& get_id() const { return id_; }
+  const AttemptInfo& get_info() const { return state_.info; }
+  Shard& get_shard() { return shard_; }
+  std::string get_microthread_name(uint32_t microthread) const;
+
+  void send_to_peer(ShardId receiver, AttemptMessage message);
+  void count_received(std::optional<AttemptInfo> info);
+  /// Adds a committed task to the totals, and sends its output and its names to the catalog.
+  void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
+
+  /// Fails the program. The shard runs no more of its frames.
+  void fail_program(std::string error);
+  bool has_failed() const { return has_failed_; }
+
+  /// To be called after every change of the attempt's frames or counts.
+  void schedule_report(bool is_passive);
+  void send_report(uint64_t probe_id);
+
+  void collect_changes(std::vector<Mutation>& mutations);
+
+ private:
+  struct State {
+    AttemptInfo info;
+    std::set<ShardId> peers;
+    std::vector<ShardId> unreported_peers;
+  };
+
+  struct Counts {
+    uint64_t sent_count = 0;
+    uint64_t received_count = 0;
+    AttemptTotals totals;
+  };
+
+  void send_to_catalog(const ShardMessage& message);
+  void mark_counts_changed();
+
+  EventLoop& loop_;
+  const Membership& membership_;
+  Shard& shard_;
+  AttemptId id_;
+  std::string state_key_;
+  std::string counts_key_;
+  Inspector inspector_;
+  State state_;
+  Counts counts_;
+  bool is_state_changed_ = false;
+  bool are_counts_changed_ = false;
+  bool has_failed_ = false;
+  TimePoint start_time_;
+  Timer passive_timer_;
+  Timer progress_timer_;
+};
+
+}  // namespace neap

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "dataflow/engine_counters.h"
+#include "platform/platform.h"
+#include "task/executor.h"
+
+namespace neap {
+
+class FrameRunner;
+
+/// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
+class Dispatcher : private ExecutorListener {
+ public:
+  /// `on_dispatched` is called whenever the executor has been given all that it can take.
+  Dispatcher(Platform& platform, Executor& executor, std::function<void()> on_dispatched);
+
+  void add_runner(FrameRunner& runner);
+  void remove_runner(FrameRunner& runner);
+  const std::vector<FrameRunner*>& get_runners() const { return runners_; }
+  /// Returns the runners with frames that wait for a worker, most urgent first.
+  std::vector<FrameRunner*> list_backlogged_runners() const;
+
+  /// Dispatches once the current event loop callback has returned.
+  void request_dispatch();
+  void stop_workers();
+  /// Returns 0 once the workers are stopped.
+  uint32_t get_worker_count() const { return is_stopped_ ? 0 : executor_.get_worker_count(); }
+  bool has_idle_worker() const { return running_tasks_.size() < get_worker_count(); }
+  void fill_counters(EngineCounters& counters) const;
+
+  // For the runners.
+  Executor& get_executor() { return executor_; }
+  /// As in Executor, but several runners of one program may each open and close it.
+  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest);
+  void close_program(const ProgramUid& program);
+  TaskId allocate_task_id() { return ++last_task_id_; }
+  void submit_task(FrameRunner& runner, Task task);
+  void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot);
+  void cancel_task(TaskId task);
+  void count_commit();
+
+ private:
+  struct Program {
+    uint32_t runner_count = 0;
+    uint32_t open_count = 0;
+    Duration run_time{};
+  };
+
+  void handle_task_result(TaskResult result) override;
+  void handle_access_request(TaskId task, const abi::Access& access) override;
+  void handle_capacity_change() override { dispatch_tasks(); }
+  void dispatch_tasks();
+
+  Platform& platform_;
+  Executor& executor_;
+  std::function<void()> on_dispatched_;
+  std::vector<FrameRunner*> runners_;
+  absl::flat_hash_map<ProgramUid, Program> programs_;
+  absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
+  /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
+  Duration run_time_floor_{};
+  TaskId last_task_id_ = 0;
+  bool is_stopped_ = false;
+  uint64_t committed_frame_count_ = 0;
+  Duration total_run_time_{};
+  Timer dispatch_timer_;
+};
+
+}  // namespace neap

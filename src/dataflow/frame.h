@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "platform/event_loop.h"
+#include "task/task.h"
+
+namespace neap {
+
+enum class FrameKind : uint8_t {
+  kContinuation,  ///< Waits in the shard that created it.
+  kKeyed,         ///< Waits at the owner of its anchor.
+  kUpdate,        ///< Runs at the owner of its anchor.
+};
+
+/// The part of a frame that is fixed when it is created.
+struct FrameHeader {
+  FrameId id;
+  FrameSpec spec;
+  uint64_t initial_depth = 0;
+  FrameKind kind = FrameKind::kContinuation;
+  ItemId anchor;
+  uint64_t key = 0;
+};
+
+struct SlotValue {
+  uint64_t depth = 0;  ///< The sender's depth + 1, or 0 while the slot is empty.
+  Buffer value;
+};
+
+/// One future call of a microthread.
+struct Frame {
+  static constexpr size_t kUnchanged = SIZE_MAX;
+
+  FrameHeader header;
+  std::vector<SlotValue> slots;
+  uint64_t depth = 0;
+  uint32_t empty_slot_count = 0;
+  size_t byte_count = 0;  ///< Of the arguments and the slots.
+  TimePoint ready_time;
+
+  // Bookkeeping of the FrameTable.
+  bool is_saved = false;
+  std::vector<uint32_t> unsaved_slots;
+  size_t changed_index = kUnchanged;
+};
+
+}  // namespace neap

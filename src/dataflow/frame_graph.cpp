@@ -1,0 +1,271 @@
+#include "dataflow/frame_graph.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
+constexpr size_t kMaxDescribedFrameCount = 3;
+
+FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
+  const std::array<uint64_t, 5> words{anchor.high, anchor.low, anchor.index, microthread, key};
+  return hash_bytes(std::as_bytes(std::span(words)));
+}
+
+size_t estimate_message_bytes(const Frame& frame) {
+  return sizeof frame + frame.byte_count + frame.slots.size() * sizeof(SlotValue) +
+         frame.header.spec.accesses.size() * sizeof(abi::Access);
+}
+
+}  // namespace
+
+FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix,
+                       const RecordMap& records, std::function<void()> on_ready)
+    : platform_(services.platform),
+      link_(link),
+      on_ready_(std::move(on_ready)),
+      frames_(link.get_shard(), key_prefix + 'f', records),
+      anchors_(link.get_shard(), key_prefix + 'a', records),
+      items_(services, link.get_shard(), *this, key_prefix + 'i', records) {
+  for (Frame* frame : frames_.list_frames()) {
+    if (frame->empty_slot_count == 0) {
+      ready_queue_.push_frame(*frame);
+    } else if (frame->header.kind == FrameKind::kKeyed) {
+      anchors_.add_waiting_frame(frame->header.anchor, frame->header.id);
+    }
+  }
+}
+
+void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
+  std::visit(Overloaded{[&](ItemMessage& content) { items_.handle_message(sender, std::move(content)); },
+                        [&](SlotToken& token) { accept_token(std::move(token)); },
+                        [&](std::vector<ReadyFrame>& frames) {
+                          for (ReadyFrame& frame : frames) {
+                            add_frame(std::move(frame.header), std::move(frame.slots));
+                          }
+                        }},
+             message);
+}
+
+void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
+  const uint64_t depth = frame.depth + 1;
+  const uint32_t microthread = frame.header.spec.microthread;
+  frames_.erase_frame(frame);
+  // Spawned frames run newest first, so reversing them makes one site run them in program order.
+  for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
+    FrameHeader header{created->id, std::move(created->spec), depth};
+    // Catalog shards run no frames, so a named item comes to its update like to any other writer.
+    if (created->is_update && !is_shared_item(header.spec.accesses.front().item)) {
+      const ItemId anchor = header.anchor = header.spec.accesses.front().item;
+      header.kind = FrameKind::kUpdate;
+      send_to_anchor(anchor, ReadyFrame{std::move(header)});
+    } else {
+      add_frame(std::move(header), {});
+    }
+  }
+  for (Token& token : result.tokens) {
+    const SlotId& slot = token.slot;
+    SlotToken message{{slot.frame_high, slot.frame_low}, slot.index, {depth, std::move(token.value)}, microthread};
+    if (slot.shard == link_.get_shard().get_id() || slot.shard <= kCatalogShardCount) {
+      accept_token(std::move(message));
+    } else {
+      link_.send_to_peer(slot.shard, std::move(message));
+    }
+  }
+  for (KeyedToken& token : result.keyed_tokens) {
+    send_to_anchor(token.anchor,
+                   KeyedSlotToken{token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}});
+  }
+}
+
+void FrameGraph::send_to_anchor(const ItemId& anchor, AnchorPayload payload) {
+  if (anchor.directory_shard <= kCatalogShardCount) {
+    handle_undeliverable_payload(anchor, encode(payload));
+  } else if (const Item* item = items_.find_item(anchor); item != nullptr && item->state.is_owned) {
+    accept_payload(anchor, std::move(payload));
+  } else {
+    items_.send_to_owner(anchor, encode(payload));
+  }
+}
+
+void FrameGraph::handle_payload(const ItemId& item, const Message& payload) {
+  accept_payload(item, decode<AnchorPayload>(payload));
+}
+
+void FrameGraph::accept_payload(const ItemId& anchor, AnchorPayload payload) {
+  std::visit(Overloaded{[&](KeyedSlotToken& token) { accept_keyed_token(anchor, std::move(token)); },
+                        [&](ReadyFrame& frame) { add_frame(std::move(frame.header), std::move(frame.slots)); }},
+             payload);
+}
+
+void FrameGraph::handle_undeliverable_payload(const ItemId& item, const Message& payload) {
+  const uint32_t microthread =
+      std::visit(Overloaded{[](const KeyedSlotToken& token) { return token.spec.microthread; },
+                            [](const ReadyFrame& frame) { return frame.header.spec.microthread; }},
+                 decode<AnchorPayload>(payload));
+  link_.fail_program(fmt::format("a frame of {} is anchored on {}, which has been freed or was never created",
+                                 link_.get_microthread_name(microthread), describe_item(item)));
+}
+
+void FrameGraph::add_frame(FrameHeader header, std::vector<SlotValue> slots) {
+  Frame* frame = frames_.insert_frame(std::move(header));
+  if (frame == nullptr) {
+    link_.fail_program("two frames have the same id: a microthread has overwritten its worker's memory");
+    return;
+  }
+  for (uint32_t index = 0; index < slots.size(); ++index) {
+    frames_.fill_slot(*frame, index, std::move(slots[index]));
+  }
+  if (frame->empty_slot_count == 0) {
+    mark_ready(*frame);
+  }
+}
+
+void FrameGraph::accept_token(SlotToken token) {
+  Frame* frame = frames_.find_frame(token.frame);
+  if (frame == nullptr || token.slot_index >= frame->slots.size()) {
+    link_.fail_program(fmt::format("{} sends to a slot that is already filled or does not exist",
+                                   link_.get_microthread_name(token.sender_microthread)));
+  } else {
+    fill_slot(*frame, token.slot_index, std::move(token.slot));
+  }
+}
+
+void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) {
+  const FrameId id = make_keyed_frame_id(anchor, token.spec.microthread, token.key);
+  Frame* frame = frames_.find_frame(id);
+  if (frame == nullptr) {
+    FrameHeader header{id, std::move(token.spec), 0, FrameKind::kKeyed, anchor, token.key};
+    if (anchors_.has_fired(anchor, header.spec.microthread, token.key)) {
+      link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
+      return;
+    }
+    frame = frames_.insert_frame(std::move(header));
+    anchors_.add_waiting_frame(anchor, id);
+  } else if (frame->header.spec != token.spec) {
+    link_.fail_program(fmt::format("the tokens for {} disagree on its slot count, arguments or accesses",
+                                   describe_frame(frame->header)));
+    return;
+  }
+  fill_slot(*frame, token.slot_index, std::move(token.slot));
+}
+
+void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
+  const FrameHeader& header = frame.header;
+  if (frame.slots[slot_index].depth > 0) {
+    link_.fail_program(fmt::format("slot {} of {} is already filled", slot_index, describe_frame(header)));
+    return;
+  }
+  if (frame.byte_count + slot.value.size() > abi::kMaxValueBytes) {
+    link_.fail_program(fmt::format("the arguments and tokens of {} exceed {} bytes: pass items instead",
+                                   describe_frame(header), abi::kMaxValueBytes));
+    return;
+  }
+  frames_.fill_slot(frame, slot_index, std::move(slot));
+  if (frame.empty_slot_count == 0) {
+    if (header.kind == FrameKind::kKeyed) {
+      anchors_.mark_fired(header.anchor, header.id, header.spec.microthread, header.key);
+    }
+    mark_ready(frame);
+  }
+}
+
+void FrameGraph::mark_ready(Frame& frame) {
+  frame.ready_time = platform_.loop.get_time();
+  ready_queue_.push_frame(frame);
+  on_ready_();
+}
+
+bool FrameGraph::forward_update(Frame& frame) {
+  const ItemId anchor = frame.header.anchor;
+  if (frame.header.kind != FrameKind::kUpdate || items_.get_item(anchor).state.is_owned) {
+    return false;
+  }
+  ReadyFrame update{frame.header, std::move(frame.slots)};
+  frames_.erase_frame(frame);
+  send_to_anchor(anchor, std::move(update));
+  return true;
+}
+
+void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
+  std::vector<ReadyFrame> batch;
+  size_t byte_count = 0;
+  for (Frame* frame : frames) {
+    if (byte_count >= kFrameMessageBytes) {
+      link_.send_to_peer(receiver, std::exchange(batch, {}));
+      byte_count = 0;
+    }
+    byte_count += estimate_message_bytes(*frame);
+    FrameHeader& header = batch.emplace_back(ReadyFrame{frame->header, std::move(frame->slots)}).header;
+    frames_.erase_frame(*frame);
+    if (header.kind == FrameKind::kKeyed) {
+      items_.offer_ownership(header.anchor, receiver);
+    } else {
+      header.kind = FrameKind::kContinuation;  // An update would come straight back if its item cannot move yet.
+    }
+    for (const abi::Access& access : header.spec.accesses) {
+      if (is_write(access.mode) && !is_shared_item(access.item)) {
+        items_.offer_ownership(access.item, receiver);
+      }
+    }
+  }
+  link_.send_to_peer(receiver, std::move(batch));
+  platform_.reach_fault_point("steal.sent");
+}
+
+void FrameGraph::send_item_message(ShardId receiver, ItemMessage message) {
+  link_.send_to_peer(receiver, std::move(message));
+}
+
+Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& payloads) {
+  const AnchorTable::Anchor anchor = anchors_.take_anchor(item);
+  for (const FrameId& id : anchor.waiting_frames) {
+    Frame& frame = *frames_.find_frame(id);
+    for (uint32_t index = 0; index < frame.slots.size(); ++index) {
+      if (frame.slots[index].depth > 0) {
+        payloads.push_back(
+            encode(AnchorPayload(KeyedSlotToken{frame.header.key, frame.header.spec, index, frame.slots[index]})));
+      }
+    }
+    frames_.erase_frame(frame);
+  }
+  return encode(anchor.fired_keys);
+}
+
+void FrameGraph::import_attachment(const ItemId& item, const Message& attachment) {
+  anchors_.put_fired_keys(item, decode<FiredKeys>(attachment));
+}
+
+void FrameGraph::handle_race(const ItemId& item, const Race& race) {
+  link_.fail_program(describe_race(race, item, link_.get_info().microthread_names));
+}
+
+std::string FrameGraph::describe_frame(const FrameHeader& header) const {
+  const std::string name = link_.get_microthread_name(header.spec.microthread);
+  return header.kind == FrameKind::kKeyed
+             ? fmt::format("the frame of {} with key {} on {}", name, header.key, describe_item(header.anchor))
+             : fmt::format("a frame of {}", name);
+}
+
+void FrameGraph::describe_waiting_frames(std::vector<std::string>& lines) {
+  size_t described_count = 0;
+  for (const Frame* frame : frames_.list_frames()) {
+    if (frame->empty_slot_count > 0 && described_count++ < kMaxDescribedFrameCount) {
+      const auto first_empty = std::ranges::find(frame->slots, 0U, &SlotValue::depth) - frame->slots.begin();
+      lines.push_back(fmt::format("{} waits for slot {} ({} of {} slots are empty)", describe_frame(frame->header),
+                                  first_empty, frame->empty_slot_count, frame->slots.size()));
+    }
+  }
+}
+
+void FrameGraph::collect_changes(std::vector<Mutation>& mutations) {
+  frames_.collect_changes(mutations);
+  anchors_.collect_changes(mutations);
+  items_.collect_changes(mutations);
+}
+
+}  // namespace neap

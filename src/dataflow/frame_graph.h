@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+
+#include "dataflow/anchor_table.h"
+#include "dataflow/attempt_link.h"
+#include "dataflow/frame_table.h"
+#include "dataflow/ready_queue.h"
+#include "memory/item_space.h"
+
+namespace neap {
+
+/// The replicated state of one attempt in one shard: frames, the tokens that fill them, and private items.
+///
+/// A token for a continuation frame goes straight to the shard in its slot id, since such a frame moves only once it is
+/// ready. A token for a keyed frame goes to the owner of the anchor. When an anchor moves, its fired keys go with it,
+/// and its waiting frames follow as tokens.
+class FrameGraph : private ItemSpaceHost {
+ public:
+  /// `on_ready` is called whenever a frame enters the ready queue, except during construction.
+  FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix, const RecordMap& records,
+             std::function<void()> on_ready);
+
+  void handle_message(ShardId sender, AttemptMessage message);
+  /// Replaces `frame`, which has run, by the frames and tokens of its result.
+  void complete_frame(Frame& frame, TaskResult& result);
+  /// Sends an update on if its item has moved away, and returns whether it did.
+  bool forward_update(Frame& frame);
+  /// Moves frames that were taken from the ready queue to `receiver`, after the items that they write.
+  void send_frames(ShardId receiver, std::span<Frame* const> frames);
+
+  ItemSpace& get_items() { return items_; }
+  ReadyQueue& get_ready_queue() { return ready_queue_; }
+  const AnchorTable& get_anchors() const { return anchors_; }
+  size_t get_frame_count() const { return frames_.size(); }
+  /// Appends a line for each of the shallowest frames with an empty slot.
+  void describe_waiting_frames(std::vector<std::string>& lines);
+
+  void collect_changes(std::vector<Mutation>& mutations);
+
+ private:
+  void send_item_message(ShardId receiver, ItemMessage message) override;
+  void handle_payload(const ItemId& item, const Message& payload) override;
+  void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
+  Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;
+  void import_attachment(const ItemId& item, const Message& attachment) override;
+  void handle_race(const ItemId& item, const Race& race) override;
+
+  void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
+  void accept_payload(const ItemId& anchor, AnchorPayload payload);
+  void add_frame(FrameHeader header, std::vector<SlotValue> slots);
+  void accept_token(SlotToken token);
+  void accept_keyed_token(const ItemId& anchor, KeyedSlotToken token);
+  void fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot);
+  void mark_ready(Frame& frame);
+  std::string describe_frame(const FrameHeader& header) const;
+
+  Platform& platform_;
+  AttemptLink& link_;
+  std::function<void()> on_ready_;
+  FrameTable frames_;
+  AnchorTable anchors_;
+  ReadyQueue ready_queue_;
+  ItemSpace items_;
+};
+
+}  // namespace neap

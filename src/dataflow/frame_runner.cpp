@@ -1,0 +1,231 @@
+#include "dataflow/frame_runner.h"
+
+#include <fmt/core.h>
+
+#include "base/assert.h"
+#include "dataflow/dispatcher.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using Status = Transaction::Status;
+
+/// The run time to fetch for in parallel, which is a few round trips. Fetching frames cannot be stolen.
+constexpr Duration kFetchHorizon = 20ms;
+constexpr size_t kMinFetchCountPerWorker = 2;
+constexpr size_t kMaxFetchCountPerWorker = 512;
+constexpr size_t kMaxDescribedRunCount = 3;
+
+}  // namespace
+
+FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
+    : frame(ready_frame),
+      id(task_id),
+      transaction(runner.memory_, {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread},
+                  [this, &runner](Status status) {
+                    runner.dispatcher_.request_dispatch();
+                    runner.advance_run(*this, status);
+                  }) {}
+
+FrameRunner::FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
+                         std::function<void()> on_frame_removed)
+    : dispatcher_(dispatcher),
+      link_(link),
+      graph_(graph),
+      on_frame_removed_(std::move(on_frame_removed)),
+      memory_{graph.get_items(), shared_items, link.get_id().program,
+              link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names} {
+  dispatcher_.add_runner(*this);
+}
+
+FrameRunner::~FrameRunner() {
+  cancel_runs();
+  dispatcher_.remove_runner(*this);
+}
+
+size_t FrameRunner::get_backlog_count() const {
+  return link_.has_failed() ? 0 : graph_.get_ready_queue().size() + runnable_runs_.size();
+}
+
+bool FrameRunner::load_module() {
+  if (!is_program_open_ && !module_read_) {
+    is_program_open_ = dispatcher_.open_program(memory_.program, link_.get_info().module_digest);
+    if (!is_program_open_) {
+      module_read_ =
+          std::make_unique<Transaction>(memory_, Accessor{}, [this](Status status) { install_module(status); });
+      install_module(module_read_->acquire_undeclared({make_input_item_id(memory_.program, "")}));
+    }
+  }
+  return is_program_open_;
+}
+
+void FrameRunner::install_module(Status status) {
+  if (status == Status::kWaiting) {
+    return;
+  }
+  const Sha256Digest& digest = link_.get_info().module_digest;
+  const ItemSnapshot module = module_read_->take_snapshots().at(0);
+  module_read_.reset();
+  if (!module.exists) {
+    link_.fail_program("the program was started without a module");
+    return;
+  }
+  dispatcher_.get_executor().add_module(digest, module.body);
+  is_program_open_ = dispatcher_.open_program(memory_.program, digest);
+  NEAP_ASSERT(is_program_open_);
+  dispatcher_.request_dispatch();
+}
+
+size_t FrameRunner::get_fetch_limit() const {
+  const size_t count = mean_run_time_ ? kFetchHorizon / (*mean_run_time_ + 1ns) : 0;
+  return std::clamp(count, kMinFetchCountPerWorker, kMaxFetchCountPerWorker) *
+         dispatcher_.get_executor().get_worker_count();
+}
+
+bool FrameRunner::submit_next_task() {
+  if (get_backlog_count() == 0 || !load_module()) {
+    return false;
+  }
+  ReadyQueue& ready_queue = graph_.get_ready_queue();
+  while (runnable_runs_.empty()) {
+    if (ready_queue.empty() || link_.has_failed() || (fetching_count_ > 0 && fetching_count_ >= get_fetch_limit())) {
+      return false;
+    }
+    Frame& frame = ready_queue.pop_frame();
+    if (graph_.forward_update(frame)) {
+      on_frame_removed_();
+      continue;
+    }
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
+    advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
+  }
+  submit_task(*runnable_runs_.front());
+  runnable_runs_.pop_front();
+  return true;
+}
+
+void FrameRunner::submit_task(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  Task task{
+      run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
+  task.slots.reserve(run.frame.slots.size());
+  for (const SlotValue& slot : run.frame.slots) {
+    task.slots.push_back(slot.value);
+  }
+  task.items = run.transaction.take_snapshots();
+  run.stage = Stage::kRunning;
+  dispatcher_.submit_task(*this, std::move(task));
+}
+
+void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kSuspended;
+  advance_run(run, run.transaction.acquire_undeclared(access));
+}
+
+void FrameRunner::handle_task_result(TaskResult result) {
+  Run& run = runs_.at(result.id);
+  run.stage = Stage::kCommitting;
+  if (!result.error.empty() || link_.has_failed()) {
+    link_.fail_program(std::move(result.error));
+    cancel_run(run);
+    return;
+  }
+  const Duration run_time(result.run_time_ns);
+  mean_run_time_ = (mean_run_time_.value_or(run_time) * 7 + run_time) / 8;
+  run.result = std::move(result);
+  advance_run(run, run.transaction.commit_result(run.result));
+}
+
+void FrameRunner::advance_run(Run& run, Status status) {
+  fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
+  if (status == Status::kWaiting) {
+    // A frame that awaits a named item may wait for any length of time, so it must not hold back the others.
+    run.is_fetching = run.stage != Stage::kAcquiring ||
+                      std::ranges::count(run.frame.header.spec.accesses, AccessMode::kAwait, &abi::Access::mode) == 0;
+    fetching_count_ += run.is_fetching ? 1 : 0;
+  } else if (status != Status::kDone) {
+    if (status == Status::kFailed) {
+      link_.fail_program(run.transaction.get_error());
+    }
+    cancel_run(run);
+  } else if (run.stage == Stage::kAcquiring) {
+    run.stage = Stage::kRunnable;
+    runnable_runs_.push_back(&run);
+  } else if (run.stage == Stage::kSuspended) {
+    run.stage = Stage::kRunning;
+    dispatcher_.resume_task(*this, run.id, std::move(run.transaction.take_snapshots().at(0)));
+  } else {
+    commit_run(run);
+  }
+}
+
+void FrameRunner::commit_run(Run& run) {
+  link_.record_result(run.frame, run.result, run.transaction.has_read_named_item());
+  graph_.complete_frame(run.frame, run.result);
+  dispatcher_.count_commit();
+  runs_.erase(runs_.find(run.id));
+  on_frame_removed_();
+}
+
+void FrameRunner::cancel_run(Run& run) {
+  if (run.stage == Stage::kRunning || run.stage == Stage::kSuspended) {
+    dispatcher_.cancel_task(run.id);
+  }
+  fetching_count_ -= run.is_fetching ? 1 : 0;
+  graph_.get_ready_queue().push_frame(run.frame);
+  runs_.erase(runs_.find(run.id));
+}
+
+void FrameRunner::cancel_runnable_runs() {
+  for (; !runnable_runs_.empty(); runnable_runs_.pop_back()) {
+    cancel_run(*runnable_runs_.back());
+  }
+}
+
+void FrameRunner::cancel_runs() {
+  cancel_runnable_runs();
+  for (const TaskId id : list_run_ids()) {
+    cancel_run(runs_.at(id));
+  }
+  module_read_.reset();
+  if (std::exchange(is_program_open_, false)) {
+    dispatcher_.close_program(memory_.program);
+  }
+}
+
+void FrameRunner::give_frames(ShardId receiver, std::span<Frame* const> frames) {
+  graph_.send_frames(receiver, frames);
+  on_frame_removed_();
+}
+
+std::vector<TaskId> FrameRunner::list_run_ids() const {
+  std::vector<TaskId> ids;
+  ids.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
+  if (const size_t count = get_backlog_count(); count > 0) {
+    lines.push_back(fmt::format("{} ready frames wait for {}", count, module_read_ ? "the module" : "a worker"));
+  }
+  const std::vector<TaskId> ids = list_run_ids();
+  for (const TaskId id : std::span(ids).first(std::min(ids.size(), kMaxDescribedRunCount))) {
+    const Run& run = runs_.at(id);
+    const std::string name = link_.get_microthread_name(run.frame.header.spec.microthread);
+    if (const abi::Access* access = run.transaction.get_awaited_access()) {
+      lines.push_back(fmt::format("{} waits for {}{}", name, describe_item(access->item),
+                                  access->mode == AccessMode::kAwait ? " to exist" : ""));
+    } else if (run.stage == Stage::kRunning) {
+      lines.push_back(fmt::format("{} is running", name));
+    }
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,114 @@
+#include "dataflow/name_table.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+using catalog::Failure;
+
+constexpr const char* kKeyPrefix = "n";
+constexpr size_t kListPageSize = 4096;
+
+}  // namespace
+
+NameTable::NameTable(ItemSpace& items, RecordJournal& journal, const RecordMap& records)
+    : items_(items), journal_(journal), write_history_(journal, records) {
+  for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
+    names_[key.substr(1)] = decode<NameEntry>(value);
+  }
+}
+
+void NameTable::Operation::handle_permission(Item* item) {
+  action(*item);
+  table.operations_.erase(position);
+}
+
+void NameTable::run_with_permission(const std::string& name, Permission permission, Action action) {
+  Item& item = items_.get_item(make_named_item_id(name));
+  if (items_.try_permission(item, permission)) {
+    action(item);
+    return;
+  }
+  const auto operation = operations_.emplace(operations_.end(), *this, std::move(action));
+  operation->position = operation;
+  items_.add_waiter(item, {&*operation, permission});
+}
+
+void NameTable::write_item(const std::string& name, const catalog::WriteId& write_id, std::optional<Buffer> value,
+                           std::string metadata, Responder responder) {
+  auto apply_write = [this, name, write_id, value = std::move(value),
+                      metadata = std::move(metadata)](Item& item) -> catalog::Reply {
+    if (auto reply = write_history_.find_reply(name, write_id)) {
+      return *std::move(reply);
+    }
+    if (value && item.state.value.is_sealed) {
+      return Failure{Failure::Code::kInvalidRequest, fmt::format("item '{}' is sealed: delete it first", name)};
+    }
+    const catalog::WriteReply reply{item.state.value.exists, get_metadata(name, item)};
+    items_.set_value(item, value, !metadata.empty());
+    update_entry(name, item, metadata);
+    write_history_.add_write(name, write_id, reply);
+    return reply;
+  };
+  run_with_permission(name, Permission::kWrite,
+                      [apply_write = std::move(apply_write), responder = std::move(responder)](Item& item) mutable {
+                        responder(apply_write(item));
+                      });
+}
+
+void NameTable::read_item(const catalog::GetItem& request, Responder responder) {
+  run_with_permission(
+      request.name, Permission::kRead, [this, request, responder = std::move(responder)](Item& item) mutable {
+        if (item.state.value.exists) {
+          responder(catalog::ItemReply{item.body.size(), request.is_value_omitted ? Buffer() : item.body,
+                                       get_metadata(request.name, item)});
+        } else {
+          responder(Failure{Failure::Code::kNotFound, fmt::format("no item is named '{}'", request.name)});
+        }
+      });
+}
+
+catalog::ItemList NameTable::list_items(const std::string& start_after) {
+  catalog::ItemList list;
+  auto entry = names_.upper_bound(start_after);
+  for (; entry != names_.end() && list.entries.size() < kListPageSize; ++entry) {
+    const std::string& name = entry->first;
+    const Item* item = items_.find_item(make_named_item_id(name));
+    if (item != nullptr && !item->state.is_owned) {
+      list.entries.push_back({name, true});
+    } else if (item != nullptr && item->state.value.exists) {
+      list.entries.push_back({name, false, item->state.value.size, get_metadata(name, *item)});
+    }
+  }
+  list.has_more = entry != names_.end();
+  return list;
+}
+
+void NameTable::register_name(const std::string& name) {
+  if (NameEntry& entry = names_[name]; !std::exchange(entry.is_known_to_program, true)) {
+    journal_.put_record(kKeyPrefix + name, encode(entry));
+  }
+}
+
+std::string NameTable::get_metadata(const std::string& name, const Item& item) const {
+  const auto entry = names_.find(name);
+  return entry != names_.end() && entry->second.version == item.state.value.version ? entry->second.metadata : "";
+}
+
+void NameTable::update_entry(const std::string& name, const Item& item, const std::string& metadata) {
+  NameEntry& entry = names_[name];
+  if (item.state.value.exists || entry.is_known_to_program) {
+    entry.version = item.state.value.version;
+    entry.metadata = metadata;
+    journal_.put_record(kKeyPrefix + name, encode(entry));
+  } else {
+    names_.erase(name);
+    journal_.erase_record(kKeyPrefix + name);
+  }
+}
+
+}  // namespace neap

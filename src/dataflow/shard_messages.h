@@ -1,0 +1,131 @@
+// The messages on the channels between shards.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "dataflow/frame.h"
+#include "memory/item_messages.h"
+
+namespace neap {
+
+/// One run of a program. A new attempt starts from nothing when a shard of the previous one is lost.
+struct AttemptId {
+  ProgramUid program;
+  uint64_t number = 0;
+
+  auto operator<=>(const AttemptId&) const = default;
+};
+
+/// What a shard must know to take part in an attempt.
+struct AttemptInfo {
+  Sha256Digest module_digest{};
+  int64_t deadline_unix_ms = 0;
+  bool is_durable = false;
+  std::vector<std::string> microthread_names;
+};
+
+struct SlotToken {
+  FrameId frame;
+  uint32_t slot_index = 0;
+  SlotValue slot;
+  uint32_t sender_microthread = 0;
+};
+
+struct KeyedSlotToken {
+  uint64_t key = 0;
+  FrameSpec spec;
+  uint32_t slot_index = 0;
+  SlotValue slot;
+};
+
+struct ReadyFrame {
+  FrameHeader header;
+  std::vector<SlotValue> slots;
+};
+
+/// What the memory layer carries to the owner of an anchor.
+using AnchorPayload = std::variant<KeyedSlotToken, ReadyFrame>;
+
+using AttemptMessage = std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>>;
+
+/// The only message that can give a shard work, and so the only one that termination detection counts.
+struct AttemptEnvelope {
+  AttemptId attempt;
+  std::optional<AttemptInfo> info;  ///< In the first message from each sender.
+  AttemptMessage message;
+};
+
+struct AttemptTotals {
+  uint64_t task_count = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t completed_units = 0;
+  uint64_t total_units = 0;
+  bool has_read_named_item = false;
+};
+
+/// The state that termination detection compares between two reports.
+struct Activity {
+  bool is_passive = false;  ///< No frame is ready or running.
+  uint64_t sent_count = 0;
+  uint64_t received_count = 0;
+
+  bool operator==(const Activity&) const = default;
+};
+
+// From a work shard to the program's catalog shard.
+
+struct AttemptReport {
+  AttemptId attempt;
+  uint64_t probe_id = 0;  ///< Not 0 in the answer to a probe.
+  Activity activity;
+  std::vector<ShardId> new_peers;  ///< Shards first sent to since the last report.
+  uint64_t frame_count = 0;
+  AttemptTotals totals;
+  std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
+};
+
+struct AttemptOutput {
+  AttemptId attempt;
+  FrameId frame;
+  uint64_t depth = 0;
+  uint64_t call_index = 0;
+  TaskOutput output;
+};
+
+struct AttemptFailure {
+  AttemptId attempt;
+  std::string error;
+};
+
+/// To the catalog shard of a name that a durable program may write, so that it can be listed.
+struct NameRegistration {
+  std::string name;
+};
+
+// From the program's catalog shard.
+
+struct AttemptProbe {
+  AttemptId attempt;
+  uint64_t probe_id = 0;
+};
+
+struct AttemptEnd {
+  AttemptId attempt;
+};
+
+/// To every catalog shard, which drops the program's inputs.
+struct ProgramEnd {
+  ProgramUid program;
+};
+
+/// A bare ItemMessage concerns a shared item.
+using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
+                                  NameRegistration, AttemptProbe, AttemptEnd, ProgramEnd>;
+
+Message encode_shard_message(const ShardMessage& message);
+ShardMessage decode_shard_message(const Message& message);
+
+}  // namespace neap

@@ -1,0 +1,42 @@
+// Detects that an attempt has ended, from the reports of its shards (the four-counter method).
+//
+// A passive shard becomes active only by receiving a message. When the latest reports are all passive and count as many
+// messages received as sent, the attempt may have ended; but the reports are from different times. So every participant
+// is probed. If each answers with the counts that it had reported, all were passive with no message in flight at the
+// moment of the probe, and nothing can ever run again. Frames that are left then are a deadlock.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "dataflow/shard_messages.h"
+
+namespace neap {
+
+class TerminationDetector {
+ public:
+  /// Returns whether `shard` is new. It counts as active until it reports.
+  bool add_participant(ShardId shard);
+  /// `sender` and the peers in `report` have been added.
+  void add_report(ShardId sender, AttemptReport report);
+
+  /// Whether the caller should now call start_probe() and probe all participants.
+  bool is_probe_due() const;
+  void start_probe(uint64_t probe_id);
+  bool is_terminated() const;
+
+  const std::map<ShardId, AttemptReport>& get_reports() const { return reports_; }
+  AttemptTotals sum_totals() const;
+
+ private:
+  bool is_balanced() const { return active_count_ == 0 && in_flight_count_ == 0; }
+
+  std::map<ShardId, AttemptReport> reports_;
+  size_t active_count_ = 0;
+  /// Sent minus received, modulo 2^64. The message with the entry frame is the one that no participant sent.
+  uint64_t in_flight_count_ = 1;
+  uint64_t probe_id_ = 0;
+  size_t answer_count_ = 0;
+};
+
+}  // namespace neap

@@ -1,0 +1,34 @@
+#include "dataflow/tombstone_set.h"
+
+#include "base/codec.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+constexpr const char* kKeyPrefix = "t";
+constexpr size_t kMaxTombstoneCount = 4096;
+
+}  // namespace
+
+TombstoneSet::TombstoneSet(RecordJournal& journal, const RecordMap& records) : journal_(journal) {
+  for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
+    attempts_.insert(attempts_by_age_[read_key_part<uint64_t>(key, 1)] = decode<AttemptId>(value));
+  }
+}
+
+void TombstoneSet::insert(const AttemptId& attempt) {
+  if (!attempts_.insert(attempt).second) {
+    return;
+  }
+  const uint64_t sequence_number = attempts_by_age_.empty() ? 0 : attempts_by_age_.rbegin()->first + 1;
+  attempts_by_age_[sequence_number] = attempt;
+  journal_.put_record(make_record_key(kKeyPrefix, sequence_number), encode(attempt));
+  if (attempts_.size() > kMaxTombstoneCount) {
+    const auto oldest = attempts_by_age_.extract(attempts_by_age_.begin());
+    attempts_.erase(oldest.mapped());
+    journal_.erase_prefix(make_record_key(kKeyPrefix, oldest.key()));
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "dataflow/record_journal.h"
+#include "dataflow/shard_messages.h"
+
+namespace neap {
+
+/// The most recent attempts that have ended in a shard, so that their late messages recreate no state.
+class TombstoneSet {
+ public:
+  TombstoneSet(RecordJournal& journal, const RecordMap& records);
+
+  bool contains(const AttemptId& attempt) const { return attempts_.contains(attempt); }
+  void insert(const AttemptId& attempt);
+
+ private:
+  RecordJournal& journal_;
+  std::set<AttemptId> attempts_;
+  std::map<uint64_t, AttemptId> attempts_by_age_;
+};
+
+}  // namespace neap

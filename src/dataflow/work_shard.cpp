@@ -1,0 +1,107 @@
+#include "dataflow/work_shard.h"
+
+#include "base/overloaded.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+constexpr const char* kAttemptKeyPrefix = "a";
+
+}  // namespace
+
+WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records)
+    : link(owner.services_.platform, owner.services_.membership, owner.shard_, id,
+           make_record_key(kAttemptKeyPrefix, id, 'l'), records,
+           [this](AttemptReport& report) { inspect_state(report); }),
+      graph(owner.services_, link, make_record_key(kAttemptKeyPrefix, id), records,
+            [&owner] { owner.dispatcher_.request_dispatch(); }),
+      runner(owner.dispatcher_, link, graph, owner.get_shared_items(), [this] { link.schedule_report(is_passive()); }) {
+}
+
+void WorkShard::Attempt::inspect_state(AttemptReport& report) {
+  // A passive shard must send nothing more unless it receives something.
+  graph.get_items().serve_scheduled_items();
+  report.activity.is_passive = is_passive();
+  report.frame_count = graph.get_frame_count();
+  if (report.probe_id != 0) {
+    runner.describe_runs(report.details);
+    graph.describe_waiting_frames(report.details);
+  }
+}
+
+WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCounters& counters, Shard& shard,
+                     const RecordMap& records)
+    : services_(services),
+      dispatcher_(dispatcher),
+      counters_(counters),
+      shard_(shard),
+      journal_(shard),
+      ended_attempts_(journal_, records),
+      shared_items_(services, shard, records) {
+  for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
+    const auto id = read_key_part<AttemptId>(key, 1);
+    attempts_.try_emplace(id, *this, id, records);
+  }
+  for (auto& [id, attempt] : attempts_) {
+    attempt.link.send_report(0);
+  }
+}
+
+void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
+  journal_.collect_changes(mutations);
+  get_shared_items().collect_changes(mutations);
+  for (auto& [id, attempt] : attempts_) {
+    attempt.link.collect_changes(mutations);
+    attempt.graph.collect_changes(mutations);
+  }
+}
+
+void WorkShard::handle_message(ShardId sender, const Message& message) {
+  ShardMessage decoded = decode_shard_message(message);
+  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope); },
+                        [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
+                        [&](AttemptProbe& probe) { handle_probe(sender, probe); },
+                        [&](AttemptEnd& end) { end_attempt(end.attempt); },
+                        [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
+             decoded);
+}
+
+void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope) {
+  auto found = attempts_.find(envelope.attempt);
+  if (found == attempts_.end()) {
+    if (!envelope.info || ended_attempts_.contains(envelope.attempt)) {
+      return;
+    }
+    found = attempts_.try_emplace(envelope.attempt, *this, envelope.attempt, RecordMap()).first;
+  }
+  if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
+      frames != nullptr && sender > kCatalogShardCount) {
+    counters_.stolen_frame_count += frames->size();
+    services_.platform.reach_fault_point("steal.received");
+  }
+  Attempt& attempt = found->second;
+  attempt.link.count_received(std::move(envelope.info));
+  attempt.graph.handle_message(sender, std::move(envelope.message));
+  attempt.link.schedule_report(attempt.is_passive());
+}
+
+void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
+  if (const auto found = attempts_.find(probe.attempt); found != attempts_.end()) {
+    found->second.link.send_report(probe.probe_id);
+  } else {
+    // The first message of the attempt is still on its way here.
+    shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
+  }
+}
+
+void WorkShard::end_attempt(const AttemptId& id) {
+  ended_attempts_.insert(id);
+  if (attempts_.erase(id) > 0) {
+    journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
+    get_shared_items().forget_program(id.program);
+    services_.platform.reach_fault_point("attempt.ended");
+  }
+}
+
+}  // namespace neap

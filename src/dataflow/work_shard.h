@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "dataflow/dispatcher.h"
+#include "dataflow/frame_runner.h"
+#include "dataflow/shared_items.h"
+#include "dataflow/tombstone_set.h"
+
+namespace neap {
+
+/// The contents of a durable or recomputable shard: its share of each running attempt, and its shared items.
+class WorkShard : public StateMachine {
+ public:
+  WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCounters& counters, Shard& shard,
+            const RecordMap& records);
+
+  void collect_changes(std::vector<Mutation>& mutations) override;
+  void handle_message(ShardId sender, const Message& message) override;
+
+  ItemSpace& get_shared_items() { return shared_items_.get_space(); }
+
+ private:
+  struct Attempt {
+    Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records);
+
+    bool is_passive() { return graph.get_ready_queue().empty() && runner.get_run_count() == 0; }
+    void inspect_state(AttemptReport& report);
+
+    AttemptLink link;
+    FrameGraph graph;
+    FrameRunner runner;
+  };
+
+  void handle_envelope(ShardId sender, AttemptEnvelope& envelope);
+  void handle_probe(ShardId sender, const AttemptProbe& probe);
+  void end_attempt(const AttemptId& id);
+
+  MemoryServices& services_;
+  Dispatcher& dispatcher_;
+  EngineCounters& counters_;
+  Shard& shard_;
+  RecordJournal journal_;
+  TombstoneSet ended_attempts_;
+  SharedItems shared_items_;
+  std::map<AttemptId, Attempt> attempts_;
+};
+
+}  // namespace neap
