@@ -17,8 +17,7 @@ function(_neap_add_objects target level)
   add_library(${target} OBJECT EXCLUDE_FROM_ALL ${objects_SOURCES})
   target_link_libraries(${target} PRIVATE Neap::sdk)
   target_compile_options(${target} PRIVATE ${objects_OPTIONS} "SHELL:${options_${level}}"
-    "SHELL:-fno-lto -fno-sanitize=all -fvisibility=hidden -ffunction-sections -fdata-sections"
-    $<$<CXX_COMPILER_ID:GNU>:-fno-gnu-unique>)
+    "SHELL:-fno-lto -fno-sanitize=all -fvisibility=hidden -ffunction-sections -fdata-sections")
   _neap_add_math_options(${target})
   set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON INTERPROCEDURAL_OPTIMIZATION OFF)
   if(NOT level STREQUAL "v1")

@@ -14,6 +14,9 @@ if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
   set(symbol neap_omitted_variant_${LEVEL})
 endif()
 
-execute_process(COMMAND objcopy --redefine-sym neap_get_variant=${symbol} --keep-global-symbol ${symbol}
-                        ${OUTPUT}.partial ${OUTPUT} COMMAND_ERROR_IS_FATAL ANY)
-file(REMOVE ${OUTPUT}.partial)
+# objcopy makes GNU unique symbols (inline variables, for example) local only after it has weakened them.
+execute_process(COMMAND nm ${OUTPUT}.partial COMMAND sed -n "s/.* u /--weaken-symbol=/p" OUTPUT_FILE ${OUTPUT}.options
+                COMMAND_ERROR_IS_FATAL ANY)
+file(APPEND ${OUTPUT}.options "--redefine-sym neap_get_variant=${symbol} --keep-global-symbol ${symbol}")
+execute_process(COMMAND objcopy @${OUTPUT}.options ${OUTPUT}.partial ${OUTPUT} COMMAND_ERROR_IS_FATAL ANY)
+file(REMOVE ${OUTPUT}.options ${OUTPUT}.partial)

@@ -3,7 +3,7 @@
 
 #include "digest.h"
 
-[[gnu::noipa]] void multiply_complex(double* __restrict product, const double* a, const double* b, size_t count) {
+[[gnu::noinline]] void multiply_complex(double* __restrict product, const double* a, const double* b, size_t count) {
   for (size_t i = 0; i < count; ++i) {
     product[2 * i] = a[2 * i] * b[2 * i] - a[2 * i + 1] * b[2 * i + 1];
     product[2 * i + 1] = a[2 * i] * b[2 * i + 1] + a[2 * i + 1] * b[2 * i];

@@ -11,10 +11,13 @@ constexpr int kLevel = 3;
 constexpr int kLevel = 1;
 #endif
 
-[[gnu::noipa]] inline int get_inline_level() { return kLevel; }
+[[gnu::noinline]] inline int get_inline_level() {
+  const volatile int level = kLevel;
+  return level;
+}
 
 template <class T>
-[[gnu::noipa]] T get_static_level() {
+[[gnu::noinline]] T get_static_level() {
   static const T kStaticLevel = get_inline_level();
   return kStaticLevel;
 }

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 namespace neap::test {
-namespace {
 
 enum class Unit : uint8_t { kMetre, kFoot };
 
@@ -74,5 +73,4 @@ TEST(SdkValue, AlignsNestedSpans) {
   EXPECT_THROW(decode_value<Borrowed>(std::string_view("x" + bytes).substr(1)), std::invalid_argument);
 }
 
-}  // namespace
 }  // namespace neap::test

@@ -16,3 +16,6 @@ foreach(name IN ITEMS arithmetic complex_product variants)
   neap_add_module(${name} SOURCES ${sources}/${name}.cpp OUTPUT_NAME sdk_${name})
 endforeach()
 neap_add_module(sdk_unequal_variants SOURCES ${sources}/variants.cpp DEFINITIONS UNEQUAL_VARIANTS)
+
+add_executable(native_math native_math.cpp)
+neap_use_reproducible_math(native_math)
