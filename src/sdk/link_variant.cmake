@@ -14,9 +14,17 @@ if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
   set(symbol neap_omitted_variant_${LEVEL})
 endif()
 
-# objcopy makes GNU unique symbols (inline variables, for example) local only after it has weakened them.
+# objcopy makes GNU unique symbols (inline variables, for example) local only if an earlier pass has weakened them.
 execute_process(COMMAND nm ${OUTPUT}.partial COMMAND sed -n "s/.* u /--weaken-symbol=/p" OUTPUT_FILE ${OUTPUT}.options
                 COMMAND_ERROR_IS_FATAL ANY)
-file(APPEND ${OUTPUT}.options "--redefine-sym neap_get_variant=${symbol} --keep-global-symbol ${symbol}")
-execute_process(COMMAND objcopy @${OUTPUT}.options ${OUTPUT}.partial ${OUTPUT} COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND objcopy @${OUTPUT}.options ${OUTPUT}.partial COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND objcopy --redefine-sym neap_get_variant=${symbol} --keep-global-symbol ${symbol}
+                        ${OUTPUT}.partial ${OUTPUT} COMMAND_ERROR_IS_FATAL ANY)
 file(REMOVE ${OUTPUT}.options ${OUTPUT}.partial)
+
+execute_process(COMMAND nm --extern-only --defined-only ${OUTPUT} OUTPUT_VARIABLE globals COMMAND_ERROR_IS_FATAL ANY)
+if(NOT globals MATCHES "^[0-9a-f]+ T ${symbol}\n$")
+  file(REMOVE ${OUTPUT})
+  message(FATAL_ERROR "objcopy left symbols other than ${symbol} global, so variants could share them. Use binutils "
+                      "2.40 or later, or add -fno-gnu-unique to CMAKE_CXX_FLAGS.\n${globals}")
+endif()
