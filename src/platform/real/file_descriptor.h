@@ -13,6 +13,8 @@ class FileDescriptor {
   /// On failure, is_open() is false and errno has the cause.
   FileDescriptor(const std::filesystem::path& path, int flags)
       : number_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+  /// Takes ownership of `number`, which is negative after a failed system call.
+  explicit FileDescriptor(int number) : number_(number) {}
   FileDescriptor(const FileDescriptor&) = delete;
   FileDescriptor& operator=(const FileDescriptor&) = delete;
   ~FileDescriptor() {

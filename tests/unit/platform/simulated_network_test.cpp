@@ -1,7 +1,4 @@
-#include <gmock/gmock.h>
-
-#include "network_recorder.h"
-#include "platform/simulation/simulator.h"
+#include "test_environment.h"
 
 namespace neap {
 namespace {
@@ -10,10 +7,6 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using enum DisconnectReason;
-
-NetworkRecorder& start_recorder(SimulatedHost& host) {
-  return host.emplace_object<NetworkRecorder>(host.start_process().network);
-}
 
 struct SimulatedNetworkTest : testing::Test {
   SimulatedNetworkTest() {
@@ -25,8 +18,8 @@ struct SimulatedNetworkTest : testing::Test {
   Simulator simulator{1};
   SimulatedHost& first_host = simulator.add_host("first:1");
   SimulatedHost& second_host = simulator.add_host("second:1");
-  NetworkRecorder& first = start_recorder(first_host);
-  NetworkRecorder& second = start_recorder(second_host);
+  NetworkRecorder& first = SimulatedEnvironment::start_recorder(first_host);
+  NetworkRecorder& second = SimulatedEnvironment::start_recorder(second_host);
 };
 
 TEST_F(SimulatedNetworkTest, PowerLossIsSilentUntilTheTimeout) {
@@ -78,7 +71,7 @@ TEST_F(SimulatedNetworkTest, PausedProcessReceivesAfterResume) {
 }
 
 TEST_F(SimulatedNetworkTest, TransfersShareTheLinkWithoutCopyingBodies) {
-  NetworkRecorder& third = start_recorder(simulator.add_host("third:1"));
+  NetworkRecorder& third = SimulatedEnvironment::start_recorder(simulator.add_host("third:1"));
   const Buffer body = make_pattern_buffer(12'500'000);
   const TimePoint start = simulator.get_time();
   first.send_bulk("second:1", body);

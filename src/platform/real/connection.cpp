@@ -1,0 +1,289 @@
+#include "platform/real/connection.h"
+
+#include "base/assert.h"
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+/// A connection yields to the loop after this much work.
+constexpr size_t kReadBudgetBytes = size_t{256} << 10;
+constexpr int kMaxWriteCountPerStep = 4;
+constexpr size_t kWriteBytes = size_t{64} << 10;
+
+Duration get_link_rtt(const NetworkOptions& options) {
+  return std::chrono::ceil<Duration>(std::chrono::duration<double, std::milli>(options.link_rtt_ms));
+}
+
+}  // namespace
+
+Connection::Connection(ConnectionContext& context, Address peer_name)
+    : context_(context),
+      peer_name_(std::move(peer_name)),
+      socket_(context.loop.get_io_context()),
+      reader_(context.ingress),
+      writer_(context.egress) {}
+
+void Connection::start_outbound() {
+  is_outbound_ = true;
+  schedule_step(handshake_timer_, context_.options.handshake_timeout, &Connection::expire_handshake);
+  dialer_ = std::make_shared<TcpDialer>(
+      context_.loop.get_io_context(), [this](TcpSocket socket) { start_tls(std::move(socket)); },
+      [this](const ConnectionError& error) { fail_connection(error); });
+  dialer_->start_dialing(peer_name_);
+}
+
+void Connection::start_inbound(TcpSocket socket) {
+  schedule_step(handshake_timer_, context_.options.handshake_timeout, &Connection::expire_handshake);
+  start_tls(std::move(socket));
+}
+
+void Connection::send_message(Port port, Priority priority, Message message) {
+  NEAP_ASSERT(!is_closing_);
+  writer_.append_message(port, priority, std::move(message));
+  if (const size_t limit = context_.options.max_send_queue_bytes; writer_.get_pending_byte_count() > limit) {
+    fail_connection({DisconnectReason::kReset, fmt::format("the send queue exceeds {} bytes", limit)});
+  } else if (state_ == State::kEstablished) {
+    schedule_write();
+  }
+}
+
+void Connection::start_closing() {
+  NEAP_ASSERT(state_ == State::kEstablished);
+  is_closing_ = true;
+  schedule_write();
+}
+
+void Connection::fail_connection(const ConnectionError& error) {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  const auto self = shared_from_this();
+  release_resources();
+  const bool is_handshake_failure = !peer_hello_ && error.get_reason() == DisconnectReason::kReset;
+  const ConnectionError reported(is_handshake_failure ? DisconnectReason::kUnreachable : error.get_reason(),
+                                 error.what());
+  context_.observer.handle_closed(*this, &reported);
+}
+
+void Connection::abandon_connection() {
+  if (state_ == State::kEstablished) {
+    encrypt_frames();
+    tls_->flush_output();
+  }
+  release_resources();
+}
+
+void Connection::run_step(Step step) {
+  if (state_ == State::kClosed) {
+    return;
+  }
+  const auto self = shared_from_this();
+  try {
+    (this->*step)();
+  } catch (const ConnectionError& error) {
+    deliver_messages_until(TimePoint::max());  // They were received before the failure.
+    fail_connection(error);
+  } catch (const DecodeError& error) {
+    fail_connection({DisconnectReason::kReset, fmt::format("protocol violation: {}", error.what())});
+  }
+}
+
+void Connection::schedule_step(Timer& timer, Duration delay, Step step) {
+  timer.start(delay, [this, step] { run_step(step); });
+}
+
+void Connection::wait_for_socket(TcpSocket::wait_type type, bool& is_waiting, Step step) {
+  if (!std::exchange(is_waiting, true)) {
+    socket_.async_wait(type, [self = shared_from_this(), &is_waiting, step](std::error_code) {
+      is_waiting = false;
+      self->run_step(step);
+    });
+  }
+}
+
+void Connection::start_tls(TcpSocket socket) {
+  dialer_.reset();
+  socket_ = std::move(socket);
+  configure_socket(socket_, context_.options.dead_peer_timeout);
+  tls_.emplace(context_.tls, socket_.native_handle(), is_outbound_);
+  state_ = State::kAuthenticating;
+  schedule_step(read_timer_, Duration::zero(), &Connection::read_input);
+}
+
+void Connection::expire_handshake() {
+  const std::chrono::duration<double> timeout = context_.options.handshake_timeout;
+  fail_connection({DisconnectReason::kUnreachable,
+                   fmt::format("{} timed out after {:g} s", tls_ ? "handshake" : "connection", timeout.count())});
+}
+
+void Connection::send_hello() {
+  Hello hello = context_.observer.create_hello(*this);
+  hello.link_rtt_ns = get_link_rtt(context_.options).count();
+  // A writer of its own puts the hello ahead of the messages that are already queued.
+  LinkShaper unlimited_link;
+  FrameWriter writer(unlimited_link);
+  writer.append_message(Port::kSite, Priority::kControl, encode(hello));
+  while (writer.write_frame(*tls_, context_.loop.get_time())) {
+  }
+}
+
+void Connection::receive_hello(const Message& message) {
+  peer_hello_ = decode<Hello>(message);
+  emulated_latency_ = std::max(get_link_rtt(context_.options), Duration(peer_hello_->link_rtt_ns)) / 2;
+  state_ = State::kEstablished;
+  handshake_timer_.cancel();
+  context_.observer.handle_established(*this);
+  if (!is_outbound_) {
+    send_hello();
+  }
+  schedule_write();
+}
+
+void Connection::read_input() {
+  if (state_ == State::kAuthenticating) {
+    if (tls_->continue_handshake()) {
+      state_ = State::kAwaitingVersion;
+      tls_->write_bytes(FrameHeader(FrameKind::kVersion, context_.options.wire_protocol_version).as_span());
+      if (is_outbound_) {
+        send_hello();
+      }
+    }
+    write_output();
+  }
+  const TimePoint now = context_.loop.get_time();
+  size_t budget_bytes = kReadBudgetBytes;
+  while (state_ != State::kAuthenticating && state_ != State::kClosed) {
+    FrameReader::Event event = reader_.read_event(*tls_, now, budget_bytes);
+    last_activity_time_ = now;
+    if (auto* received = std::get_if<ReceivedMessage>(&event)) {
+      receive_message(std::move(*received), now);
+    } else if (const auto* frame = std::get_if<FrameHeader>(&event)) {
+      receive_signal(*frame);
+    } else {
+      break;
+    }
+  }
+  deliver_due_messages();
+  if (state_ == State::kClosed) {
+    return;
+  }
+  if (delayed_.get_byte_count() > context_.options.max_send_queue_bytes) {
+    schedule_step(read_timer_, delayed_.get_next_delivery_time() - now, &Connection::read_input);
+  } else if (budget_bytes == 0) {
+    schedule_step(read_timer_, Duration::zero(), &Connection::read_input);  // OpenSSL may have buffered the rest.
+  } else {
+    wait_for_socket(TcpSocket::wait_read, is_waiting_to_read_, &Connection::read_input);
+  }
+}
+
+void Connection::receive_signal(FrameHeader frame) {
+  const FrameKind kind = frame.get_kind();
+  if (kind == FrameKind::kVersion && state_ == State::kAwaitingVersion) {
+    if (frame.get_value() != context_.options.wire_protocol_version) {
+      throw ConnectionError(DisconnectReason::kRejected,
+                            fmt::format("the peer has wire protocol version {}, but this build has version {}",
+                                        frame.get_value(), context_.options.wire_protocol_version));
+    }
+    state_ = State::kAwaitingHello;
+  } else if (kind == FrameKind::kClose && state_ == State::kEstablished) {
+    has_received_close_ = true;
+    start_closing();
+  } else if (kind == FrameKind::kCloseAck && has_sent_close_) {
+    has_received_close_ack_ = true;
+    write_output();  // The close must complete before the end of file is read.
+  } else {
+    throw DecodeError(fmt::format("unexpected frame of kind {}", static_cast<int>(kind)));
+  }
+}
+
+void Connection::receive_message(ReceivedMessage received, TimePoint now) {
+  const TimePoint delivery_time = received.arrival + emulated_latency_;
+  if (state_ == State::kAwaitingHello) {
+    receive_hello(received.content.message);
+  } else if (state_ != State::kEstablished) {
+    throw DecodeError("a message precedes the version frame");
+  } else if (delivery_time <= now) {
+    context_.observer.handle_message(*this, std::move(received.content));
+  } else {
+    delayed_.add_message(delivery_time, std::move(received.content));
+  }
+}
+
+void Connection::deliver_due_messages() {
+  if (delayed_.is_empty()) {
+    return;
+  }
+  deliver_messages_until(context_.loop.get_time());
+  if (state_ == State::kClosed) {
+    return;
+  }
+  if (!delayed_.is_empty()) {
+    schedule_step(delivery_timer_, delayed_.get_next_delivery_time() - context_.loop.get_time(),
+                  &Connection::deliver_due_messages);
+  } else if (has_received_close_) {
+    schedule_write();
+  }
+}
+
+void Connection::deliver_messages_until(TimePoint time) {
+  while (state_ != State::kClosed && !delayed_.is_empty() && delayed_.get_next_delivery_time() <= time) {
+    context_.observer.handle_message(*this, delayed_.take_message());
+  }
+}
+
+void Connection::schedule_write() {
+  if (!write_timer_.is_pending() && !is_waiting_to_write_) {
+    schedule_step(write_timer_, Duration::zero(), &Connection::write_output);
+  }
+}
+
+void Connection::write_output() {
+  // Frames are encrypted only when the earlier ones have left, so that a later control message can still go first.
+  bool is_flushed = tls_->flush_output();
+  for (int count = 0; count < kMaxWriteCountPerStep && is_flushed && state_ == State::kEstablished; ++count) {
+    encrypt_frames();
+    write_close_frames();
+    is_flushed = tls_->flush_output();
+  }
+  const auto next_write_time = writer_.find_next_write_time();
+  if (!is_flushed) {
+    wait_for_socket(TcpSocket::wait_write, is_waiting_to_write_, &Connection::write_output);
+  } else if (has_sent_close_ack_ && has_received_close_ack_) {
+    release_resources();
+    context_.observer.handle_closed(*this, nullptr);
+  } else if (next_write_time && state_ == State::kEstablished) {
+    schedule_step(pacing_timer_, *next_write_time - context_.loop.get_time(), &Connection::write_output);
+  } else {
+    tls_->release_output_buffer();
+  }
+}
+
+void Connection::encrypt_frames() {
+  if (writer_.get_pending_byte_count() > 0) {
+    last_activity_time_ = context_.loop.get_time();
+    while (tls_->get_output_byte_count() < kWriteBytes && writer_.write_frame(*tls_, last_activity_time_)) {
+    }
+  }
+}
+
+void Connection::write_close_frames() {
+  if (is_closing_ && writer_.get_pending_byte_count() == 0 && !std::exchange(has_sent_close_, true)) {
+    tls_->write_bytes(FrameHeader(FrameKind::kClose).as_span());
+  }
+  if (has_received_close_ && delayed_.is_empty() && !std::exchange(has_sent_close_ack_, true)) {
+    tls_->write_bytes(FrameHeader(FrameKind::kCloseAck).as_span());
+  }
+}
+
+void Connection::release_resources() {
+  state_ = State::kClosed;
+  for (Timer* timer : {&handshake_timer_, &read_timer_, &write_timer_, &pacing_timer_, &delivery_timer_}) {
+    timer->cancel();
+  }
+  dialer_.reset();
+  std::error_code ignored;
+  socket_.close(ignored);
+}
+
+}  // namespace neap

@@ -1,0 +1,123 @@
+// One TCP connection: kConnecting, kAuthenticating (TLS), kAwaitingVersion, kAwaitingHello, kEstablished, kClosed.
+//
+// After TLS, both ends send kVersion. The dialer sends its Hello, the acceptor answers with its own, and an end sends
+// messages once it has the other's Hello.
+//
+// To close without loss, an end stops taking messages, sends those it has, and sends kClose. An end that receives
+// kClose does the same, and sends kCloseAck when it has handled all received messages. An end that has both sent and
+// received kCloseAck closes the socket: all its messages were handled, so a new connection cannot overtake them.
+#pragma once
+
+#include "platform/real/delay_queue.h"
+#include "platform/real/frame_reader.h"
+#include "platform/real/frame_writer.h"
+#include "platform/real/tcp_dialer.h"
+#include "platform/real/tls_network.h"
+
+namespace neap {
+
+class Connection;
+
+class ConnectionObserver {
+ public:
+  virtual ~ConnectionObserver() = default;
+
+  virtual Hello create_hello(const Connection& connection) = 0;
+  virtual void handle_established(Connection& connection) = 0;
+  virtual void handle_message(Connection& connection, PortMessage content) = 0;
+  /// `error` is null after a close without loss. This is the last call for `connection`.
+  virtual void handle_closed(Connection& connection, const ConnectionError* error) = 0;
+};
+
+/// What the connections of one network share. A closed connection no longer uses it.
+struct ConnectionContext {
+  RealEventLoop& loop;
+  ConnectionObserver& observer;
+  NetworkOptions options;
+  TlsContext tls{options.key};
+  LinkShaper egress{options.link_mbit};
+  LinkShaper ingress{options.link_mbit};
+};
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  /// The connection queues messages, and does nothing else, until it is started.
+  Connection(ConnectionContext& context, Address peer_name);
+
+  void start_outbound();
+  void start_inbound(TcpSocket socket);
+
+  const Address& get_peer_name() const { return peer_name_; }
+  void set_peer_name(Address peer_name) { peer_name_ = std::move(peer_name); }
+  /// Present once the connection has been established.
+  const std::optional<Hello>& get_peer_hello() const { return peer_hello_; }
+  bool is_outbound() const { return is_outbound_; }
+  bool is_closing() const { return is_closing_; }
+  TimePoint get_last_activity_time() const { return last_activity_time_; }
+
+  /// Requires !is_closing(). Fails the connection if the send queue overflows.
+  void send_message(Port port, Priority priority, Message message);
+  /// Starts a close without loss.
+  void start_closing();
+  /// Closes at once and tells the observer. Does nothing if the connection is closed.
+  void fail_connection(const ConnectionError& error);
+  /// Writes what the socket takes without blocking, and closes without telling the observer.
+  void abandon_connection();
+
+ private:
+  enum class State : uint8_t { kConnecting, kAuthenticating, kAwaitingVersion, kAwaitingHello, kEstablished, kClosed };
+  using Step = void (Connection::*)();
+
+  /// Every entry from the event loop goes through run_step(), which turns exceptions into a failure.
+  void run_step(Step step);
+  void schedule_step(Timer& timer, Duration delay, Step step);
+  void wait_for_socket(TcpSocket::wait_type type, bool& is_waiting, Step step);
+
+  void start_tls(TcpSocket socket);
+  void expire_handshake();
+  void send_hello();
+  void receive_hello(const Message& message);
+
+  void read_input();
+  void receive_signal(FrameHeader frame);
+  void receive_message(ReceivedMessage received, TimePoint now);
+  void deliver_due_messages();
+  void deliver_messages_until(TimePoint time);
+
+  void schedule_write();
+  void write_output();
+  void encrypt_frames();
+  void write_close_frames();
+  void release_resources();
+
+  ConnectionContext& context_;
+  Address peer_name_;
+  State state_ = State::kConnecting;
+  bool is_outbound_ = false;
+  std::optional<Hello> peer_hello_;
+  Duration emulated_latency_{};
+  TimePoint last_activity_time_;
+
+  std::shared_ptr<TcpDialer> dialer_;
+  TcpSocket socket_;
+  std::optional<TlsStream> tls_;
+  FrameReader reader_;
+  FrameWriter writer_;
+  DelayQueue delayed_;
+
+  Timer handshake_timer_{context_.loop};
+  Timer read_timer_{context_.loop};
+  Timer write_timer_{context_.loop};
+  Timer pacing_timer_{context_.loop};
+  Timer delivery_timer_{context_.loop};
+  bool is_waiting_to_read_ = false;
+  bool is_waiting_to_write_ = false;
+
+  bool is_closing_ = false;
+  bool has_sent_close_ = false;
+  bool has_received_close_ = false;
+  bool has_sent_close_ack_ = false;
+  bool has_received_close_ack_ = false;
+};
+
+}  // namespace neap

@@ -1,0 +1,116 @@
+#include "platform/real/disk_storage.h"
+
+#include <condition_variable>
+#include <deque>
+#include <optional>
+#include <thread>
+
+#include "base/assert.h"
+#include "platform/real/lmdb_store.h"
+
+namespace neap {
+namespace {
+
+/// LMDB holds a copy of a transaction's values, so a group takes no further batch once it has this size.
+constexpr size_t kMaxGroupBytes = size_t{64} << 20;
+/// write_batch() blocks while this much waits for the disk.
+constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
+
+/// Group commit: a writer thread puts the batches that arrived during one transaction into the next.
+class DiskStorage final : public Storage {
+ public:
+  DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory)
+      : loop_(loop), store_(data_directory), writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
+
+  void scan_prefix(std::string_view prefix, const Visitor& visitor) override { store_.scan_prefix(prefix, visitor); }
+
+  void write_batch(std::vector<Mutation> mutations, Callback on_synced) override {
+    size_t byte_count = sizeof(Batch);
+    for (const Mutation& mutation : mutations) {
+      NEAP_ASSERT(mutation.is_within_limits());
+      byte_count += sizeof(Mutation) + mutation.key.size() + mutation.value.get_byte_count();
+    }
+    callbacks_->push_back(std::move(on_synced));
+    std::unique_lock lock(mutex_);
+    queue_changed_.wait(lock, [this] { return queued_bytes_ < kMaxQueuedBytes || has_failed_; });
+    queued_bytes_ += byte_count;
+    queue_.push_back({std::move(mutations), byte_count});
+    lock.unlock();
+    queue_changed_.notify_all();
+  }
+
+ private:
+  struct Batch {
+    std::vector<Mutation> mutations;
+    size_t byte_count = 0;
+  };
+  struct Group {
+    std::vector<Mutation> mutations;
+    size_t batch_count = 0;
+  };
+
+  void run_writer(const std::stop_token& stop) {
+    try {
+      while (const auto group = take_group(stop)) {
+        store_.commit_mutations(group->mutations);
+        post_completions(group->batch_count);
+      }
+    } catch (const StorageError& error) {
+      loop_.post_callback([error] { throw StorageError(error); });
+      const std::lock_guard lock(mutex_);
+      has_failed_ = true;
+      queue_changed_.notify_all();
+    }
+  }
+
+  /// Returns nothing once `stop` is requested and the queue is empty.
+  std::optional<Group> take_group(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    if (!queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
+      return std::nullopt;
+    }
+    Group group;
+    size_t byte_count = 0;
+    for (; !queue_.empty() && byte_count < kMaxGroupBytes; queue_.pop_front()) {
+      std::ranges::move(queue_.front().mutations, std::back_inserter(group.mutations));
+      byte_count += queue_.front().byte_count;
+      ++group.batch_count;
+    }
+    queued_bytes_ -= byte_count;
+    queue_changed_.notify_all();
+    return group;
+  }
+
+  void post_completions(size_t batch_count) {
+    loop_.post_callback([weak = std::weak_ptr(callbacks_), batch_count] {
+      // A callback may destroy the storage.
+      for (size_t index = 0; index < batch_count && !weak.expired(); ++index) {
+        Callback callback = std::move(weak.lock()->front());
+        weak.lock()->pop_front();
+        if (callback) {
+          callback();
+        }
+      }
+    });
+  }
+
+  RealEventLoop& loop_;
+  LmdbStore store_;
+  /// One for each unsynced batch. Only the loop's thread runs or destroys them.
+  const std::shared_ptr<std::deque<Callback>> callbacks_ = std::make_shared<std::deque<Callback>>();
+
+  std::mutex mutex_;
+  std::condition_variable_any queue_changed_;
+  std::deque<Batch> queue_;
+  size_t queued_bytes_ = 0;
+  bool has_failed_ = false;
+  std::jthread writer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Storage> open_disk_storage(RealEventLoop& loop, const std::filesystem::path& data_directory) {
+  return std::make_unique<DiskStorage>(loop, data_directory);
+}
+
+}  // namespace neap

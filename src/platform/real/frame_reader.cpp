@@ -1,0 +1,47 @@
+#include "platform/real/frame_reader.h"
+
+namespace neap {
+
+FrameReader::Event FrameReader::read_event(TlsStream& tls, TimePoint now, size_t& budget_bytes) {
+  while (budget_bytes > 0) {
+    const bool is_payload = remaining_payload_bytes_ > 0;
+    auto destination = header_.as_span().subspan(header_offset_);
+    if (is_payload) {
+      destination = get_stream().get_destination();
+      destination = destination.first(std::min(destination.size(), remaining_payload_bytes_));
+    }
+    const size_t byte_count = tls.read_bytes(destination);
+    if (byte_count == 0) {
+      break;
+    }
+    budget_bytes -= std::min(budget_bytes, byte_count);
+    Event event = is_payload ? commit_payload_bytes(byte_count) : commit_header_bytes(byte_count, now);
+    if (!std::holds_alternative<std::monostate>(event)) {
+      return event;
+    }
+  }
+  return {};
+}
+
+FrameReader::Event FrameReader::commit_header_bytes(size_t byte_count, TimePoint now) {
+  header_offset_ = (header_offset_ + byte_count) % sizeof(FrameHeader);
+  if (header_offset_ != 0) {
+    return {};
+  }
+  if (header_.get_kind() > FrameKind::kBulkData) {
+    return header_;
+  }
+  remaining_payload_bytes_ = header_.get_value();
+  frame_arrival_ = ingress_.reserve_transmission(now, get_priority(), sizeof(FrameHeader) + remaining_payload_bytes_);
+  return {};
+}
+
+FrameReader::Event FrameReader::commit_payload_bytes(size_t byte_count) {
+  remaining_payload_bytes_ -= byte_count;
+  if (auto content = get_stream().commit_bytes(byte_count)) {
+    return ReceivedMessage{get_priority(), std::move(*content), frame_arrival_};
+  }
+  return {};
+}
+
+}  // namespace neap

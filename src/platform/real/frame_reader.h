@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <variant>
+
+#include "platform/link_shaper.h"
+#include "platform/real/frame.h"
+#include "platform/real/message_stream.h"
+#include "platform/real/tls_stream.h"
+
+namespace neap {
+
+struct ReceivedMessage {
+  Priority priority;
+  PortMessage content;
+  TimePoint arrival;  ///< When its last byte crosses the site's emulated link.
+};
+
+/// Reassembles messages from a connection's frames.
+class FrameReader {
+ public:
+  /// Nothing, a message, or a frame that carries no data.
+  using Event = std::variant<std::monostate, ReceivedMessage, FrameHeader>;
+
+  explicit FrameReader(LinkShaper& ingress) : ingress_(ingress) {}
+
+  /// Reads until an event is complete, the socket is empty or `budget_bytes` has been reduced to 0. Throws DecodeError
+  /// for a malformed stream.
+  Event read_event(TlsStream& tls, TimePoint now, size_t& budget_bytes);
+
+ private:
+  Event commit_header_bytes(size_t byte_count, TimePoint now);
+  Event commit_payload_bytes(size_t byte_count);
+  Priority get_priority() const { return static_cast<Priority>(header_.get_kind()); }
+  MessageStreamReader& get_stream() { return streams_.at(static_cast<size_t>(get_priority())); }
+
+  LinkShaper& ingress_;
+  std::array<MessageStreamReader, 2> streams_;
+  FrameHeader header_;
+  size_t header_offset_ = 0;
+  size_t remaining_payload_bytes_ = 0;
+  TimePoint frame_arrival_;
+};
+
+}  // namespace neap

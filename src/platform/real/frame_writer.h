@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include "platform/link_shaper.h"
+#include "platform/real/message_stream.h"
+#include "platform/real/tls_stream.h"
+
+namespace neap {
+
+/// A connection's send queue. It cuts messages into data frames, control before bulk, at the pace of the site's link.
+class FrameWriter {
+ public:
+  explicit FrameWriter(LinkShaper& egress) : egress_(egress) {}
+
+  void append_message(Port port, Priority priority, Message message);
+  size_t get_pending_byte_count() const;
+  /// Returns false if no frame is due at `now`.
+  bool write_frame(TlsStream& tls, TimePoint now);
+  /// Returns when the next frame is due, or nothing if the queue is empty.
+  std::optional<TimePoint> find_next_write_time() const;
+
+ private:
+  struct Stream {
+    Priority priority;
+    MessageStreamWriter messages;
+    TimePoint next_write_time;
+  };
+
+  LinkShaper& egress_;
+  std::array<Stream, 2> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk}};
+};
+
+}  // namespace neap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <lmdb.h>
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "platform/real/file_descriptor.h"
+#include "platform/storage.h"
+
+namespace neap {
+
+/// A blocking, thread-safe key-value store in one LMDB file. Every failure throws StorageError.
+///
+/// The record "version" holds kDiskFormatVersion in decimal. The record "d<key>" holds a message stream of one message,
+/// followed by a 64-bit checksum of the key and that stream.
+class LmdbStore {
+ public:
+  /// Creates `data_directory` if needed and locks it.
+  explicit LmdbStore(const std::filesystem::path& data_directory);
+
+  void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor);
+  /// Applies `mutations` atomically and syncs them.
+  void commit_mutations(const std::vector<Mutation>& mutations);
+
+ private:
+  class Transaction;
+
+  void check_status(int status, std::string_view action) const;
+  void open_environment();
+  void check_format_version();
+  void verify_records();
+
+  std::filesystem::path path_;
+  FileDescriptor lock_file_;
+  /// Replaces LMDB's lock file, and keeps the map from moving during a scan. A visitor may start another scan.
+  std::recursive_mutex mutex_;
+  std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
+};
+
+}  // namespace neap

@@ -1,0 +1,92 @@
+#include "platform/real/message_stream.h"
+
+#include <bit>
+#include <numeric>
+
+#include "base/assert.h"
+#include "base/codec.h"
+#include "platform/network_handlers.h"
+
+namespace neap {
+
+static_assert(std::endian::native == std::endian::little);
+
+void MessageStreamWriter::append_message(Port port, Message message) {
+  const size_t byte_count = message.get_byte_count();
+  NEAP_ASSERT(byte_count <= kMaxMessageBytes && message.attachments.size() <= kMaxAttachmentCount);
+  pending_byte_count_ += sizeof(MessagePrefix) + message.attachments.size() * sizeof(uint32_t) + byte_count;
+  messages_.push_back({port, std::move(message)});
+}
+
+void MessageStreamWriter::take_bytes(std::span<std::byte> destination) {
+  NEAP_ASSERT(destination.size() <= pending_byte_count_);
+  pending_byte_count_ -= destination.size();
+  while (!messages_.empty()) {
+    const auto part = get_current_part().subspan(part_offset_);
+    const size_t byte_count = std::min(part.size(), destination.size());
+    std::copy_n(part.data(), byte_count, destination.data());
+    destination = destination.subspan(byte_count);
+    if (byte_count < part.size()) {
+      part_offset_ += byte_count;
+      return;
+    }
+    part_offset_ = 0;
+    if (++part_index_ == 2 + messages_.front().message.attachments.size()) {
+      part_index_ = 0;
+      messages_.pop_front();
+    }
+  }
+}
+
+std::span<const std::byte> MessageStreamWriter::get_current_part() {
+  const auto& [port, message] = messages_.front();
+  if (part_index_ > 0) {
+    return (part_index_ == 1 ? message.header : message.attachments[part_index_ - 2]).as_span();
+  }
+  prefix_words_ = {static_cast<uint32_t>(port), static_cast<uint32_t>(message.header.size()),
+                   static_cast<uint32_t>(message.attachments.size())};
+  for (const Buffer& attachment : message.attachments) {
+    prefix_words_.push_back(static_cast<uint32_t>(attachment.size()));
+  }
+  return std::as_bytes(std::span(prefix_words_));
+}
+
+std::optional<PortMessage> MessageStreamReader::commit_bytes(size_t byte_count) {
+  destination_ = destination_.subspan(byte_count);
+  while (destination_.empty()) {
+    ++completed_part_count_;
+    if (completed_part_count_ == 1) {
+      start_sizes();
+    } else if (completed_part_count_ == 2) {
+      const size_t total_bytes =
+          std::accumulate(attachment_sizes_.begin(), attachment_sizes_.end(), size_t{prefix_.header_size});
+      if (total_bytes > kMaxMessageBytes) {
+        throw DecodeError(fmt::format("message of {} bytes exceeds the limit of {}", total_bytes, kMaxMessageBytes));
+      }
+      start_buffer(message_.header, prefix_.header_size);
+    } else if (const size_t index = message_.attachments.size(); index < attachment_sizes_.size()) {
+      start_buffer(message_.attachments.emplace_back(), attachment_sizes_[index]);
+    } else {
+      completed_part_count_ = 0;
+      destination_ = std::as_writable_bytes(std::span(&prefix_, 1));
+      return PortMessage{static_cast<Port>(prefix_.port), std::exchange(message_, {})};
+    }
+  }
+  return std::nullopt;
+}
+
+void MessageStreamReader::start_sizes() {
+  if (prefix_.port >= kPortCount || prefix_.attachment_count > kMaxAttachmentCount) {
+    throw DecodeError(fmt::format("message has an invalid port ({}) or attachment count ({})", prefix_.port,
+                                  prefix_.attachment_count));
+  }
+  attachment_sizes_.resize(prefix_.attachment_count);
+  destination_ = std::as_writable_bytes(std::span(attachment_sizes_));
+}
+
+void MessageStreamReader::start_buffer(Buffer& buffer, size_t size) {
+  buffer = Buffer::allocate(size);
+  destination_ = {buffer.get_mutable_data(), size};
+}
+
+}  // namespace neap

@@ -1,0 +1,69 @@
+// Messages as a byte stream, on the wire and on disk. Integers are little-endian.
+//
+//   u32 port, u32 header size, u32 attachment count, u32 size of each attachment, the header, the attachments
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "platform/network.h"
+
+namespace neap {
+
+inline constexpr size_t kMaxAttachmentCount = size_t{1} << 18;
+
+struct MessagePrefix {
+  uint32_t port = 0;
+  uint32_t header_size = 0;
+  uint32_t attachment_count = 0;
+};
+
+struct PortMessage {
+  Port port = Port::kSite;
+  Message message;
+};
+
+class MessageStreamWriter {
+ public:
+  void append_message(Port port, Message message);
+  size_t get_pending_byte_count() const { return pending_byte_count_; }
+  /// Moves the next bytes of the stream to `destination`, which is no larger than get_pending_byte_count().
+  void take_bytes(std::span<std::byte> destination);
+
+ private:
+  /// The parts of the first message are its prefix with the sizes, its header, and its attachments.
+  std::span<const std::byte> get_current_part();
+
+  std::deque<PortMessage> messages_;
+  std::vector<uint32_t> prefix_words_;
+  size_t part_index_ = 0;
+  size_t part_offset_ = 0;
+  size_t pending_byte_count_ = 0;
+};
+
+/// Lets its caller read each byte directly into its final storage.
+class MessageStreamReader {
+ public:
+  MessageStreamReader() = default;
+  MessageStreamReader(const MessageStreamReader&) = delete;
+  MessageStreamReader& operator=(const MessageStreamReader&) = delete;
+
+  /// The storage for the next bytes of the stream; never empty.
+  std::span<std::byte> get_destination() const { return destination_; }
+  /// Records that `byte_count` bytes were written to get_destination(), and returns the message that they complete.
+  /// Throws DecodeError for an invalid port or size, before allocating the message.
+  std::optional<PortMessage> commit_bytes(size_t byte_count);
+
+ private:
+  void start_sizes();
+  void start_buffer(Buffer& buffer, size_t size);
+
+  MessagePrefix prefix_;
+  std::vector<uint32_t> attachment_sizes_;
+  Message message_;
+  size_t completed_part_count_ = 0;
+  std::span<std::byte> destination_ = std::as_writable_bytes(std::span(&prefix_, 1));
+};
+
+}  // namespace neap

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "platform/real/connection_error.h"
+#include "platform/real/tcp_socket.h"
+
+namespace neap {
+
+/// Resolves an address and tries its endpoints in turn. Exactly one handler is called, never inside start_dialing(),
+/// unless the dialer is destroyed first.
+class TcpDialer : public std::enable_shared_from_this<TcpDialer> {
+ public:
+  TcpDialer(asio::io_context& context, std::function<void(TcpSocket)> on_connected,
+            std::function<void(const ConnectionError&)> on_failed);
+
+  void start_dialing(const Address& address);
+
+ private:
+  void resolve_address(const Address& address);
+  void connect_next_endpoint();
+  void finish_attempt(std::error_code error);
+
+  asio::ip::tcp::resolver resolver_;
+  TcpSocket socket_;
+  std::function<void(TcpSocket)> on_connected_;
+  std::function<void(const ConnectionError&)> on_failed_;
+  std::vector<TcpEndpoint> endpoints_;
+  size_t next_endpoint_index_ = 0;
+  std::error_code error_;
+};
+
+}  // namespace neap

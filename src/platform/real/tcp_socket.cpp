@@ -1,0 +1,62 @@
+#include "platform/real/tcp_socket.h"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+
+#include <charconv>
+
+#include "base/assert.h"
+
+namespace neap {
+namespace {
+
+/// Bounds the unsent bulk data in the kernel that a control message can find ahead of it.
+constexpr int kMaxUnsentBytes = 128 << 10;
+constexpr int kKeepaliveProbeCount = 5;
+
+void set_socket_option(TcpSocket& socket, int level, int name, int value) {
+  const int status = ::setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+  NEAP_ASSERT(status == 0);
+}
+
+int round_up_to_seconds(Duration duration) {
+  return static_cast<int>(std::chrono::ceil<std::chrono::seconds>(duration).count());
+}
+
+}  // namespace
+
+HostPort parse_address(const Address& address) {
+  const size_t colon = address.rfind(':');
+  HostPort result{address.substr(0, colon)};
+  const bool has_brackets = result.host.starts_with('[') && result.host.ends_with(']');
+  if (has_brackets) {
+    result.host = result.host.substr(1, result.host.size() - 2);
+  }
+  if (colon != Address::npos && !result.host.empty() &&
+      result.host.find_first_of(has_brackets ? "# " : "# :") == Address::npos) {
+    const char* end = address.data() + address.size();
+    const auto parsed = std::from_chars(address.data() + colon + 1, end, result.port);
+    if (parsed.ec == std::errc() && parsed.ptr == end) {
+      return result;
+    }
+  }
+  throw std::runtime_error(fmt::format("invalid address '{}': expected HOST:PORT with a port up to 65535", address));
+}
+
+Address format_address(const HostPort& address) {
+  return address.host.find(':') == Address::npos ? fmt::format("{}:{}", address.host, address.port)
+                                                 : fmt::format("[{}]:{}", address.host, address.port);
+}
+
+void configure_socket(TcpSocket& socket, Duration dead_peer_timeout) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                    static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(dead_peer_timeout).count()));
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, round_up_to_seconds(dead_peer_timeout / 2));
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL,
+                    round_up_to_seconds(dead_peer_timeout / 2 / kKeepaliveProbeCount));
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+}  // namespace neap

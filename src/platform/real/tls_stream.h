@@ -1,0 +1,57 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "platform/real/cluster_key.h"
+
+namespace neap {
+
+/// TLS 1.3 with the cluster key as an external pre-shared key, ECDHE for forward secrecy, and no certificates.
+class TlsContext {
+ public:
+  explicit TlsContext(const ClusterKey& key);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+
+  SSL_CTX* get_handle() const { return context_.get(); }
+
+ private:
+  ClusterKey key_;
+  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+};
+
+/// TLS on a non-blocking socket that the caller owns. A failure throws ConnectionError.
+class TlsStream {
+ public:
+  TlsStream(const TlsContext& context, int socket, bool is_outbound);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+
+  /// Returns true once the peer has proved that it holds the key, or false if more input is needed.
+  bool continue_handshake();
+  /// Returns the number of bytes read, or 0 if the socket has no more.
+  size_t read_bytes(std::span<std::byte> destination);
+  /// Encrypts `bytes` into the output buffer, so that several records share one system call.
+  void write_bytes(std::span<const std::byte> bytes);
+  size_t get_output_byte_count() const { return output_.size() - output_offset_; }
+  /// Returns false if output remains. A send error is reported by read_bytes(), after the input that preceded it.
+  bool flush_output();
+  /// Frees the output buffer if it is large and empty.
+  void release_output_buffer();
+
+ private:
+  [[noreturn]] void throw_error(int ssl_error);
+
+  int socket_;
+  int send_error_number_ = 0;
+  bool is_authenticated_ = false;
+  std::string output_;
+  size_t output_offset_ = 0;
+  std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
+};
+
+}  // namespace neap

@@ -1,0 +1,154 @@
+#include "test_environment.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+using enum DisconnectReason;
+
+struct TlsNetworkTest : testing::Test, RealEnvironment {};
+
+ptrdiff_t count_open_descriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+
+TEST_F(TlsNetworkTest, RejectsAnotherKey) {
+  auto& site = start_site();
+  options.key = generate_cluster_key();
+  auto& client = start_client();
+  client.send_text(site.get_address(), "request");
+  expect_disconnect(*this, client, kRejected, "different cluster key");
+  EXPECT_THAT(log.str(), HasSubstr("different cluster key"));
+  EXPECT_THAT(site.texts, IsEmpty());
+}
+
+TEST_F(TlsNetworkTest, RejectsAnotherVersion) {
+  options.wire_protocol_version = 99;
+  auto& site = start_site();
+  options.wire_protocol_version = kWireProtocolVersion;
+  auto& client = start_client();
+  client.send_text(site.get_address(), "request");
+  expect_disconnect(*this, client, kRejected, "version 99");
+  EXPECT_THAT(site.texts, IsEmpty());
+}
+
+TEST_F(TlsNetworkTest, ReportsInvalidAddresses) {
+  auto& site = start_site();
+  EXPECT_THAT([&] { start_site(site.get_address()); }, ThrowsMessage<std::runtime_error>(HasSubstr("cannot listen")));
+  for (const char* address : {"127.0.0.1", "127.0.0.1:", "127.0.0.1:65536", ":1", "127.0.0.1:1x"}) {
+    EXPECT_THAT([&] { start_site(address); }, ThrowsMessage<std::runtime_error>(HasSubstr("invalid address")));
+    site.send_text(address, "lost");
+    expect_disconnect(*this, site, kUnreachable, "invalid address");
+  }
+}
+
+TEST_F(TlsNetworkTest, PeerMayBeDialedUnderTwoNames) {
+  auto& sender = start_site();
+  auto& receiver = start_site();
+  const Address alias = "localhost" + receiver.get_address().substr(receiver.get_address().find(':'));
+  for (size_t count = 1; count <= 6; ++count) {
+    sender.send_text(count % 2 == 0 ? alias : receiver.get_address(), "text");
+    ASSERT_TRUE(run_until([&] { return receiver.texts.size() == count; }));
+  }
+  EXPECT_THAT(sender.details, IsEmpty());
+}
+
+TEST_F(TlsNetworkTest, NewProcessAtAnAddressReplacesASilentOne) {
+  auto& site = start_site();
+  auto& old_process = start_site();
+  transfer_text(*this, old_process, site, "old");
+  options.advertised_address = old_process.get_address();
+  auto& new_process = start_site();
+  transfer_text(*this, new_process, site, "new");
+  expect_disconnect(*this, site, kReset, "another process");
+  transfer_text(*this, site, new_process, "reply");
+}
+
+TEST_F(TlsNetworkTest, SendQueueIsBounded) {
+  options.max_send_queue_bytes = 1000;
+  auto& sender = start_site();
+  auto& receiver = start_site();
+  transfer_text(*this, sender, receiver, "before");
+  sender.send_bulk(receiver.get_address(), make_pattern_buffer(1000));
+  EXPECT_THAT(sender.reasons, IsEmpty());
+  expect_disconnect(*this, sender, kReset, "send queue exceeds 1000 bytes");
+  transfer_text(*this, sender, receiver, "after");
+}
+
+TEST_F(TlsNetworkTest, IdleClosesLoseAndReorderNothing) {
+  logger.set_level(spdlog::level::debug);
+  options.idle_timeout = 400us;
+  for (const double link_rtt_ms : {0.0, 2.0}) {
+    options.link_rtt_ms = link_rtt_ms;
+    const std::array sites{&start_site(), &start_site()};
+    std::array<std::vector<std::string>, 2> expected;
+    for (int number = 0; number < 1000; ++number) {
+      const size_t index = loop.generate_random() % 2;
+      sites[1 - index]->send_text(sites[index]->get_address(), expected[index].emplace_back(std::to_string(number)));
+      ASSERT_FALSE(
+          loop.run_until([&] { return !sites[index]->reasons.empty(); }, 1us * (loop.generate_random() % 1500)))
+          << sites[index]->details.at(0);
+    }
+    for (const size_t index : {0, 1}) {
+      ASSERT_TRUE(run_until([&] { return sites[index]->texts.size() >= expected[index].size(); }));
+      EXPECT_EQ(sites[index]->texts, expected[index]);
+    }
+  }
+  EXPECT_THAT(log.str(), HasSubstr("closing the idle connection"));
+}
+
+TEST_F(TlsNetworkTest, ConnectionsAboveTheSoftLimitCloseEarly) {
+  const std::array peers{&start_site(), &start_site(), &start_site(), &start_site()};
+  options.soft_max_connection_count = 1;
+  auto& site = start_site();
+  const ptrdiff_t initial_count = count_open_descriptors();
+  for (NetworkRecorder* peer : peers) {
+    transfer_text(*this, site, *peer, "text");
+  }
+  ASSERT_TRUE(loop.run_until([&] { return count_open_descriptors() == initial_count + 2; }, options.idle_timeout / 2));
+  EXPECT_THAT(site.details, IsEmpty());
+}
+
+TEST_F(TlsNetworkTest, EmulatedRoundTripIsALowerBound) {
+  options.link_rtt_ms = 50;
+  auto& first = start_site();
+  auto& second = start_site();
+  transfer_text(*this, first, second, "connect");
+  const TimePoint start = loop.get_time();
+  transfer_text(*this, first, second, "request");
+  transfer_text(*this, second, first, "reply");
+  EXPECT_GE(loop.get_time() - start, 50ms);
+}
+
+TEST_F(TlsNetworkTest, EmulatedBandwidthLimitsTheTotalEachWay) {
+  const std::array peers{&start_site(), &start_site()};
+  options.link_mbit = 80;
+  auto& site = start_site();
+  const Buffer body = make_pattern_buffer(1'000'000);
+  TimePoint start = loop.get_time();
+  for (NetworkRecorder* peer : peers) {
+    site.send_bulk(peer->get_address(), body);
+  }
+  ASSERT_TRUE(run_until([&] { return !peers[0]->texts.empty() && !peers[1]->texts.empty(); }));
+  EXPECT_GE(loop.get_time() - start, 190ms);
+  start = loop.get_time();
+  for (NetworkRecorder* peer : peers) {
+    peer->send_bulk(site.get_address(), body);
+  }
+  ASSERT_TRUE(run_until([&] { return site.texts.size() == 2; }));
+  EXPECT_GE(loop.get_time() - start, 200ms);
+}
+
+TEST_F(TlsNetworkTest, ZeroDelayTimersDoNotStarveSockets) {
+  std::function<void()> repeat_timer = [&] { loop.schedule_timer(0s, repeat_timer); };
+  repeat_timer();
+  auto& site = start_site();
+  site.network.set_message_handler(Port::kSite, [&](const Address&, const Message&) { loop.stop_loop(); });
+  loop.schedule_timer(kTestTimeout, [] { throw std::runtime_error("the message did not arrive"); });
+  start_client().send_text(site.get_address(), "stop");
+  EXPECT_NO_THROW(loop.run_loop());
+}
+
+}  // namespace
+}  // namespace neap
