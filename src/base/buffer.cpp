@@ -3,12 +3,18 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "base/shared_arena.h"
 
 namespace neap {
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) {
     return {};
+  }
+  if (SharedArena* arena = get_process_arena(); arena != nullptr && size >= kMinArenaBufferBytes) {
+    if (std::optional<Buffer> buffer = arena->allocate_buffer(size)) {
+      return std::move(*buffer);
+    }
   }
   auto storage = std::make_shared_for_overwrite<std::byte[]>(size);
   std::byte* data = storage.get();

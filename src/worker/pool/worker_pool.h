@@ -16,9 +16,11 @@ struct WorkerPoolOptions {
   /// The neap-worker executable. If empty, it is the one in the directory of the running executable.
   std::filesystem::path worker_executable;
   /// Processes kept beyond `worker_count`, so that alternating among programs does not start a process each time.
-  uint32_t max_idle_process_count = 16;
+  uint32_t max_idle_process_count = 64;
   /// The limit on the cached modules that no open program uses.
   uint64_t module_cache_bytes = 256U << 20U;
+  /// Sends what modules print to the standard error stream of this process, instead of discarding it.
+  bool shows_module_output = false;
 };
 
 /// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws

@@ -1,0 +1,66 @@
+// Memory for large Buffers that another process can map, so that a buffer crosses processes as an offset.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/system_call.h"
+
+namespace neap {
+
+/// Smaller buffers come from the heap: rounding them to pages would waste over a quarter, and copying them is cheap.
+inline constexpr size_t kMinArenaBufferBytes = 16U << 10U;
+
+/// A thread-safe allocator of page-aligned blocks in one sparse in-memory file, with 8 size classes for each power of
+/// two. A freed block keeps its pages for reuse, because faulting a page in costs many times more than filling it.
+class SharedArena {
+ public:
+  /// Freed blocks beyond this total give their pages back at once.
+  static constexpr size_t kMaxRetainedBytes = 256U << 20U;
+
+  /// `file` is an untouched file of `capacity_bytes`. The arena must outlive its buffers.
+  SharedArena(Descriptor file, size_t capacity_bytes);
+
+  /// Returns `size` uninitialized bytes, or nothing if the arena is full. `size` is not 0.
+  std::optional<Buffer> allocate_buffer(size_t size);
+  /// Returns the offset of `buffer` in the file, or nothing if it is not in this arena.
+  std::optional<uint64_t> find_offset(const Buffer& buffer) const;
+  /// Gives back the pages of the blocks that have been free since before the previous call.
+  void release_unused_memory();
+
+  /// Returns the size of the free blocks that still have their pages.
+  size_t get_retained_bytes() const;
+  const Descriptor& get_file() const { return file_; }
+
+ private:
+  struct SizeClass {
+    /// A stack, so that the block reused is the one most likely to be in the CPU's cache.
+    std::vector<std::byte*> retained_blocks;
+    /// The smallest size of `retained_blocks` since the last release_unused_memory().
+    size_t unused_block_count = 0;
+    std::vector<std::byte*> released_blocks;
+  };
+
+  std::byte* allocate_block(size_t block_bytes);
+  void free_block(std::byte* block, size_t block_bytes);
+  void release_block(std::byte* block, size_t block_bytes);
+
+  Descriptor file_;
+  MemoryMapping mapping_;
+  mutable std::mutex mutex_;
+  std::span<std::byte> unallocated_bytes_;
+  absl::btree_map<size_t, SizeClass> size_classes_;
+  size_t retained_bytes_ = 0;
+};
+
+/// Makes Buffer::allocate() take large buffers from `arena`, which must never be destroyed. A child of fork() shares
+/// the arena's memory with its parent, so it must exec before it allocates a Buffer.
+void set_process_arena(SharedArena& arena);
+/// Returns null until set_process_arena() is called.
+SharedArena* get_process_arena();
+
+}  // namespace neap

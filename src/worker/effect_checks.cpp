@@ -1,0 +1,158 @@
+#include "worker/effect_checks.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+namespace neap {
+namespace {
+
+void check_item(const ItemId& item) {
+  check_limit("item kind", static_cast<uint32_t>(item.kind), static_cast<uint32_t>(ItemKind::kInput));
+  if (!is_shared_item(item) && item.high == 0 && item.low == 0) {
+    throw TaskError("the item id is null: its handle was never assigned");
+  }
+}
+
+void check_access(const abi::Access& access) {
+  check_limit("access mode", static_cast<uint32_t>(access.mode), static_cast<uint32_t>(AccessMode::kMaxFloat64));
+  if (abi::is_write(access.mode) || abi::is_delta(access.mode)) {
+    check_writable_item(access.item);
+  } else {
+    check_item(access.item);
+  }
+  if (access.mode == AccessMode::kAwait && access.item.kind != ItemKind::kNamed) {
+    throw TaskError("cannot await {}: only a named item can be awaited", describe_item(access.item));
+  }
+  if (access.begin > access.end) {
+    throw TaskError("range [{}, {}) of {} ends before it begins", access.begin, access.end, describe_item(access.item));
+  }
+}
+
+void check_frame_spec(const FrameSpec& spec, size_t microthread_count) {
+  if (spec.microthread >= microthread_count) {
+    throw TaskError("microthread index {} is out of range: the module has {}", spec.microthread, microthread_count);
+  }
+  check_limit("slot count", spec.slot_count, abi::kMaxSlotCount);
+  check_limit("argument size", spec.arguments.size(), abi::kMaxValueBytes);
+  check_limit("access count", spec.accesses.size(), abi::kMaxAccessCount);
+  std::ranges::for_each(spec.accesses, check_access);
+}
+
+void check_write(const ItemWrite& write) {
+  check_writable_item(write.item);
+  check_limit("item size", write.body ? write.body->size() : 0, abi::kMaxItemBytes);
+  if (!abi::is_write(write.mode) || (write.is_created && write.item.kind != ItemKind::kSingle)) {
+    throw TaskError("the write of {} has an invalid mode or creation flag", describe_item(write.item));
+  }
+}
+
+void check_item_changes(const TaskResult& result) {
+  absl::InlinedVector<std::pair<ItemId, AccessMode>, 8> changes;
+  for (const ItemWrite& write : result.writes) {
+    check_write(write);
+    changes.emplace_back(write.item, write.mode);
+  }
+  for (const ItemDelta& delta : result.deltas) {
+    check_delta(delta.item, delta.mode, delta.offset, delta.data.size());
+    if (delta.data.empty()) {
+      throw TaskError("a delta of {} is empty", describe_item(delta.item));
+    }
+    changes.emplace_back(delta.item, delta.mode);
+  }
+  std::ranges::sort(changes);
+  const auto conflict = std::ranges::adjacent_find(changes, [](const auto& left, const auto& right) {
+    return left.first == right.first && (left.second != right.second || abi::is_write(left.second));
+  });
+  if (conflict != changes.end()) {
+    throw TaskError("{} has conflicting changes", describe_item(conflict->first));
+  }
+}
+
+}  // namespace
+
+void check_limit(std::string_view quantity, uint64_t value, uint64_t limit) {
+  if (value > limit) {
+    throw TaskError("{} {} exceeds the limit of {}", quantity, value, limit);
+  }
+}
+
+void check_item_name(std::string_view name) {
+  check_limit("name size", name.size(), abi::kMaxNameBytes);
+  if (name.empty()) {
+    throw TaskError("an item name or input key must not be empty");
+  }
+}
+
+void check_writable_item(const ItemId& item) {
+  check_item(item);
+  if (item.kind == ItemKind::kInput) {
+    throw TaskError("cannot change {}: inputs are read-only", describe_item(item));
+  }
+}
+
+void check_direct_access(const abi::Access& access) {
+  check_access(access);
+  if (access.mode != AccessMode::kRead && !abi::is_write(access.mode)) {
+    throw TaskError("access mode {} is neither a read nor a write", static_cast<uint32_t>(access.mode));
+  }
+}
+
+void check_delta(const ItemId& item, AccessMode mode, uint64_t offset, uint64_t size) {
+  check_access({item, mode});
+  if (!abi::is_delta(mode)) {
+    throw TaskError("access mode {} is not a delta mode", static_cast<uint32_t>(mode));
+  }
+  check_limit("delta offset", offset, abi::kMaxItemBytes);
+  check_limit("delta size", size, abi::kMaxItemBytes - offset);
+  const uint32_t element_size = get_element_size(mode);
+  if (offset % element_size != 0 || size % element_size != 0) {
+    throw TaskError("delta offset {} and size {} must be multiples of the element size {}", offset, size, element_size);
+  }
+}
+
+void check_new_frame(const NewFrame& frame, size_t microthread_count) {
+  const FrameSpec& spec = frame.spec;
+  check_frame_spec(spec, microthread_count);
+  if (frame.is_update && (spec.slot_count != 0 || spec.accesses.empty() || !abi::is_write(spec.accesses[0].mode))) {
+    throw TaskError("an update must have no slots, and a write as its first access");
+  }
+}
+
+void check_token(const Token& token) {
+  if (token.slot.frame_high == 0 && token.slot.frame_low == 0) {
+    throw TaskError("the slot id is null: its handle was never assigned");
+  }
+  check_limit("slot index", token.slot.index, abi::kMaxSlotCount - 1);
+  check_limit("token size", token.value.size(), abi::kMaxValueBytes);
+}
+
+void check_keyed_token(const KeyedToken& token, size_t microthread_count) {
+  check_item(token.anchor);
+  if (is_shared_item(token.anchor)) {
+    throw TaskError("{} cannot be an anchor: only a private item can", describe_item(token.anchor));
+  }
+  check_frame_spec(token.spec, microthread_count);
+  if (token.slot_index >= token.spec.slot_count) {
+    throw TaskError("slot index {} is out of range: the keyed frame has {}", token.slot_index, token.spec.slot_count);
+  }
+  check_limit("argument and token size", token.spec.arguments.size() + token.value.size(), abi::kMaxValueBytes);
+}
+
+void check_task_result(const TaskResult& result, size_t microthread_count) {
+  for (const NewFrame& frame : result.frames) {
+    check_new_frame(frame, microthread_count);
+  }
+  std::ranges::for_each(result.tokens, check_token);
+  for (const KeyedToken& token : result.keyed_tokens) {
+    check_keyed_token(token, microthread_count);
+  }
+  check_item_changes(result);
+  for (const TaskOutput& output : result.outputs) {
+    check_limit("output key size", output.key.size(), abi::kMaxNameBytes);
+    check_limit("output size", output.value.size(), abi::kMaxValueBytes);
+  }
+  std::ranges::for_each(result.resolved_names, check_item_name);
+}
+
+}  // namespace neap

@@ -1,0 +1,91 @@
+#include "worker/pool/child_process.h"
+
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <memory>
+
+namespace neap {
+namespace {
+
+void check_spawn_call(int error_number) {
+  if (error_number != 0) {
+    throw std::system_error(error_number, std::generic_category(), "posix_spawn");
+  }
+}
+
+pid_t spawn_process(std::vector<std::string> arguments, std::span<const int> descriptors) {
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  const std::shared_ptr<posix_spawn_file_actions_t> actions_owner(&actions, ::posix_spawn_file_actions_destroy);
+  // A source may have the number of an earlier target, so all first go to numbers that are neither.
+  const int count = static_cast<int>(descriptors.size());
+  std::vector<int> temporaries;
+  for (int number = count; temporaries.size() < descriptors.size(); ++number) {
+    if (std::ranges::count(descriptors, number) == 0) {
+      check_spawn_call(::posix_spawn_file_actions_adddup2(&actions, descriptors[temporaries.size()], number));
+      temporaries.push_back(number);
+    }
+  }
+  for (int target = 0; target < count; ++target) {
+    check_spawn_call(::posix_spawn_file_actions_adddup2(&actions, temporaries[target], target));
+  }
+  check_spawn_call(::posix_spawn_file_actions_addclosefrom_np(&actions, count));
+
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  const std::shared_ptr<posix_spawnattr_t> attributes_owner(&attributes, ::posix_spawnattr_destroy);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  ::sigfillset(&signals);
+  ::posix_spawnattr_setsigdefault(&attributes, &signals);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+
+  std::vector<char*> argument_pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
+  char* empty_environment = nullptr;
+  pid_t pid = 0;
+  check_spawn_call(
+      ::posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes, argument_pointers.data(), &empty_environment));
+  return pid;
+}
+
+}  // namespace
+
+ChildProcess::ChildProcess(std::vector<std::string> arguments, std::span<const int> descriptors)
+    : pid_(spawn_process(std::move(arguments), descriptors)) {
+  try {
+    exit_descriptor_ = Descriptor(::syscall(SYS_pidfd_open, pid_, 0), "pidfd_open");
+  } catch (const std::system_error&) {
+    kill_process();
+    wait_for_exit();
+    throw;
+  }
+}
+
+ChildProcess::~ChildProcess() {
+  kill_process();
+  wait_for_exit();
+}
+
+void ChildProcess::kill_process() const {
+  if (!wait_status_) {  // Once the process is reaped, its id may be reused.
+    ::kill(pid_, SIGKILL);
+  }
+}
+
+int ChildProcess::wait_for_exit() {
+  if (!wait_status_) {
+    int status = 0;
+    TEMP_FAILURE_RETRY(::waitpid(pid_, &status, 0));
+    wait_status_ = status;
+  }
+  return *wait_status_;
+}
+
+}  // namespace neap

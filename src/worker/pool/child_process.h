@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/system_call.h"
+
+namespace neap {
+
+/// A process in its own process group, with an empty environment and default signal handling.
+class ChildProcess {
+ public:
+  /// Starts `arguments[0]`. `descriptors[i]` becomes its descriptor i, and it inherits no other. Throws
+  /// std::system_error.
+  ChildProcess(std::vector<std::string> arguments, std::span<const int> descriptors);
+  ChildProcess(const ChildProcess&) = delete;
+  ChildProcess& operator=(const ChildProcess&) = delete;
+  /// Kills the process and blocks until it has ended.
+  ~ChildProcess();
+
+  /// Becomes readable when the process ends.
+  int get_exit_descriptor() const { return exit_descriptor_.get_number(); }
+  void kill_process() const;
+  /// Blocks until the process has ended, and returns its status as waitpid() does.
+  int wait_for_exit();
+
+ private:
+  pid_t pid_ = 0;
+  Descriptor exit_descriptor_;
+  std::optional<int> wait_status_;
+};
+
+}  // namespace neap

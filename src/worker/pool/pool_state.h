@@ -1,0 +1,63 @@
+// What the pool knows of its programs, tasks and worker processes.
+#pragma once
+
+#include <deque>
+
+#include "worker/pool/module_cache.h"
+#include "worker/pool/run_time_estimator.h"
+#include "worker/pool/worker_connection.h"
+
+namespace neap::pool {
+
+struct Program;
+struct Worker;
+
+struct TaskState {
+  /// All that is needed to run the task again. It also keeps alive the arena buffers that a worker has borrowed, so it
+  /// must exist as long as any worker holds the task.
+  StartTask start;
+  Program* program = nullptr;
+  /// The live worker in which the task is suspended, if there is one.
+  std::weak_ptr<Worker> suspending_worker;
+  /// Set from the task's access request until its answer.
+  std::optional<abi::Access> pending_request;
+  uint64_t run_time_ns = 0;
+  /// The run time discarded so far by moving the task between workers.
+  uint64_t replay_time_ns = 0;
+  uint32_t kill_count = 0;
+  bool is_cancelled = false;
+};
+
+/// One start, resumption or cancellation of a task: a command that is still to be sent or answered.
+struct Run {
+  std::shared_ptr<TaskState> task;
+  uint32_t weight_ns = 0;
+  bool is_cancellation = false;
+};
+
+struct Program {
+  std::shared_ptr<CachedModule> module;
+  /// If not empty, every task of the program fails with it.
+  std::string error;
+  std::vector<std::string> microthread_names;
+  RunTimeEstimator estimator;
+  std::deque<Run> waiting_runs;
+  std::vector<Worker*> workers;
+};
+
+/// A worker process. It is busy while it has runs.
+struct Worker : std::enable_shared_from_this<Worker> {
+  Worker(Program& owner, const WorkerPoolOptions& options)
+      : program(owner), connection(options, owner.module->open_file()) {}
+
+  Program& program;
+  WorkerConnection connection;
+  bool has_loaded_module = false;
+  /// Sent and not yet answered, in order.
+  std::deque<Run> runs;
+  uint64_t weight_ns = 0;
+  size_t suspended_task_count = 0;
+  TimePoint idle_start_time;
+};
+
+}  // namespace neap::pool

@@ -1,0 +1,113 @@
+#include "worker/pool/report_collector.h"
+
+#include "worker/module_loader.h"
+#include "worker/task_host.h"
+
+namespace neap::pool {
+namespace {
+
+void accept_load_report(Worker& worker, LoadReport report) {
+  if (report.error.empty()) {
+    worker.has_loaded_module = true;
+    worker.program.microthread_names = std::move(report.microthread_names);
+  } else {
+    worker.program.error = std::move(report.error);  // The worker exits next.
+  }
+}
+
+/// Checks `result`, and replaces the parts that the site knows better than the worker.
+void validate_result(TaskResult& result, const Task& task, const Program& program) {
+  if (!result.error.empty()) {
+    result = {.id = result.id, .error = std::move(result.error), .run_time_ns = result.run_time_ns};
+    return;
+  }
+  check_task_result(result, program.microthread_names.size());
+  result.microthread_names.clear();
+  if (task.microthread == abi::kEntryMicrothread) {
+    result.microthread_names = program.microthread_names;
+  }
+}
+
+}  // namespace
+
+bool ReportCollector::collect_reports(Worker& worker, size_t max_count) {
+  try {
+    for (size_t count = 0; count < max_count; ++count) {
+      const Message* report = worker.connection.receive_report();
+      if (report == nullptr) {
+        return false;
+      }
+      if (worker.has_loaded_module) {
+        accept_outcome(worker, decode<RunOutcome>(*report));
+      } else {
+        accept_load_report(worker, decode<LoadReport>(*report));
+      }
+    }
+    return true;
+  } catch (const std::exception& error) {  // DecodeError, TaskError, or std::bad_alloc for an absurd element count.
+    fail_worker(worker, make_corruption_exit(error.what()));
+    return false;
+  }
+}
+
+void ReportCollector::accept_outcome(Worker& worker, RunOutcome outcome) {
+  auto* result = std::get_if<TaskResult>(&outcome);
+  const auto* request = std::get_if<AccessRequest>(&outcome);
+  const TaskId id = result != nullptr ? result->id : request->task;
+  if (worker.runs.empty() || worker.runs.front().task->start.task.id != id) {
+    throw TaskError("it reported on task {}, which was not running", id);
+  }
+  if (worker.runs.front().is_cancellation) {
+    dispatcher_.finish_run(worker);
+    return;
+  }
+  TaskState& task = *worker.runs.front().task;
+  if (result != nullptr) {
+    validate_result(*result, task.start.task, worker.program);
+    worker.program.estimator.record_run_time(task.start.task.microthread, result->run_time_ns);
+  } else {
+    check_direct_access(request->access);
+    task.pending_request = request->access;
+    task.run_time_ns = request->run_time_ns;
+    task.suspending_worker = worker.weak_from_this();
+    ++worker.suspended_task_count;
+  }
+  Run run = dispatcher_.finish_run(worker);
+  if (!task.is_cancelled) {
+    events_.push_back({std::move(run.task), std::move(outcome)});
+  } else if (request != nullptr) {
+    dispatcher_.queue_run(std::move(run.task));
+  }
+}
+
+void ReportCollector::collect_exit(Worker& worker) {
+  const std::weak_ptr<Worker> reference = worker.weak_from_this();
+  collect_reports(worker, SIZE_MAX);
+  if (!reference.expired()) {
+    fail_worker(worker, worker.connection.classify_exit());
+  }
+}
+
+void ReportCollector::fail_worker(Worker& worker, const WorkerExit& worker_exit) {
+  if (!worker.has_loaded_module && !worker_exit.is_external) {
+    if (worker.program.error.empty()) {
+      worker.program.error = ModuleError("its initialization " + worker_exit.description).what();
+    }
+  } else if (!worker.runs.empty() && !worker.runs.front().is_cancellation) {
+    if (!worker_exit.is_external) {
+      fail_task(dispatcher_.finish_run(worker).task, worker_exit.description);
+    } else if (++worker.runs.front().task->kill_count > kMaxRetryCount) {
+      fail_task(dispatcher_.finish_run(worker).task,
+                fmt::format("its worker {} in each of {} attempts; the task may need more memory than the machine has",
+                            worker_exit.description, kMaxRetryCount + 1));
+    }
+  }
+  dispatcher_.remove_worker(worker);
+}
+
+void ReportCollector::fail_task(std::shared_ptr<TaskState> task, std::string_view reason) {
+  TaskResult result = make_failed_result(task->start.task, task->program->microthread_names, reason);
+  events_.push_back({std::move(task), std::move(result)});
+}
+
+}  // namespace neap::pool

@@ -1,0 +1,177 @@
+#include "worker/pool/run_dispatcher.h"
+
+#include "base/assert.h"
+
+namespace neap::pool {
+namespace {
+
+/// Up to this weight, runs share one worker, because waking another would take longer than running them.
+constexpr uint64_t kMinBatchNs = 50'000;
+/// A move costs its task's run time and at least kMinReplayNs. The limit keeps a task with many requests linear.
+constexpr uint64_t kMinReplayNs = 200'000;
+constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
+
+bool can_hold_run(const Worker& worker, const Run& run) {
+  return worker.weight_ns + run.weight_ns <= kWorkerCapacityNs;
+}
+
+bool may_delay_reports(const Worker* worker) {
+  const auto& runs = worker->runs;
+  return runs.size() > 2 || (runs.size() == 2 && runs.back().weight_ns < kMaxReportDelayNs);
+}
+
+}  // namespace
+
+bool RunDispatcher::needs_polling() const {
+  return (!waiting_programs_.empty() && busy_workers_.size() < worker_count_) ||
+         std::ranges::any_of(busy_workers_, may_delay_reports);
+}
+
+void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
+  Program& program = *task->program;
+  if (program.waiting_runs.empty()) {
+    waiting_programs_.push_back(&program);
+  }
+  const uint32_t weight_ns =
+      task->is_cancelled ? kMinCommandNs : program.estimator.get_weight_ns(task->start.task.microthread);
+  program.waiting_runs.push_back({std::move(task), weight_ns});
+  waiting_weight_ns_ += weight_ns;
+}
+
+Run RunDispatcher::take_first_run(Program& program) {
+  Run run = std::move(program.waiting_runs.front());
+  program.waiting_runs.pop_front();
+  waiting_weight_ns_ -= run.weight_ns;
+  return run;
+}
+
+void RunDispatcher::dispatch_runs() {
+  while (!waiting_programs_.empty()) {
+    Program& program = *waiting_programs_.front();
+    Worker* last_worker = nullptr;
+    if (!dispatch_first_run(program, last_worker)) {
+      break;
+    }
+    while (!program.waiting_runs.empty() && dispatch_first_run(program, last_worker)) {
+    }
+    waiting_programs_.pop_front();
+    if (!program.waiting_runs.empty()) {
+      waiting_programs_.push_back(&program);
+    }
+  }
+  for (Worker* worker : busy_workers_) {
+    worker->connection.flush_commands();
+  }
+}
+
+bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
+  TaskState& task = *program.waiting_runs.front().task;
+  Worker* suspending_worker = task.suspending_worker.lock().get();
+  if (suspending_worker == nullptr && (task.is_cancelled || !program.error.empty())) {
+    if (Run run = take_first_run(program); !run.task->is_cancelled) {
+      on_failure_(std::move(run.task), program.error);
+    }
+    return true;
+  }
+  Worker* worker = select_worker(program.waiting_runs.front(), suspending_worker, last_worker);
+  if (worker == nullptr) {
+    return false;
+  }
+  Run run = take_first_run(program);
+  const TaskId id = task.start.task.id;
+  last_worker = worker;
+  if (suspending_worker != nullptr) {
+    task.suspending_worker.reset();
+    --suspending_worker->suspended_task_count;
+    if (task.is_cancelled || worker != suspending_worker) {
+      suspending_worker->connection.queue_command({CommandKind::kCancelTask, kMinCommandNs}, CancelTask{id});
+      append_run(*suspending_worker, {run.task, kMinCommandNs, true});
+      task.replay_time_ns += std::max(task.run_time_ns, kMinReplayNs);
+    }
+  }
+  if (task.is_cancelled) {
+    return true;
+  }
+  if (worker == suspending_worker) {
+    worker->connection.queue_command({CommandKind::kResumeTask, run.weight_ns},
+                                     ResumeTask{id, task.start.answers.back().snapshot});
+  } else {
+    worker->connection.queue_command({CommandKind::kStartTask, run.weight_ns}, task.start);
+  }
+  append_run(*worker, std::move(run));
+  return true;
+}
+
+Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
+  const TaskState& task = *run.task;
+  const bool may_wake_worker = busy_workers_.size() < worker_count_;
+  if (suspending_worker != nullptr) {
+    if (suspending_worker->runs.empty()) {
+      return may_wake_worker ? suspending_worker : nullptr;
+    }
+    const bool may_move = !task.is_cancelled && task.replay_time_ns + task.run_time_ns <= kMaxTotalReplayNs;
+    if (!may_move || can_hold_run(*suspending_worker, run)) {
+      return suspending_worker;
+    }
+  }
+  if (last_worker != nullptr && last_worker->weight_ns + run.weight_ns <= kMinBatchNs) {
+    return last_worker;
+  }
+  if (may_wake_worker) {
+    return workers_.acquire_idle_worker(*task.program);
+  }
+  Worker* least_loaded = nullptr;
+  for (Worker* worker : task.program->workers) {
+    if (!worker->runs.empty() && (least_loaded == nullptr || worker->weight_ns < least_loaded->weight_ns)) {
+      least_loaded = worker;
+    }
+  }
+  return least_loaded != nullptr && can_hold_run(*least_loaded, run) ? least_loaded : nullptr;
+}
+
+void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
+  sent_weight_ns_ -= std::min<uint64_t>(worker.weight_ns, kWorkerCapacityNs);
+  sent_weight_ns_ += std::min<uint64_t>(weight_ns, kWorkerCapacityNs);
+  worker.weight_ns = weight_ns;
+}
+
+void RunDispatcher::append_run(Worker& worker, Run run) {
+  if (worker.runs.empty()) {
+    NEAP_ASSERT(busy_workers_.size() < worker_count_);
+    busy_workers_.push_back(&worker);
+  }
+  set_weight(worker, worker.weight_ns + run.weight_ns);
+  worker.runs.push_back(std::move(run));
+}
+
+Run RunDispatcher::finish_run(Worker& worker) {
+  Run run = std::move(worker.runs.front());
+  worker.runs.pop_front();
+  set_weight(worker, worker.weight_ns - run.weight_ns);
+  if (worker.runs.empty()) {
+    std::erase(busy_workers_, &worker);
+    worker.idle_start_time = loop_.get_time();
+  }
+  return run;
+}
+
+void RunDispatcher::remove_worker(Worker& worker) {
+  while (!worker.runs.empty()) {
+    if (Run run = finish_run(worker); !run.is_cancellation) {
+      queue_run(std::move(run.task));
+    }
+  }
+  workers_.remove_worker(worker);
+}
+
+void RunDispatcher::remove_program(Program& program) {
+  while (!program.workers.empty()) {
+    remove_worker(*program.workers.back());
+  }
+  while (!program.waiting_runs.empty()) {
+    take_first_run(program);
+  }
+  std::erase(waiting_programs_, &program);
+}
+
+}  // namespace neap::pool

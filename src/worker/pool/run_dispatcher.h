@@ -1,0 +1,60 @@
+// Assigns runs to worker processes.
+//
+// A run waits in its program's queue until a worker can take it: an idle one while fewer than worker_count are busy, or
+// a busy one of the same program that has capacity for its weight. Programs take turns, and one that finds no worker
+// blocks those behind it, so that a busy worker drains and no program starves.
+//
+// A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
+// task is cancelled there and replayed in another, so that tasks which suspend early do not pile up in one worker.
+#pragma once
+
+#include "worker/pool/worker_set.h"
+
+namespace neap::pool {
+
+class RunDispatcher {
+ public:
+  using FailureHandler = std::function<void(std::shared_ptr<TaskState>, std::string_view reason)>;
+
+  /// `on_failure` receives each task of a program that has an error.
+  RunDispatcher(EventLoop& loop, WorkerSet& workers, uint32_t worker_count, FailureHandler on_failure)
+      : loop_(loop), workers_(workers), worker_count_(worker_count), on_failure_(std::move(on_failure)) {}
+
+  bool has_capacity() const {
+    return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs;
+  }
+  const std::vector<Worker*>& get_busy_workers() const { return busy_workers_; }
+  /// Whether progress may be possible with no event: a worker may be delaying reports, or a process failed to start.
+  bool needs_polling() const;
+
+  /// Queues the next run of `task`, whose state determines the command.
+  void queue_run(std::shared_ptr<TaskState> task);
+  /// Sends the waiting runs for which there is a worker.
+  void dispatch_runs();
+  /// Removes and returns the oldest run of a busy `worker`.
+  Run finish_run(Worker& worker);
+  /// Destroys `worker`, and queues its runs again.
+  void remove_worker(Worker& worker);
+  /// Destroys the workers of `program` and drops its runs.
+  void remove_program(Program& program);
+
+ private:
+  bool dispatch_first_run(Program& program, Worker*& last_worker);
+  Worker* select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker);
+  void append_run(Worker& worker, Run run);
+  void set_weight(Worker& worker, uint64_t weight_ns);
+  Run take_first_run(Program& program);
+
+  EventLoop& loop_;
+  WorkerSet& workers_;
+  uint32_t worker_count_;
+  FailureHandler on_failure_;
+  /// Exactly the programs that have waiting runs.
+  std::deque<Program*> waiting_programs_;
+  std::vector<Worker*> busy_workers_;
+  uint64_t waiting_weight_ns_ = 0;
+  /// Each worker counts for at most its capacity, so that an overloaded one does not keep others idle.
+  uint64_t sent_weight_ns_ = 0;
+};
+
+}  // namespace neap::pool

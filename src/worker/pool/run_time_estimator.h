@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "worker/ring/worker_protocol.h"
+
+namespace neap {
+
+/// The total weight of the tasks that one worker holds: enough to stay busy during several wake-ups of the site.
+inline constexpr uint32_t kWorkerCapacityNs = 500'000;
+/// After a task this long, waiting for the site to send the next costs under 1%.
+inline constexpr uint64_t kLongTaskNs = 50'000'000;
+
+/// Predicts the run times of one program's microthreads. An estimate rises quickly and falls slowly, and starts high,
+/// because a deep queue of tasks that turn out to be long costs far more than a shallow queue of short ones.
+class RunTimeEstimator {
+ public:
+  void record_run_time(uint32_t microthread, uint64_t run_time_ns) {
+    const uint64_t sample_ns = std::min(run_time_ns, 2 * kLongTaskNs);
+    uint64_t& estimate_ns =
+        estimates_ns_.try_emplace(microthread, std::max<uint64_t>(sample_ns, kWorkerCapacityNs / 2)).first->second;
+    estimate_ns = sample_ns > estimate_ns ? (estimate_ns + sample_ns) / 2 : (31 * estimate_ns + sample_ns) / 32;
+  }
+
+  /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
+  /// otherwise its estimated run time, but at most half, so that one task can wait behind another.
+  uint32_t get_weight_ns(uint32_t microthread) const {
+    const auto estimate = estimates_ns_.find(microthread);
+    if (estimate == estimates_ns_.end() || estimate->second >= kLongTaskNs) {
+      return kWorkerCapacityNs;
+    }
+    return std::clamp<uint64_t>(estimate->second, kMinCommandNs, kWorkerCapacityNs / 2);
+  }
+
+ private:
+  absl::flat_hash_map<uint32_t, uint64_t> estimates_ns_;
+};
+
+}  // namespace neap

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/codec.h"
+#include "platform/real/real_event_loop.h"
+#include "worker/pool/child_process.h"
+#include "worker/pool/worker_exit.h"
+#include "worker/pool/worker_pool.h"
+
+namespace neap {
+
+/// Creates the arena that workers map, on the first call, and makes it the process's arena.
+SharedArena& get_site_arena();
+
+/// The site's end of one worker process (see worker/ring/worker_protocol.h).
+class WorkerConnection {
+ public:
+  /// Starts the process. Throws std::system_error.
+  WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file);
+
+  /// The handlers may destroy the connection.
+  void watch_events(RealEventLoop& loop, std::function<void()> on_report, std::function<void()> on_exit);
+
+  template <class Command>
+  void queue_command(const CommandHeader& header, const Command& command) {
+    Encoder encoder;
+    encoder(header, command);
+    channel_.queue_message(encoder.take_message());
+  }
+
+  /// Publishes the queued commands that fit. The worker's next report event is the time to publish more.
+  void flush_commands();
+  /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
+  const Message* receive_report();
+
+  /// Only after `on_exit`.
+  WorkerExit classify_exit() { return classify_worker_exit(process_->wait_for_exit(), shared_state_.fault); }
+  /// Ends the events. The connection may then only be destroyed.
+  std::unique_ptr<ChildProcess> release_process();
+
+ private:
+  WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file, const Descriptor& state_file,
+                   const Descriptor& arena_file);
+
+  void wake_worker(WaitState satisfied_wait);
+
+  MemoryMapping state_mapping_;
+  MemoryMapping arena_mapping_;
+  SharedWorkerState& shared_state_;
+  RingChannel channel_;
+  Descriptor report_event_;
+  std::unique_ptr<ChildProcess> process_;
+  RealEventLoop::Watch report_watch_;
+  RealEventLoop::Watch exit_watch_;
+};
+
+}  // namespace neap

@@ -1,0 +1,196 @@
+#include "worker/pool/worker_pool.h"
+
+#include <absl/container/node_hash_map.h>
+#include <unistd.h>
+
+#include "base/assert.h"
+#include "worker/pool/report_collector.h"
+
+namespace neap {
+namespace {
+
+/// The site refills a worker after this many reports, so that the worker runs while the site handles the rest.
+constexpr size_t kMaxReportBatchSize = 128;
+constexpr Duration kPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kCleanupInterval = std::chrono::seconds(5);
+constexpr Duration kIdleProcessTimeout = std::chrono::seconds(30);
+
+class WorkerPool final : public Executor {
+ public:
+  WorkerPool(RealEventLoop& loop, const WorkerPoolOptions& options)
+      : worker_count_(options.worker_count),
+        modules_(options.module_cache_bytes),
+        workers_(loop, options, std::bind_front(&WorkerPool::handle_report_event, this),
+                 std::bind_front(&WorkerPool::handle_exit_event, this)),
+        dispatcher_(loop, workers_, worker_count_, std::bind_front(&pool::ReportCollector::fail_task, &collector_)),
+        collector_(dispatcher_),
+        dispatch_timer_(loop),
+        poll_timer_(loop),
+        cleanup_timer_(loop) {
+    release_unused_resources();
+  }
+
+  void set_listener(ExecutorListener* listener) override { listener_ = listener; }
+  uint32_t get_worker_count() const override { return worker_count_; }
+  bool has_capacity() const override { return dispatcher_.has_capacity(); }
+
+  void add_module(const Sha256Digest& module_digest, const Buffer& code) override {
+    modules_.add_module(module_digest, code);
+  }
+
+  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override {
+    if (programs_.contains(program)) {
+      return true;
+    }
+    const auto module = modules_.find_module(module_digest);
+    return module && programs_.try_emplace(program, pool::Program{module, module->get_error()}).second;
+  }
+
+  void close_program(const ProgramUid& program) override {
+    const auto entry = programs_.find(program);
+    if (entry == programs_.end()) {
+      return;
+    }
+    absl::erase_if(tasks_, [&](const auto& task) {
+      task.second->is_cancelled = task.second->program == &entry->second;
+      return task.second->is_cancelled;
+    });
+    dispatcher_.remove_program(entry->second);
+    programs_.erase(entry);
+    modules_.evict_unused_modules();
+    schedule_dispatch();
+  }
+
+  void submit_task(Task task) override {
+    auto state = std::make_shared<pool::TaskState>();
+    state->program = &programs_.at(task.program);
+    const bool is_new = tasks_.emplace(task.id, state).second;
+    NEAP_ASSERT(is_new);
+    state->start.task = std::move(task);
+    dispatcher_.queue_run(std::move(state));
+    schedule_dispatch();
+  }
+
+  void resume_task(TaskId task, ItemSnapshot snapshot) override {
+    const std::shared_ptr<pool::TaskState>& state = tasks_.at(task);
+    NEAP_ASSERT(state->pending_request);
+    state->start.answers.push_back({*std::exchange(state->pending_request, {}), std::move(snapshot)});
+    dispatcher_.queue_run(state);
+    schedule_dispatch();
+  }
+
+  void cancel_task(TaskId task) override {
+    if (auto entry = tasks_.extract(task)) {
+      entry.mapped()->is_cancelled = true;
+      if (entry.mapped()->pending_request) {
+        dispatcher_.queue_run(std::move(entry.mapped()));
+      }
+      schedule_dispatch();
+    }
+  }
+
+ private:
+  void handle_report_event(pool::Worker& worker) {
+    collect_reports(worker);
+    deliver_and_dispatch();
+  }
+
+  void handle_exit_event(pool::Worker& worker) {
+    collector_.collect_exit(worker);
+    deliver_and_dispatch();
+  }
+
+  void poll_workers() {
+    for (pool::Worker* worker : std::vector(dispatcher_.get_busy_workers())) {
+      collect_reports(*worker);
+    }
+    deliver_and_dispatch();
+  }
+
+  void collect_reports(pool::Worker& worker) {
+    if (collector_.collect_reports(worker, kMaxReportBatchSize)) {
+      poll_timer_.start(Duration::zero(), [this] { poll_workers(); });
+    }
+  }
+
+  void schedule_dispatch() {
+    if (!is_delivering_ && !dispatch_timer_.is_pending()) {
+      dispatch_timer_.start(Duration::zero(), [this] { deliver_and_dispatch(); });
+    }
+  }
+
+  void deliver_and_dispatch() {
+    dispatch_timer_.cancel();
+    dispatcher_.dispatch_runs();  // Workers need not wait for the listener.
+    deliver_events();
+    dispatcher_.dispatch_runs();
+    if (!collector_.get_events().empty() || has_capacity() != had_capacity_) {
+      schedule_dispatch();
+    }
+    if (!poll_timer_.is_pending() && dispatcher_.needs_polling()) {
+      poll_timer_.start(kPollInterval, [this] { poll_workers(); });
+    }
+  }
+
+  void deliver_events() {
+    is_delivering_ = true;
+    for (auto& [task, outcome] : collector_.get_events()) {
+      if (task->is_cancelled || listener_ == nullptr) {
+        continue;
+      }
+      if (auto* result = std::get_if<TaskResult>(&outcome)) {
+        tasks_.erase(result->id);
+        task.reset();  // The listener may then hold the only references to the task's buffers.
+        listener_->handle_task_result(std::move(*result));
+      } else {
+        const auto& request = std::get<AccessRequest>(outcome);
+        listener_->handle_access_request(request.task, request.access);
+      }
+    }
+    collector_.get_events().clear();
+    if (listener_ != nullptr) {
+      listener_->handle_capacity_change();
+    }
+    had_capacity_ = has_capacity();
+    is_delivering_ = false;
+  }
+
+  void release_unused_resources() {
+    get_site_arena().release_unused_memory();
+    workers_.remove_unused_workers(kIdleProcessTimeout);
+    cleanup_timer_.start(kCleanupInterval, [this] { release_unused_resources(); });
+  }
+
+  uint32_t worker_count_;
+  ExecutorListener* listener_ = nullptr;
+  ModuleCache modules_;
+  absl::node_hash_map<ProgramUid, pool::Program> programs_;
+  /// The tasks for which the listener still expects an event.
+  absl::flat_hash_map<TaskId, std::shared_ptr<pool::TaskState>> tasks_;
+  pool::WorkerSet workers_;
+  pool::RunDispatcher dispatcher_;
+  pool::ReportCollector collector_;
+  bool is_delivering_ = false;
+  /// What has_capacity() returned when the listener last had control.
+  bool had_capacity_ = false;
+  Timer dispatch_timer_;
+  Timer poll_timer_;
+  Timer cleanup_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPoolOptions& options) {
+  WorkerPoolOptions resolved_options = options;
+  std::filesystem::path& executable = resolved_options.worker_executable;
+  if (executable.empty()) {
+    executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("neap-worker");
+  }
+  if (options.worker_count > 0) {
+    const std::string context = "cannot run the worker executable " + executable.string();
+    check_system_call(::access(executable.c_str(), X_OK), context.c_str());
+  }
+  return std::make_unique<WorkerPool>(loop, resolved_options);
+}
+
+}  // namespace neap

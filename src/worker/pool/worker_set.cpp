@@ -1,0 +1,73 @@
+#include "worker/pool/worker_set.h"
+
+#include <fmt/core.h>
+
+#include "base/assert.h"
+
+namespace neap::pool {
+namespace {
+
+constexpr Duration kStartRetryInterval = std::chrono::milliseconds(100);
+constexpr uint32_t kMaxStartFailureCount = 100;
+
+}  // namespace
+
+Worker* WorkerSet::acquire_idle_worker(Program& program) {
+  // A worker with fewer suspended tasks is less likely to be needed for a resumption.
+  const auto best = std::ranges::min_element(program.workers, {}, [](const Worker* worker) {
+    return std::pair(!worker->runs.empty(), worker->suspended_task_count);
+  });
+  if (best != program.workers.end() && (*best)->runs.empty()) {
+    return *best;
+  }
+  if (loop_.get_time() < next_start_time_) {
+    return nullptr;
+  }
+  try {
+    Worker& worker = start_worker(program);
+    start_failure_count_ = 0;
+    return &worker;
+  } catch (const std::system_error& error) {
+    next_start_time_ = loop_.get_time() + kStartRetryInterval;
+    if (++start_failure_count_ >= kMaxStartFailureCount) {
+      program.error = fmt::format("cannot start {}: {}", options_.worker_executable.string(), error.what());
+    }
+    return nullptr;
+  }
+}
+
+Worker& WorkerSet::start_worker(Program& program) {
+  if (workers_.size() >= size_t{options_.worker_count} + options_.max_idle_process_count) {
+    // Suspended tasks survive their worker, but must then be replayed.
+    remove_worker(**std::ranges::min_element(workers_, {}, [](const auto& worker) {
+      return std::tuple(!worker->runs.empty(), worker->suspended_task_count > 0, worker->idle_start_time);
+    }));
+  }
+  auto worker = std::make_shared<Worker>(program, options_);
+  worker->connection.watch_events(
+      loop_, [this, &source = *worker] { on_report_(source); }, [this, &source = *worker] { on_exit_(source); });
+  program.workers.push_back(worker.get());
+  return *workers_.emplace_back(std::move(worker));
+}
+
+void WorkerSet::remove_worker(Worker& worker) {
+  NEAP_ASSERT(worker.runs.empty());
+  // At idle priority on a loaded machine, a process can take long to die.
+  const auto killed = killed_processes_.insert(killed_processes_.end(), {worker.connection.release_process()});
+  killed->process->kill_process();
+  killed->exit_watch = loop_.watch_descriptor(killed->process->get_exit_descriptor(),
+                                              [this, killed] { killed_processes_.erase(killed); });
+  std::erase(worker.program.workers, &worker);
+  std::erase_if(workers_, [&worker](const auto& candidate) { return candidate.get() == &worker; });
+}
+
+void WorkerSet::remove_unused_workers(Duration timeout) {
+  for (const auto& worker : std::vector(workers_)) {
+    if (worker->runs.empty() && worker->suspended_task_count == 0 &&
+        loop_.get_time() - worker->idle_start_time >= timeout) {
+      remove_worker(*worker);
+    }
+  }
+}
+
+}  // namespace neap::pool

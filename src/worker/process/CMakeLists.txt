@@ -1,0 +1,4 @@
+add_executable(neap-worker main.cpp command_loop.cpp fault_handler.cpp sandbox.cpp)
+target_link_libraries(neap-worker PRIVATE neap_worker_ring PkgConfig::seccomp neap_warnings)
+# Each shared library adds to the time that a worker takes to start.
+target_link_options(neap-worker PRIVATE LINKER:--as-needed)

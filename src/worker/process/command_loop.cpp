@@ -1,0 +1,119 @@
+#include "worker/process/command_loop.h"
+
+#include <linux/futex.h>
+#include <malloc.h>
+#include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <x86gprintrin.h>
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+constexpr timespec kMemoryReleaseTimeout{.tv_sec = 2};
+
+template <class Value>
+Value read_value(Decoder& decoder) {
+  Value value;
+  decoder(value);
+  return value;
+}
+
+RunOutcome run_command(TaskRunner& runner, CommandKind kind, Decoder& decoder) {
+  switch (kind) {
+    case CommandKind::kStartTask: {
+      auto command = read_value<StartTask>(decoder);
+      return runner.start_task(std::move(command.task), std::move(command.answers));
+    }
+    case CommandKind::kResumeTask: {
+      auto command = read_value<ResumeTask>(decoder);
+      return runner.resume_task(command.task, std::move(command.snapshot));
+    }
+    case CommandKind::kCancelTask: {
+      const auto command = read_value<CancelTask>(decoder);
+      runner.cancel_task(command.task);
+      return TaskResult{.id = command.task};
+    }
+  }
+  throw DecodeError("the command kind is invalid");
+}
+
+}  // namespace
+
+CommandLoop::CommandLoop(SharedWorkerState& shared_state, SharedArena& arena, std::span<std::byte> site_arena)
+    : shared_state_(shared_state),
+      arena_(arena),
+      channel_(shared_state.reports, shared_state.commands, arena, {.arena = site_arena, .is_trusted = true}),
+      timestamp_tick_ns_(shared_state.timestamp_tick_ns) {}
+
+void CommandLoop::send_report(const Message& report) {
+  channel_.queue_message(report);
+  for (channel_.flush_messages(); channel_.has_unsent_bytes(); channel_.flush_messages()) {
+    wait_for_site(WaitState::kWaitingForSpace, nullptr);
+  }
+}
+
+void CommandLoop::run_commands(const abi::Module& module) {
+  TaskRunner runner(module);
+  while (true) {
+    if (run_next_command(runner)) {
+      has_released_memory_ = false;
+    } else {
+      wait_for_commands();
+    }
+  }
+}
+
+bool CommandLoop::run_next_command(TaskRunner& runner) {
+  // Receiving counts as run time, so that tasks whose inputs are slow to copy are not queued deeply.
+  uint64_t begin_ticks = __rdtsc();
+  const Message* command = channel_.receive_message();
+  if (command == nullptr) {
+    return false;
+  }
+  Decoder decoder(*command);
+  const auto header = read_value<CommandHeader>(decoder);
+  if (report_delay_ns_ > 0 && report_delay_ns_ + header.expected_duration_ns >= kMaxReportDelayNs) {
+    wake_site();
+    begin_ticks = __rdtsc();  // The site may have taken this core meanwhile.
+  }
+  RunOutcome outcome = run_command(runner, header.kind, decoder);
+  // The counter can step back when the machine resumes from sleep.
+  const auto tick_count = std::max<int64_t>(static_cast<int64_t>(__rdtsc() - begin_ticks), 0);
+  const auto duration_ns = static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);
+  runner.add_run_time(outcome, duration_ns);
+  send_report(encode(outcome));
+  report_delay_ns_ += std::max<uint64_t>(duration_ns, kMinCommandNs);
+  return true;
+}
+
+void CommandLoop::wait_for_commands() {
+  const bool may_release_memory = !has_released_memory_ || arena_.get_retained_bytes() > 0;
+  if (!wait_for_site(WaitState::kWaitingForCommands, may_release_memory ? &kMemoryReleaseTimeout : nullptr)) {
+    arena_.release_unused_memory();
+    ::malloc_trim(0);
+    has_released_memory_ = true;
+  }
+}
+
+bool CommandLoop::wait_for_site(WaitState state, const timespec* timeout) {
+  wake_site();
+  // The site changes a ring and then reads the state, so one side always sees the other's change.
+  shared_state_.wait_state = state;
+  const bool is_ready = state == WaitState::kWaitingForSpace ? channel_.can_send_bytes() : channel_.can_receive_bytes();
+  const bool has_timed_out =
+      !is_ready &&
+      ::syscall(SYS_futex, &shared_state_.wait_state, FUTEX_WAIT, static_cast<uint32_t>(state), timeout) < 0 &&
+      errno == ETIMEDOUT;
+  shared_state_.wait_state = WaitState::kRunning;
+  return !has_timed_out;
+}
+
+void CommandLoop::wake_site() {
+  ::eventfd_write(kReportEventDescriptor, 1);
+  report_delay_ns_ = 0;
+}
+
+}  // namespace neap

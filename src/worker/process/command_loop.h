@@ -1,0 +1,33 @@
+#pragma once
+
+#include "worker/ring/worker_protocol.h"
+
+namespace neap {
+
+/// The worker's end of the protocol in worker/ring/worker_protocol.h. It throws DecodeError if a ring is corrupt.
+class CommandLoop {
+ public:
+  CommandLoop(SharedWorkerState& shared_state, SharedArena& arena, std::span<std::byte> site_arena);
+
+  /// Blocks until all of `report` is in the ring.
+  void send_report(const Message& report);
+  [[noreturn]] void run_commands(const abi::Module& module);
+
+ private:
+  /// Returns false if there is no complete command.
+  bool run_next_command(TaskRunner& runner);
+  void wait_for_commands();
+  /// Sleeps until the site ends `state`. Returns false if `timeout`, which may be null, passes first.
+  bool wait_for_site(WaitState state, const timespec* timeout);
+  void wake_site();
+
+  SharedWorkerState& shared_state_;
+  SharedArena& arena_;
+  RingChannel channel_;
+  double timestamp_tick_ns_;
+  /// The duration of the commands answered since the site was last woken.
+  uint64_t report_delay_ns_ = 0;
+  bool has_released_memory_ = false;
+};
+
+}  // namespace neap

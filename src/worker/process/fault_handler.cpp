@@ -1,0 +1,86 @@
+#include "worker/process/fault_handler.h"
+
+#include <dlfcn.h>
+#include <link.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "worker/fiber.h"
+
+namespace neap {
+namespace {
+
+/// The bytes below the stack pointer that a function may use, rounded up.
+constexpr uintptr_t kRedZoneBytes = 256;
+
+FaultContext fault_context;
+std::span<const std::byte> loader_code;
+std::array<std::byte, 64U << 10U> signal_stack;
+
+bool contains_address(std::span<const std::byte> region, const void* address) {
+  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(region.data()) < region.size();
+}
+
+void handle_forbidden_system_call(int /*signal_number*/, siginfo_t* info, void* context) {
+  greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  const int number = info->si_syscall;
+  if (!contains_address(loader_code, info->si_call_addr) || (number != SYS_openat && number != SYS_newfstatat)) {
+    exit_with_fault(FaultKind::kForbiddenSystemCall, number);
+  }
+  const std::string_view path = reinterpret_cast<const char*>(registers[REG_RSI]);
+  if (number == SYS_openat && path == kVirtualModulePath) {
+    registers[REG_RAX] = kModuleDescriptor;
+  } else if (number == SYS_newfstatat && path.empty()) {
+    registers[REG_RAX] = ::syscall(SYS_fstat, registers[REG_RDI], registers[REG_RDX]);
+  } else {
+    registers[REG_RAX] = -ENOENT;  // The loader then names the library that the module needs.
+  }
+}
+
+void handle_invalid_address(int /*signal_number*/, siginfo_t* info, void* context) {
+  const auto address = reinterpret_cast<uintptr_t>(info->si_addr);
+  const uintptr_t stack_pointer = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RSP];
+  if (contains_address(fault_context.clock_pages, info->si_addr)) {
+    exit_with_fault(FaultKind::kClockRead);
+  }
+  if (contains_address(fault_context.site_arena, info->si_addr)) {
+    exit_with_fault(FaultKind::kReadOnlyWrite);
+  }
+  if (address - (stack_pointer - kRedZoneBytes) < kFiberStackBytes) {
+    exit_with_fault(FaultKind::kStackOverflow);
+  }
+  exit_with_fault(FaultKind::kInvalidAddress, address);
+}
+
+void install_handler(int signal_number, void (*handler)(int, siginfo_t*, void*)) {
+  struct sigaction action {};
+  action.sa_sigaction = handler;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  check_system_call(::sigaction(signal_number, &action, nullptr), "sigaction");
+}
+
+}  // namespace
+
+void install_fault_handlers(const FaultContext& context) {
+  fault_context = context;
+  dl_find_object loader{};
+  check_system_call(::_dl_find_object(reinterpret_cast<void*>(_r_debug.r_brk), &loader), "_dl_find_object");
+  loader_code = {static_cast<std::byte*>(loader.dlfo_map_start), static_cast<std::byte*>(loader.dlfo_map_end)};
+
+  const stack_t stack{.ss_sp = signal_stack.data(), .ss_size = signal_stack.size()};
+  check_system_call(::sigaltstack(&stack, nullptr), "sigaltstack");
+  install_handler(SIGSYS, handle_forbidden_system_call);
+  install_handler(SIGSEGV, handle_invalid_address);
+}
+
+void exit_with_fault(FaultKind kind, uint64_t detail) {
+  fault_context.report->detail = detail;
+  fault_context.report->kind = kind;
+  ::_exit(EXIT_FAILURE);
+}
+
+}  // namespace neap

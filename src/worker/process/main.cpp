@@ -1,0 +1,60 @@
+// neap-worker: runs the tasks of one program in a sandbox. Only a site starts it (see worker/ring/worker_protocol.h).
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/codec.h"
+#include "worker/module_loader.h"
+#include "worker/process/command_loop.h"
+#include "worker/process/fault_handler.h"
+#include "worker/process/sandbox.h"
+#include "worker/task_host.h"
+
+namespace neap {
+namespace {
+
+MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
+  const Descriptor file(descriptor, "inherited descriptor");
+  return {size, protection, MAP_SHARED, file.get_number()};
+}
+
+[[noreturn]] void run_worker() {
+  const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
+  const MemoryMapping site_arena = map_and_close(kSiteArenaDescriptor, kSiteArenaBytes, PROT_READ);
+  SharedArena arena(Descriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
+  set_process_arena(arena);
+  auto& shared_state = *reinterpret_cast<SharedWorkerState*>(state.get_bytes().data());
+  CommandLoop command_loop(shared_state, arena, site_arena.get_bytes());
+
+  const abi::Module* module = nullptr;
+  try {
+    enter_sandbox(shared_state.fault, site_arena.get_bytes());
+    module = &load_module(kVirtualModulePath);
+  } catch (const std::exception& error) {
+    command_loop.send_report(encode(LoadReport{.error = error.what()}));
+    ::_exit(EXIT_FAILURE);
+  }
+  try {
+    command_loop.send_report(encode(LoadReport{.microthread_names = get_microthread_names(*module)}));
+    command_loop.run_commands(*module);
+  } catch (const DecodeError&) {
+    exit_with_fault(FaultKind::kCorruptRing);
+  }
+}
+
+}  // namespace
+}  // namespace neap
+
+int main(int argument_count, char** arguments) {
+  // The parent is checked afterwards, in case it has died already.
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (argument_count != 3 || arguments[1] != neap::kWorkerProtocolArgument ||
+      arguments[2] != std::to_string(::getppid())) {
+    fmt::print(stderr, "neap-worker is an internal program: only a site of the same Neap version can start it\n");
+    return 2;
+  }
+  neap::run_worker();
+}

@@ -1,0 +1,110 @@
+#include "worker/process/sandbox.h"
+
+#include <malloc.h>
+#include <sched.h>
+#include <seccomp.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "worker/process/fault_handler.h"
+
+namespace neap {
+namespace {
+
+/// Makes the worker the last process to get a core and the first to be killed for lack of memory.
+void lower_priority() {
+  const sched_param parameters{};
+  check_system_call(::sched_setscheduler(0, SCHED_IDLE, &parameters), "sched_setscheduler");
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+}
+
+void configure_c_library() {
+  // Keeps the scratch memory of one task for the next, instead of faulting it in again.
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  // A worker is killed rather than exiting, so output must not stay buffered. A given buffer also spares printf its
+  // fstat and ioctl calls.
+  static std::array<char, BUFSIZ> output_buffer;
+  std::setvbuf(stdout, output_buffer.data(), _IOLBF, output_buffer.size());
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGTTOU, SIG_IGN);
+}
+
+/// The vDSO reads the time from the [vvar] pages with no system call. Makes them inaccessible and returns them.
+std::span<const std::byte> protect_clock_pages() {
+  std::span<const std::byte> clock_pages;
+#ifndef __SANITIZE_ADDRESS__  // AddressSanitizer's allocator reads the clock.
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (!line.ends_with(" [vvar]")) {
+      continue;
+    }
+    size_t digit_count = 0;
+    auto* begin = reinterpret_cast<std::byte*>(std::stoull(line, &digit_count, 16));
+    auto* end = reinterpret_cast<std::byte*>(std::stoull(line.substr(digit_count + 1), nullptr, 16));
+    // A kernel that seals these pages refuses. inspect_module() still refuses a module that imports a clock.
+    ::mprotect(begin, end - begin, PROT_NONE);
+    clock_pages = {begin, end};
+  }
+#endif
+  return clock_pages;
+}
+
+void check_seccomp_call(int result) {
+  if (result < 0) {
+    throw std::system_error(-result, std::generic_category(), "cannot install the worker's seccomp filter");
+  }
+}
+
+void install_system_call_filter() {
+  const std::unique_ptr<void, void (*)(void*)> filter(::seccomp_init(SCMP_ACT_TRAP), ::seccomp_release);
+  const auto allow_call = [&filter](int number, std::initializer_list<scmp_arg_cmp> conditions) {
+    check_seccomp_call(
+        ::seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, number, conditions.size(), std::data(conditions)));
+  };
+  const auto match_argument = [](unsigned index, scmp_datum_t value) {
+    return scmp_arg_cmp{index, SCMP_CMP_EQ, value};
+  };
+
+  // Memory. Advice from MADV_HWPOISON on is privileged. glibc's qsort calls sysinfo for the size of memory.
+  for (const int number :
+       {SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(sysinfo)}) {
+    allow_call(number, {});
+  }
+  allow_call(SCMP_SYS(madvise), {{2, SCMP_CMP_LT, MADV_HWPOISON}});
+  // Waiting, signal handling, exit() and abort().
+  for (const int number : {SCMP_SYS(futex), SCMP_SYS(sched_yield), SCMP_SYS(restart_syscall), SCMP_SYS(rt_sigreturn),
+                           SCMP_SYS(rt_sigprocmask), SCMP_SYS(sigaltstack), SCMP_SYS(exit), SCMP_SYS(exit_group),
+                           SCMP_SYS(getpid), SCMP_SYS(gettid)}) {
+    allow_call(number, {});
+  }
+  allow_call(SCMP_SYS(tgkill), {match_argument(0, ::getpid()), match_argument(2, SIGABRT)});
+  for (const int descriptor : std::array<int, 3>{STDOUT_FILENO, STDERR_FILENO, kReportEventDescriptor}) {
+    allow_call(SCMP_SYS(write), {match_argument(0, descriptor)});
+    allow_call(SCMP_SYS(writev), {match_argument(0, descriptor)});
+  }
+  // The dynamic loader.
+  for (const int number : {SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(fstat), SCMP_SYS(close)}) {
+    allow_call(number, {match_argument(0, kModuleDescriptor)});
+  }
+  check_seccomp_call(::seccomp_load(filter.get()));
+}
+
+}  // namespace
+
+void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena) {
+  lower_priority();
+  configure_c_library();
+  install_fault_handlers({&fault_report, site_arena, protect_clock_pages()});
+  // A crashing program must not leave a core dump on every machine. A limit of 1, unlike 0, also stops piped dumps.
+  // Setting it fails only if the hard limit is 0 already.
+  const rlimit core_limit{1, 1};
+  ::setrlimit(RLIMIT_CORE, &core_limit);
+  install_system_call_filter();
+}
+
+}  // namespace neap

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "worker/ring/worker_protocol.h"
+
+namespace neap {
+
+/// Irreversibly confines this process as docs/sandbox.md describes. A later violation is recorded in `fault_report`,
+/// and ends the process. Throws std::system_error.
+void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena);
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_layer(worker_ring USES neap_worker)

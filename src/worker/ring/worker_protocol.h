@@ -1,0 +1,93 @@
+// The protocol between a site and one worker process.
+//
+// The worker confines itself, loads the module and sends a LoadReport. It then answers each Command with exactly one
+// RunOutcome, in order, and publishes the outcome before it reads the next command. So when a worker dies, its first
+// unanswered command is the one that was running.
+//
+// The site wakes a worker through the futex `wait_state`, and only if it sleeps. A worker wakes the site through an
+// eventfd before it sleeps, and before a command that would delay published outcomes by kMaxReportDelayNs. A command
+// can run longer than expected, so the site also polls a worker that has short commands queued.
+#pragma once
+
+#include "worker/ring/ring_channel.h"
+#include "worker/task_runner.h"
+
+namespace neap {
+
+/// The first argument of neap-worker. The second is the site's process id.
+inline constexpr std::string_view kWorkerProtocolArgument = "--protocol=1";
+
+/// The descriptors that a worker inherits besides the standard streams.
+enum WorkerDescriptor : int {
+  kSharedStateDescriptor = 3,
+  kSiteArenaDescriptor,
+  kWorkerArenaDescriptor,
+  kReportEventDescriptor,
+  kModuleDescriptor,
+};
+
+/// Address space, not memory. Beyond it, buffers come from the heap and are copied through the ring.
+inline constexpr size_t kSiteArenaBytes = size_t{256} << 30U;
+inline constexpr size_t kWorkerArenaBytes = size_t{4} << 30U;
+
+inline constexpr uint32_t kMaxReportDelayNs = 125'000;
+/// What the shortest command counts as, which bounds the length of every batch.
+inline constexpr uint32_t kMinCommandNs = 1'000;
+
+struct StartTask {
+  Task task;
+  std::vector<AccessAnswer> answers;
+};
+
+struct ResumeTask {
+  TaskId task = 0;
+  ItemSnapshot snapshot;
+};
+
+/// Answered by a TaskResult with no effects.
+struct CancelTask {
+  TaskId task = 0;
+};
+
+enum class CommandKind : uint8_t { kStartTask, kResumeTask, kCancelTask };
+
+/// A command is this header followed by the structure that `kind` names.
+struct CommandHeader {
+  CommandKind kind = CommandKind::kStartTask;
+  uint32_t expected_duration_ns = 0;
+};
+
+struct LoadReport {
+  std::string error;
+  std::vector<std::string> microthread_names;
+};
+
+enum class WaitState : uint32_t { kRunning, kWaitingForCommands, kWaitingForSpace };
+
+enum class FaultKind : uint32_t {
+  kNone,
+  kForbiddenSystemCall,  ///< The detail is its number.
+  kInvalidAddress,       ///< The detail is the address.
+  kStackOverflow,
+  kReadOnlyWrite,
+  kClockRead,
+  kCorruptRing,
+};
+
+/// What a worker records just before it exits because of a fault.
+struct FaultReport {
+  std::atomic<FaultKind> kind;
+  std::atomic<uint64_t> detail;
+};
+
+/// All zeros is the initial state.
+struct SharedWorkerState {
+  std::atomic<WaitState> wait_state;
+  /// Set by the site. A worker has no clock, and measures run time with the CPU's time-stamp counter.
+  double timestamp_tick_ns;
+  FaultReport fault;
+  SharedRing commands;
+  SharedRing reports;
+};
+
+}  // namespace neap

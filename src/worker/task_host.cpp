@@ -1,0 +1,213 @@
+#include "worker/task_host.h"
+
+#include <fpu_control.h>
+#include <xmmintrin.h>
+
+namespace neap {
+namespace {
+
+constexpr size_t kMaxErrorBytes = 4096;
+constexpr unsigned kDefaultMxcsr = 0x1f80;
+
+std::string_view as_text(abi::Bytes bytes) { return {static_cast<const char*>(bytes.data), bytes.size}; }
+abi::Bytes as_abi_bytes(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
+
+/// A rounding mode or flush-to-zero flag left by an earlier task would make results depend on the schedule.
+void reset_floating_point_state() {
+  _mm_setcsr(kDefaultMxcsr);
+  const fpu_control_t control_word = _FPU_DEFAULT;
+  _FPU_SETCW(control_word);
+}
+
+/// The state behind an abi::Task. Its functions are those of abi::Host, and throw to end the task.
+class TaskHost {
+ public:
+  TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot)
+      : module_(module), task_(task), request_snapshot_(request_snapshot), items_(task.items, budget_) {}
+
+  void access_item(const abi::Access* access, abi::ItemView* view) {
+    *view = items_.access_item(*access, request_snapshot_);
+  }
+
+  void create_item(ItemKind kind, ItemId* item) {
+    const Uid id = derive_next_id();
+    *item = {id.high, id.low, 0, kind, task_.shard};
+    items_.create_item(*item);
+  }
+
+  void replace_item(const ItemId* item, size_t size, abi::ItemView* view) { *view = items_.replace_item(*item, size); }
+
+  void apply_delta(const ItemId* item, AccessMode mode, size_t offset, abi::Bytes data) {
+    items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
+  }
+
+  void seal_item(const ItemId* item) { items_.seal_item(*item); }
+  void free_item(const ItemId* item) { items_.free_item(*item); }
+
+  void resolve_item(ItemKind kind, abi::Bytes name_bytes, ItemId* item) {
+    const std::string_view name = as_text(name_bytes);
+    check_item_name(name);
+    if (kind == ItemKind::kInput) {
+      *item = make_input_item_id(task_.program, name);
+    } else if (kind == ItemKind::kNamed) {
+      *item = make_named_item_id(name);
+      if (resolved_items_.insert(*item).second) {
+        budget_.add_effect(name.size());
+        result_.resolved_names.emplace_back(name);
+      }
+    } else {
+      throw TaskError("cannot resolve a name to an item of kind {}", static_cast<uint32_t>(kind));
+    }
+  }
+
+  void create_frame(const abi::FrameSpec* spec, SlotId* first_slot) {
+    const FrameId id = add_frame(*spec, false);
+    *first_slot = {id.high, id.low, task_.shard, 0};
+  }
+
+  void create_update(const abi::FrameSpec* spec) { add_frame(*spec, true); }
+
+  void send_token(const SlotId* slot, abi::Bytes value) {
+    result_.tokens.push_back({*slot, copy_value("token size", value)});
+    check_token(result_.tokens.back());
+  }
+
+  void send_keyed_token(const ItemId* anchor, uint64_t key, const abi::FrameSpec* spec, uint32_t slot_index,
+                        abi::Bytes value) {
+    result_.keyed_tokens.push_back({*anchor, key, copy_spec(*spec), slot_index, copy_value("token size", value)});
+    check_keyed_token(result_.keyed_tokens.back(), module_.microthread_count);
+  }
+
+  void emit_output(abi::Bytes key, abi::Bytes value) {
+    check_limit("output key size", key.size, abi::kMaxNameBytes);
+    budget_.add_bytes(key.size);
+    result_.outputs.push_back({std::string(as_text(key)), copy_value("output size", value)});
+  }
+
+  void add_progress(uint64_t completed_units, uint64_t total_units) {
+    result_.completed_units += completed_units;
+    result_.total_units += total_units;
+  }
+
+  bool has_failed() const { return error_.has_value(); }
+
+  /// Keeps only the first error, since later ones are its consequences.
+  void record_error(std::string_view message) {
+    if (!error_) {
+      error_ = message.substr(0, kMaxErrorBytes);
+    }
+  }
+
+  TaskResult take_result() {
+    if (error_) {
+      return make_failed_result(task_, get_microthread_names(module_), *error_);
+    }
+    result_.id = task_.id;
+    items_.move_changes(result_);
+    if (task_.microthread == abi::kEntryMicrothread) {
+      result_.microthread_names = get_microthread_names(module_);
+    }
+    return std::move(result_);
+  }
+
+ private:
+  Uid derive_next_id() { return derive_uid(task_.frame, created_count_++); }
+
+  Buffer copy_value(std::string_view quantity, abi::Bytes value) {
+    check_limit(quantity, value.size, abi::kMaxValueBytes);
+    budget_.add_effect(value.size);
+    return Buffer::copy_from(as_text(value));
+  }
+
+  FrameSpec copy_spec(const abi::FrameSpec& spec) {
+    check_limit("access count", spec.access_count, abi::kMaxAccessCount);
+    budget_.add_bytes(spec.access_count * sizeof(abi::Access));
+    return {spec.microthread, spec.slot_count, copy_value("argument size", spec.arguments),
+            std::vector(spec.accesses, spec.accesses + spec.access_count)};
+  }
+
+  FrameId add_frame(const abi::FrameSpec& spec, bool is_update) {
+    result_.frames.push_back({derive_next_id(), copy_spec(spec), is_update});
+    check_new_frame(result_.frames.back(), module_.microthread_count);
+    return result_.frames.back().id;
+  }
+
+  const abi::Module& module_;
+  const Task& task_;
+  TaskItems::RequestFunction request_snapshot_;
+  EffectBudget budget_;
+  TaskItems items_;
+  absl::flat_hash_set<ItemId> resolved_items_;
+  uint64_t created_count_ = 0;
+  TaskResult result_;
+  std::optional<std::string> error_;
+};
+
+TaskHost& get_host(abi::Task* task) { return *reinterpret_cast<TaskHost*>(task); }
+
+/// Calls a TaskHost function for the module. No exception may cross into a module, which has its own C++ runtime.
+template <auto kFunction, class... Arguments>
+bool call_host(abi::Task* task, Arguments... arguments) {
+  TaskHost& host = get_host(task);
+  if (!host.has_failed()) {
+    try {
+      (host.*kFunction)(arguments...);
+    } catch (const std::exception& error) {
+      host.record_error(error.what());
+    }
+  }
+  return !host.has_failed();
+}
+
+constexpr abi::Host kHost{
+    .access_item = call_host<&TaskHost::access_item>,
+    .create_item = call_host<&TaskHost::create_item>,
+    .replace_item = call_host<&TaskHost::replace_item>,
+    .apply_delta = call_host<&TaskHost::apply_delta>,
+    .seal_item = call_host<&TaskHost::seal_item>,
+    .free_item = call_host<&TaskHost::free_item>,
+    .resolve_item = call_host<&TaskHost::resolve_item>,
+    .create_frame = call_host<&TaskHost::create_frame>,
+    .create_update = call_host<&TaskHost::create_update>,
+    .send_token = call_host<&TaskHost::send_token>,
+    .send_keyed_token = call_host<&TaskHost::send_keyed_token>,
+    .emit_output = call_host<&TaskHost::emit_output>,
+    .add_progress = call_host<&TaskHost::add_progress>,
+    .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
+};
+
+}  // namespace
+
+TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot) {
+  if (task.microthread >= module.microthread_count) {
+    return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
+  }
+  TaskHost host(module, task, request_snapshot);
+  absl::InlinedVector<abi::Bytes, 16> slots;
+  for (const Buffer& slot : task.slots) {
+    slots.push_back(as_abi_bytes(slot));
+  }
+  const abi::Invocation invocation{&kHost, reinterpret_cast<abi::Task*>(&host), as_abi_bytes(task.arguments),
+                                   slots.data(), static_cast<uint32_t>(slots.size())};
+  reset_floating_point_state();
+  try {
+    module.run_microthread(task.microthread, &invocation);
+  } catch (const std::exception& error) {
+    host.record_error(fmt::format("uncaught exception: {}", error.what()));
+  } catch (...) {
+    host.record_error("uncaught exception that is not a std::exception");
+  }
+  return host.take_result();
+}
+
+std::vector<std::string> get_microthread_names(const abi::Module& module) {
+  return {module.microthread_names, module.microthread_names + module.microthread_count};
+}
+
+TaskResult make_failed_result(const Task& task, std::span<const std::string> names, std::string_view reason) {
+  const std::string name =
+      task.microthread < names.size() ? fmt::format("'{}'", names[task.microthread]) : std::to_string(task.microthread);
+  return {.id = task.id, .error = fmt::format("microthread {}: {}", name, reason)};
+}
+
+}  // namespace neap

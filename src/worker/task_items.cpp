@@ -1,0 +1,190 @@
+#include "worker/task_items.h"
+
+#include <algorithm>
+
+namespace neap {
+namespace {
+
+constexpr size_t kViewAlignment = 16;
+
+abi::ItemView make_view(const Buffer& body) {
+  alignas(kViewAlignment) static constexpr std::byte kEmptyBody{};
+  return {const_cast<std::byte*>(body.empty() ? &kEmptyBody : body.data()), body.size(), true};
+}
+
+bool covers_access(const ItemSnapshot& snapshot, const abi::Access& access) {
+  if (abi::is_write(access.mode)) {
+    return abi::is_write(snapshot.access.mode);
+  }
+  if (access.item.kind == ItemKind::kNamed) {
+    return false;
+  }
+  const size_t end = std::min<size_t>(access.end, snapshot.body.size());
+  return abi::is_write(snapshot.access.mode) || access.begin >= end ||
+         (snapshot.access.begin <= access.begin && end <= snapshot.access.end);
+}
+
+void check_not_sealed(const ItemWrite& write) {
+  if (write.is_sealed) {
+    throw TaskError("cannot write {}: this task has sealed it", describe_item(write.item));
+  }
+}
+
+[[noreturn]] void fail_mixed_change(const ItemId& id) {
+  throw TaskError("a task cannot both write {} and apply a delta to it", describe_item(id));
+}
+
+}  // namespace
+
+TaskItems::TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget) : budget_(budget) {
+  items_.reserve(declared_snapshots.size());
+  item_indexes_.reserve(declared_snapshots.size());
+  for (const ItemSnapshot& snapshot : declared_snapshots) {
+    get_item(snapshot.access.item).snapshots.push_back(snapshot);
+  }
+}
+
+TaskItems::Item& TaskItems::get_item(const ItemId& id) {
+  const auto [entry, is_new] = item_indexes_.try_emplace(id, items_.size());
+  if (is_new) {
+    items_.push_back({.id = id});
+  }
+  Item& item = items_[entry->second];
+  if (id.kind == ItemKind::kSingle && item.write && item.write->is_freed) {
+    throw TaskError("cannot use {}: this task has freed it", describe_item(id));
+  }
+  return item;
+}
+
+ItemWrite& TaskItems::record_write(Item& item, AccessMode mode) {
+  check_writable_item(item.id);
+  if (item.deltas) {
+    fail_mixed_change(item.id);
+  }
+  if (!item.write) {
+    budget_.add_effect(0);
+    item.write = ItemWrite{.item = item.id, .mode = mode};
+  } else if (mode == AccessMode::kWrite) {
+    item.write->mode = mode;
+  }
+  return *item.write;
+}
+
+void TaskItems::set_value(Item& item, std::optional<Buffer> body) {
+  if (item.write->body) {
+    budget_.remove_effect(item.write->body->size());
+  }
+  if (body) {
+    budget_.add_effect(body->size());
+  }
+  item.write->body = std::move(body);
+  item.has_own_value = true;
+}
+
+ItemSnapshot& TaskItems::get_snapshot(Item& item, const abi::Access& access, RequestFunction request_snapshot) {
+  for (ItemSnapshot& snapshot : item.snapshots) {
+    if (covers_access(snapshot, access)) {
+      return snapshot;
+    }
+  }
+  if (created_collections_.contains(Uid{item.id.high, item.id.low})) {
+    return item.snapshots.emplace_back(ItemSnapshot{.access = {item.id, access.mode}});
+  }
+  const abi::Access request = abi::is_write(access.mode) ? abi::Access{access.item, access.mode} : access;
+  return item.snapshots.emplace_back(request_snapshot(request));
+}
+
+abi::ItemView TaskItems::access_item(const abi::Access& access, RequestFunction request_snapshot) {
+  check_direct_access(access);
+  Item& item = get_item(access.item);
+  if (abi::is_write(access.mode)) {
+    check_not_sealed(record_write(item, access.mode));
+    if (!item.has_own_value) {
+      const ItemSnapshot& snapshot = get_snapshot(item, access, request_snapshot);
+      set_value(item, snapshot.exists ? std::optional(Buffer::copy_from(snapshot.body.as_span())) : std::nullopt);
+    }
+  }
+  if (item.has_own_value) {
+    return item.write->body ? make_view(*item.write->body) : abi::ItemView{};
+  }
+  if (item.deltas && item.deltas->overlaps_range(access.begin, access.end)) {
+    throw TaskError("cannot read a range of {} that this task has changed by a delta", describe_item(item.id));
+  }
+  ItemSnapshot& snapshot = get_snapshot(item, access, request_snapshot);
+  if (abi::is_write(snapshot.access.mode)) {
+    record_write(item, AccessMode::kWrite);
+  }
+  if (reinterpret_cast<uintptr_t>(snapshot.body.data()) % kViewAlignment != 0) {
+    snapshot.body = Buffer::copy_from(snapshot.body.as_span());
+  }
+  return snapshot.exists ? make_view(snapshot.body) : abi::ItemView{};
+}
+
+void TaskItems::create_item(const ItemId& id) {
+  if (id.kind == ItemKind::kElement) {
+    budget_.add_effect(0);
+    created_collections_.insert({id.high, id.low});
+  } else if (id.kind == ItemKind::kSingle) {
+    Item& item = get_item(id);
+    record_write(item, AccessMode::kWrite).is_created = true;
+    set_value(item, Buffer());
+  } else {
+    throw TaskError("cannot create an item of kind {}", static_cast<uint32_t>(id.kind));
+  }
+}
+
+abi::ItemView TaskItems::replace_item(const ItemId& id, size_t size) {
+  check_limit("item size", size, abi::kMaxItemBytes);
+  Item& item = get_item(id);
+  ItemWrite& write = record_write(item, item.write ? item.write->mode : AccessMode::kWrite);
+  check_not_sealed(write);
+  Buffer body = Buffer::allocate(size);
+  std::fill_n(body.get_mutable_data(), size, std::byte{0});
+  set_value(item, std::move(body));
+  write.is_freed = false;
+  return make_view(*write.body);
+}
+
+void TaskItems::apply_delta(const ItemId& id, AccessMode mode, size_t offset, std::span<const std::byte> data) {
+  check_delta(id, mode, offset, data.size());
+  Item& item = get_item(id);
+  if (item.write) {
+    fail_mixed_change(id);
+  }
+  if (!item.deltas) {
+    item.deltas.emplace(mode);
+  } else if (item.deltas->get_mode() != mode) {
+    throw TaskError("a task cannot apply deltas of two modes ({} and {}) to {}",
+                    static_cast<uint32_t>(item.deltas->get_mode()), static_cast<uint32_t>(mode), describe_item(id));
+  }
+  item.deltas->add_delta(offset, data, budget_);
+}
+
+void TaskItems::seal_item(const ItemId& id) {
+  Item& item = get_item(id);
+  ItemWrite& write = record_write(item, AccessMode::kWrite);
+  if (item.has_own_value && !write.body) {
+    throw TaskError("cannot seal {}: it does not exist", describe_item(id));
+  }
+  write.is_sealed = true;
+}
+
+void TaskItems::free_item(const ItemId& id) {
+  Item& item = get_item(id);
+  ItemWrite& write = record_write(item, AccessMode::kWrite);
+  set_value(item, std::nullopt);
+  write.is_sealed = false;
+  write.is_freed = true;
+}
+
+void TaskItems::move_changes(TaskResult& result) {
+  for (Item& item : items_) {
+    if (item.write) {
+      result.writes.push_back(std::move(*item.write));
+    } else if (item.deltas) {
+      item.deltas->append_deltas(item.id, result.deltas);
+    }
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,102 @@
+#include "worker/task_runner.h"
+
+#include "base/assert.h"
+#include "worker/fiber.h"
+#include "worker/task_host.h"
+
+namespace neap {
+
+struct TaskRunner::Execution {
+  Execution(Task started_task, std::vector<AccessAnswer> earlier_answers)
+      : task(std::move(started_task)), answers(std::move(earlier_answers)) {}
+  ~Execution() { unwind_fiber(); }
+
+  /// Runs on the fiber.
+  ItemSnapshot request_snapshot(const abi::Access& access) {
+    if (used_answer_count == answers.size() || answers[used_answer_count].request != access) {
+      answers.resize(used_answer_count);  // A module with mutable globals can diverge from its earlier run.
+      pending_request = access;
+      fiber->suspend();
+      if (used_answer_count == answers.size()) {
+        throw TaskError("the task was cancelled");
+      }
+    }
+    return answers[used_answer_count++].snapshot;
+  }
+
+  /// A fiber that is resumed with no answer fails its task, so it cannot suspend again.
+  void unwind_fiber() {
+    if (fiber && !fiber->is_finished()) {
+      fiber->resume();
+    }
+    fiber.reset();
+    used_answer_count = 0;
+  }
+
+  Task task;
+  std::vector<AccessAnswer> answers;
+  size_t used_answer_count = 0;
+  abi::Access pending_request;
+  uint64_t run_time_ns = 0;
+  std::optional<TaskResult> result;
+  std::optional<Fiber> fiber;
+};
+
+TaskRunner::TaskRunner(const abi::Module& module) : module_(module) {}
+TaskRunner::~TaskRunner() = default;
+
+RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
+  return run_execution(std::make_unique<Execution>(std::move(task), std::move(answers)));
+}
+
+RunOutcome TaskRunner::resume_task(TaskId task, ItemSnapshot snapshot) {
+  std::unique_ptr<Execution> execution = take_suspended_execution(task);
+  NEAP_ASSERT(execution != nullptr);
+  execution->answers.push_back({execution->pending_request, std::move(snapshot)});
+  return run_execution(std::move(execution));
+}
+
+void TaskRunner::cancel_task(TaskId task) { take_suspended_execution(task); }
+
+void TaskRunner::add_run_time(RunOutcome& outcome, uint64_t duration_ns) {
+  if (auto* request = std::get_if<AccessRequest>(&outcome)) {
+    request->run_time_ns = suspended_executions_.at(request->task)->run_time_ns += duration_ns;
+  } else {
+    std::get<TaskResult>(outcome).run_time_ns += duration_ns;
+  }
+}
+
+RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
+  if (!execution->fiber) {
+    execution->run_time_ns = 0;
+    execution->fiber.emplace([this, &running = *execution] {
+      running.result = run_microthread(
+          module_, running.task, [&running](const abi::Access& access) { return running.request_snapshot(access); });
+    });
+  }
+  execution->fiber->resume();
+  if (execution->fiber->is_finished()) {
+    execution->result->run_time_ns = execution->run_time_ns;
+    return std::move(*execution->result);
+  }
+  if (suspended_fiber_count_ < kMaxSuspendedFiberCount) {
+    ++suspended_fiber_count_;
+  } else {
+    execution->unwind_fiber();
+  }
+  const AccessRequest request{execution->task.id, execution->pending_request};
+  const bool is_new = suspended_executions_.emplace(request.task, std::move(execution)).second;
+  NEAP_ASSERT(is_new);
+  return request;
+}
+
+std::unique_ptr<TaskRunner::Execution> TaskRunner::take_suspended_execution(TaskId task) {
+  auto node = suspended_executions_.extract(task);
+  if (node.empty()) {
+    return nullptr;
+  }
+  suspended_fiber_count_ -= node.mapped()->fiber ? 1 : 0;
+  return std::move(node.mapped());
+}
+
+}  // namespace neap

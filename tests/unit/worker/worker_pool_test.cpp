@@ -1,0 +1,282 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+#include <set>
+
+#include "executor_fixture.h"
+#include "worker/pool/report_collector.h"
+
+namespace neap {
+namespace {
+
+using enum Operation;
+
+/// Returns this process's children, which are all workers of the test's pool, including unreaped ones.
+std::vector<pid_t> list_workers() {
+  std::vector<pid_t> workers;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    std::ifstream status(entry.path() / "stat");
+    pid_t pid = 0;
+    pid_t parent = 0;
+    std::string name;
+    std::string state;
+    if (status >> pid >> name >> state >> parent && parent == ::getpid()) {
+      workers.push_back(pid);
+    }
+  }
+  return workers;
+}
+
+class WorkerPoolTest : public ExecutorFixture {
+ public:
+  pid_t get_worker_pid() { return std::stoi(get_outputs(run_script({{kEmitProcessId}})).at(0)); }
+
+  /// Submits empty tasks while there is capacity, and returns their number once they have ended.
+  size_t run_batch() {
+    size_t task_count = 0;
+    for (; executor->has_capacity(); ++task_count) {
+      submit_script({});
+    }
+    wait_until([&] { return results.size() == task_count; });
+    results.clear();
+    return task_count;
+  }
+
+  void run_until_batches_are_deep() {
+    for (int batch_count = 0; run_batch() < 20; ++batch_count) {
+      ASSERT_LT(batch_count, 10'000);
+    }
+  }
+};
+
+TEST_F(WorkerPoolTest, FaultFailsOnlyTheTaskThatCausedIt) {
+  const std::vector<std::pair<script::Step, std::string>> cases{
+      {{kWriteNull, {}, 0, 16}, "crashed with SIGSEGV at address 0x10"},
+      {{kWriteReadOnly, {kItem}}, "wrote to read-only data"},
+      {{kOverflowStack}, "overflowed its stack of 8 MiB"},
+      {{kAbort}, "crashed with SIGABRT"},
+      {{kExit, {}, 0, 0}, "exited with status 0"},
+      {{kOpenFile}, "made the forbidden system call 'openat'"},
+      {{kCreateSocket}, "made the forbidden system call 'socket'"},
+#ifndef __SANITIZE_ADDRESS__
+      {{kReadClock, {}, 0, CLOCK_MONOTONIC}, "read the clock"},
+      {{kReadClock, {}, 0, CLOCK_REALTIME_COARSE}, "read the clock"},
+#endif
+  };
+  start_pool();
+  for (const auto& [step, expected_error] : cases) {
+    run_until_batches_are_deep();
+    const TaskId suspended = submit_script({{kRead, {kNamedItem}}, {kRead, {kNamedItem}}});
+    answer_request(suspended, "before");
+    wait_until([&] { return requests.contains(suspended); });
+    const TaskId earlier = submit_script({});
+    const TaskId faulty = submit_script({step}, {make_snapshot({kItem}, std::string(100'000, 'a'))});
+    const TaskId later = submit_script({});
+    EXPECT_THAT(wait_for_result(faulty).error, testing::StartsWith("microthread 'first': " + expected_error));
+    EXPECT_EQ(wait_for_result(earlier).error, "");
+    EXPECT_EQ(wait_for_result(later).error, "");
+    answer_request(suspended, "after");
+    EXPECT_THAT(get_outputs(wait_for_result(suspended)), ElementsAre("before", "after"));
+  }
+}
+
+TEST_F(WorkerPoolTest, ConfinesTheLoadingOfAModule) {
+  start_pool();
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"initializer_opens_file", "its initialization made the forbidden system call 'openat'"},
+      {"initializer_crashes", "its initialization crashed with SIGILL"},
+      {"needs_library", "libresolv.so.2"},
+  };
+  for (const auto& [name, expected_error] : cases) {
+    open_program(read_module(name));
+    EXPECT_THAT(run_script({}).error, HasSubstr("cannot load the module: " + expected_error));
+  }
+}
+
+TEST_F(WorkerPoolTest, AllowsPrintingAndSorting) {
+  for (const bool shows_module_output : {false, true}) {
+    testing::internal::CaptureStderr();
+    start_pool({.shows_module_output = shows_module_output});
+    EXPECT_EQ(run_script({{kPrint}, {kSort}}).error, "");
+    EXPECT_EQ(testing::internal::GetCapturedStderr(), shows_module_output ? "printed 0.5\nprinted 2\n" : "");
+  }
+}
+
+TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasIdlePriority) {
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(::pipe2(pipe_ends.data(), O_NONBLOCK), 0);
+  const Descriptor read_end(pipe_ends[0], "pipe2");
+  start_pool();
+  const pid_t pid = get_worker_pid();
+  ::close(pipe_ends[1]);
+  char byte = 0;
+  EXPECT_EQ(::read(read_end.get_number(), &byte, 1), 0) << "the worker holds the pipe's write end";
+  EXPECT_THAT(get_outputs(run_script({{kEmitEnvironment}})), ElementsAre());
+  EXPECT_EQ(::getpgid(pid), pid);
+  EXPECT_EQ(::sched_getscheduler(pid), SCHED_IDLE);
+}
+
+TEST_F(WorkerPoolTest, SurvivesOverwrittenSharedMemory) {
+  start_pool();
+  std::mt19937 random(1);
+  const std::array<size_t, 3> regions{0, offsetof(SharedWorkerState, commands), offsetof(SharedWorkerState, reports)};
+  size_t corruption_count = 0;
+  for (int round = 0; round < 150; ++round) {
+    const std::string mappings = read_file("/proc/" + std::to_string(get_worker_pid()) + "/maps");
+    const size_t line_begin = mappings.rfind('\n', mappings.find("neap-worker-state")) + 1;
+    const uint64_t base = std::stoull(mappings.substr(line_begin), nullptr, 16);
+    const uint64_t offset = regions[round % 3] + random() % 160;
+    const uint64_t size = 1 + random() % (round % 2 == 0 ? 32 : 4000);
+    const uint32_t byte = round % 5 == 0 ? 0 : random() % 256;
+    SCOPED_TRACE(testing::Message() << size << " bytes of " << byte << " at offset " << offset);
+    for (const TaskId task : {submit_script({{kOverwriteMemory, {}, size, base + offset, byte}}), submit_script({})}) {
+      if (const std::string error = wait_for_result(task).error; !error.empty()) {
+        EXPECT_THAT(error, HasSubstr("microthread 'first': corrupted its worker's memory"));
+        ++corruption_count;
+      }
+    }
+    executor->close_program(program);
+    open_program();
+  }
+  EXPECT_GT(corruption_count, 0);
+}
+
+TEST_F(WorkerPoolTest, RunsATaskAgainAfterAnExternalKill) {
+  start_pool();
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    const pid_t pid = get_worker_pid();
+    ::kill(pid, SIGSTOP);
+    const TaskId task = submit_script({{kEmitProcessId}});
+    EXPECT_FALSE(loop.run_until([&] { return results.contains(task); }, 20ms));
+    ::kill(pid, signal_number);
+    ::kill(pid, SIGCONT);
+    EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre(testing::Ne(std::to_string(pid))));
+  }
+}
+
+TEST_F(WorkerPoolTest, BoundsTheRetriesOfATask) {
+  start_pool();
+  const TaskId task = submit_script({kSpinForever});
+  std::set<pid_t> killed_workers;
+  wait_until([&] {
+    for (const pid_t pid : list_workers()) {
+      killed_workers.insert(pid);
+      ::kill(pid, SIGKILL);
+    }
+    return results.contains(task);
+  });
+  EXPECT_EQ(killed_workers.size(), pool::kMaxRetryCount + 1);
+  EXPECT_THAT(results[task].error, HasSubstr("was killed by SIGKILL"));
+}
+
+TEST_F(WorkerPoolTest, LimitsRunningTasksAcrossProgramsAndStopsThemOnClose) {
+  start_pool({.worker_count = 2});
+  const ProgramUid first_program = program;
+  submit_script({kSpinForever});
+  open_program();
+  EXPECT_TRUE(executor->has_capacity());
+  submit_script({kSpinForever});
+  EXPECT_FALSE(executor->has_capacity());
+  open_program();
+  const TaskId waiting = submit_script({});
+  EXPECT_FALSE(loop.run_until([&] { return !results.empty(); }, 100ms));
+  EXPECT_EQ(list_workers().size(), 2);
+  executor->close_program(first_program);
+  EXPECT_EQ(wait_for_result(waiting).error, "");
+  wait_until([] { return list_workers().size() == 2; });
+  executor.reset();
+  EXPECT_THAT(list_workers(), ElementsAre());
+}
+
+TEST_F(WorkerPoolTest, KeepsABoundedSetOfProcessesForManyPrograms) {
+  start_pool({.max_idle_process_count = 3});
+  std::vector<std::pair<ProgramUid, pid_t>> workers;
+  std::set<pid_t> distinct_pids;
+  std::vector<TaskId> suspended_tasks;
+  for (int index = 0; index < 10; ++index) {
+    open_program();
+    distinct_pids.insert(workers.emplace_back(program, get_worker_pid()).second);
+    suspended_tasks.push_back(submit_script({{kRead, {kItem}}}));
+  }
+  EXPECT_EQ(distinct_pids.size(), 10);
+  wait_until([] { return list_workers().size() == 4; });
+  for (const auto& [recent_program, pid] : std::span(workers).last(4)) {
+    program = recent_program;
+    EXPECT_EQ(get_worker_pid(), pid);
+  }
+  for (const TaskId task : suspended_tasks) {
+    answer_request(task, "a");
+    EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre("a"));
+  }
+}
+
+TEST_F(WorkerPoolTest, UnexpectedlyLongTaskDoesNotWithholdEarlierResults) {
+  start_pool();
+  EXPECT_EQ(run_batch(), 1);
+  run_until_batches_are_deep();
+  const TaskId task = submit_script({});
+  submit_script({kSpinForever});
+  EXPECT_EQ(wait_for_result(task).error, "");
+}
+
+TEST_F(WorkerPoolTest, RunTimeIsWithinTheElapsedTime) {
+  start_pool();
+  const TimePoint start_time = loop.get_time();
+  const Duration run_time(run_script({{kSpin, {}, 0, 30'000'000}}).run_time_ns);
+  EXPECT_GT(run_time, 3ms) << "no time-stamp counter runs at 10 GHz";
+  EXPECT_LT(run_time, (loop.get_time() - start_time) * 1.1);
+}
+
+TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
+  start_pool({.worker_count = 0});
+  EXPECT_FALSE(executor->has_capacity());
+}
+
+TEST_F(WorkerPoolTest, RetriesWhenAProcessCannotBeStarted) {
+  const auto link = std::filesystem::temp_directory_path() / ("neap-worker-" + std::to_string(::getpid()));
+  EXPECT_THROW(start_pool({.worker_executable = link}), std::runtime_error);
+  std::filesystem::create_symlink(WORKER_EXECUTABLE, link);
+  start_pool({.worker_executable = link});
+  std::filesystem::remove(link);
+  const TaskId task = submit_script({});
+  EXPECT_FALSE(loop.run_until([&] { return !results.empty(); }, 150ms));
+  std::filesystem::create_symlink(WORKER_EXECUTABLE, link);
+  EXPECT_EQ(wait_for_result(task).error, "");
+  std::filesystem::remove(link);
+}
+
+TEST_F(WorkerPoolTest, RandomLoadWithCancellationsAndKillsGivesEachResultOnce) {
+  start_pool({.worker_count = 3, .max_idle_process_count = 3});
+  const std::array programs{program, open_program(), open_program()};
+  std::mt19937 random(1);
+  std::map<TaskId, std::vector<std::string>> expected_outputs;
+  for (int submitted_count = 0; submitted_count < 1500 || !expected_outputs.empty();) {
+    for (; submitted_count < 1500 && expected_outputs.size() < 60; ++submitted_count) {
+      program = programs[random() % programs.size()];
+      expected_outputs.try_emplace(submit_script(Script(random() % 4, {kRead, {kNamedItem}})));
+      if (submitted_count % 350 == 349) {
+        std::ranges::for_each(list_workers(), [](pid_t pid) { ::kill(pid, SIGKILL); });
+      }
+    }
+    wait_until([&] { return !results.empty() || !requests.empty(); });
+    for (const auto& [task, result] : std::exchange(results, {})) {
+      ASSERT_TRUE(get_outputs(result) == expected_outputs.at(task));
+      expected_outputs.erase(task);
+    }
+    if (!expected_outputs.empty() && random() % 4 == 0) {
+      const TaskId task = std::next(expected_outputs.begin(), random() % expected_outputs.size())->first;
+      executor->cancel_task(task);
+      expected_outputs.erase(task);
+      requests.erase(task);
+    }
+    while (!requests.empty()) {
+      const TaskId task = requests.begin()->first;
+      answer_request(task, expected_outputs.at(task).emplace_back(random() % 40'000, static_cast<char>(random())));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neap
