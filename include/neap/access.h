@@ -10,7 +10,8 @@
 #include "neap/detail/task_host.h"
 #include "neap/item.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// The accessed elements of an item, as a contiguous range that converts to std::span. Index 0 is the first element of
 /// the accessed range. It is valid until the task ends, or replaces or frees the item through another object.
@@ -124,7 +125,8 @@ using Write = ItemAccess<T, abi::AccessMode::kWrite>;
 template <class T>
 using CommutativeWrite = ItemAccess<T, abi::AccessMode::kCommutativeWrite>;
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap
 
 template <class T, neap::abi::AccessMode kMode>
 inline constexpr bool std::ranges::enable_borrowed_range<neap::sdk::ItemAccess<T, kMode>> = true;  // NOLINT

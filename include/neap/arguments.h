@@ -6,7 +6,8 @@
 
 #include "neap/detail/text.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// A program's command-line arguments. Index 0 is the first one after `--`.
 class Arguments {
@@ -62,4 +63,5 @@ class Arguments {
   std::vector<std::string_view> values_;
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

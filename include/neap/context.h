@@ -13,7 +13,8 @@
 #include "neap/slot.h"
 #include "neap/value.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 class Context {
   template <auto kFunction, class... Bound>
@@ -243,4 +244,5 @@ class Context {
   internal::TaskHost host_;
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

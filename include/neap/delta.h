@@ -7,7 +7,8 @@
 #include "neap/item.h"
 #include "neap/real_sum.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// The operators of an accumulation.
 struct Sum {};  ///< Of 32-bit and 64-bit integers, which wrap, and of RealSum.
@@ -98,4 +99,5 @@ using Accumulate = DeltaAccess<T, internal::get_accumulation_mode<T, Operator>()
 template <class T>
 using WriteRange = DeltaAccess<T, abi::AccessMode::kWriteRange>;
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

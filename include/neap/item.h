@@ -4,7 +4,8 @@
 #include "neap/abi.h"
 #include "neap/detail/text.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 namespace internal {
 
@@ -94,4 +95,5 @@ class Collection {
   abi::ItemId first_element_;
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

@@ -5,7 +5,8 @@
 
 #include "neap/detail/text.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// Strings and integers joined by '/', such as `{"depth", member, tile}`. Keys are compared bytewise; integers are
 /// padded to 20 digits so that they sort numerically.
@@ -42,4 +43,5 @@ class OutputKey {
   std::string text_;
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

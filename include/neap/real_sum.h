@@ -7,7 +7,8 @@
 
 #include "neap/detail/text.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// A 256-bit two's complement fixed-point number with 128 fraction bits. A term is truncated to a multiple of 2^-128,
 /// and addition is exact. Terms are below 2^63 in magnitude, so 2^64 of them cannot overflow in any order.
@@ -78,4 +79,5 @@ struct RealSum {
   }
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

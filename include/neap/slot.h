@@ -6,7 +6,8 @@
 #include "neap/detail/decoder.h"
 #include "neap/detail/frame_builder.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// A token with no data, which only orders its receiver after its sender.
 struct Done {};
@@ -159,4 +160,5 @@ class Tokens {
   internal::AlignedCopies* copies_;
 };
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

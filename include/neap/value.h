@@ -16,7 +16,8 @@
 #include "neap/detail/decoder.h"
 #include "neap/detail/encoder.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 /// Returns the encoding of `value`, which cannot contain handles.
 template <class T>
@@ -38,4 +39,5 @@ T decode_value(std::string_view bytes) {
   return decode_value<T>(std::as_bytes(std::span(bytes)));
 }
 
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

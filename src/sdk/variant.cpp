@@ -8,7 +8,9 @@ using Initializer = void (*)();
 extern "C" const Initializer neap_initializers_begin[];  // NOLINT
 extern "C" const Initializer neap_initializers_end[];    // NOLINT
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 namespace {
 
 void invoke_main(Context& context, const abi::Invocation& invocation) {
@@ -66,7 +68,9 @@ uint32_t register_microthread(const char* description, MicrothreadFunction funct
   return static_cast<uint32_t>(table.functions.size() - 1);
 }
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap
 
 /// neap_add_module appends the variant's level to this name, and makes every other symbol of the variant local.
 extern "C" const neap::abi::Module* neap_get_variant() {

@@ -10,7 +10,9 @@
 #include "neap/detail/text.h"
 #include "neap/detail/value_traits.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 /// Owns the elements of decoded spans whose encoding was misaligned in memory.
 using AlignedCopies = std::forward_list<std::vector<std::byte>>;
@@ -118,4 +120,6 @@ class Decoder {
   AlignedCopies* copies_;
 };
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

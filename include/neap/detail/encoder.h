@@ -9,7 +9,9 @@
 #include "neap/detail/text.h"
 #include "neap/detail/value_traits.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 /// Source has the elements of the sequence T, so it needs no conversion. A string literal does: it ends with a NUL.
 template <class Source, class T>
@@ -111,4 +113,6 @@ auto pass_encoded(const T& value, const Consumer& consume) {
   }
 }
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

@@ -3,7 +3,9 @@
 
 #include "neap/detail/encoder.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 template <class T>
 concept SingleAccess = requires(const typename T::Target& target) {
@@ -76,4 +78,6 @@ class FrameBuilder {
   SmallBuffer<8 * sizeof(abi::Access)> accesses_;
 };
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

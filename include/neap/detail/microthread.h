@@ -4,7 +4,9 @@
 #include "neap/detail/signature.h"
 #include "neap/detail/task_host.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 using MicrothreadFunction = void (*)(Context&, const abi::Invocation&);
 
@@ -101,4 +103,6 @@ template <auto kFunction, size_t kBoundCount>
 inline const uint32_t kMicrothreadIndex =
     register_microthread(describe_function<kFunction>(), invoke_microthread<kFunction, kBoundCount, Context>);
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

@@ -3,7 +3,8 @@
 
 #include "neap/slot.h"
 
-namespace neap::inline sdk {
+namespace neap {
+inline namespace sdk {
 
 class Context;
 
@@ -111,4 +112,5 @@ class FrameLayout {
 };
 
 }  // namespace internal
-}  // namespace neap::inline sdk
+}  // namespace sdk
+}  // namespace neap

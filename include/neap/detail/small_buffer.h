@@ -6,7 +6,9 @@
 #include <cstring>
 #include <memory>
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 /// Growable bytes that are on the heap only beyond kInlineBytes.
 template <size_t kInlineBytes>
@@ -53,4 +55,6 @@ class SmallBuffer {
   size_t capacity_ = kInlineBytes;
 };
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

@@ -2,7 +2,9 @@
 
 #include "neap/abi.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 /// Unwinds a task that the host has ended. It is not a std::exception, so that programs' handlers let it pass.
 struct TaskEnded {};
@@ -20,4 +22,6 @@ struct TaskHost {
   }
 };
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

@@ -9,7 +9,9 @@
 #include <string_view>
 #include <type_traits>
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 template <class...>
 inline constexpr bool kAlwaysFalse = false;
@@ -56,4 +58,6 @@ inline void check_limit(const char* name, size_t value, size_t limit) {
   }
 }
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

@@ -13,7 +13,9 @@
 
 #include "neap/detail/reflection.h"
 
-namespace neap::inline sdk::internal {
+namespace neap {
+inline namespace sdk {
+namespace internal {
 
 template <class T, template <class...> class Template>
 inline constexpr bool kIsInstance = false;
@@ -90,4 +92,6 @@ struct Owner<std::string_view> {
 template <class T>
 using Owned = typename Owner<T>::Type;
 
-}  // namespace neap::inline sdk::internal
+}  // namespace internal
+}  // namespace sdk
+}  // namespace neap

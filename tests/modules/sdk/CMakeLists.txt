@@ -4,3 +4,8 @@ neap_add_module(sdk_arithmetic SOURCES arithmetic.cpp OPTIONS ${warnings})
 neap_add_module(sdk_complex_product SOURCES complex_product.cpp OPTIONS ${warnings})
 neap_add_module(sdk_variants SOURCES variants.cpp OPTIONS ${warnings})
 neap_add_module(sdk_unequal_variants SOURCES variants.cpp DEFINITIONS UNEQUAL_VARIANTS OPTIONS ${warnings})
+
+add_executable(sdk_native_math native_math.cpp)
+set_target_properties(sdk_native_math PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+neap_use_reproducible_math(sdk_native_math)
+add_test(NAME SdkNativeMath.LinksStatically COMMAND sdk_native_math)

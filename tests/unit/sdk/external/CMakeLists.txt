@@ -17,5 +17,5 @@ foreach(name IN ITEMS arithmetic complex_product variants)
 endforeach()
 neap_add_module(sdk_unequal_variants SOURCES ${sources}/variants.cpp DEFINITIONS UNEQUAL_VARIANTS)
 
-add_executable(native_math native_math.cpp)
+add_executable(native_math ${sources}/native_math.cpp)
 neap_use_reproducible_math(native_math)
