@@ -1,0 +1,269 @@
+#include "client/client_session.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+
+namespace neap {
+namespace {
+
+using client_protocol::Request;
+using Code = ClientError::Code;
+
+/// Half of the site's limit, which also counts calls whose release is still on its way.
+constexpr size_t kMaxOpenCallCount = client_protocol::kMaxOpenCallCount / 2;
+constexpr size_t kMaxOpenBytes = size_t{128} << 20;
+/// The site is asked why a call is stalled during this last part of the call's timeout.
+constexpr Duration kExplanationPeriod = std::chrono::seconds(1);
+constexpr size_t kMaxExplainedCallCount = 64;
+/// How long a status request looks for a member before it settles for a site that is not admitted.
+constexpr Duration kMemberSearchDuration = std::chrono::milliseconds(500);
+
+template <class... Types>
+bool is_catalog_request_of(const Request& request) {
+  const auto* catalog_request = std::get_if<catalog::Request>(&request);
+  return catalog_request != nullptr && (std::holds_alternative<Types>(*catalog_request) || ...);
+}
+
+bool is_mutation(const Request& request) {
+  return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
+         is_catalog_request_of<catalog::PutItem, catalog::DeleteItem, catalog::CreateProgram, catalog::PutInput,
+                               catalog::StartProgram, catalog::CancelProgram, catalog::RemoveProgram>(request);
+}
+
+/// Returns the name and the id of an item write, or null pointers.
+std::pair<const std::string*, catalog::WriteId*> find_write_fields(Request& request) {
+  auto* catalog_request = std::get_if<catalog::Request>(&request);
+  if (auto* put = std::get_if<catalog::PutItem>(catalog_request)) {
+    return {&put->name, &put->write_id};
+  }
+  if (auto* deletion = std::get_if<catalog::DeleteItem>(catalog_request)) {
+    return {&deletion->name, &deletion->write_id};
+  }
+  return {};
+}
+
+}  // namespace
+
+ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOptions& options)
+    : loop_(loop),
+      network_(network),
+      is_discovery_enabled_(options.is_discovery_enabled),
+      selector_(loop, network, options.seed_addresses),
+      tick_timer_(loop),
+      client_id_{loop.generate_random(), loop.generate_random()} {
+  network.set_message_handler(Port::kClient, std::bind_front(&ClientSession::handle_message, this));
+  network.add_disconnect_handler(std::bind_front(&ClientSession::handle_disconnect, this));
+}
+
+void ClientSession::send_request(Request request, Duration timeout, ReplyHandler on_reply) {
+  const CallId id = ++last_call_id_;
+  calls_.emplace(id, PendingCall{std::move(request), std::move(on_reply), loop_.get_time(), timeout});
+  queued_calls_.insert(id);
+  if (!tick_timer_.is_pending()) {
+    tick_timer_.start(SiteSelector::kTickInterval, [this] { handle_tick(); });
+  }
+  if (calls_.size() == 1) {
+    selector_.prepare_for_call();
+  }
+  send_queued_calls();
+}
+
+void ClientSession::fail_calls(Code code, const std::string& reason) {
+  // Reply handlers may add calls, which are not affected.
+  const CallId last_id = last_call_id_;
+  while (!calls_.empty() && calls_.begin()->first <= last_id) {
+    fail_call(calls_.begin()->first, code, reason);
+  }
+}
+
+void ClientSession::handle_message(const Address& sender, const Message& message) {
+  std::visit(Overloaded{[&](const client_protocol::Pong& pong) { handle_pong(sender, pong); },
+                        [&](const client_protocol::Refusal& refusal) { handle_refusal(sender, refusal); },
+                        [&](client_protocol::Answer&& answer) {
+                          if (message.get_byte_count() >= client_protocol::kLargeAnswerBytes) {
+                            send_release(sender, answer.id);
+                          }
+                          handle_answer(sender, std::move(answer));
+                        }},
+             client_protocol::decode_site_message(message));
+}
+
+void ClientSession::handle_pong(const Address& sender, const client_protocol::Pong& pong) {
+  const Address previous_site = selector_.get_selected_address();
+  selector_.handle_pong(sender, pong);
+  if (is_discovery_enabled_) {
+    selector_.add_members(pong.member_addresses);
+  }
+  for (const auto& [id, reason] : pong.stall_reasons) {
+    if (const auto call = calls_.find(id); call != calls_.end()) {
+      call->second.stall_reason =
+          reason.empty() || pong.reason.empty() ? reason : fmt::format("{}; site {} {}", reason, sender, pong.reason);
+    }
+  }
+  if (selector_.get_selected_address() != previous_site) {
+    requeue_open_calls(previous_site);
+  }
+  send_queued_calls();
+}
+
+void ClientSession::handle_answer(const Address& sender, client_protocol::Answer answer) {
+  const auto entry = calls_.find(answer.id);
+  if (entry == calls_.end()) {
+    return;
+  }
+  const PendingCall& call = entry->second;
+  if (sender != selector_.get_selected_address() && !queued_calls_.contains(answer.id)) {
+    send_release(selector_.get_selected_address(), answer.id);
+  }
+  // A removal leaves no record by which the cluster could recognize its repetition.
+  const auto* error = std::get_if<client_protocol::Error>(&answer.reply);
+  if (error != nullptr && error->code == Code::kNotFound && call.unrefused_copy_count > 1 &&
+      is_catalog_request_of<catalog::RemoveProgram>(call.request)) {
+    answer.reply = catalog::Done{};
+  }
+  finish_call(answer.id, std::move(answer.reply));
+  send_queued_calls();
+}
+
+void ClientSession::handle_refusal(const Address& sender, const client_protocol::Refusal& refusal) {
+  const auto entry = calls_.find(refusal.id);
+  if (entry == calls_.end()) {
+    return;
+  }
+  --entry->second.unrefused_copy_count;
+  entry->second.stall_reason = fmt::format("site {} {}", sender, refusal.reason);
+  if (sender == selector_.get_selected_address()) {
+    requeue_call(refusal.id, entry->second);
+  }
+}
+
+void ClientSession::handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail) {
+  if (peer == selector_.get_selected_address()) {
+    requeue_open_calls({});
+  }
+  selector_.handle_disconnect(peer, reason, detail);
+  fail_calls_if_rejected();
+  if (!calls_.empty()) {
+    selector_.prepare_for_call();
+  }
+}
+
+void ClientSession::handle_tick() {
+  fail_calls_if_rejected();
+  if (calls_.empty()) {
+    return;
+  }
+  tick_timer_.start(SiteSelector::kTickInterval, [this] { handle_tick(); });
+  std::vector<CallId> expired_calls;
+  std::vector<CallId> calls_to_explain;
+  for (const auto& [id, call] : calls_) {
+    const Duration remaining = call.timeout - (loop_.get_time() - call.start_time);
+    if (remaining <= Duration::zero()) {
+      expired_calls.push_back(id);
+    } else if (remaining <= kExplanationPeriod && calls_to_explain.size() < kMaxExplainedCallCount) {
+      calls_to_explain.push_back(id);
+    }
+  }
+  for (const CallId id : expired_calls) {
+    const PendingCall& call = calls_.at(id);
+    fail_call(id, Code::kUnavailable,
+              fmt::format("timed out after {:g} s: {}", std::chrono::duration<double>(call.timeout).count(),
+                          call.stall_reason.empty() ? selector_.describe_problem() : call.stall_reason));
+  }
+  selector_.handle_tick(std::move(calls_to_explain));
+  send_queued_calls();
+}
+
+void ClientSession::fail_calls_if_rejected() {
+  if (const std::optional<std::string> rejection = selector_.find_rejection()) {
+    fail_calls(Code::kRejected, *rejection);
+  }
+}
+
+void ClientSession::send_queued_calls() {
+  if (selector_.get_selected_address().empty()) {
+    return;
+  }
+  auto next = queued_calls_.begin();
+  while (next != queued_calls_.end() && calls_.size() - queued_calls_.size() < kMaxOpenCallCount &&
+         open_bytes_ < kMaxOpenBytes) {
+    const CallId id = *next++;
+    PendingCall& call = calls_.at(id);
+    if (!is_sendable(call) || !assign_write_id(call)) {
+      continue;
+    }
+    Message message = encode_client_message(client_protocol::Call{id, call.request});
+    queued_calls_.erase(id);
+    call.open_bytes = message.get_byte_count();
+    open_bytes_ += call.open_bytes;
+    ++call.unrefused_copy_count;
+    call.stall_reason.clear();
+    client_protocol::send_message(network_, selector_.get_selected_address(), std::move(message));
+  }
+}
+
+bool ClientSession::is_sendable(const PendingCall& call) const {
+  if (selector_.get_readiness() != client_protocol::Readiness::kNotAdmitted) {
+    return true;
+  }
+  return !std::holds_alternative<catalog::Request>(call.request) &&
+         (selector_.get_candidate_count() == 1 || loop_.get_time() - call.start_time >= kMemberSearchDuration);
+}
+
+bool ClientSession::assign_write_id(PendingCall& call) {
+  const auto [name, write_id] = find_write_fields(call.request);
+  if (name == nullptr || call.locked_name) {
+    return true;
+  }
+  if (!locked_names_.insert(*name).second) {
+    return false;
+  }
+  call.locked_name = *name;
+  *write_id = {client_id_, ++last_sequence_number_, selector_.get_site_unix_time_ms()};
+  return true;
+}
+
+void ClientSession::requeue_call(CallId id, PendingCall& call) {
+  open_bytes_ -= std::exchange(call.open_bytes, 0);
+  queued_calls_.insert(id);
+}
+
+void ClientSession::requeue_open_calls(const Address& previous_site) {
+  for (auto& [id, call] : calls_) {
+    if (!previous_site.empty() && !queued_calls_.contains(id)) {
+      send_release(previous_site, id);
+    }
+    requeue_call(id, call);
+  }
+}
+
+void ClientSession::send_release(const Address& site, CallId id) {
+  client_protocol::send_message(network_, site, encode_client_message(client_protocol::Release{id}));
+}
+
+void ClientSession::fail_call(CallId id, Code code, const std::string& reason) {
+  if (!queued_calls_.contains(id)) {
+    send_release(selector_.get_selected_address(), id);
+  }
+  const PendingCall& call = calls_.at(id);
+  if (call.unrefused_copy_count > 0 && is_mutation(call.request)) {
+    code = Code::kOutcomeUnknown;
+  }
+  finish_call(id, client_protocol::Error{code, reason});
+}
+
+void ClientSession::finish_call(CallId id, client_protocol::Reply reply) {
+  PendingCall call = std::move(calls_.extract(id).mapped());
+  queued_calls_.erase(id);
+  open_bytes_ -= call.open_bytes;
+  if (call.locked_name) {
+    locked_names_.erase(*call.locked_name);
+  }
+  if (calls_.empty()) {
+    selector_.reset_silence_limit();
+  }
+  call.on_reply(std::move(reply));
+}
+
+}  // namespace neap

@@ -1,0 +1,229 @@
+#include "client/item_operations.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+using Code = ClientError::Code;
+
+constexpr std::string_view kReservedPrefix = ".neap/";
+constexpr size_t kReadAheadChunkCount = 4;
+static_assert(abi::kMaxItemBytes % kItemChunkBytes == 0);
+
+struct Manifest {
+  Uid upload_id;
+  uint64_t byte_count = 0;
+
+  uint64_t get_chunk_count() const { return (byte_count + kItemChunkBytes - 1) / kItemChunkBytes; }
+  std::string get_chunk_name(uint64_t index) const {
+    return fmt::format("{}chunk/{}/{}", kReservedPrefix, format_uid(upload_id), index);
+  }
+};
+
+std::optional<Manifest> parse_manifest(const std::string& metadata) {
+  if (metadata.empty()) {
+    return std::nullopt;
+  }
+  return decode<Manifest>({.header = Buffer::copy_from(metadata)});
+}
+
+void check_item_name(std::string_view name) {
+  check_name_length("item name", name);
+  if (name.starts_with(kReservedPrefix)) {
+    throw ClientError(Code::kInvalid,
+                      fmt::format("item name '{}' has the reserved prefix '{}'", name, kReservedPrefix));
+  }
+}
+
+/// Ignores errors: a chunk that stays behind costs only storage.
+void delete_chunks(RequestChannel& channel, const Manifest& manifest, Duration timeout) {
+  std::vector<ReplyFuture> deletions;
+  for (uint64_t index = 0; index < manifest.get_chunk_count(); ++index) {
+    deletions.push_back(channel.start_timed_request(catalog::DeleteItem{manifest.get_chunk_name(index)}, timeout));
+  }
+  for (ReplyFuture& deletion : deletions) {
+    deletion();
+  }
+}
+
+/// Runs a put or a deletion, and deletes the chunks of the value that it replaced. Returns whether there was a value.
+bool replace_value(RequestChannel& channel, catalog::Request write) {
+  const auto reply = channel.run_request<catalog::WriteReply>(std::move(write));
+  if (const std::optional<Manifest> manifest = parse_manifest(reply.previous_metadata)) {
+    delete_chunks(channel, *manifest, channel.get_default_timeout());
+  }
+  return reply.did_exist;
+}
+
+/// The value consists of `head`, which is a whole number of chunks, then `next_chunk`, then the rest of `source`.
+Manifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_chunk, const ValueSource& source,
+                       const Uid& upload_id) {
+  Manifest manifest{.upload_id = upload_id};
+  UploadPipeline pipeline(channel);
+  const auto upload_chunk = [&](const Buffer& chunk) {
+    pipeline.start_upload(catalog::PutItem{.name = manifest.get_chunk_name(manifest.get_chunk_count()), .value = chunk},
+                          chunk.size());
+    manifest.byte_count += chunk.size();
+  };
+  try {
+    while (manifest.byte_count < head.size()) {
+      upload_chunk(head.get_slice(manifest.byte_count, kItemChunkBytes));
+    }
+    head = {};
+    for (; !next_chunk.empty(); next_chunk = source(kItemChunkBytes)) {
+      upload_chunk(next_chunk);
+    }
+    pipeline.finish_uploads();
+  } catch (...) {
+    delete_chunks(channel, manifest, RequestChannel::kCleanupTimeout);
+    throw;
+  }
+  return manifest;
+}
+
+std::optional<catalog::ItemReply> await_optional_item(ReplyFuture future) {
+  try {
+    return await_result<catalog::ItemReply>(std::move(future));
+  } catch (const ClientError& error) {
+    if (error.get_code() != Code::kNotFound) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
+/// Returns false if a chunk no longer exists.
+bool download_chunks(RequestChannel& channel, const Manifest& manifest, ValueSink& sink) {
+  sink.begin_value(manifest.byte_count);
+  std::deque<ReplyFuture> downloads;
+  for (uint64_t index = 0; index < manifest.get_chunk_count(); ++index) {
+    while (downloads.size() < kReadAheadChunkCount && index + downloads.size() < manifest.get_chunk_count()) {
+      downloads.push_back(channel.start_request(catalog::GetItem{manifest.get_chunk_name(index + downloads.size())}));
+    }
+    const std::optional<catalog::ItemReply> chunk = await_optional_item(std::move(downloads.front()));
+    downloads.pop_front();
+    if (!chunk) {
+      return false;
+    }
+    sink.append_part(chunk->value.as_string_view());
+  }
+  return true;
+}
+
+NamedItemInfo make_item_info(const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
+  const std::optional<Manifest> manifest = parse_manifest(metadata);
+  return {name, manifest ? manifest->byte_count : stored_byte_count};
+}
+
+void append_list_page(RequestChannel& channel, const catalog::ItemList& page, std::vector<NamedItemInfo>& items) {
+  std::vector<std::pair<std::string, ReplyFuture>> lookups;
+  for (const catalog::ItemListEntry& entry : page.entries) {
+    if (entry.name.starts_with(kReservedPrefix)) {
+      continue;
+    }
+    if (entry.is_remote) {
+      lookups.emplace_back(entry.name,
+                           channel.start_request(catalog::GetItem{.name = entry.name, .is_value_omitted = true}));
+    } else {
+      items.push_back(make_item_info(entry.name, entry.byte_count, entry.metadata));
+    }
+  }
+  for (auto& [name, lookup] : lookups) {
+    if (const std::optional<catalog::ItemReply> item = await_optional_item(std::move(lookup))) {
+      items.push_back(make_item_info(name, item->byte_count, item->metadata));
+    }
+  }
+}
+
+struct StringSink final : ValueSink {
+  void begin_value(uint64_t byte_count) override {
+    value.clear();
+    value.reserve(byte_count);
+  }
+  void append_part(std::string_view part) override { value += part; }
+
+  std::string value;
+};
+
+}  // namespace
+
+void put_item(RequestChannel& channel, std::string_view name, const ValueSource& source, const Uid& upload_id) {
+  check_item_name(name);
+  catalog::PutItem put{.name = std::string(name), .value = source(abi::kMaxItemBytes)};
+  if (Buffer next_chunk = put.value.size() == abi::kMaxItemBytes ? source(kItemChunkBytes) : Buffer();
+      !next_chunk.empty()) {
+    const Manifest manifest =
+        upload_chunks(channel, std::exchange(put.value, {}), std::move(next_chunk), source, upload_id);
+    put.metadata = encode(manifest).header.as_string_view();
+  }
+  replace_value(channel, std::move(put));
+}
+
+void put_item(RequestChannel& channel, std::string_view name, std::string_view value, const Uid& upload_id) {
+  const auto read_part = [&value](size_t max_byte_count) {
+    Buffer part = Buffer::copy_from(value.substr(0, max_byte_count));
+    value.remove_prefix(part.size());
+    return part;
+  };
+  put_item(channel, name, read_part, upload_id);
+}
+
+void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
+  check_item_name(name);
+  std::optional<Uid> incomplete_upload_id;
+  std::optional<TimePoint> first_retry_time;
+  while (!first_retry_time || channel.get_time() - *first_retry_time < channel.get_default_timeout()) {
+    const auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{std::string(name)});
+    const std::optional<Manifest> manifest = parse_manifest(item.metadata);
+    if (!manifest) {
+      sink.begin_value(item.value.size());
+      sink.append_part(item.value.as_string_view());
+      return;
+    }
+    if (manifest->upload_id == incomplete_upload_id) {
+      throw ClientError(Code::kUnavailable, fmt::format("a chunk of item '{}' is missing", name));
+    }
+    if (download_chunks(channel, *manifest, sink)) {
+      return;
+    }
+    incomplete_upload_id = manifest->upload_id;
+    first_retry_time = first_retry_time.value_or(channel.get_time());
+  }
+  throw ClientError(Code::kUnavailable, fmt::format("timed out: item '{}' was overwritten during every read", name));
+}
+
+std::string get_item(RequestChannel& channel, std::string_view name) {
+  StringSink sink;
+  get_item(channel, name, sink);
+  return std::move(sink.value);
+}
+
+bool delete_item(RequestChannel& channel, std::string_view name) {
+  check_item_name(name);
+  return replace_value(channel, catalog::DeleteItem{std::string(name)});
+}
+
+std::vector<NamedItemInfo> list_items(RequestChannel& channel) {
+  std::deque<std::pair<ShardId, ReplyFuture>> pages;
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+    pages.emplace_back(shard, channel.start_request(catalog::ListItems{shard}));
+  }
+  std::vector<NamedItemInfo> items;
+  for (; !pages.empty(); pages.pop_front()) {
+    const ShardId shard = pages.front().first;
+    const auto page = await_result<catalog::ItemList>(std::move(pages.front().second));
+    if (page.has_more) {
+      pages.emplace_back(shard, channel.start_request(catalog::ListItems{shard, page.entries.back().name}));
+    }
+    append_list_page(channel, page, items);
+  }
+  std::ranges::sort(items, {}, &NamedItemInfo::name);
+  return items;
+}
+
+}  // namespace neap

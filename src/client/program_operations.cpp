@@ -1,0 +1,227 @@
+#include "client/program_operations.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "worker/inspection/module_inspection.h"
+
+namespace neap {
+namespace {
+
+using Code = ClientError::Code;
+using std::chrono::milliseconds;
+
+constexpr Duration kProgressInterval = milliseconds(250);
+constexpr Duration kLongPollInterval = std::chrono::seconds(5);
+/// The time that the last poll of a wait gets for its answer, beyond the wait's timeout.
+constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
+
+ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
+  static_assert(static_cast<int>(ProgramInfo::State::kCancelled) ==
+                static_cast<int>(catalog::ProgramPhase::kCancelled));
+  return {.id = format_uid(status.program),
+          .name = status.name,
+          .state = static_cast<ProgramInfo::State>(status.phase),
+          .error = status.error,
+          .attempt_number = status.attempt_number,
+          .deadline_unix_ms = status.deadline_unix_ms,
+          .submit_unix_ms = status.submit_unix_ms,
+          .end_unix_ms = status.end_unix_ms,
+          .task_count = status.task_count,
+          .run_time_ns = status.run_time_ns,
+          .completed_units = status.completed_units,
+          .total_units = status.total_units,
+          .shard_count = status.shard_count};
+}
+
+void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
+  if (byte_count > max_byte_count) {
+    throw ClientError(Code::kInvalid,
+                      fmt::format("{} has {} bytes, more than the limit of {}", subject, byte_count, max_byte_count));
+  }
+}
+
+void check_submission(const Submission& submission) {
+  check_size("the program name", submission.name.size(), abi::kMaxNameBytes);
+  size_t argument_bytes = 0;
+  for (const std::string& argument : submission.arguments) {
+    if (argument.find('\0') != std::string::npos) {
+      throw ClientError(Code::kInvalid, "a program argument contains a NUL byte");
+    }
+    argument_bytes += argument.size() + 1;
+  }
+  check_size("the argument list", argument_bytes, catalog::kMaxArgumentBytes);
+  std::set<std::string_view> keys;
+  for (const SubmissionInput& input : submission.inputs) {
+    check_name_length("input key", input.key);
+    if (!keys.insert(input.key).second) {
+      throw ClientError(Code::kInvalid, fmt::format("input key '{}' occurs twice", input.key));
+    }
+  }
+}
+
+catalog::ProgramSpec make_program_spec(const Buffer& module_code, const Submission& submission) {
+  return {.name = submission.name.empty() ? submission.module_path.stem().string() : submission.name,
+          .module_digest = compute_sha256(module_code.as_span()),
+          .arguments = submission.arguments,
+          .is_durable = submission.is_durable,
+          .deadline_unix_ms = submission.deadline ? submission.deadline->time_since_epoch() / milliseconds(1) : 0};
+}
+
+void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
+                   const std::vector<SubmissionInput>& inputs) {
+  UploadPipeline pipeline(channel);
+  pipeline.start_upload(catalog::PutInput{program, "", module_code}, module_code.size());
+  for (const SubmissionInput& input : inputs) {
+    const std::string produced_value = input.produce_value ? input.produce_value() : std::string();
+    const std::string& value = input.produce_value ? produced_value : input.value;
+    check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
+    pipeline.start_upload(catalog::PutInput{program, input.key, Buffer::copy_from(value)}, value.size());
+  }
+  pipeline.finish_uploads();
+}
+
+/// Ignores errors: a program that was never started does not run.
+void discard_submission(RequestChannel& channel, const ProgramUid& program) {
+  const client_protocol::Reply reply =
+      channel.start_timed_request(catalog::CancelProgram{program}, RequestChannel::kCleanupTimeout)();
+  if (!std::holds_alternative<client_protocol::Error>(reply)) {
+    channel.start_timed_request(catalog::RemoveProgram{program}, RequestChannel::kCleanupTimeout)();
+  }
+}
+
+}  // namespace
+
+Buffer read_module_file(const std::filesystem::path& path) {
+  const std::string subject = fmt::format("module {}", path.string());
+  std::error_code error;
+  const size_t byte_count = std::filesystem::file_size(path, error);
+  if (error) {
+    throw ClientError(Code::kInvalid, fmt::format("cannot read {}: {}", subject, error.message()));
+  }
+  check_size(subject, byte_count, abi::kMaxItemBytes);
+  Buffer code = Buffer::allocate(byte_count);
+  std::ifstream file(path, std::ios::binary);
+  if (!file.read(reinterpret_cast<char*>(code.get_mutable_data()), static_cast<std::streamsize>(byte_count))) {
+    throw ClientError(Code::kInvalid,
+                      fmt::format("cannot read {}: {}", subject, std::generic_category().message(errno)));
+  }
+  if (const std::optional<std::string> defect = inspect_module(code.as_span())) {
+    throw ClientError(Code::kInvalid, fmt::format("{}: {}", path.string(), *defect));
+  }
+  return code;
+}
+
+void submit_program(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
+                    const Submission& submission) {
+  check_submission(submission);
+  UploadPipeline creation(channel);
+  creation.start_upload(catalog::CreateProgram{program, make_program_spec(module_code, submission)}, 0);
+  creation.finish_uploads();
+  try {
+    upload_inputs(channel, program, module_code, submission.inputs);
+  } catch (...) {
+    discard_submission(channel, program);
+    throw;
+  }
+  try {
+    channel.run_request<catalog::ProgramStatus>(catalog::StartProgram{program});
+  } catch (const ClientError& error) {
+    throw ClientError(error.get_code(), fmt::format("starting program {}: {}", format_uid(program), error.what()));
+  }
+}
+
+ProgramInfo get_program(RequestChannel& channel, const ProgramUid& program) {
+  return make_program_info(channel.run_request<catalog::ProgramStatus>(catalog::GetProgram{program}));
+}
+
+ProgramInfo wait_for_program(RequestChannel& channel, const ProgramUid& program,
+                             const Client::ProgressHandler& on_progress, std::optional<Duration> timeout) {
+  const TimePoint start_time = channel.get_time();
+  while (true) {
+    Duration poll_duration = on_progress ? kProgressInterval : kLongPollInterval;
+    Duration request_timeout = channel.get_default_timeout();
+    if (timeout) {
+      const Duration remaining = std::max(*timeout - (channel.get_time() - start_time), Duration::zero());
+      poll_duration = std::min(poll_duration, remaining);
+      request_timeout = std::max(remaining, poll_duration + kFinalPollTimeout);
+    } else {
+      poll_duration = std::min(poll_duration, request_timeout / 2);
+    }
+    const catalog::GetProgram poll{program,
+                                   static_cast<uint32_t>(std::chrono::ceil<milliseconds>(poll_duration).count())};
+    ProgramInfo info;
+    try {
+      info =
+          make_program_info(await_result<catalog::ProgramStatus>(channel.start_timed_request(poll, request_timeout)));
+    } catch (const ClientError& error) {
+      // An address at which no site has ever answered is more likely a mistake than an outage.
+      if (timeout || error.get_code() != Code::kUnavailable || !channel.has_reached_site()) {
+        throw;
+      }
+      continue;
+    }
+    if (on_progress) {
+      on_progress(info);
+    }
+    if (info.has_ended()) {
+      return info;
+    }
+    if (timeout && channel.get_time() - start_time >= *timeout) {
+      throw ClientError(Code::kUnavailable, fmt::format("timed out after {:g} s: program {} has not ended",
+                                                        std::chrono::duration<double>(*timeout).count(), info.id));
+    }
+  }
+}
+
+void read_output(RequestChannel& channel, const ProgramUid& program, const Client::OutputHandler& on_output) {
+  ReplyFuture next_page = channel.start_request(catalog::GetOutput{program});
+  while (next_page) {
+    const auto page = await_result<catalog::OutputPage>(std::exchange(next_page, nullptr));
+    if (!page.next_cursor.empty()) {
+      next_page = channel.start_request(catalog::GetOutput{program, page.next_cursor});
+    }
+    for (const catalog::OutputEntry& entry : page.entries) {
+      on_output(entry.key, entry.value.as_string_view());
+    }
+  }
+}
+
+std::vector<ProgramOutput> get_output(RequestChannel& channel, const ProgramUid& program) {
+  std::vector<ProgramOutput> output;
+  read_output(channel, program, [&output](std::string_view key, std::string_view value) {
+    output.push_back({std::string(key), std::string(value)});
+  });
+  return output;
+}
+
+ProgramInfo cancel_program(RequestChannel& channel, const ProgramUid& program) {
+  return make_program_info(channel.run_request<catalog::ProgramStatus>(catalog::CancelProgram{program}));
+}
+
+void remove_program(RequestChannel& channel, const ProgramUid& program) {
+  channel.run_request<catalog::Done>(catalog::RemoveProgram{program});
+}
+
+std::vector<ProgramInfo> list_programs(RequestChannel& channel) {
+  std::vector<ReplyFuture> lists;
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+    lists.push_back(channel.start_request(catalog::ListPrograms{shard}));
+  }
+  std::vector<ProgramInfo> programs;
+  for (ReplyFuture& list : lists) {
+    std::ranges::transform(await_result<catalog::ProgramList>(std::move(list)).programs, std::back_inserter(programs),
+                           make_program_info);
+  }
+  std::ranges::sort(programs, {}, [](const ProgramInfo& info) { return std::tie(info.submit_unix_ms, info.id); });
+  return programs;
+}
+
+std::vector<std::string> explain_program(RequestChannel& channel, const ProgramUid& program) {
+  return channel.run_request<catalog::Explanation>(catalog::ExplainProgram{program}).lines;
+}
+
+}  // namespace neap

@@ -1,0 +1,54 @@
+#include "client/request_channel.h"
+
+#include <fmt/format.h>
+
+namespace neap {
+namespace {
+
+constexpr size_t kMaxUploadCount = 64;
+constexpr size_t kMaxUploadBytes = size_t{64} << 20;
+
+}  // namespace
+
+client_protocol::Reply await_success(ReplyFuture future) {
+  client_protocol::Reply reply = future();
+  if (const auto* error = std::get_if<client_protocol::Error>(&reply)) {
+    const bool is_unknown = error->code == ClientError::Code::kOutcomeUnknown;
+    throw ClientError(error->code, (is_unknown ? "the outcome is unknown: " : "") + error->message);
+  }
+  return reply;
+}
+
+void UploadPipeline::start_upload(catalog::Request request, size_t byte_count) {
+  while (!uploads_.empty() && (uploads_.size() == kMaxUploadCount || in_flight_bytes_ + byte_count > kMaxUploadBytes)) {
+    finish_oldest_upload();
+  }
+  uploads_.emplace_back(channel_.start_request(std::move(request)), byte_count);
+  in_flight_bytes_ += byte_count;
+}
+
+void UploadPipeline::finish_uploads() {
+  while (!uploads_.empty()) {
+    finish_oldest_upload();
+  }
+}
+
+void UploadPipeline::finish_oldest_upload() {
+  auto [future, byte_count] = std::move(uploads_.front());
+  uploads_.pop_front();
+  in_flight_bytes_ -= byte_count;
+  const client_protocol::Reply reply = future();
+  if (const auto* error = std::get_if<client_protocol::Error>(&reply)) {
+    const bool is_unknown = error->code == ClientError::Code::kOutcomeUnknown;
+    throw ClientError(is_unknown ? ClientError::Code::kUnavailable : error->code, error->message);
+  }
+}
+
+void check_name_length(std::string_view role, std::string_view name) {
+  if (name.empty() || name.size() > abi::kMaxNameBytes) {
+    throw ClientError(ClientError::Code::kInvalid,
+                      fmt::format("{} has {} bytes, expected 1 to {}", role, name.size(), abi::kMaxNameBytes));
+  }
+}
+
+}  // namespace neap

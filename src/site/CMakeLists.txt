@@ -1,0 +1,2 @@
+neap_add_layer(site USES neap_client neap_dataflow neap_membership neap_replication)
+add_subdirectory(daemon)

@@ -1,0 +1,210 @@
+#include "site/client_service.h"
+
+#include "base/overloaded.h"
+
+namespace neap {
+namespace {
+
+using client_protocol::Readiness;
+using client_protocol::Reply;
+
+constexpr size_t kMaxUnreleasedBytes = size_t{128} << 20;
+constexpr size_t kMemberSampleCount = 16;
+
+/// Site ids are random, so the active sites that follow `seed` are a random sample, and a stable one.
+std::vector<Address> sample_members(const View& view, uint64_t seed) {
+  std::vector<Address> addresses;
+  auto site = view.sites.lower_bound(seed);
+  for (size_t step = 0; step < view.sites.size() && addresses.size() < kMemberSampleCount; ++step, ++site) {
+    if (site == view.sites.end()) {
+      site = view.sites.begin();
+    }
+    if (site->second.state == SiteState::kActive) {
+      addresses.push_back(site->second.address);
+    }
+  }
+  return addresses;
+}
+
+Reply convert_reply(catalog::Reply reply) {
+  const auto* failure = std::get_if<catalog::Failure>(&reply);
+  if (failure == nullptr) {
+    return reply;
+  }
+  switch (failure->code) {
+    case catalog::Failure::Code::kNotFound:
+      return client_protocol::Error{ClientError::Code::kNotFound, failure->message};
+    case catalog::Failure::Code::kInvalidRequest:
+      return client_protocol::Error{ClientError::Code::kInvalid, failure->message};
+    case catalog::Failure::Code::kOutcomeUnknown:
+      break;
+  }
+  return client_protocol::Error{ClientError::Code::kOutcomeUnknown, failure->message};
+}
+
+}  // namespace
+
+ClientService::ClientService(Platform& platform, Membership& membership, Engine& engine, StatusService& status_service,
+                             SiteLifeCycle& life_cycle)
+    : platform_(platform),
+      membership_(membership),
+      engine_(engine),
+      status_service_(status_service),
+      life_cycle_(life_cycle) {
+  platform.network.set_message_handler(Port::kClient, std::bind_front(&ClientService::handle_message, this));
+  platform.network.add_disconnect_handler(
+      [this](const Address& peer, DisconnectReason, const std::string&) { handle_disconnect(peer); });
+}
+
+size_t ClientService::get_open_call_count() const {
+  size_t call_count = 0;
+  for (const auto& [client, connection] : connections_) {
+    call_count += connection.calls.size();
+  }
+  return call_count;
+}
+
+void ClientService::handle_message(const Address& client, const Message& message) {
+  std::visit(Overloaded{[&](const client_protocol::Ping& ping) { handle_ping(client, ping); },
+                        [&](client_protocol::Call&& call) { handle_call(client, std::move(call)); },
+                        [&](const client_protocol::Release& release) { handle_release(client, release.id); }},
+             client_protocol::decode_client_message(message));
+}
+
+void ClientService::handle_ping(const Address& client, const client_protocol::Ping& ping) {
+  client_protocol::Pong pong{.readiness = Readiness::kDegraded,
+                             .unix_time_ms = platform_.loop.get_unix_time_ms(),
+                             .member_addresses = sample_members(membership_.get_view(), ping.member_sample_seed)};
+  if (!life_cycle_.is_member()) {
+    pong.readiness = Readiness::kNotAdmitted;
+    pong.reason = describe_join();
+  } else if (life_cycle_.is_leaving()) {
+    pong.reason = "is leaving";
+  } else if (status_service_.get_quorum_monitor().check_isolation()) {
+    pong.reason = "cannot reach a quorum of voters";
+  } else {
+    pong.readiness = Readiness::kReady;
+  }
+  for (const CallId id : ping.calls_to_explain) {
+    if (const OpenCall* call = find_call(client, id); call != nullptr && call->engine_request) {
+      pong.stall_reasons[id] = engine_.explain_request(*call->engine_request);
+    }
+  }
+  send_to_client(client, std::move(pong));
+}
+
+void ClientService::handle_call(const Address& client, client_protocol::Call call) {
+  const CallId id = call.id;
+  Connection& connection = connections_[client];
+  if (connection.calls.contains(id)) {
+    return;
+  }
+  if (connection.calls.size() >= client_protocol::kMaxOpenCallCount) {
+    send_to_client(client, client_protocol::Refusal{id, "has too many open requests from this client"});
+    return;
+  }
+  if (std::holds_alternative<catalog::Request>(call.request) && !life_cycle_.is_member()) {
+    send_to_client(client, client_protocol::Refusal{id, describe_join()});
+    return;
+  }
+  platform_.reach_fault_point("site.call_accepted");
+  OpenCall& open_call = connection.calls[id];
+  const auto submit_to_engine = [&](catalog::Request& request) {
+    open_call.engine_request = engine_.submit_request(std::move(request), [this, client, id](catalog::Reply reply) {
+      answer_call(client, id, convert_reply(std::move(reply)));
+    });
+  };
+  const auto request_status = [&](client_protocol::GetStatus) {
+    open_call.status_request = status_service_.request_status(
+        [this, client, id](const ClusterStatus& status) { answer_call(client, id, status); });
+  };
+  const auto request_leave = [&](const client_protocol::LeaveCluster& request) {
+    answer_call(client, id, leave_cluster(request));
+  };
+  std::visit(Overloaded{submit_to_engine, request_status, request_leave}, call.request);
+}
+
+void ClientService::handle_release(const Address& client, CallId id) {
+  const OpenCall* call = find_call(client, id);
+  if (call == nullptr) {
+    return;
+  }
+  cancel_work(*call);
+  Connection& connection = connections_.at(client);
+  connection.unreleased_bytes -= call->unreleased_bytes;
+  connection.unsent_answers.erase(id);
+  connection.calls.erase(id);
+  send_large_answers(client, connection);
+}
+
+void ClientService::handle_disconnect(const Address& client) {
+  if (const auto connection = connections_.extract(client)) {
+    for (const auto& [id, call] : connection.mapped().calls) {
+      cancel_work(call);
+    }
+  }
+}
+
+std::string ClientService::describe_join() const {
+  const std::string wait = life_cycle_.describe_wait();
+  return wait.empty() ? "is not a member of the cluster" : "is not a member of the cluster: " + wait;
+}
+
+Reply ClientService::leave_cluster(const client_protocol::LeaveCluster& request) {
+  const Address& local_address = platform_.network.get_local_address();
+  if (request.address != local_address) {
+    return client_protocol::Error{
+        ClientError::Code::kInvalid,
+        fmt::format("address {} leads to the site that advertises {}", request.address, local_address)};
+  }
+  life_cycle_.begin_leave();
+  return catalog::Done{};
+}
+
+ClientService::OpenCall* ClientService::find_call(const Address& client, CallId id) {
+  const auto connection = connections_.find(client);
+  if (connection == connections_.end()) {
+    return nullptr;
+  }
+  const auto call = connection->second.calls.find(id);
+  return call == connection->second.calls.end() ? nullptr : &call->second;
+}
+
+void ClientService::cancel_work(const OpenCall& call) {
+  if (call.engine_request) {
+    engine_.cancel_request(*call.engine_request);
+  }
+  if (call.status_request) {
+    status_service_.cancel_request(*call.status_request);
+  }
+}
+
+void ClientService::answer_call(const Address& client, CallId id, Reply reply) {
+  platform_.reach_fault_point("site.call_answered");
+  Connection& connection = connections_.at(client);
+  Message answer = encode_site_message(client_protocol::Answer{id, std::move(reply)});
+  if (answer.get_byte_count() < client_protocol::kLargeAnswerBytes) {
+    connection.calls.erase(id);
+    client_protocol::send_message(platform_.network, client, std::move(answer));
+    return;
+  }
+  connection.calls.at(id) = {};
+  connection.unsent_answers.emplace(id, std::move(answer));
+  send_large_answers(client, connection);
+}
+
+void ClientService::send_large_answers(const Address& client, Connection& connection) {
+  while (!connection.unsent_answers.empty() && connection.unreleased_bytes < kMaxUnreleasedBytes) {
+    const auto answer = connection.unsent_answers.extract(connection.unsent_answers.begin());
+    const size_t byte_count = answer.mapped().get_byte_count();
+    connection.calls.at(answer.key()).unreleased_bytes = byte_count;
+    connection.unreleased_bytes += byte_count;
+    client_protocol::send_message(platform_.network, client, std::move(answer.mapped()));
+  }
+}
+
+void ClientService::send_to_client(const Address& client, const client_protocol::SiteMessage& message) {
+  client_protocol::send_message(platform_.network, client, encode_site_message(message));
+}
+
+}  // namespace neap

@@ -1,0 +1,153 @@
+#include "site/cluster_status.h"
+
+#include <algorithm>
+
+#include "replication/shard_health.h"
+
+namespace neap {
+namespace {
+
+std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
+  const EngineCounters& engine = report.engine;
+  const ReplicationCounters& replication = report.replication;
+  return {{"committed_frame_count", engine.committed_frame_count},
+          {"run_time_ns", engine.run_time_ns},
+          {"stolen_frame_count", engine.stolen_frame_count},
+          {"migrated_item_count", engine.migrated_item_count},
+          {"copied_item_count", engine.copied_item_count},
+          {"invalidation_count", engine.invalidation_count},
+          {"program_count", engine.program_count},
+          {"frame_count", engine.frame_count},
+          {"running_task_count", engine.running_task_count},
+          {"private_item_count", engine.private_item_count},
+          {"primary_count", replication.primary_count},
+          {"replica_count", replication.replica_count},
+          {"held_bytes", replication.held_bytes},
+          {"saved_batch_count", replication.saved_batch_count},
+          {"sent_batch_bytes", replication.sent_batch_bytes},
+          {"sent_catch_up_bytes", replication.sent_catch_up_bytes},
+          {"sent_message_count", replication.sent_message_count},
+          {"delivered_message_count", replication.delivered_message_count},
+          {"retransmission_count", replication.retransmission_count},
+          {"promotion_count", replication.promotion_count},
+          {"catch_up_count", replication.catch_up_count}};
+}
+
+bool has_process_reported(const ProcessId& process, const SiteReports& reports) {
+  const auto report = reports.find(process.site);
+  return report != reports.end() && report->second.process == process;
+}
+
+SiteStatus::State get_site_state(const SiteInfo& site, const StatusEvidence& evidence) {
+  using State = SiteStatus::State;
+  const bool has_reported = has_process_reported(site.process, evidence.reports);
+  if (!has_reported && evidence.reports.contains(site.process.site)) {
+    return State::kJoining;
+  }
+  if (site.state == SiteState::kOffline) {
+    return State::kOffline;
+  }
+  // Without a quorum, no view can record a failure.
+  if (site.state == SiteState::kSuspect || (!has_reported && !evidence.has_quorum)) {
+    return State::kSuspect;
+  }
+  return site.state == SiteState::kLeaving ? State::kLeaving : State::kActive;
+}
+
+std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evidence) {
+  std::map<SiteId, uint32_t> primary_counts;
+  std::map<SiteId, uint32_t> backup_counts;
+  for (const auto& [shard, config] : view.shards) {
+    ++primary_counts[config.primary.site];
+    ++backup_counts[config.backup.site];
+  }
+  // A machine that lost its disk is a new site at the address of an old one.
+  std::map<Address, const SiteInfo*> newest_sites;
+  for (const auto& [id, site] : view.sites) {
+    const SiteInfo*& newest = newest_sites[site.address];
+    if (newest == nullptr || site.join_view_number > newest->join_view_number) {
+      newest = &site;
+    }
+  }
+  if (!view.sites.contains(evidence.local_process.site)) {
+    newest_sites[evidence.local_address] = nullptr;
+  }
+  std::vector<SiteStatus> sites;
+  for (const auto& [address, site] : newest_sites) {
+    if (site == nullptr) {
+      sites.push_back({.address = address, .state = SiteStatus::State::kJoining});
+      continue;
+    }
+    const SiteId id = site->process.site;
+    sites.push_back({.address = address,
+                     .state = get_site_state(*site, evidence),
+                     .zone = site->zone,
+                     .is_always_on = site->is_always_on,
+                     .is_voter = std::ranges::count(view.voters, id) > 0,
+                     .worker_count = site->worker_count,
+                     .primary_shard_count = primary_counts[id],
+                     .backup_shard_count = backup_counts[id]});
+    if (has_process_reported(site->process, evidence.reports)) {
+      sites.back().counters = name_counters(evidence.reports.at(id));
+    }
+  }
+  return sites;
+}
+
+View suspect_silent_processes(View view, const SiteReports& reports) {
+  for (auto& [id, site] : view.sites) {
+    if (!has_process_reported(site.process, reports)) {
+      site.state = SiteState::kSuspect;
+    }
+  }
+  return view;
+}
+
+/// Sets the shard counts and the awaited addresses of `status`.
+void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStatus& status) {
+  const auto is_live = [&view](const auto& site) { return is_process_live(view, site.second.process); };
+  const bool can_replace_replicas = evidence.has_quorum && std::ranges::count_if(view.sites, is_live) >= 2;
+  std::set<SiteId> awaited_sites;
+  if (!evidence.has_quorum) {
+    awaited_sites.insert(view.voters.begin(), view.voters.end());
+  }
+  for (const auto& [shard, config] : view.shards) {
+    const ShardHealth health = get_shard_health(view, config);
+    status.under_replicated_shard_count += health.is_under_replicated ? 1 : 0;
+    if (health.is_unavailable || (health.is_under_replicated && !can_replace_replicas)) {
+      ++status.unavailable_shard_count;
+      awaited_sites.insert(health.awaited_sites.begin(), health.awaited_sites.end());
+    }
+  }
+  // The catalog shards exist even if this site has no view that lists them.
+  status.shard_count = std::max<uint32_t>(view.shards.size(), kCatalogShardCount);
+  // No shard can fail over once the quorum is gone, so all are at risk if one more death would end it.
+  if (!evidence.has_quorum || !has_spare_voter(view)) {
+    status.under_replicated_shard_count = status.shard_count;
+  }
+  std::set<Address> awaited_addresses;
+  for (const SiteId site : awaited_sites) {
+    if (view.sites.contains(site) && !evidence.reports.contains(site)) {
+      awaited_addresses.insert(view.sites.at(site).address);
+    }
+  }
+  status.awaited_addresses.assign(awaited_addresses.begin(), awaited_addresses.end());
+}
+
+}  // namespace
+
+bool has_spare_voter(const View& view) {
+  const auto is_live = [&view](SiteId site) { return find_live_process(view, site).has_value(); };
+  return std::ranges::count_if(view.voters, is_live) > std::ssize(view.voters) / 2 + 1;
+}
+
+ClusterStatus build_cluster_status(const View& view, const StatusEvidence& evidence) {
+  ClusterStatus status{.cluster_id = format_uid(view.cluster_id),
+                       .view_number = view.number,
+                       .has_quorum = evidence.has_quorum,
+                       .sites = list_sites(view, evidence)};
+  assess_shards(suspect_silent_processes(view, evidence.reports), evidence, status);
+  return status;
+}
+
+}  // namespace neap

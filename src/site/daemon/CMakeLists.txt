@@ -1,0 +1,1 @@
+neap_add_layer(daemon PRIVATE_USES neap_site neap_platform_real neap_worker_pool)

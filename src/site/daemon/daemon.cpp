@@ -1,0 +1,115 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "daemon/core_count.h"
+#include "platform/real/disk_storage.h"
+#include "platform/real/tcp_socket.h"
+#include "platform/real/tls_network.h"
+#include "site/site.h"
+#include "worker/pool/worker_pool.h"
+
+namespace neap {
+namespace {
+
+bool is_absent_or_empty(const std::filesystem::path& directory) {
+  return !std::filesystem::exists(directory) ||
+         (std::filesystem::is_directory(directory) && std::filesystem::is_empty(directory));
+}
+
+spdlog::logger create_logger(const std::string& level_name) {
+  const spdlog::level::level_enum level = spdlog::level::from_str(level_name);
+  if (level == spdlog::level::off && level_name != "off") {
+    throw std::runtime_error(
+        fmt::format("unknown log level '{}': expected trace, debug, info, warn, error or off", level_name));
+  }
+  spdlog::logger logger("site", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger.set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
+  logger.set_level(level);
+  return logger;
+}
+
+/// The usual soft limit of 1,024 is less than the connections of a join storm.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+void require_way_to_join(const DaemonOptions& options, bool is_new_site) {
+  if (is_new_site && options.join_addresses.empty()) {
+    throw std::runtime_error(
+        fmt::format("data directory {} belongs to no cluster: pass --join, or create a cluster with 'neap init'",
+                    options.data_directory.string()));
+  }
+}
+
+}  // namespace
+
+void initialize_cluster(const std::filesystem::path& data_directory, const std::filesystem::path& key_file) {
+  if (std::filesystem::exists(key_file)) {
+    throw std::runtime_error(fmt::format("key file {} already exists", key_file.string()));
+  }
+  if (!is_absent_or_empty(data_directory)) {
+    throw std::runtime_error(fmt::format("data directory {} already exists and is not empty", data_directory.string()));
+  }
+  // The key file may be in the data directory, or beside it in a new parent directory.
+  std::filesystem::create_directories(std::filesystem::absolute(key_file).parent_path());
+  create_key_file(key_file);
+  try {
+    RealEventLoop loop;
+    const std::unique_ptr<Storage> storage = open_disk_storage(loop, data_directory);
+    initialize_cluster(*storage, {loop.generate_random(), loop.generate_random()}, [&loop] { loop.stop_loop(); });
+    loop.run_loop();
+  } catch (...) {
+    std::filesystem::remove(key_file);
+    throw;
+  }
+}
+
+void run_site(const DaemonOptions& options) {
+  RealEventLoop loop;
+  // Installed first, so that a signal during a slow start-up is a graceful leave too.
+  std::function<void(int)> handle_signal;
+  const RealEventLoop::Watch signal_watch =
+      loop.watch_signals({SIGTERM, SIGINT}, [&handle_signal](int signal_number) { handle_signal(signal_number); });
+  // A closed log pipe must not end the site.
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+
+  spdlog::logger logger = create_logger(options.log_level);
+  const ClusterKey key = load_key_file(options.key_file);
+  for (const Address& address : options.join_addresses) {
+    parse_address(address);  // Throws if it is malformed.
+  }
+  require_way_to_join(options, is_absent_or_empty(options.data_directory));
+  const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
+  const std::unique_ptr<Executor> executor = create_worker_pool(loop, {.worker_count = worker_count});
+  const std::unique_ptr<Network> network = create_tls_network(loop, logger,
+                                                              {.key = key,
+                                                               .listen_address = options.listen_address,
+                                                               .advertised_address = options.advertise_address,
+                                                               .link_rtt_ms = options.link_rtt_ms,
+                                                               .link_mbit = options.link_mbit});
+  const std::unique_ptr<Storage> storage = open_disk_storage(loop, options.data_directory);
+  require_way_to_join(options, !has_site_state(*storage));
+
+  Platform platform{loop, *network, *storage, logger};
+  Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
+            [&loop] { loop.stop_loop(); });
+  handle_signal = [&site](int signal_number) {
+    if (signal_number == SIGINT && site.is_leaving()) {
+      site.close_replicas();
+    }
+    site.begin_leave();
+  };
+  logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
+  loop.run_loop();
+}
+
+}  // namespace neap

@@ -1,0 +1,88 @@
+#include "site/site.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kLeavePollInterval = std::chrono::milliseconds(50);
+/// Lets the last messages, such as the answer to a leave request, reach the socket before the process exits.
+constexpr Duration kExitDelay = std::chrono::milliseconds(20);
+constexpr Duration kWaitLogInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Callback on_exit)
+    : platform_(platform),
+      on_exit_(std::move(on_exit)),
+      membership_service_(platform, std::move(options)),
+      engine_(
+          create_engine(platform, membership_service_.get_membership(), membership_service_.get_messenger(), executor)),
+      replica_manager_(platform, membership_service_.get_membership(), membership_service_.get_messenger(), *engine_),
+      status_service_(platform.loop, membership_service_.get_membership(), membership_service_.get_messenger(),
+                      platform.network.get_local_address(), [this] { return get_report(); }),
+      client_service_(platform, membership_service_.get_membership(), *engine_, status_service_, *this),
+      leave_timer_(platform.loop),
+      wait_log_timer_(platform.loop) {
+  schedule_wait_log();
+}
+
+void Site::begin_leave() {
+  if (phase_ != Phase::kRunning) {
+    return;
+  }
+  phase_ = Phase::kHandingOver;
+  platform_.logger.info("leaving the cluster");
+  platform_.reach_fault_point("site.leave_begun");
+  engine_->stop_workers();
+  leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });
+  schedule_wait_log();
+  membership_service_.begin_leave([this] { finish_leave("left the cluster"); });
+}
+
+void Site::close_replicas() {
+  if (phase_ != Phase::kHandingOver) {
+    return;
+  }
+  phase_ = Phase::kClosing;
+  leave_timer_.cancel();
+  platform_.reach_fault_point("site.replicas_closing");
+  replica_manager_.close([this] {
+    platform_.reach_fault_point("site.replicas_closed");
+    if (phase_ == Phase::kClosing) {
+      membership_service_.exit_as_offline([this] { finish_leave("saved all replicas; exiting as an offline member"); });
+    }
+  });
+}
+
+SiteReport Site::get_report() {
+  return {membership_service_.get_membership().get_local_process(), engine_->get_counters(),
+          replica_manager_.get_counters()};
+}
+
+void Site::poll_leave() {
+  if (membership_service_.is_leave_blocked()) {
+    close_replicas();
+  } else {
+    leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });
+  }
+}
+
+void Site::finish_leave(std::string_view outcome) {
+  if (std::exchange(phase_, Phase::kFinished) != Phase::kFinished) {
+    platform_.logger.info(outcome);
+    leave_timer_.start(kExitDelay, std::move(on_exit_));
+  }
+}
+
+void Site::schedule_wait_log() {
+  wait_log_timer_.start(kWaitLogInterval, [this] {
+    if (is_member() && !is_leaving()) {
+      return;
+    }
+    if (const std::string wait = describe_wait(); !wait.empty()) {
+      platform_.logger.warn(wait);
+    }
+    schedule_wait_log();
+  });
+}
+
+}  // namespace neap

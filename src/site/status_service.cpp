@@ -1,0 +1,62 @@
+#include "site/status_service.h"
+
+#include <algorithm>
+
+#include "replication/shard_health.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kReportTimeout = std::chrono::milliseconds(600);
+
+}  // namespace
+
+StatusService::StatusService(EventLoop& loop, Membership& membership, Messenger& messenger, Address local_address,
+                             ReportCollector::ReportSource get_local_report)
+    : membership_(membership),
+      local_address_(std::move(local_address)),
+      quorum_monitor_(loop, membership),
+      collector_(loop, messenger, std::move(get_local_report)) {}
+
+StatusService::RequestId StatusService::request_status(StatusHandler on_status) {
+  handlers_.emplace(++last_request_, std::move(on_status));
+  if (!last_request_of_round_) {
+    start_round();
+  }
+  return last_request_;
+}
+
+void StatusService::start_round() {
+  last_request_of_round_ = last_request_;
+  quorum_monitor_.confirm_view([this](bool has_quorum) { collect_reports(has_quorum); });
+}
+
+void StatusService::collect_reports(bool has_quorum) {
+  const View& view = membership_.get_view();
+  std::vector<SiteId> sites;
+  for (const auto& [id, site] : view.sites) {
+    // Without a quorum, a site that has returned is still offline or suspect in the view.
+    if (id != membership_.get_local_process().site && (!has_quorum || find_live_process(view, id))) {
+      sites.push_back(id);
+    }
+  }
+  // The voters' reports matter most, so they must not depend on a site above them in the tree.
+  std::stable_partition(sites.begin(), sites.end(),
+                        [&view](SiteId site) { return std::ranges::count(view.voters, site) > 0; });
+  collector_.collect_reports(sites, kReportTimeout, [this, has_quorum](SiteReports reports) {
+    finish_round(build_cluster_status(
+        membership_.get_view(), {membership_.get_local_process(), local_address_, has_quorum, std::move(reports)}));
+  });
+}
+
+void StatusService::finish_round(const ClusterStatus& status) {
+  while (!handlers_.empty() && handlers_.begin()->first <= *last_request_of_round_) {
+    handlers_.extract(handlers_.begin()).mapped()(status);
+  }
+  last_request_of_round_.reset();
+  if (!handlers_.empty()) {
+    start_round();
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,3 @@
+neap_add_test(client_simulation_test USES neap_simulation_support)
+add_dependencies(client_simulation_test fibonacci)
+target_compile_definitions(client_simulation_test PRIVATE FIBONACCI_MODULE="$<TARGET_FILE:fibonacci>")
