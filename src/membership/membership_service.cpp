@@ -28,11 +28,12 @@ ViewChange list_all_entries(const View& view) {
   return change;
 }
 
-std::string describe_voters(const View& view) {
+std::string describe_voters(const ViewReplica& replica) {
   std::vector<Address> addresses;
-  addresses.reserve(view.voters.size());
-  for (const SiteId voter : view.voters) {
-    addresses.push_back(view.sites.at(voter).address);
+  for (const SiteId voter : replica.get_raft().get_state().log.get_voters()) {
+    if (const SiteInfo* info = replica.get_view().find_site(voter)) {
+      addresses.push_back(info->address);
+    }
   }
   return fmt::format("a quorum of the voters, last known at {}", fmt::join(addresses, ", "));
 }
@@ -77,6 +78,7 @@ class MembershipService::Components final : public Membership {
   void propose_change(ShardProposal proposal) override { sender_.propose_change(proposal); }
   void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
 
+  const View& get_last_known_view() const { return view_; }
   Messenger& get_messenger() { return messenger_; }
   SiteDeparture& get_departure() { return departure_; }
 
@@ -86,7 +88,7 @@ class MembershipService::Components final : public Membership {
     }
     if (departure_.is_departing()) {
       if (departure_.lacks_quorum()) {
-        return fmt::format("the leave waits for {}", describe_voters(view_));
+        return fmt::format("the leave waits for {}", describe_voters(replica_));
       }
       return fmt::format("the leave waits for {} shard replicas to move{}", departure_.count_replicas(),
                          departure_.lacks_successors() ? ", which needs two other active sites" : "");
@@ -97,7 +99,7 @@ class MembershipService::Components final : public Membership {
     if (view_.sites.size() >= kMaxSiteCount && !view_.sites.contains(get_local_process().site)) {
       return fmt::format("the join is refused: the cluster has the maximum of {} sites", kMaxSiteCount);
     }
-    return fmt::format("the join waits for {}", describe_voters(view_));
+    return fmt::format("the join waits for {}", describe_voters(replica_));
   }
 
  private:
@@ -255,6 +257,8 @@ Messenger& MembershipService::get_messenger() { return components_->get_messenge
 bool MembershipService::is_member() const {
   return components_->get_view().has_process(components_->get_local_process());
 }
+
+const View& MembershipService::get_last_known_view() const { return components_->get_last_known_view(); }
 
 void MembershipService::begin_leave(Callback on_left) { components_->get_departure().begin_leave(std::move(on_left)); }
 

@@ -45,13 +45,16 @@ class MembershipService {
 
   /// Returns whether the local view holds this incarnation.
   bool is_member() const;
+  /// For diagnostics: like Membership::get_view(), but before the join it is the stored view, which may be very old.
+  const View& get_last_known_view() const;
 
   /// Starts a graceful leave; call it at most once. `on_left` runs when the site holds no replica and the view has
   /// removed it (or lists it as offline, if its vote is still needed), and at once if it never joined a cluster.
   void begin_leave(Callback on_left);
 
   /// Returns whether the leave cannot complete now: there are too few active sites to take over this site's replicas,
-  /// or the voters have not answered for several seconds. Poll it: it can change without a new view.
+  /// one of them waits for an absent site, or the voters have not answered for several seconds. Poll it: it can change
+  /// without a new view.
   bool is_leave_blocked() const;
 
   /// Asks the voters to list this site as kOffline, so that its replicas are awaited. Call it once they are saved to

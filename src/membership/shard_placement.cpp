@@ -43,6 +43,11 @@ std::vector<Candidate> list_candidates(const View& view) {
 
 size_t get_primary_count(const Candidate& candidate) { return candidate.primaries.size(); }
 
+bool is_movable(const View& view, const ShardConfig& config) {
+  return config.epoch == 0 || (!config.is_primary_abandoned && view.is_site_live(config.primary.site)) ||
+         (!config.is_backup_abandoned && view.is_site_live(config.backup.site));
+}
+
 /// Places the shards of one kind.
 class KindPlanner {
  public:
@@ -89,8 +94,7 @@ class KindPlanner {
       if (config.kind != kind_) {
         continue;
       }
-      if (!candidates_.empty() &&
-          (config.epoch == 0 || draft_.is_site_live(config.primary.site) || draft_.is_site_live(config.backup.site))) {
+      if (!candidates_.empty() && is_movable(draft_, config)) {
         shards_.push_back(&config);
       } else {
         config.target_primary = kNoSite;

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kQuorumCheckInterval = std::chrono::seconds(1);
 /// Long enough for the election that follows the silent death of a leader.
 constexpr uint32_t kMaxUnansweredChecks = 6;
+/// A replica that can resume alone has done so after this many checks.
+constexpr uint32_t kResumeCheckCount = 2;
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
 
 }  // namespace
@@ -43,6 +45,17 @@ bool SiteDeparture::lacks_successors() const {
   return successor_count < 2 && count_replicas() > 0;
 }
 
+bool SiteDeparture::awaits_absent_replica() const {
+  const ProcessId& process = replica_.get_process();
+  const auto is_stalled = [&](const ProcessId& replica, const ProcessId& partner) {
+    return replica.site == process.site && replica != process && !view_.is_site_live(partner.site);
+  };
+  return check_count_ >= kResumeCheckCount && std::ranges::any_of(view_.shards, [&](const auto& entry) {
+           return is_stalled(entry.second.primary, entry.second.backup) ||
+                  is_stalled(entry.second.backup, entry.second.primary);
+         });
+}
+
 size_t SiteDeparture::count_replicas() const {
   const SiteId site = replica_.get_process().site;
   return static_cast<size_t>(std::ranges::count_if(view_.shards, [site](const auto& entry) {
@@ -75,6 +88,7 @@ void SiteDeparture::check_release() {
 }
 
 void SiteDeparture::check_quorum() {
+  ++check_count_;
   if (++unanswered_check_count_ > 1 && !std::exchange(is_read_pending_, true)) {
     sender_.synchronize_view([this] {
       is_read_pending_ = false;

@@ -17,13 +17,17 @@ class SiteDeparture {
   /// See MembershipService for these three.
   void begin_leave(Callback on_left);
   void exit_as_offline(Callback on_finished);
-  bool is_leave_blocked() const { return is_departing() && (lacks_quorum() || lacks_successors()); }
+  bool is_leave_blocked() const {
+    return is_departing() && (lacks_quorum() || lacks_successors() || awaits_absent_replica());
+  }
 
   bool is_departing() const { return on_finished_ != nullptr; }
   /// Returns whether the voters have not answered for several seconds of the departure.
   bool lacks_quorum() const;
   /// Returns whether this site holds a replica while fewer than two sites are active.
   bool lacks_successors() const;
+  /// Returns whether a replica of a previous incarnation cannot resume, and so cannot move, until its partner returns.
+  bool awaits_absent_replica() const;
   size_t count_replicas() const;
 
   void handle_view();
@@ -41,6 +45,7 @@ class SiteDeparture {
   Callback on_finished_;
   bool is_finishing_ = false;
   bool is_read_pending_ = false;
+  uint32_t check_count_ = 0;
   uint32_t unanswered_check_count_ = 0;
   Timer release_timer_;
   Timer quorum_timer_;

@@ -23,6 +23,11 @@ SiteId find_head(const View& view, SiteId first, SiteId last) {
   return kNoSite;
 }
 
+std::optional<SiteId> find_live_successor(const View& view, SiteId site) {
+  const SiteId successor = site == kAllBits ? kNoSite : find_head(view, site + 1, kAllBits);
+  return successor == kNoSite ? std::nullopt : std::optional(successor);
+}
+
 /// Appends the heads of the subranges of the range of ids that differ from `site` only in the bits of `mask`.
 void append_subrange_heads(const View& view, SiteId site, SiteId mask, std::vector<SiteId>& heads) {
   const SiteId last = site | mask;
@@ -46,6 +51,25 @@ std::set<SiteId> find_concerned_sites(const View& view, const ViewChange& change
   return sites.size() <= kMaxDirectReceivers ? sites : std::set<SiteId>{};
 }
 
+/// Departed sites are no longer in the tree, but wait for the view in order to exit or to refute a suspicion. Returns
+/// those that `site` informs: the ones up to the next live id, and for the leader also the ones below the first.
+std::vector<const SiteInfo*> select_departed_sites(const View& view, SiteId site, const ViewAdvance& advance) {
+  std::vector<const SiteInfo*> selected_sites;
+  if (advance.departed_sites.empty()) {
+    return selected_sites;
+  }
+  const bool is_live = view.is_site_live(site);
+  const SiteId first_live = find_live_successor(view, kNoSite).value_or(kAllBits);
+  const SiteId next_live = find_live_successor(view, site).value_or(kAllBits);
+  for (const SiteInfo& info : advance.departed_sites) {
+    const SiteId departed = info.process.site;
+    if ((is_live && site < departed && departed <= next_live) || (site == view.leader && departed <= first_live)) {
+      selected_sites.push_back(&info);
+    }
+  }
+  return selected_sites;
+}
+
 }  // namespace
 
 std::vector<SiteId> get_tree_children(const View& view, SiteId site) {
@@ -53,9 +77,8 @@ std::vector<SiteId> get_tree_children(const View& view, SiteId site) {
   if (site == view.leader) {
     append_subrange_heads(view, site, kAllBits, children);
   }
-  const SiteId successor = site == kAllBits ? kNoSite : find_head(view, site + 1, kAllBits);
-  for (SiteId mask = kAllBits >> kBitsPerLevel; successor != kNoSite && successor <= (site | mask);
-       mask >>= kBitsPerLevel) {
+  const std::optional<SiteId> successor = find_live_successor(view, site);
+  for (SiteId mask = kAllBits >> kBitsPerLevel; successor && *successor <= (site | mask); mask >>= kBitsPerLevel) {
     if (find_head(view, site & ~mask, site) == site) {
       append_subrange_heads(view, site, mask, children);
     }
@@ -67,7 +90,8 @@ void ViewDisseminator::push_view(const ViewAdvance& advance) {
   const View& view = replica_.get_view();
   const SiteId site = replica_.get_process().site;
   const std::vector<SiteId> children = get_tree_children(view, site);
-  if (children.empty() && site != view.leader) {
+  const std::vector<const SiteInfo*> departed_sites = select_departed_sites(view, site, advance);
+  if (children.empty() && departed_sites.empty() && site != view.leader) {
     return;
   }
   const Message update = encode_membership_message(replica_.build_latest_update());
@@ -76,10 +100,9 @@ void ViewDisseminator::push_view(const ViewAdvance& advance) {
     receivers.merge(find_concerned_sites(view, advance.change));
     receivers.insert(view.voters.begin(), view.voters.end());
     receivers.erase(site);
-    // These are no longer in the tree, but wait for this view in order to exit or to refute a suspicion.
-    for (const SiteInfo& info : advance.departed_sites) {
-      transport_.send_to_address(info.address, info.process.site, update);
-    }
+  }
+  for (const SiteInfo* info : departed_sites) {
+    transport_.send_to_address(info->address, info->process.site, update);
   }
   for (const SiteId receiver : receivers) {
     messenger_.send_message(receiver, Service::kMembership, Priority::kControl, update);

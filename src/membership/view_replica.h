@@ -36,6 +36,7 @@ class ViewReplica {
 
   /// A call that changes the node must be followed by process_raft_output().
   RaftNode& get_raft() { return raft_; }
+  const RaftNode& get_raft() const { return raft_; }
   void process_raft_output();
 
   /// Returns what a site with view `known_number` lacks.

@@ -1,0 +1,1 @@
+neap_add_test(membership_simulation_test USES neap_membership neap_platform_simulation)

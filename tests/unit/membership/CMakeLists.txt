@@ -1,0 +1,1 @@
+neap_add_test(membership_test USES neap_membership)

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "view_builder.h"
+
+namespace neap {
+namespace {
+
+std::map<SiteId, size_t> count_targets(const View& view, ShardKind kind, SiteId ShardConfig::*target) {
+  std::map<SiteId, size_t> counts;
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind == kind) {
+      ++counts[config.*target];
+    }
+  }
+  return counts;
+}
+
+size_t count_changed_shards(const View& previous, const View& next) {
+  return std::ranges::count_if(previous.shards,
+                               [&](const auto& entry) { return entry.second != next.shards.at(entry.first); });
+}
+
+TEST(ShardPlacement, GrowthIsBalancedWithFewPairs) {
+  const View view = build_view(100);
+  EXPECT_EQ(view.shards.size(), kCatalogShardCount + 200);
+  for (const ShardKind kind : {ShardKind::kCatalog, ShardKind::kDurable, ShardKind::kRecomputable}) {
+    EXPECT_EQ(count_targets(view, kind, &ShardConfig::target_primary).size(), kind == ShardKind::kCatalog ? 32 : 100);
+    for (const auto& [site, count] : count_targets(view, kind, &ShardConfig::target_backup)) {
+      EXPECT_LE(count, 2);
+    }
+  }
+  std::set<std::pair<SiteId, SiteId>> pairs;
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind != ShardKind::kCatalog) {
+      pairs.insert(std::minmax(config.target_primary, config.target_backup));
+    }
+  }
+  EXPECT_LE(pairs.size(), 100);
+}
+
+TEST(ShardPlacement, JoinsToLargeClusterMoveNothing) {
+  EXPECT_EQ(count_changed_shards(build_view(40), build_view(140)), 0);
+}
+
+TEST(ShardPlacement, BackupTakesOverAndJoinerAdoptsSurplus) {
+  View view = build_view(40);
+  const auto [shard, previous] = *view.shards.rbegin();
+  apply_failure(view, previous.primary);
+  converge_shards(view);
+  EXPECT_EQ(view.shards.at(shard).primary, previous.backup);
+  announce_site(view, make_site(41));
+  converge_shards(view);
+  EXPECT_EQ(view.next_shard_id, shard + 1);
+  EXPECT_EQ(count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary).size(), 40);
+}
+
+TEST(ShardPlacement, CatalogMovesToTwoAlwaysOnSites) {
+  View view = build_view(8);
+  for (const SiteId site : {9, 10}) {
+    SiteInfo info = make_site(site);
+    info.is_always_on = true;
+    announce_site(view, info);
+  }
+  plan_placement(view);
+  const std::map<SiteId, size_t> expected{{9, 16}, {10, 16}};
+  EXPECT_EQ(count_targets(view, ShardKind::kCatalog, &ShardConfig::target_primary), expected);
+  EXPECT_EQ(count_targets(view, ShardKind::kCatalog, &ShardConfig::target_backup), expected);
+}
+
+TEST(ShardPlacement, ReplicasSeparateWhenSecondHostJoins) {
+  View view = build_view(0);
+  for (SiteId site = 1; site <= 16; ++site) {
+    SiteInfo info = make_site(site);
+    info.address = fmt::format("host{}:{}", site <= 8 ? 1 : 2, site);
+    announce_site(view, info);
+    converge_shards(view);
+  }
+  converge_shards(view);
+  for (const auto& [shard, config] : view.shards) {
+    EXPECT_NE(config.target_primary <= 8, config.target_backup <= 8) << "shard " << shard;
+  }
+}
+
+TEST(ShardPlacement, NewBackupsAreInAnotherZone) {
+  View view = build_view(0);
+  for (SiteId site = 1; site <= 16; ++site) {
+    SiteInfo info = make_site(site);
+    info.zone = site <= 8 ? "east" : "west";
+    announce_site(view, info);
+  }
+  plan_placement(view);
+  for (const auto& [shard, config] : view.shards) {
+    EXPECT_NE(view.sites.at(config.target_primary).zone, view.sites.at(config.target_backup).zone);
+  }
+}
+
+TEST(ShardPlacement, RandomChurnReachesFixedPointThatServesEveryActiveSite) {
+  std::mt19937_64 random(1);
+  View view = build_view(0);
+  for (uint64_t step = 1; step <= 3000; ++step) {
+    SiteInfo info = make_site(1 + random() % 24, step);
+    info.address = fmt::format("host{}:{}", random() % 3, info.process.site);
+    info.is_always_on = random() % 6 == 0;
+    announce_site(view, info, static_cast<SiteState>(random() % 5 % 4));
+    plan_placement(view);
+    plan_placement(view);
+    plan_placement(view);
+    const View planned = view;
+    plan_placement(view);
+    ASSERT_TRUE(view == planned) << "step " << step;
+    const auto counts = count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary);
+    for (const auto& [site, entry] : view.sites) {
+      ASSERT_EQ(counts.contains(site), entry.state == SiteState::kActive);
+    }
+    if (random() % 3 == 0) {
+      converge_shards(view);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neap
