@@ -21,8 +21,7 @@ def find_sources() -> list[Path]:
 
 def write_compile_commands(output_directory: Path) -> None:
     """Keeps one compile command for each file, because clang-tidy checks a file once for each of its commands."""
-    # clang refuses this g++ option of modules.
-    entries = json.loads((ROOT / "build" / "compile_commands.json").read_text().replace(" -fno-gnu-unique", ""))
+    entries = json.loads((ROOT / "build" / "compile_commands.json").read_text())
     unique_entries = {Path(entry["file"]).resolve(): entry for entry in entries}
     (output_directory / "compile_commands.json").write_text(json.dumps(list(unique_entries.values())))
 

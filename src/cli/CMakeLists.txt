@@ -1,0 +1,15 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+neap_add_layer(cli
+  USES Neap::client neap_platform_real absl::time nlohmann_json::nlohmann_json
+  PRIVATE_USES neap_daemon absl::strings CLI11::CLI11 tomlplusplus::tomlplusplus)
+
+target_compile_definitions(neap_cli PRIVATE NEAP_VERSION="${PROJECT_VERSION}")
+
+add_executable(neap main/main.cpp)
+target_link_libraries(neap PRIVATE neap_cli neap_warnings)
+add_dependencies(neap neap-worker)
+set_target_properties(neap PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+install(TARGETS neap)

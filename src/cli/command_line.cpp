@@ -1,0 +1,280 @@
+// The grammar of the `neap` command. CLI11 is slow to compile, so no other file includes it.
+#include "cli/command_line.h"
+
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+#include <CLI/CLI.hpp>
+
+#include "cli/cluster_commands.h"
+#include "cli/item_commands.h"
+#include "cli/program_commands.h"
+#include "cli/site_config.h"
+#include "cli/status_commands.h"
+#include "cli/submission_options.h"
+#include "daemon/daemon.h"
+
+namespace neap::cli {
+namespace {
+
+constexpr int kMaxWorkerCount = 1024;
+constexpr int kMaxSiteCount = 4096;
+
+/// The targets of all commands' options, and the result of the one that ran.
+struct Invocation {
+  DaemonOptions site;
+  ClusterOptions cluster;
+  ClientOptions client;
+  Submission submission;
+  bool is_local = false;
+  LocalOptions local;
+  std::string operand;  ///< An item name, a program id or a site address.
+  std::string input_path;
+  ExitCode exit_code = ExitCode::kSuccess;
+};
+
+/// Unlike CLI::Range, it refuses NaN.
+CLI::Validator make_range_validator(double min, double max) {
+  const auto check_value = [min, max](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= min && value <= max ? "" : fmt::format("expected a number from {} to {}, got '{}'", min, max, text);
+  };
+  return {check_value, ""};
+}
+
+void add_timeout_option(CLI::App& command, std::chrono::milliseconds& timeout, const std::string& description) {
+  const auto set_timeout = [&timeout](double seconds) {
+    timeout = std::chrono::milliseconds(std::llround(seconds * 1e3));
+  };
+  command.add_option_function<double>("--timeout", set_timeout, description)
+      ->type_name("SECONDS")
+      ->default_str(std::to_string(timeout.count() / 1000))
+      ->check(make_range_validator(0.001, 1e9));
+}
+
+void add_json_flag(CLI::App& command, bool& is_json) { command.add_flag("--json", is_json, "Print one JSON object"); }
+
+/// Adds and returns the options that `site` takes and `cluster up` passes on.
+std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& site) {
+  command.add_option("--config", "TOML file of these options; the command line overrides it")->type_name("FILE");
+  return {
+      command.add_option("--join", site.join_addresses, "Any sites of the cluster, separated by commas")
+          ->type_name("HOST:PORT")
+          ->delimiter(','),
+      command.add_option("--workers", site.worker_count, "Cores that a site uses for frames")
+          ->check(make_range_validator(0, kMaxWorkerCount)),
+      command.add_option("--zone", site.zone, "Failure domain; a shard's replicas go to different zones"),
+      command.add_flag("--always-on", site.is_always_on, "Prefer the site as a voter"),
+      command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")
+          ->check(make_range_validator(0, 1e6)),
+      command.add_option("--link-rtt-ms", site.link_rtt_ms, "Emulated round trip")->check(make_range_validator(0, 1e4)),
+      command.add_option("--log-level", site.log_level, "Least severity to log")
+          ->capture_default_str()
+          ->check(CLI::IsMember({"trace", "debug", "info", "warn", "error", "off"})),
+  };
+}
+
+/// Sets the options that the command line omits from the --config file, if there is one.
+void apply_site_config(CLI::App& command) {
+  if (command.count("--config") == 0) {
+    return;
+  }
+  const auto path = command["--config"]->as<std::string>();
+  for (const auto& [name, value] : read_site_config(path)) {
+    CLI::Option* option = command.get_option_no_throw(name);
+    if (option == nullptr || name == "--config" || name == "--help") {
+      throw CLI::ValidationError(path, fmt::format("unknown key '{}'", name.substr(2)));
+    }
+    try {
+      if (option->empty()) {
+        option->add_result(value)->run_callback();
+      }
+    } catch (const CLI::ParseError& error) {
+      throw CLI::ValidationError(path, error.what());
+    }
+  }
+}
+
+void add_site_commands(CLI::App& app, DaemonOptions& options) {
+  CLI::App& init = *app.add_subcommand("init", "Create a cluster: its key, and its first site's data directory");
+  init.add_option("--data-dir", options.data_directory, "New or empty directory")->type_name("DIR")->required();
+  init.add_option("--key-file", options.key_file, "Key file to create")->type_name("FILE")->required();
+  init.callback([&] { initialize_cluster(options.data_directory, options.key_file); });
+
+  CLI::App& site = *app.add_subcommand("site", "Run one site in the foreground; SIGTERM makes it leave gracefully");
+  const std::vector<CLI::Option*> required_options = {
+      site.add_option("--listen", options.listen_address, "Address to listen on")->type_name("HOST:PORT"),
+      site.add_option("--data-dir", options.data_directory, "The site's data; an empty directory makes a new site")
+          ->type_name("DIR"),
+      site.add_option("--key-file", options.key_file, "The cluster key")->type_name("FILE"),
+  };
+  site.add_option("--advertise", options.advertise_address, "Address at which others reach this site")
+      ->type_name("HOST:PORT");
+  add_site_options(site, options);
+  site.callback([&, required_options] {
+    apply_site_config(site);
+    for (const CLI::Option* option : required_options) {
+      if (option->empty()) {
+        throw CLI::RequiredError(option->get_name());
+      }
+    }
+    run_site(options);
+  });
+}
+
+void add_cluster_commands(CLI::App& app, Invocation& invocation) {
+  ClusterOptions& options = invocation.cluster;
+  CLI::App& cluster =
+      *app.add_subcommand("cluster", "Start or stop several sites on this machine")->require_subcommand(1);
+  CLI::App& up =
+      *cluster.add_subcommand("up", "Start, restart or add one-worker sites, and wait until they have joined");
+  CLI::App& down = *cluster.add_subcommand("down", "Make the sites leave, and keep their data");
+  for (CLI::App* command : {&up, &down}) {
+    command->add_option("--dir", options.directory, "Holds the key, addresses, pids, data and logs")
+        ->type_name("DIR")
+        ->required();
+    add_timeout_option(*command, options.timeout, "How long to wait for the sites");
+    add_json_flag(*command, options.is_json);
+  }
+  up.add_option("--sites", options.site_count, "Total number of sites in DIR")
+      ->check(make_range_validator(1, kMaxSiteCount));
+  up.add_option("--host", options.host, "IPv4 address on which new sites listen")
+      ->capture_default_str()
+      ->check(CLI::ValidIPV4.description(""));
+  up.add_option("--key-file", options.key_file, "Existing key to use; required with --join")->type_name("FILE");
+  up.callback([&, site_options = add_site_options(up, invocation.site)] {
+    apply_site_config(up);
+    for (const CLI::Option* option : site_options) {
+      if (!option->empty()) {
+        options.site_options[option->get_name()] = fmt::to_string(fmt::join(option->results(), ","));
+      }
+    }
+    start_cluster(options);
+  });
+  down.callback([&] { stop_cluster(options); });
+}
+
+CLI::App& add_client_command(CLI::App& app, ClientOptions& options, const std::string& name,
+                             const std::string& description, const std::function<void()>& run) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  command.add_option("--connect", options.connection.addresses, "Any sites, separated by commas (or NEAP_CONNECT)")
+      ->type_name("HOST:PORT")
+      ->allow_extra_args(false);
+  command.add_option("--key-file", options.connection.key_file, "The cluster key (or NEAP_KEY_FILE)")
+      ->type_name("FILE");
+  add_timeout_option(command, options.connection.timeout,
+                     "How long to retry; if given, also how long to wait for a program");
+  add_json_flag(command, options.is_json);
+  command.callback([&, run] {
+    options.has_explicit_timeout = command.count("--timeout") > 0;
+    run();
+  });
+  return command;
+}
+
+void add_submission_options(CLI::App& command, Submission& submission) {
+  const auto set_deadline = [&](const std::string& text) {
+    submission.deadline = absl::ToChronoTime(parse_deadline(text, absl::Now(), absl::LocalTimeZone()));
+  };
+  const auto set_inputs = [&](const std::vector<std::string>& texts) {
+    std::ranges::transform(texts, std::back_inserter(submission.inputs), parse_input);
+  };
+  command.add_option("MODULE", submission.module_path, "The program's shared object")->required();
+  command.add_option("--name", submission.name, "Name in listings (default: the module's)");
+  command.add_flag("--durable", submission.is_durable, "Keep all state on two disks; required to write named items");
+  command.add_option_function<std::string>("--deadline", set_deadline,
+                                           "1h30m or 2027-01-31T06:00; earliest runs first");
+  command.add_option_function<std::vector<std::string>>("--input", set_inputs, "A file that the program reads by key")
+      ->type_name("KEY=FILE")
+      ->allow_extra_args(false);
+  command.footer("Arguments after -- go to the program.");
+}
+
+void add_program_commands(CLI::App& app, Invocation& invocation) {
+  ClientOptions& client = invocation.client;
+  ExitCode& exit_code = invocation.exit_code;
+  CLI::App& run = add_client_command(app, client, "run", "Submit a program, wait and print its output", [&] {
+    exit_code = run_program(client, invocation.submission,
+                            invocation.is_local ? std::optional(invocation.local) : std::nullopt);
+  });
+  add_submission_options(run, invocation.submission);
+  CLI::Option* local = run.add_flag("--local", invocation.is_local, "Run on this machine, without a cluster");
+  run.add_option("--workers", invocation.local.worker_count, "Cores to use (default: all)")
+      ->check(make_range_validator(1, kMaxWorkerCount))
+      ->needs(local);
+  CLI::App& submit = add_client_command(app, client, "submit", "Start a program and print its id",
+                                        [&] { submit_program(client, invocation.submission); });
+  add_submission_options(submit, invocation.submission);
+
+  std::string& id = invocation.operand;
+  const auto add_command = [&](const char* name, const char* description, const std::function<void()>& callback) {
+    add_client_command(app, client, name, description, callback)
+        .add_option("PROGRAM", id, "The program's id")
+        ->required();
+  };
+  add_command("wait", "Wait until a program ends", [&] { exit_code = wait_for_program(client, id); });
+  add_command("result", "Wait for a program and print its output", [&] { exit_code = print_result(client, id); });
+  add_command("cancel", "Stop a program", [&] { cancel_program(client, id); });
+  add_command("remove", "Delete an ended program and its output", [&] { remove_program(client, id); });
+  add_command("explain", "Say what a program waits for", [&] { explain_program(client, id); });
+  add_client_command(app, client, "programs", "List the programs", [&] { list_programs(client); });
+}
+
+void add_item_commands(CLI::App& app, Invocation& invocation) {
+  ClientOptions& client = invocation.client;
+  std::string& name = invocation.operand;
+  CLI::App& put = add_client_command(app, client, "put", "Create or overwrite a named item",
+                                     [&] { put_item(client, name, invocation.input_path); });
+  CLI::App& get = add_client_command(app, client, "get", "Print a named item", [&] { print_item(client, name); });
+  CLI::App& erase =
+      add_client_command(app, client, "delete", "Delete a named item", [&] { delete_item(client, name); });
+  for (CLI::App* command : {&put, &get, &erase}) {
+    command->add_option("NAME", name, "The item's name")->required();
+  }
+  put.add_option("FILE", invocation.input_path, "The value; - is stdin")->required();
+  add_client_command(app, client, "list", "List the named items", [&] { list_items(client); });
+}
+
+void add_status_commands(CLI::App& app, Invocation& invocation) {
+  ClientOptions& client = invocation.client;
+  add_client_command(app, client, "status", "Show the sites and the health of the shards",
+                     [&] { print_status(client); });
+  add_client_command(app, client, "leave", "Ask a site to leave gracefully",
+                     [&] { request_leave(client, invocation.operand); })
+      .add_option("ADDRESS", invocation.operand, "The site's address, as `neap status` shows it")
+      ->required();
+}
+
+}  // namespace
+
+ExitCode dispatch_command_line(std::vector<std::string> arguments) {
+  Invocation invocation;
+  CLI::App app("Neap turns the machines that are online now into one parallel computer.", "neap");
+  app.set_version_flag("--version", "neap " NEAP_VERSION);
+  app.require_subcommand(0, 1);
+  add_site_commands(app, invocation.site);
+  add_cluster_commands(app, invocation);
+  add_status_commands(app, invocation);
+  add_program_commands(app, invocation);
+  add_item_commands(app, invocation);
+
+  const auto separator = std::ranges::find(arguments, "--");
+  if (separator != arguments.end() && (arguments[0] == "run" || arguments[0] == "submit")) {
+    // These bypass CLI11, which would split an argument such as "[1,2]".
+    invocation.submission.arguments.assign(separator + 1, arguments.end());
+    arguments.erase(separator, arguments.end());
+  }
+  std::ranges::reverse(arguments);
+  try {
+    app.parse(arguments);
+    if (app.get_subcommands().empty()) {
+      throw CLI::RequiredError("a command");
+    }
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    throw CommandError(ExitCode::kUsage, fmt::format("{} (see --help)", error.what()));
+  }
+  return invocation.exit_code;
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,23 @@
+#include "cli/json_output.h"
+
+#include <absl/strings/escaping.h>
+
+#include <iostream>
+
+#include "cli/text_output.h"
+
+namespace neap::cli {
+
+void set_bytes_field(Json& object, const std::string& field, std::string_view bytes) {
+  if (is_valid_utf8(bytes)) {
+    object[field] = bytes;
+  } else {
+    object[field + "_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
+  }
+}
+
+void print_json(const Json& object) {
+  std::cout << object.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) << '\n';
+}
+
+}  // namespace neap::cli

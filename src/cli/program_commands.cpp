@@ -1,0 +1,176 @@
+#include "cli/program_commands.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/interrupt.h"
+#include "cli/json_output.h"
+#include "cli/text_output.h"
+
+namespace neap::cli {
+namespace {
+
+using State = ProgramInfo::State;
+
+Json describe_program(const ProgramInfo& program) {
+  return {{"id", program.id},
+          {"name", program.name},
+          {"state", get_state_name(program.state)},
+          {"error", program.error},
+          {"attempt_number", program.attempt_number},
+          {"deadline_unix_ms", program.deadline_unix_ms},
+          {"submit_unix_ms", program.submit_unix_ms},
+          {"end_unix_ms", program.end_unix_ms},
+          {"task_count", program.task_count},
+          {"run_time_ns", program.run_time_ns},
+          {"completed_units", program.completed_units},
+          {"total_units", program.total_units},
+          {"shard_count", program.shard_count}};
+}
+
+std::string format_progress(const ProgramInfo& program) {
+  if (program.total_units == 0) {
+    return fmt::format("{} tasks", program.task_count);
+  }
+  return fmt::format("{:.0f}%, {} tasks", 100.0 * program.completed_units / program.total_units, program.task_count);
+}
+
+std::string format_time(int64_t unix_ms) {
+  return unix_ms == 0 ? "-"
+                      : absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixMillis(unix_ms), absl::LocalTimeZone());
+}
+
+/// Shows progress until the program ends, and cancels it once is_interrupted().
+ProgramInfo wait_until_ended(Client& client, const ClientOptions& options, const std::string& program_id) {
+  ProgressLine progress_line;
+  const auto on_progress = [&](const ProgramInfo& program) {
+    progress_line.set_text(fmt::format("{}: {}", get_state_name(program.state), format_progress(program)));
+    if (is_interrupted() && !program.has_ended()) {
+      client.cancel_program(program_id);
+    }
+  };
+  const auto timeout = options.has_explicit_timeout ? std::optional(options.connection.timeout) : std::nullopt;
+  try {
+    return client.wait_for_program(program_id, on_progress, timeout);
+  } catch (const ClientError& error) {
+    if (error.get_code() != ClientError::Code::kUnavailable) {
+      throw;
+    }
+    throw CommandError(ExitCode::kOutcomeUnknown,
+                       fmt::format("{}; resume with `neap result {}`", error.what(), program_id));
+  }
+}
+
+/// Says why an ended program did not succeed, and returns the exit code for its state.
+ExitCode report_outcome(const ProgramInfo& program) {
+  if (program.state == State::kSucceeded) {
+    return ExitCode::kSuccess;
+  }
+  const std::string outcome = program.state == State::kCancelled ? "was cancelled" : "failed: " + program.error;
+  print_message(fmt::format("program {} ({}) {}", program.id, program.name, outcome));
+  return is_interrupted() ? ExitCode::kInterrupted : ExitCode::kFailure;
+}
+
+ExitCode wait_and_print_output(Client& client, const ClientOptions& options, const std::string& program_id) {
+  const ProgramInfo program = wait_until_ended(client, options, program_id);
+  Json result = describe_program(program);
+  if (program.state == State::kSucceeded) {
+    Json& entries = result["output"] = Json::array();
+    client.read_output(program_id, [&](std::string_view key, std::string_view value) {
+      if (options.is_json) {
+        Json& entry = entries.emplace_back();
+        set_bytes_field(entry, "key", key);
+        set_bytes_field(entry, "value", value);
+      } else {
+        std::cout << value;
+      }
+    });
+  }
+  if (options.is_json) {
+    print_json(result);
+  }
+  return report_outcome(program);
+}
+
+}  // namespace
+
+ExitCode run_program(const ClientOptions& options, const Submission& submission,
+                     const std::optional<LocalOptions>& local) {
+  Client client = local ? Client::start_local(*local) : Client::connect(options.connection);
+  catch_interrupt(SIGINT);
+  return wait_and_print_output(client, options, client.submit_program(submission));
+}
+
+void submit_program(const ClientOptions& options, const Submission& submission) {
+  const std::string program_id = Client::connect(options.connection).submit_program(submission);
+  if (options.is_json) {
+    print_json({{"id", program_id}});
+  } else {
+    std::cout << program_id << '\n';
+  }
+}
+
+ExitCode wait_for_program(const ClientOptions& options, const std::string& program_id) {
+  Client client = Client::connect(options.connection);
+  const ProgramInfo program = wait_until_ended(client, options, program_id);
+  if (options.is_json) {
+    print_json(describe_program(program));
+  }
+  return report_outcome(program);
+}
+
+ExitCode print_result(const ClientOptions& options, const std::string& program_id) {
+  Client client = Client::connect(options.connection);
+  return wait_and_print_output(client, options, program_id);
+}
+
+void cancel_program(const ClientOptions& options, const std::string& program_id) {
+  const ProgramInfo program = Client::connect(options.connection).cancel_program(program_id);
+  if (program.state != State::kCancelled) {
+    throw std::runtime_error(fmt::format("program {} had already {}", program_id, get_state_name(program.state)));
+  }
+  if (options.is_json) {
+    print_json(describe_program(program));
+  }
+}
+
+void remove_program(const ClientOptions& options, const std::string& program_id) {
+  Client::connect(options.connection).remove_program(program_id);
+  if (options.is_json) {
+    print_json({{"id", program_id}});
+  }
+}
+
+void explain_program(const ClientOptions& options, const std::string& program_id) {
+  const std::vector<std::string> lines = Client::connect(options.connection).explain_program(program_id);
+  if (options.is_json) {
+    print_json({{"id", program_id}, {"lines", lines}});
+    return;
+  }
+  for (const std::string& line : lines) {
+    std::cout << escape_text(line) << '\n';
+  }
+}
+
+void list_programs(const ClientOptions& options) {
+  const std::vector<ProgramInfo> programs = Client::connect(options.connection).list_programs();
+  if (options.is_json) {
+    Json entries = Json::array();
+    for (const ProgramInfo& program : programs) {
+      entries.push_back(describe_program(program));
+    }
+    print_json({{"programs", entries}});
+    return;
+  }
+  std::vector<TableRow> rows = {{"ID", "STATE", "PROGRESS", "SUBMITTED", "DEADLINE", "NAME"}};
+  for (const ProgramInfo& program : programs) {
+    rows.push_back({program.id, std::string(get_state_name(program.state)), format_progress(program),
+                    format_time(program.submit_unix_ms), format_time(program.deadline_unix_ms), program.name});
+  }
+  std::cout << format_table(std::move(rows));
+}
+
+}  // namespace neap::cli

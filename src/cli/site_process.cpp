@@ -1,0 +1,110 @@
+#include "cli/site_process.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <climits>
+#include <csignal>
+#include <fstream>
+
+namespace neap::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+bool has_site_command_line(pid_t pid, const std::filesystem::path& data_directory) {
+  std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
+  std::vector<std::string> arguments;
+  for (std::string argument; std::getline(file, argument, '\0');) {
+    arguments.push_back(argument);
+  }
+  const auto option = std::ranges::find(arguments, "--data-dir");
+  std::error_code error;
+  return arguments.end() - option >= 2 && arguments[1] == "site" &&
+         std::filesystem::equivalent(option[1], data_directory, error);
+}
+
+}  // namespace
+
+// glibc 2.36 declares its pidfd functions without C linkage, so C++ cannot call them.
+SiteProcess::SiteProcess(pid_t pid)
+    : pid_(pid), pidfd_(std::make_shared<FileDescriptor>(syscall(SYS_pidfd_open, pid, 0))) {}
+
+SiteProcess SiteProcess::start_site(const std::filesystem::path& data_directory, std::vector<std::string> arguments,
+                                    const std::filesystem::path& log_path) {
+  arguments.insert(arguments.begin(),
+                   {std::filesystem::read_symlink("/proc/self/exe"), "site", "--data-dir", data_directory});
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  // A new process group keeps the terminal's signals away. A new session would also be a new scheduler autogroup, in
+  // which the site's idle-priority workers would compete as equals with the other sites' daemons.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  pid_t pid = 0;
+  const int spawn_error = posix_spawn(&pid, argv[0], &actions, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (spawn_error != 0) {
+    throw fmt::system_error(spawn_error, "cannot start a site with log {}", log_path.string());
+  }
+  SiteProcess site(pid);
+  if (!site.pidfd_->is_open()) {
+    const int open_error = errno;
+    kill(pid, SIGKILL);
+    throw fmt::system_error(open_error, "cannot open a pidfd for process {}", pid);
+  }
+  return site;
+}
+
+std::optional<SiteProcess> SiteProcess::find_site(pid_t pid, const std::filesystem::path& data_directory) {
+  // The pidfd comes first: if the pid is recycled after the check, the pidfd still refers to the exited site.
+  const SiteProcess site(pid);
+  return site.pidfd_->is_open() && has_site_command_line(pid, data_directory) ? std::optional(site) : std::nullopt;
+}
+
+void SiteProcess::send_signal(int signal_number) const {
+  if (syscall(SYS_pidfd_send_signal, pidfd_->get_number(), signal_number, nullptr, 0) != 0 && errno != ESRCH) {
+    throw fmt::system_error(errno, "cannot signal process {}", pid_);
+  }
+}
+
+bool SiteProcess::wait_for_exit(Clock::time_point deadline) const {
+  pollfd request = {.fd = pidfd_->get_number(), .events = POLLIN};
+  do {
+    const int64_t timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now()).count();
+    if (poll(&request, 1, std::clamp<int64_t>(timeout_ms, 0, INT_MAX)) > 0) {
+      return true;
+    }
+  } while (Clock::now() < deadline);
+  return false;
+}
+
+size_t stop_sites(const std::vector<SiteProcess>& sites, std::chrono::milliseconds timeout) {
+  for (const SiteProcess& site : sites) {
+    site.send_signal(SIGTERM);
+    site.send_signal(SIGCONT);  // A paused site must run to leave.
+  }
+  const Clock::time_point deadline = Clock::now() + timeout;
+  size_t killed_count = 0;
+  for (const SiteProcess& site : sites) {
+    if (!site.wait_for_exit(deadline)) {
+      site.send_signal(SIGKILL);
+      site.wait_for_exit(Clock::time_point::max());
+      ++killed_count;
+    }
+  }
+  return killed_count;
+}
+
+}  // namespace neap::cli

@@ -1,0 +1,1 @@
+neap_add_test(cli_test USES neap_cli)
