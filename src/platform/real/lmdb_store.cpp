@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view kVersionKey = "version";
 constexpr char kDataKeyPrefix = 'd';
-constexpr size_t kInitialMapBytes = size_t{256} << 20;
+constexpr size_t kInitialMapBytes = size_t{1} << 20;
 
 class MapFullError : public StorageError {
  public:
@@ -145,6 +145,8 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
     throw StorageError(fmt::format("cannot lock data directory {}: {}", data_directory.string(), cause));
   }
   open_environment();
+  check_file_size();
+  resize_map(get_information().me_mapsize);
   check_format_version();
   verify_records();
 }
@@ -175,9 +177,7 @@ void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
       transaction.commit_changes();
       return;
     } catch (const MapFullError&) {
-      MDB_envinfo information;
-      check_status(mdb_env_info(environment_.get(), &information), "grow");
-      check_status(mdb_env_set_mapsize(environment_.get(), 2 * information.me_mapsize), "grow");
+      resize_map(2 * get_information().me_mapsize);
     }
   }
 }
@@ -206,12 +206,39 @@ void LmdbStore::open_environment() {
   }
 }
 
+MDB_envinfo LmdbStore::get_information() const {
+  MDB_envinfo information;
+  check_status(mdb_env_info(environment_.get(), &information), "read");
+  return information;
+}
+
+MDB_stat LmdbStore::get_statistics() const {
+  MDB_stat statistics;
+  check_status(mdb_env_stat(environment_.get(), &statistics), "read");
+  return statistics;
+}
+
+// LMDB may leave its last pages unwritten. The file is extended sparsely to the map, so a short file is a truncated
+// one.
+void LmdbStore::resize_map(size_t map_bytes) {
+  check_status(::truncate(path_.c_str(), static_cast<off_t>(map_bytes)) == 0 ? MDB_SUCCESS : errno, "write");
+  check_status(mdb_env_set_mapsize(environment_.get(), map_bytes), "map");
+}
+
+// Reading a mapped page beyond the end of the file would raise SIGBUS.
+void LmdbStore::check_file_size() {
+  const size_t expected_bytes = (get_information().me_last_pgno + 1) * get_statistics().ms_psize;
+  if (const size_t file_bytes = std::filesystem::file_size(path_); file_bytes < expected_bytes) {
+    throw StorageError(fmt::format("{} is truncated: it has {} bytes, expected at least {}", path_.string(), file_bytes,
+                                   expected_bytes));
+  }
+}
+
 // A record whose key is damaged would be missing from the scan of its prefix, so all records are checked once.
 void LmdbStore::verify_records() {
   size_t record_count = 1;  // The version.
   scan_prefix("", [&](std::string_view, const Message&) { ++record_count; });
-  MDB_stat statistics;
-  check_status(mdb_env_stat(environment_.get(), &statistics), "read");
+  const MDB_stat statistics = get_statistics();
   if (record_count != statistics.ms_entries) {
     throw StorageError(fmt::format("{} is corrupt: {} of {} records are readable", path_.string(), record_count,
                                    statistics.ms_entries));

@@ -29,6 +29,10 @@ class LmdbStore {
 
   void check_status(int status, std::string_view action) const;
   void open_environment();
+  MDB_envinfo get_information() const;
+  MDB_stat get_statistics() const;
+  void resize_map(size_t map_bytes);
+  void check_file_size();
   void check_format_version();
   void verify_records();
 

@@ -1,1 +1,5 @@
 neap_add_test(platform_test USES neap_platform_real neap_platform_simulation)
+
+add_executable(platform_benchmark benchmark/main.cpp)
+set_target_properties(platform_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+target_link_libraries(platform_benchmark PRIVATE neap_platform_real neap_platform_simulation GTest::gmock neap_warnings)

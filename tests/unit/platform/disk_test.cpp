@@ -38,6 +38,13 @@ TEST_F(DiskTest, DetectsADamagedKey) { expect_damage_detected("dkey", "dKey", "c
 
 TEST_F(DiskTest, DetectsAnUnreachableRecord) { expect_damage_detected("dkey", "ekey", "1 of 2 records"); }
 
+TEST_F(DiskTest, DetectsATruncatedFile) {
+  sync_batch(*this, reopen_storage(), {{.key = "key", .value = {make_pattern_buffer(100'000), {}}}});
+  storage.reset();
+  std::filesystem::resize_file(directory.get_path() / "store.mdb", 50'000);
+  EXPECT_THAT([&] { reopen_storage(); }, ThrowsMessage<StorageError>(HasSubstr("is truncated")));
+}
+
 TEST_F(DiskTest, RefusesAnotherFormatVersion) {
   expect_damage_detected(fmt::format("version{}", kDiskFormatVersion), "version0", "disk format version 0");
 }

@@ -90,9 +90,9 @@ using Environments = testing::Types<SimulatedEnvironment, RealEnvironment>;
 
 /// Writes a batch and waits until it is synced.
 template <class Environment>
-void sync_batch(Environment& environment, Storage& storage, std::vector<Mutation> mutations) {
+void sync_batch(Environment& environment, Storage& storage, const std::vector<Mutation>& mutations) {
   bool is_synced = false;
-  storage.write_batch(std::move(mutations), [&] { is_synced = true; });
+  storage.write_batch(mutations, [&] { is_synced = true; });
   EXPECT_FALSE(is_synced);
   ASSERT_TRUE(environment.run_until([&] { return is_synced; }));
 }
