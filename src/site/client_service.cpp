@@ -44,13 +44,9 @@ Reply convert_reply(catalog::Reply reply) {
 
 }  // namespace
 
-ClientService::ClientService(Platform& platform, Membership& membership, Engine& engine, StatusService& status_service,
+ClientService::ClientService(Platform& platform, Engine& engine, StatusService& status_service,
                              SiteLifeCycle& life_cycle)
-    : platform_(platform),
-      membership_(membership),
-      engine_(engine),
-      status_service_(status_service),
-      life_cycle_(life_cycle) {
+    : platform_(platform), engine_(engine), status_service_(status_service), life_cycle_(life_cycle) {
   platform.network.set_message_handler(Port::kClient, std::bind_front(&ClientService::handle_message, this));
   platform.network.add_disconnect_handler(
       [this](const Address& peer, DisconnectReason, const std::string&) { handle_disconnect(peer); });
@@ -72,9 +68,10 @@ void ClientService::handle_message(const Address& client, const Message& message
 }
 
 void ClientService::handle_ping(const Address& client, const client_protocol::Ping& ping) {
-  client_protocol::Pong pong{.readiness = Readiness::kDegraded,
-                             .unix_time_ms = platform_.loop.get_unix_time_ms(),
-                             .member_addresses = sample_members(membership_.get_view(), ping.member_sample_seed)};
+  client_protocol::Pong pong{
+      .readiness = Readiness::kDegraded,
+      .unix_time_ms = platform_.loop.get_unix_time_ms(),
+      .member_addresses = sample_members(status_service_.get_known_view(), ping.member_sample_seed)};
   if (!life_cycle_.is_member()) {
     pong.readiness = Readiness::kNotAdmitted;
     pong.reason = describe_join();

@@ -23,8 +23,7 @@ class SiteLifeCycle {
 class ClientService {
  public:
   /// Takes over Port::kClient. All arguments must outlive the service, and call no handler once it is destroyed.
-  ClientService(Platform& platform, Membership& membership, Engine& engine, StatusService& status_service,
-                SiteLifeCycle& life_cycle);
+  ClientService(Platform& platform, Engine& engine, StatusService& status_service, SiteLifeCycle& life_cycle);
 
   /// Counts the calls of all clients.
   size_t get_open_call_count() const;
@@ -59,7 +58,6 @@ class ClientService {
   void send_to_client(const Address& client, const client_protocol::SiteMessage& message);
 
   Platform& platform_;
-  Membership& membership_;
   Engine& engine_;
   StatusService& status_service_;
   SiteLifeCycle& life_cycle_;

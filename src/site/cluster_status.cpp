@@ -64,7 +64,7 @@ std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evide
   // A machine that lost its disk is a new site at the address of an old one.
   std::map<Address, const SiteInfo*> newest_sites;
   for (const auto& [id, site] : view.sites) {
-    const SiteInfo*& newest = newest_sites[site.address];
+    const SiteInfo*& newest = newest_sites[id == evidence.local_process.site ? evidence.local_address : site.address];
     if (newest == nullptr || site.join_view_number > newest->join_view_number) {
       newest = &site;
     }
@@ -72,6 +72,8 @@ std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evide
   if (!view.sites.contains(evidence.local_process.site)) {
     newest_sites[evidence.local_address] = nullptr;
   }
+  // The first site of a new cluster has no address until it is admitted.
+  newest_sites.erase(Address());
   std::vector<SiteStatus> sites;
   for (const auto& [address, site] : newest_sites) {
     if (site == nullptr) {

@@ -17,9 +17,10 @@ Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Ca
       engine_(
           create_engine(platform, membership_service_.get_membership(), membership_service_.get_messenger(), executor)),
       replica_manager_(platform, membership_service_.get_membership(), membership_service_.get_messenger(), *engine_),
-      status_service_(platform.loop, membership_service_.get_membership(), membership_service_.get_messenger(),
-                      platform.network.get_local_address(), [this] { return get_report(); }),
-      client_service_(platform, membership_service_.get_membership(), *engine_, status_service_, *this),
+      status_service_(platform.loop, membership_service_.get_membership(), membership_service_.get_last_known_view(),
+                      membership_service_.get_messenger(), platform.network.get_local_address(),
+                      [this] { return get_report(); }),
+      client_service_(platform, *engine_, status_service_, *this),
       leave_timer_(platform.loop),
       wait_log_timer_(platform.loop) {
   schedule_wait_log();

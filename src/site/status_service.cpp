@@ -11,9 +11,10 @@ constexpr Duration kReportTimeout = std::chrono::milliseconds(600);
 
 }  // namespace
 
-StatusService::StatusService(EventLoop& loop, Membership& membership, Messenger& messenger, Address local_address,
-                             ReportCollector::ReportSource get_local_report)
-    : membership_(membership),
+StatusService::StatusService(EventLoop& loop, Membership& membership, const View& known_view, Messenger& messenger,
+                             Address local_address, ReportCollector::ReportSource get_local_report)
+    : local_process_(membership.get_local_process()),
+      view_(known_view),
       local_address_(std::move(local_address)),
       quorum_monitor_(loop, membership),
       collector_(loop, messenger, std::move(get_local_report)) {}
@@ -32,20 +33,18 @@ void StatusService::start_round() {
 }
 
 void StatusService::collect_reports(bool has_quorum) {
-  const View& view = membership_.get_view();
   std::vector<SiteId> sites;
-  for (const auto& [id, site] : view.sites) {
+  for (const auto& [id, site] : view_.sites) {
     // Without a quorum, a site that has returned is still offline or suspect in the view.
-    if (id != membership_.get_local_process().site && (!has_quorum || find_live_process(view, id))) {
+    if (id != local_process_.site && (!has_quorum || find_live_process(view_, id))) {
       sites.push_back(id);
     }
   }
   // The voters' reports matter most, so they must not depend on a site above them in the tree.
   std::stable_partition(sites.begin(), sites.end(),
-                        [&view](SiteId site) { return std::ranges::count(view.voters, site) > 0; });
+                        [this](SiteId site) { return std::ranges::count(view_.voters, site) > 0; });
   collector_.collect_reports(sites, kReportTimeout, [this, has_quorum](SiteReports reports) {
-    finish_round(build_cluster_status(
-        membership_.get_view(), {membership_.get_local_process(), local_address_, has_quorum, std::move(reports)}));
+    finish_round(build_cluster_status(view_, {local_process_, local_address_, has_quorum, std::move(reports)}));
   });
 }
 

@@ -12,12 +12,14 @@ class StatusService {
   using RequestId = uint64_t;
   using StatusHandler = absl::AnyInvocable<void(const ClusterStatus&)>;
 
-  StatusService(EventLoop& loop, Membership& membership, Messenger& messenger, Address local_address,
-                ReportCollector::ReportSource get_local_report);
+  /// `known_view` follows the site's newest view, also before the site is admitted.
+  StatusService(EventLoop& loop, Membership& membership, const View& known_view, Messenger& messenger,
+                Address local_address, ReportCollector::ReportSource get_local_report);
 
   /// `on_status` never runs inside this call.
   RequestId request_status(StatusHandler on_status);
   void cancel_request(RequestId request) { handlers_.erase(request); }
+  const View& get_known_view() const { return view_; }
   QuorumMonitor& get_quorum_monitor() { return quorum_monitor_; }
 
  private:
@@ -25,7 +27,8 @@ class StatusService {
   void collect_reports(bool has_quorum);
   void finish_round(const ClusterStatus& status);
 
-  Membership& membership_;
+  ProcessId local_process_;
+  const View& view_;
   Address local_address_;
   QuorumMonitor quorum_monitor_;
   ReportCollector collector_;

@@ -63,11 +63,11 @@ class LocalSite final : public LoopbackNetwork, private SiteLifeCycle {
                                             .shows_module_output = true})),
         engine_(create_engine(platform_, membership_, messenger_, *executor_)),
         shard_host_(loop, membership_.get_view(), *engine_),
-        status_service_(loop, membership_, messenger_, kLocalSiteAddress,
+        status_service_(loop, membership_, membership_.get_view(), messenger_, kLocalSiteAddress,
                         [this] {
                           return SiteReport{LocalMembership::kProcess, engine_->get_counters()};
                         }),
-        client_service_(platform_, membership_, *engine_, status_service_, *this) {
+        client_service_(platform_, *engine_, status_service_, *this) {
     set_peer(site_network_);
   }
 

@@ -17,8 +17,9 @@ class ScriptedSite final : public Engine, public SiteLifeCycle {
       : loop_(platform.loop),
         membership_(loop_),
         messenger_(loop_),
-        status_service_(loop_, membership_, messenger_, "", [] { return SiteReport{LocalMembership::kProcess}; }),
-        client_service_(platform, membership_, *this, status_service_, *this) {}
+        status_service_(loop_, membership_, membership_.get_view(), messenger_, "",
+                        [] { return SiteReport{LocalMembership::kProcess}; }),
+        client_service_(platform, *this, status_service_, *this) {}
 
   RequestId submit_request(catalog::Request request, ReplyHandler on_reply) override {
     requests.push_back(std::move(request));

@@ -40,7 +40,9 @@ size_t SimulatedCluster::add_site() {
 }
 
 void SimulatedCluster::restart_site(size_t index) {
-  kill_site(index);
+  if (is_running(index)) {
+    kill_site(index);
+  }
   SiteSlot& slot = slots_[index];
   slot.platform = &slot.host->start_process();
   InProcessExecutorOptions executor_options = options_.executor;
