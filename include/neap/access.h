@@ -30,7 +30,7 @@ class ItemAccess {
   static abi::Access get_access(const Target& target) { return ItemRange<T>(target).get_access(kMode); }
 
   ItemAccess(internal::TaskHost host, const Target& target) : host_(host) {
-    const abi::Access access = get_access(target);
+    const abi::Access access = ItemRange<T>(target).get_access(kIsWrite ? kMode : abi::AccessMode::kRead);
     item_ = Item<T>(access.item);
     abi::ItemView view;
     host_.call<&abi::Host::access_item>(&access, &view);

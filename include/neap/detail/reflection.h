@@ -10,7 +10,9 @@ inline constexpr size_t kMaxFieldCount = 20;
 
 struct AnyField {
   template <class T>
-  operator T() const;  // NOLINT(google-explicit-constructor): initializes a field of any type
+  operator T() const {
+    __builtin_trap();  // Never called, but clang needs a definition when T has internal linkage.
+  }
 };
 
 /// Returns the number of fields of T, which has no base class and no built-in array field.

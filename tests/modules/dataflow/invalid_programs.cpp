@@ -1,0 +1,45 @@
+// Programs that the runtime must fail. The argument selects one.
+#include <neap/neap.h>
+
+namespace {
+
+neap::Done write_first(neap::Write<int> values) { return values[0] = 1, neap::Done(); }
+neap::Done write_second(neap::Write<int> values) { return values[0] = 2, neap::Done(); }
+int read_value(neap::Read<int> values) { return values[0]; }
+void add_value(neap::Accumulate<int> values, size_t index) { values.apply(index, 1); }
+void await_pair(int /*first*/, int /*second*/) {}
+
+}  // namespace
+
+void neap_main(neap::Context& context, const neap::Arguments& arguments) {
+  const std::string fault = arguments.get(0, std::string());
+  const auto item = context.create_item<int>(4);
+  if (fault == "write_write") {
+    context.spawn<write_first>(std::nullopt, item);
+    context.spawn<write_second>(std::nullopt, item);
+  } else if (fault == "read_accumulate") {
+    context.spawn<read_value>(std::nullopt, item);
+    context.spawn<add_value>(item, size_t{0});
+  } else if (fault == "write_sealed") {
+    context.seal(item);
+    context.spawn<write_first>(std::nullopt, item);
+  } else if (fault == "read_freed") {
+    context.spawn<read_value>(std::nullopt, item);
+    context.free(item);
+  } else if (fault == "out_of_range") {
+    context.spawn<add_value>(item, size_t{4});
+  } else if (fault == "write_named") {
+    context.replace(context.get_named_item("gauge"), 1);
+  } else if (fault == "deadlock") {
+    context.send(std::get<0>(context.create_frame<await_pair>()), 1);
+  } else if (fault == "repeated_token") {
+    const auto [first, second] = context.create_frame<await_pair>();
+    context.send(first, 1);
+    context.send(first, 2);
+  } else if (fault == "late_token") {
+    const auto [first, second] = context.get_keyed_frame<await_pair>(item, 7);
+    context.send(first, 1);
+    context.send(second, 2);
+    context.send(first, 3);
+  }
+}
