@@ -23,7 +23,8 @@ Buffer Buffer::allocate(size_t size) {
 
 Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.get_mutable_data());
+  // In libstdc++ 12, std::ranges::copy is a loop here, and std::copy is memmove.
+  std::copy(bytes.begin(), bytes.end(), buffer.get_mutable_data());
   return buffer;
 }
 

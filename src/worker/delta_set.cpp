@@ -21,7 +21,7 @@ void DeltaSet::add_delta(size_t offset, std::span<const std::byte> data, EffectB
       part = data.first(std::min(data.size(), get_segment_end(previous) - offset));
       const auto target = std::span(previous->second).subspan(offset - previous->first, part.size());
       if (mode_ == AccessMode::kWriteRange) {
-        std::ranges::copy(part, target.begin());
+        std::copy(part.begin(), part.end(), target.begin());
       } else {
         combine_elements(mode_, target, part);
       }
@@ -51,7 +51,7 @@ void DeltaSet::append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas)
     }
     Buffer data = Buffer::allocate(end - begin);
     for (; segment != range_end; ++segment) {
-      std::ranges::copy(segment->second, data.get_mutable_data() + (segment->first - begin));
+      std::copy(segment->second.begin(), segment->second.end(), data.get_mutable_data() + (segment->first - begin));
     }
     deltas.push_back({item, mode_, static_cast<uint32_t>(begin), std::move(data)});
   }

@@ -37,8 +37,9 @@ class Fiber {
   Callback function_;
   /// The side that is not running: the function's outside resume(), the caller's inside it.
   boost::context::fiber context_;
+  /// For AddressSanitizer.
   const void* other_stack_bottom_ = nullptr;
-  size_t other_stack_bytes_ = kFiberStackBytes;
+  [[maybe_unused]] size_t other_stack_bytes_ = kFiberStackBytes;
   ExceptionState other_exception_state_;
 };
 

@@ -178,6 +178,19 @@ class WorkerPool final : public Executor {
   Timer cleanup_timer_;
 };
 
+/// A site with a broken installation must not start, because it would fail every program whose frames it steals.
+void check_worker_executable(const std::string& path) {
+  try {
+    ChildProcess process({path, std::string(kWorkerProtocolArgument)},
+                         std::array{STDERR_FILENO, STDERR_FILENO, STDERR_FILENO});
+    if (const int wait_status = process.wait_for_exit(); wait_status != 0) {
+      throw std::runtime_error("it " + classify_worker_exit(wait_status, {}).description);
+    }
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error("cannot run the worker executable " + path + ": " + error.what());
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPoolOptions& options) {
@@ -187,8 +200,7 @@ std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPo
     executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("neap-worker");
   }
   if (options.worker_count > 0) {
-    const std::string context = "cannot run the worker executable " + executable.string();
-    check_system_call(::access(executable.c_str(), X_OK), context.c_str());
+    check_worker_executable(executable);
   }
   return std::make_unique<WorkerPool>(loop, resolved_options);
 }

@@ -24,7 +24,8 @@ struct WorkerPoolOptions {
 };
 
 /// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws
-/// std::runtime_error if the worker executable is missing. Workers die with the thread that runs `loop`.
+/// std::runtime_error if the worker executable is missing, has another version or cannot enter its sandbox. Workers die
+/// with the thread that runs `loop`.
 std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPoolOptions& options);
 
 }  // namespace neap

@@ -31,6 +31,7 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
 
   const abi::Module* module = nullptr;
   try {
+    lower_priority();
     enter_sandbox(shared_state.fault, site_arena.get_bytes());
     module = &load_module(kVirtualModulePath);
   } catch (const std::exception& error) {
@@ -45,10 +46,24 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   }
 }
 
+[[noreturn]] void check_sandbox() {
+  FaultReport fault_report;
+  try {
+    enter_sandbox(fault_report, {});
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "neap-worker: {}\n", error.what());
+    ::_exit(EXIT_FAILURE);
+  }
+  ::_exit(EXIT_SUCCESS);
+}
+
 }  // namespace
 }  // namespace neap
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 2 && arguments[1] == neap::kWorkerProtocolArgument) {
+    neap::check_sandbox();
+  }
   // The parent is checked afterwards, in case it has died already.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (argument_count != 3 || arguments[1] != neap::kWorkerProtocolArgument ||

@@ -15,13 +15,6 @@
 namespace neap {
 namespace {
 
-/// Makes the worker the last process to get a core and the first to be killed for lack of memory.
-void lower_priority() {
-  const sched_param parameters{};
-  check_system_call(::sched_setscheduler(0, SCHED_IDLE, &parameters), "sched_setscheduler");
-  std::ofstream("/proc/self/oom_score_adj") << 1000;
-}
-
 void configure_c_library() {
   // Keeps the scratch memory of one task for the next, instead of faulting it in again.
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
@@ -95,6 +88,12 @@ void install_system_call_filter() {
 }
 
 }  // namespace
+
+void lower_priority() {
+  const sched_param parameters{};
+  check_system_call(::sched_setscheduler(0, SCHED_IDLE, &parameters), "sched_setscheduler");
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+}
 
 void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena) {
   lower_priority();

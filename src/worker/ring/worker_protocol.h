@@ -14,7 +14,8 @@
 
 namespace neap {
 
-/// The first argument of neap-worker. The second is the site's process id.
+/// The first argument of neap-worker. The second is the site's process id; without it, the worker only checks that it
+/// can enter its sandbox.
 inline constexpr std::string_view kWorkerProtocolArgument = "--protocol=1";
 
 /// The descriptors that a worker inherits besides the standard streams.

@@ -10,7 +10,7 @@
 namespace {
 
 constexpr std::string_view kDefect = DEFECT;
-volatile double operand = 1.5;
+[[maybe_unused]] volatile double operand = 1.5;
 
 [[gnu::constructor]] void initialize_module() {
   if constexpr (kDefect == "initializer_opens_file") {

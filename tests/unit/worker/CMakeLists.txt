@@ -1,4 +1,6 @@
 neap_add_test(worker_test USES neap_worker_pool neap_worker_ring neap_module_inspection neap_platform_simulation)
+target_compile_definitions(worker_test PRIVATE FIBONACCI_MODULE="$<TARGET_FILE:fibonacci>")
+add_dependencies(worker_test fibonacci)
 
 add_executable(worker_benchmark benchmark/worker_benchmark.cpp)
 set_target_properties(worker_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)

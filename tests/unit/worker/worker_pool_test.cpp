@@ -4,6 +4,7 @@
 #include <csignal>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "executor_fixture.h"
 #include "worker/pool/report_collector.h"
@@ -229,6 +230,38 @@ TEST_F(WorkerPoolTest, RunTimeIsWithinTheElapsedTime) {
   EXPECT_LT(run_time, (loop.get_time() - start_time) * 1.1);
 }
 
+TEST_F(WorkerPoolTest, RefusesAMissingOrWrongWorkerExecutable) {
+  for (const std::string path : {MODULE_DIRECTORY "/missing", "/bin/false"}) {
+    EXPECT_THAT([&] { start_pool({.worker_executable = path}); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("cannot run the worker executable " + path)));
+  }
+}
+
+TEST_F(WorkerPoolTest, WorkerDiesWithItsParent) {
+  start_pool();
+  pid_t pid = 0;
+  std::thread([&] { pid = get_worker_pid(); }).join();
+  siginfo_t info{};
+  ASSERT_EQ(::waitid(P_PID, pid, &info, WEXITED | WNOWAIT), 0);
+  EXPECT_EQ(info.si_status, SIGKILL);
+}
+
+TEST_F(WorkerPoolTest, BrieflyRunTaskResumesElsewhereIfItsWorkerIsOccupied) {
+  start_pool({.worker_count = 2});
+  // A task that is preempted before its request counts as long and stays, so the scenario may need repeating.
+  for (int attempt = 0; attempt < 20 && results.empty(); ++attempt) {
+    executor->close_program(program);
+    open_program();
+    const TaskId task = submit_script({{kRead, {kItem}}});
+    wait_until([&] { return requests.contains(task); });
+    submit_script({kSpinForever});
+    answer_request(task, "a");
+    std::ignore = loop.run_until([&] { return !results.empty(); }, 10s);
+  }
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_THAT(get_outputs(results.begin()->second), ElementsAre("a"));
+}
+
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
   start_pool({.worker_count = 0});
   EXPECT_FALSE(executor->has_capacity());
@@ -236,7 +269,6 @@ TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
 
 TEST_F(WorkerPoolTest, RetriesWhenAProcessCannotBeStarted) {
   const auto link = std::filesystem::temp_directory_path() / ("neap-worker-" + std::to_string(::getpid()));
-  EXPECT_THROW(start_pool({.worker_executable = link}), std::runtime_error);
   std::filesystem::create_symlink(WORKER_EXECUTABLE, link);
   start_pool({.worker_executable = link});
   std::filesystem::remove(link);

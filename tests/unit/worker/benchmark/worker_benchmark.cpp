@@ -1,4 +1,4 @@
-// Measures what the worker pool adds to a task, with one worker and a listener that only submits more tasks.
+// Measures what the worker pool adds to a task, with a listener that only submits more tasks.
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -20,6 +20,7 @@ struct Workload {
   /// Each task declares a write of the next of this many items.
   size_t item_count = 0;
   uint64_t program_count = 1;
+  uint32_t worker_count = 1;
 };
 
 double get_cpu_time_us(int target) {
@@ -32,7 +33,7 @@ class Driver final : public ExecutorListener {
  public:
   explicit Driver(const Workload& workload)
       : workload_(workload),
-        pool_(create_worker_pool(loop_, {.worker_executable = WORKER_EXECUTABLE})),
+        pool_(create_worker_pool(loop_, {workload.worker_count, WORKER_EXECUTABLE})),
         arguments_(encode_script(workload.steps)),
         bodies_(workload.item_count, Buffer::copy_from(std::string(kItemBytes, 'a'))) {
     const Buffer code = read_module("scripted");
@@ -109,6 +110,7 @@ int main(int argument_count, char** arguments) {
       {"undeclared-read", 300'000, {{Operation::kRead, {kItem}}}},
       {"rewrite-192KiB", 30'000, {{Operation::kWrite, {kItem}, 0, 'x'}}, 64},
       {"spin-3M-ticks", 500, {{Operation::kSpin, {}, 0, 3'000'000}}},
+      {"8-workers", 8'000, {{Operation::kSpin, {}, 0, 3'000'000}}, 0, 1, 8},
       {"60-programs", 1'000, {{Operation::kSpin, {}, 0, 3'000'000}}, 0, 60},
       {"process-start", 200, {}, 0, 200},
   };
