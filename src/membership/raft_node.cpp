@@ -88,7 +88,9 @@ void RaftNode::install_snapshot(const LogPosition& position, const std::vector<S
   if (state_.log.contains(position)) {
     state_.log.commit_entries(position.index);
   } else {
-    NEAP_ASSERT(!is_leader());
+    if (is_leader()) {
+      become_follower(now);  // A later leader has committed this entry of an earlier term.
+    }
     state_.log = {.committed = position, .committed_voters = voters};
   }
   if (deferred_append_ && state_.log.contains(deferred_append_->committed)) {

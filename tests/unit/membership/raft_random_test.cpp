@@ -191,11 +191,16 @@ class RaftScheduler {
     for (const RaftEntry& entry : committed_entries) {
       if (index == committed_.size()) {
         committed_.push_back(entry);
+        commit_terms_.push_back(state.term);
       }
       ASSERT_TRUE(committed_.at(index++) == entry) << "two entries are committed at index " << index;
     }
     if (node.raft->is_leader()) {
       ASSERT_EQ(leaders_.try_emplace(state.term, site).first->second, site) << "two leaders in term " << state.term;
+      for (; index < committed_.size() && commit_terms_[index] <= state.term; ++index) {
+        ASSERT_TRUE(state.log.contains({.term = committed_[index].term, .index = index + 1}))
+            << "leader lacks committed entry " << index + 1;
+      }
     }
     if (node.read.term == state.term && node.raft->is_read_confirmed(node.read.round)) {
       ASSERT_GE(state.log.committed.index, node.read.min_index) << "stale read";
@@ -213,24 +218,33 @@ class RaftScheduler {
   SiteId old_disk_site_ = kNoSite;
   uint64_t proposal_count_ = 0;
   std::vector<RaftEntry> committed_;
+  std::vector<uint64_t> commit_terms_;  ///< The term in which each entry was first committed.
   std::map<uint64_t, SiteId> leaders_;
 };
+
+/// Returns the number of committed entries.
+size_t run_schedule(uint64_t seed) {
+  SCOPED_TRACE("seed " + std::to_string(seed));
+  RaftScheduler scheduler(seed);
+  for (int step = 0; step < 10000 && !testing::Test::HasFailure(); ++step) {
+    scheduler.run_step();
+  }
+  return scheduler.get_commit_count();
+}
 
 TEST(RaftRandomSchedules, CommitsLeadersAndReadsAreConsistent) {
   constexpr uint64_t kSeedCount = 3000;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   size_t commit_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    RaftScheduler scheduler(seed);
-    for (int step = 0; step < 10000; ++step) {
-      scheduler.run_step();
-      ASSERT_FALSE(HasFailure()) << "seed " << seed;
-    }
-    commit_count += scheduler.get_commit_count();
+    commit_count += run_schedule(seed);
   }
   EXPECT_GT(commit_count, 10 * kSeedCount);
-  RecordProperty("commit_count", std::to_string(commit_count));
 }
+
+TEST(RaftRandomSchedules, DeposedLeaderInstallsSnapshotOfEarlierTerm) { EXPECT_GT(run_schedule(6528), 0); }
+
+TEST(RaftRandomSchedules, OldDiskReturnsWhileTwoVotersBecomeThree) { EXPECT_GT(run_schedule(82588), 0); }
 
 }  // namespace
 }  // namespace neap
