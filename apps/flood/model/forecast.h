@@ -1,0 +1,58 @@
+// Everything that determines a forecast's result, except the terrain.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "model/geometry.h"
+
+namespace flood {
+
+struct Grid {
+  int column_count = 0;  ///< Of the raster.
+  int row_count = 0;
+  double cell_width_m = 0;
+  double cell_height_m = 0;
+
+  [[nodiscard]] Box get_raster_box() const { return {{0, column_count}, {0, row_count}}; }
+  /// The raster, and one column and row of outside cells that store its east and south faces.
+  [[nodiscard]] Box get_model_box() const { return {{0, column_count + 1}, {0, row_count + 1}}; }
+};
+
+struct StormSettings {
+  int count = 0;  ///< 0 means uniform rain.
+  double radius_m = 2000;
+  double speed_m_per_s = 5;
+  double position_spread = 0.5;  ///< A member displaces each track by up to this many radii along each axis.
+};
+
+struct Forecast {
+  Grid grid;
+  double duration_s = 0;
+  int member_count = 1;
+  uint64_t seed = 0;
+  double manning_n = 0.05;
+  double rainfall_spread = 0.5;  ///< A member scales rain by a factor within 1 +/- this.
+  double roughness_spread = 0.3;
+  StormSettings storms;
+  int steps_per_round = 16;  ///< A power of two.
+  double outflow_interval_s = 60;
+  std::vector<double> percentiles = {10, 50, 90};
+  std::vector<double> warning_depths_m = {0.1, 0.5};
+
+  [[nodiscard]] size_t get_outflow_interval_count() const {
+    return static_cast<size_t>(std::ceil(duration_s / outflow_interval_s));
+  }
+};
+
+/// The rain that has fallen by `time_s`. A series has increasing times and is linear between its samples.
+struct RainSample {
+  double time_s = 0;
+  double cumulative_m = 0;
+};
+
+using RainSeries = std::span<const RainSample>;
+
+}  // namespace flood

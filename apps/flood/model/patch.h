@@ -1,0 +1,106 @@
+// A rectangle of the model that advances by rounds: the whole grid in the sequential driver, or one tile on a cluster.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "model/field.h"
+#include "model/round_plan.h"
+#include "model/row_kernels.h"
+
+namespace flood {
+
+/// The width of the halo that a round needs: a cell for each step, and one that stores the last cell's far face.
+constexpr int get_halo_width(int step_count) { return step_count + 1; }
+
+/// Returns the box of bed levels that Patch::reset needs.
+inline Box get_bed_box(const Box& owned, int halo_width) { return dilate(owned, halo_width + 2); }
+
+/// The arrays that make up the state. Each has 4 bytes for each cell.
+enum class Plane : uint8_t { kPeakDepth, kDepth, kDischargeX, kDischargeY };
+
+/// Describes the owned cells. Volumes are in quanta times cells.
+struct RoundReport {
+  Depth max_depth = 0;  ///< At any step. Depths of at most kDryDepth are reported as 0.
+  uint64_t rain_volume = 0;
+  Box wet_box;  ///< Contains the cells that can change without rain, at the end of the round.
+};
+
+struct RoundResult {
+  RoundReport report;
+  std::vector<int64_t> step_outflows;  ///< The volume that left through owned faces at each step.
+  uint64_t cell_update_count = 0;      ///< Of owned cells between the first and last wet or rainy cell of each row.
+};
+
+class Patch {
+ public:
+  explicit Patch(const RowKernels& kernels) : kernels_(kernels) {}
+
+  /// Makes the patch a dry area of `grid`. `bed_m` is the row-major array of get_bed_box(owned, halo_width).
+  void reset(const Grid& grid, const Box& owned, int halo_width, std::span<const float> bed_m);
+
+  /// Copy a row-major array of `box`, which must be within the owned cells and the halo.
+  void load_plane(Plane plane, const Box& box, const void* source);
+  void store_plane(Plane plane, const Box& box, void* destination);
+
+  /// Advances the owned cells, and invalidates the halo. Cells that cannot change are skipped.
+  RoundResult advance_round(const RoundPlan& plan);
+
+ private:
+  struct Outlet {
+    const float* discharge;
+    bool is_x_face;
+  };
+
+  struct Row {
+    Interval wet_columns;     ///< Whole blocks that contain the wet cells.
+    Interval rain_columns;    ///< Where `rain_` is positive.
+    Interval active_columns;  ///< Contains the cells that may change in this round.
+    std::vector<Outlet> outlets;
+  };
+
+  /// One step of a round, which moves over the rows.
+  struct Sweep {
+    int step = 0;
+    Box box;              ///< The cells on which the owned cells still depend.
+    int scratch_row = 0;  ///< The first of its rows in `predicted_`.
+  };
+
+  Row& get_row(int row) { return rows_[row - window_.rows.begin]; }
+  CellRow get_cells(int column, int row);
+  void* get_plane_pointer(Plane plane, int column, int row);
+  void derive_faces(int row, const float* bed_m, ptrdiff_t bed_stride, bool is_x_face);
+  /// Removes dry blocks from both ends of `columns`.
+  Interval trim_to_wet_blocks(int row, Interval columns);
+  /// Fills `rain_`, and returns its sum over the owned cells.
+  uint64_t apply_rain(const RoundPlan& plan);
+  /// Sets each row's active columns, and returns the number of owned cells that are wet or receive rain.
+  uint64_t find_active_columns(int step_count);
+
+  // In patch_sweep.cpp.
+  void run_steps(const RoundPlan& plan, RoundResult& result);
+  /// Predicts `row`, corrects the row before it and updates the row before that. Returns the outflow.
+  int64_t advance_sweep(const StepCoefficients& coefficients, const Sweep& sweep, int row);
+  Interval get_sweep_columns(const Sweep& sweep, int row);
+  PredictedRow get_predicted(const Sweep& sweep, int column, int row);
+
+  const RowKernels& kernels_;
+  Box owned_;
+  Box window_;  ///< The owned cells and the halo.
+  std::vector<Row> rows_;
+  Field<Depth> depth_;
+  Field<Depth> peak_depth_;
+  Field<float> discharge_x_;
+  Field<float> discharge_y_;
+  Field<float> bed_rise_x_;
+  Field<float> bed_rise_y_;
+  Field<int32_t> rain_;
+  // Scratch space.
+  Field<float> predicted_;
+  Field<Depth> column_peaks_;
+  std::vector<uint8_t> outlet_flags_;
+  std::vector<float> rain_weights_;
+};
+
+}  // namespace flood

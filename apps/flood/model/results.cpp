@@ -1,0 +1,65 @@
+#include "model/results.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace flood {
+
+size_t get_layer_count(const Forecast& forecast) {
+  return 1 + forecast.percentiles.size() + forecast.warning_depths_m.size();
+}
+
+std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
+                                  size_t cell_count) {
+  std::vector<Layer> layers(get_layer_count(forecast), Layer(cell_count));
+  std::vector<double> depths_m(member_peaks.size());
+  const size_t last_index = depths_m.size() - 1;
+  for (size_t cell = 0; cell < cell_count; ++cell) {
+    std::ranges::transform(member_peaks, depths_m.begin(),
+                           [&](auto peaks) { return peaks.empty() ? 0 : convert_to_metres(peaks[cell]); });
+    std::ranges::sort(depths_m);
+    auto layer = layers.begin();
+    (*layer++)[cell] = static_cast<float>(depths_m.back());
+    for (const double percentile : forecast.percentiles) {
+      const double rank = percentile * static_cast<double>(last_index) / 100;
+      const auto index = static_cast<size_t>(rank);
+      const double increment_m = depths_m[std::min(index + 1, last_index)] - depths_m[index];
+      (*layer++)[cell] = static_cast<float>(depths_m[index] + increment_m * (rank - static_cast<double>(index)));
+    }
+    for (const double warning_m : forecast.warning_depths_m) {
+      const auto count = std::ranges::count_if(depths_m, [&](double depth_m) { return depth_m > warning_m; });
+      (*layer++)[cell] = static_cast<float>(count) / static_cast<float>(depths_m.size());
+    }
+  }
+  return layers;
+}
+
+OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> step_outflows) {
+  if (std::ranges::max(step_outflows) == 0) {
+    return {};
+  }
+  // Times are in intervals here.
+  const double start = plan.window.start_s / plan.outflow_interval_s;
+  const double end = plan.window.end_s / plan.outflow_interval_s;
+  const double step_length = (end - start) / static_cast<double>(step_outflows.size());
+  OutflowSlice slice{.first_interval = static_cast<size_t>(start)};
+  slice.volumes.resize(static_cast<size_t>(std::ceil(end)) - slice.first_interval);
+  size_t index = 0;
+  for (size_t step = 0; step < step_outflows.size(); ++step) {
+    int64_t used_shares = 0;
+    for (; index + 1 < slice.volumes.size(); ++index) {
+      const auto interval_end = static_cast<double>(slice.first_interval + index + 1);
+      const double fraction = (interval_end - start) / step_length - static_cast<double>(step);
+      if (fraction >= 1) {
+        break;
+      }
+      const auto shares_by_end = static_cast<int64_t>(std::round(fraction * kOutflowShareCount));
+      slice.volumes[index] += (shares_by_end - used_shares) * step_outflows[step];
+      used_shares = shares_by_end;
+    }
+    slice.volumes[index] += (kOutflowShareCount - used_shares) * step_outflows[step];
+  }
+  return slice;
+}
+
+}  // namespace flood

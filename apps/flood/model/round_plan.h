@@ -1,0 +1,64 @@
+// Time stepping. A member advances in rounds of `steps_per_round` equal steps.
+//
+// The step of round r is stable for a margin above the largest depth of round r - 2, so round r can be planned while
+// round r - 1 runs. Afterwards the largest depth at any step of the round is checked against the stability limit. If
+// the check fails, the member restarts from time 0 with a DepthFloor: it repeats the earlier rounds exactly, and takes
+// smaller steps from the failed round on. This gives the result of a rollback without the memory of a checkpoint.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/forecast.h"
+#include "model/member.h"
+#include "model/units.h"
+
+namespace flood {
+
+struct TimeWindow {
+  double start_s = 0;
+  double end_s = 0;
+
+  [[nodiscard]] double get_length_s() const { return end_s - start_s; }
+  [[nodiscard]] double get_midpoint_s() const { return (start_s + end_s) / 2; }
+};
+
+/// All that a patch needs to advance one round.
+struct RoundPlan {
+  Grid grid;
+  TimeWindow window;
+  int step_count = 0;
+  double outflow_interval_s = 0;
+  double manning_n = 0;
+  double peak_rain = 0;  ///< Quanta in the round: at the centre of a storm, or everywhere if `storms` is empty.
+  double storm_radius_m = 0;
+  std::vector<Position> storms;
+};
+
+/// From `start_s` on, steps are planned as if a depth of `depth_m` had been observed.
+struct DepthFloor {
+  double start_s = 0;
+  double depth_m = 0;
+};
+
+/// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
+RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
+                     Depth observed_depth, std::span<const DepthFloor> floors);
+
+/// Returns whether a round whose largest depth was `max_depth` met the stability limit.
+bool is_round_stable(const Forecast& forecast, TimeWindow window, Depth max_depth);
+
+/// Returns the floor for the restart after an unstable round. Throws if `max_depth` exceeds kMaxDepthM although the
+/// round's steps were stable up to that depth.
+DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth max_depth);
+
+/// Returns a time by which the two rounds after `window` will have ended.
+double bound_end_of_next_rounds(TimeWindow window);
+
+/// Returns boxes that contain every cell on which rain may fall during `window`.
+std::vector<Box> bound_rain(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window);
+
+/// Returns a box that contains the raster's cells within `radius_m` of `centre`.
+Box bound_circle(const Grid& grid, Position centre, double radius_m);
+
+}  // namespace flood

@@ -1,0 +1,92 @@
+#include "model/tiling.h"
+
+#include <stdexcept>
+#include <string>
+
+#include "model/patch.h"
+
+namespace flood {
+namespace {
+
+/// Larger tiles repeat less halo work, and smaller ones balance better (journal/flood-dataflow.md).
+constexpr int kDefaultTileSize = 384;
+
+int divide_up(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
+
+struct IndexedPosition {
+  TileIndex index = 0;
+  Box position;
+};
+
+/// Bisects `positions` down to one tile. `is_in_half` receives the first half and the end of its indexes.
+IndexedPosition find_by_bisection(Box positions, const auto& is_in_half) {
+  TileIndex first_index = 0;
+  while (positions.get_cell_count() > 1) {
+    const auto axis = positions.columns.get_length() > positions.rows.get_length() ? &Box::columns : &Box::rows;
+    Box half = positions;
+    (half.*axis).end -= (half.*axis).get_length() / 2;
+    const TileIndex half_end = first_index + half.get_cell_count();
+    if (is_in_half(half, half_end)) {
+      positions = half;
+    } else {
+      (positions.*axis).begin = (half.*axis).end;
+      first_index = half_end;
+    }
+  }
+  return {first_index, positions};
+}
+
+}  // namespace
+
+Box Tiling::find_positions(const Box& cells) const {
+  const Box box = intersect(cells, model_box);
+  if (box.is_empty()) {
+    return {};
+  }
+  return {{box.columns.begin / tile_width, divide_up(box.columns.end, tile_width)},
+          {box.rows.begin / tile_height, divide_up(box.rows.end, tile_height)}};
+}
+
+Box Tiling::get_cells(TileIndex tile) const {
+  const auto is_in_half = [&](const Box&, TileIndex half_end) { return tile < half_end; };
+  const auto [columns, rows] = find_by_bisection(find_positions(model_box), is_in_half).position;
+  return intersect(model_box, {{columns.begin * tile_width, columns.end * tile_width},
+                               {rows.begin * tile_height, rows.end * tile_height}});
+}
+
+std::vector<TileIndex> Tiling::list_tiles(const Box& positions) const {
+  std::vector<TileIndex> tiles;
+  tiles.reserve(positions.get_cell_count());
+  const Box all_positions = find_positions(model_box);
+  for (int row = positions.rows.begin; row < positions.rows.end; ++row) {
+    for (int column = positions.columns.begin; column < positions.columns.end; ++column) {
+      const auto is_in_half = [&](const Box& half, TileIndex) {
+        return half.columns.contains(column) && half.rows.contains(row);
+      };
+      tiles.push_back(find_by_bisection(all_positions, is_in_half).index);
+    }
+  }
+  return tiles;
+}
+
+Tiling make_tiling(const Forecast& forecast, int tile_size) {
+  const Box model_box = forecast.grid.get_model_box();
+  const int halo_width = get_halo_width(forecast.steps_per_round);
+  if (tile_size == 0) {
+    // A small terrain is still split, so that its members can use more cores than there are members.
+    tile_size = std::min(kDefaultTileSize, divide_up(std::max(model_box.columns.end, model_box.rows.end), 2));
+  }
+  const auto divide_evenly = [&](int length) {
+    return std::max(divide_up(length, divide_up(length, tile_size)), halo_width);
+  };
+  const Tiling tiling{model_box, align_to_blocks({0, divide_evenly(model_box.columns.end)}).end,
+                      divide_evenly(model_box.rows.end), halo_width};
+  if (tiling.get_tile_count() > kMaxTileCount) {
+    throw std::runtime_error("tile_size " + std::to_string(tile_size) + " gives " +
+                             std::to_string(tiling.get_tile_count()) + " tiles, but the limit is " +
+                             std::to_string(kMaxTileCount));
+  }
+  return tiling;
+}
+
+}  // namespace flood

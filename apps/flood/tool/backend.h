@@ -1,0 +1,38 @@
+// The ways to compute a forecast. All give the same result.
+#pragma once
+
+#include <neap/client.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "tool/scenario.h"
+#include "tool/sequential.h"
+
+namespace flood {
+
+struct ForecastRun {
+  ForecastResult result;
+  double cpu_s = 0;                ///< Of the sequential driver, or of the program's tasks. It excludes file I/O.
+  uint64_t task_count = 0;         ///< 0 for the sequential driver.
+  uint64_t cell_update_count = 0;  ///< Counted by the sequential driver only.
+};
+
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  /// Blocks until the forecast ends. Several threads may call it at once. `on_progress` must be thread-safe; if it
+  /// throws, the forecast is cancelled and the exception propagates.
+  virtual ForecastRun run_forecast(const std::string& name, const Scenario& scenario,
+                                   const ProgressCallback& on_progress) = 0;
+};
+
+/// Runs each member with the sequential driver, `job_count` members at a time.
+std::unique_ptr<Backend> make_sequential_backend(const RowKernels& kernels, int job_count);
+
+/// Submits each forecast as a program, and removes the program once its output has been read.
+std::unique_ptr<Backend> make_runtime_backend(neap::Client client, std::filesystem::path module_path);
+
+}  // namespace flood

@@ -1,0 +1,44 @@
+// Replaces the results in a directory so that it never holds a partial or outdated forecast that looks complete.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace flood {
+
+/// Its presence marks a complete forecast.
+inline constexpr std::string_view kSummaryFileName = "summary.json";
+
+class OutputDirectory {
+ public:
+  /// Creates and locks the directory, and moves an earlier forecast's files to its subdirectory ".previous". Other
+  /// files are left alone. Throws if another run holds the lock.
+  explicit OutputDirectory(std::filesystem::path path);
+
+  /// Returns the subdirectory in which to write the new files.
+  [[nodiscard]] std::filesystem::path get_staging_path() const { return path_ / ".partial"; }
+
+  /// Syncs the staged files, moves them into the directory with the summary last, and deletes the earlier forecast.
+  void publish_files() const;
+
+ private:
+  class Descriptor {
+   public:
+    explicit Descriptor(const std::filesystem::path& path);
+    Descriptor(const Descriptor&) = delete;
+    Descriptor& operator=(const Descriptor&) = delete;
+    ~Descriptor();
+
+    void sync_file() const;
+    void lock_file() const;
+
+   private:
+    std::filesystem::path path_;
+    int number_;
+  };
+
+  std::filesystem::path path_;
+  Descriptor directory_;
+};
+
+}  // namespace flood

@@ -1,0 +1,113 @@
+#include "tool/result_files.h"
+
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <numeric>
+
+#include "tool/error.h"
+#include "tool/output_directory.h"
+#include "tool/raster_file.h"
+
+namespace flood {
+namespace {
+
+uint64_t sum_outflow(const MemberTotals& member) {
+  return std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), uint64_t{0}) /
+         kOutflowShareCount;
+}
+
+double compute_volume_error(const MemberTotals& member) {
+  const auto imbalance = static_cast<int64_t>(member.rain_volume - member.stored_volume - sum_outflow(member));
+  return static_cast<double>(std::abs(imbalance)) / static_cast<double>(std::max<uint64_t>(member.rain_volume, 1));
+}
+
+double convert_to_cubic_metres(const Grid& grid, uint64_t volume) {
+  return convert_to_metres(static_cast<double>(volume)) * grid.cell_width_m * grid.cell_height_m;
+}
+
+std::vector<std::string> list_layer_file_names(const Forecast& forecast) {
+  std::vector<std::string> names = {"depth_max.tif"};
+  for (const double percentile : forecast.percentiles) {
+    names.push_back(fmt::format("depth_p{}.tif", percentile));
+  }
+  for (const double depth_m : forecast.warning_depths_m) {
+    names.push_back(fmt::format("exceedance_{}m.tif", depth_m));
+  }
+  return names;
+}
+
+std::string format_outflow_csv(const Forecast& forecast, const ForecastResult& result) {
+  std::string text = "time_s";
+  for (size_t index = 0; index < result.members.size(); ++index) {
+    text += fmt::format(",member_{}_m3_per_s", index);
+  }
+  for (size_t interval = 0; interval < forecast.get_outflow_interval_count(); ++interval) {
+    const double start_s = static_cast<double>(interval) * forecast.outflow_interval_s;
+    const double length_s = std::min(forecast.outflow_interval_s, forecast.duration_s - start_s);
+    text += fmt::format("\n{:.10g}", start_s);
+    for (const MemberTotals& member : result.members) {
+      const double volume_m3 =
+          convert_to_cubic_metres(forecast.grid, member.outflow_volumes[interval]) / kOutflowShareCount;
+      text += fmt::format(",{:.7g}", length_s > 0 ? volume_m3 / length_s : 0);
+    }
+  }
+  return text + "\n";
+}
+
+std::string format_summary(const Forecast& forecast, const ForecastResult& result) {
+  const Grid& grid = forecast.grid;
+  nlohmann::ordered_json summary = {
+      {"max_depth_m", get_max_depth_m(result)},    {"volume_error", get_volume_error(result)},
+      {"duration_s", forecast.duration_s},         {"seed", forecast.seed},
+      {"column_count", grid.column_count},         {"row_count", grid.row_count},
+      {"cell_width_m", grid.cell_width_m},         {"cell_height_m", grid.cell_height_m},
+      {"rasters", list_layer_file_names(forecast)}};
+  for (int index = 0; index < forecast.member_count; ++index) {
+    const Member member = draw_member(forecast, index);
+    const MemberTotals& totals = result.members[index];
+    summary["members"].push_back({{"rain_factor", member.rain_factor},
+                                  {"manning_n", member.manning_n},
+                                  {"max_depth_m", convert_to_metres(totals.max_depth)},
+                                  {"rain_volume_m3", convert_to_cubic_metres(grid, totals.rain_volume)},
+                                  {"stored_volume_m3", convert_to_cubic_metres(grid, totals.stored_volume)},
+                                  {"outflow_volume_m3", convert_to_cubic_metres(grid, sum_outflow(totals))},
+                                  {"volume_error", compute_volume_error(totals)},
+                                  {"step_count", totals.round_count * forecast.steps_per_round},
+                                  {"restart_count", totals.restart_count}});
+  }
+  return summary.dump(2) + "\n";
+}
+
+void write_text(const std::filesystem::path& path, const std::string& text) {
+  std::ofstream file(path, std::ios::binary);
+  file << text;
+  file.close();
+  if (!file) {
+    throw_error("cannot write {}: {}", path.string(), std::strerror(errno));
+  }
+}
+
+}  // namespace
+
+double get_max_depth_m(const ForecastResult& result) {
+  return convert_to_metres(std::ranges::max_element(result.members, {}, &MemberTotals::max_depth)->max_depth);
+}
+
+double get_volume_error(const ForecastResult& result) {
+  return compute_volume_error(*std::ranges::max_element(result.members, {}, compute_volume_error));
+}
+
+void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,
+                        const ForecastResult& result) {
+  const std::vector<std::string> names = list_layer_file_names(scenario.forecast);
+  for (size_t index = 0; index < names.size(); ++index) {
+    write_layer(directory / names[index], scenario.terrain, result.layers[index]);
+  }
+  write_text(directory / "outflow.csv", format_outflow_csv(scenario.forecast, result));
+  write_text(directory / kSummaryFileName, format_summary(scenario.forecast, result));
+}
+
+}  // namespace flood

@@ -1,0 +1,19 @@
+// The files of a finished forecast. Their bytes depend only on the scenario, not on how or where it ran.
+#pragma once
+
+#include <filesystem>
+
+#include "tool/scenario.h"
+
+namespace flood {
+
+/// Returns the largest depth of any member, cell and step.
+double get_max_depth_m(const ForecastResult& result);
+
+/// Returns the largest |rain - stored - outflow| / rain of any member.
+double get_volume_error(const ForecastResult& result);
+
+/// Writes the rasters, outflow.csv and summary.json (docs/flood.md).
+void write_result_files(const std::filesystem::path& directory, const Scenario& scenario, const ForecastResult& result);
+
+}  // namespace flood

@@ -1,0 +1,73 @@
+#include <numeric>
+
+#include "fixtures.h"
+#include "model/results.h"
+#include "model/tiling.h"
+
+namespace flood {
+namespace {
+
+using testing::ElementsAre;
+using testing::FloatEq;
+
+TEST(EnsembleTest, LayersInterpolatePercentilesAndCountExceedances) {
+  constexpr auto kMetre = static_cast<Depth>(kQuantaPerMetre);
+  const std::vector<Depth> peaks = {4 * kMetre, kMetre, 2 * kMetre};
+  const std::vector<std::span<const Depth>> members = {{&peaks[0], 1}, {}, {&peaks[1], 1}, {&peaks[2], 1}};
+  std::vector<float> values;
+  for (const Layer& layer :
+       compute_layers({.percentiles = {0, 50, 90, 100}, .warning_depths_m = {0.5, 1}}, members, 1)) {
+    values.push_back(layer.at(0));
+  }
+  EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatEq(3.4F), 4, 0.75, 0.5));
+}
+
+TEST(EnsembleTest, MembersAreSeededAndWithinTheirSpread) {
+  const Forecast forecast{.seed = 5};
+  EXPECT_EQ(draw_member(forecast, 0).rain_factor, 1);
+  EXPECT_EQ(draw_member(forecast, 0).manning_n, forecast.manning_n);
+  double factor_sum = 0;
+  for (int index = 1; index <= 400; ++index) {
+    const Member member = draw_member(forecast, index);
+    EXPECT_NEAR(member.rain_factor, 1, forecast.rainfall_spread);
+    EXPECT_NEAR(member.manning_n / forecast.manning_n, 1, forecast.roughness_spread);
+    EXPECT_NE(member.rain_factor, draw_member({.seed = 5 + (uint64_t{1} << 32)}, index).rain_factor);
+    factor_sum += member.rain_factor;
+  }
+  EXPECT_NEAR(factor_sum / 400, 1, 0.04);
+}
+
+TEST(EnsembleTest, OutflowIsSplitAcrossIntervalsByTime) {
+  const std::vector<int64_t> step_outflows = {100, 1};
+  const OutflowSlice slice = distribute_outflow({.window = {35, 85}, .outflow_interval_s = 10}, step_outflows);
+  EXPECT_EQ(slice.first_interval, 3);
+  EXPECT_THAT(slice.volumes, ElementsAre(5100, 10300, 10200, 102, 103, 51));
+  EXPECT_EQ(std::reduce(slice.volumes.begin(), slice.volumes.end()), 101 * kOutflowShareCount);
+}
+
+TEST(TilingTest, TilesPartitionTheGrid) {
+  for (const int tile_size : {0, 16, 33, 100, 2048}) {
+    const Tiling tiling = make_tiling({.grid = {301, 170}}, tile_size);
+    size_t cell_count = 0;
+    for (TileIndex tile = 0; tile < tiling.get_tile_count(); ++tile) {
+      EXPECT_THAT(tiling.list_tiles(tiling.find_positions(tiling.get_cells(tile))), ElementsAre(tile));
+      cell_count += tiling.get_cells(tile).get_cell_count();
+    }
+    EXPECT_EQ(cell_count, 302 * 171);
+  }
+}
+
+TEST(TilingTest, IndexRangesAreCompact) {
+  const Tiling tiling = make_tiling({.grid = {511, 511}}, 32);
+  Box quarter;
+  for (TileIndex tile = 64; tile < 128; ++tile) {
+    quarter = enclose(quarter, tiling.get_cells(tile));
+  }
+  EXPECT_EQ(quarter.columns.get_length(), 256);
+  EXPECT_EQ(quarter.rows.get_length(), 256);
+}
+
+TEST(TilingTest, SmallTerrainHasSeveralTiles) { EXPECT_EQ(make_tiling({.grid = {76, 55}}, 0).get_tile_count(), 4); }
+
+}  // namespace
+}  // namespace flood
