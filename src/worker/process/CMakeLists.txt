@@ -2,3 +2,5 @@ add_executable(neap-worker main.cpp command_loop.cpp fault_handler.cpp sandbox.c
 target_link_libraries(neap-worker PRIVATE neap_worker_ring PkgConfig::seccomp neap_warnings)
 # Each shared library adds to the time that a worker takes to start.
 target_link_options(neap-worker PRIVATE LINKER:--as-needed)
+# A sanitizer's runtime would make forbidden system calls inside the signal handlers.
+set_source_files_properties(fault_handler.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)

@@ -107,3 +107,8 @@ void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_ar
 }
 
 }  // namespace neap
+
+#ifdef __SANITIZE_ADDRESS__
+/// The leak check that follows a module's exit() needs system calls that the sandbox forbids.
+extern "C" [[gnu::visibility("default")]] const char* __asan_default_options() { return "detect_leaks=0"; }
+#endif
