@@ -1,0 +1,1 @@
+neap_add_test(history_test USES neap_history)
