@@ -1,7 +1,7 @@
 // Rounds of random faults under load. After each round the cluster is healed, and must replicate every shard, confirm
 // its state and deliver every message.
 //
-// NEAP_FIRST_SEED and NEAP_SEED_COUNT select other seeds.
+// NEAP_FIRST_SEED and NEAP_SEED_COUNT select other seeds. --gtest_output=json reports the fault points reached.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -257,6 +257,9 @@ TEST_P(RandomFaultTest, KeepsPromisesAndRecovers) {
     const bool may_lose_shards = run_round(kind);
     ASSERT_NO_FATAL_FAILURE(heal_and_check_progress());
     EXPECT_TRUE(may_lose_shards || count_lost_shards() == lost_count);
+  }
+  for (const auto& [name, count] : simulator.get_fault_point_counts()) {
+    RecordProperty(name, std::to_string(count));
   }
 }
 
