@@ -86,9 +86,7 @@ class ReplicaManager::Implementation {
 
   void handle_view_change(const ViewChange& change) {
     const View& view = site_.membership.get_view();
-    const ProcessId local = site_.membership.get_local_process();
-    if (state_ == State::kAwaitingAdmission && view.sites.contains(local.site) &&
-        view.sites.at(local.site).process == local) {
+    if (state_ == State::kAwaitingAdmission && view.has_process(site_.membership.get_local_process())) {
       state_ = State::kRunning;
       for (const auto& [shard, config] : view.shards) {
         add_replica_if_assigned(shard, config);

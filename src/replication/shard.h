@@ -24,8 +24,9 @@ inline constexpr size_t kMaxRecordKeyBytes = 360;
 inline constexpr char kReservedKeyByte = '\xff';
 /// How long a change on which nothing waits stays out of a batch, if the link to the backup keeps up.
 inline constexpr Duration kBatchAgeLimit = std::chrono::milliseconds(100);
-/// The largest record value and the largest channel message. A batch has no size limit.
-inline constexpr size_t kMaxRecordBytes = size_t{192} << 20;
+/// The largest record value and the largest channel message. The margin is for their encoding on disk. A batch has no
+/// size limit.
+inline constexpr size_t kMaxRecordBytes = kMaxValueBytes - (size_t{2} << 20);
 
 using RecordMap = absl::btree_map<std::string, Message>;
 

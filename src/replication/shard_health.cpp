@@ -3,12 +3,7 @@
 namespace neap {
 
 std::optional<ProcessId> find_live_process(const View& view, SiteId site) {
-  const auto entry = view.sites.find(site);
-  if (entry == view.sites.end() ||
-      (entry->second.state != SiteState::kActive && entry->second.state != SiteState::kLeaving)) {
-    return std::nullopt;
-  }
-  return entry->second.process;
+  return view.is_site_live(site) ? std::optional(view.sites.at(site).process) : std::nullopt;
 }
 
 bool is_process_live(const View& view, const ProcessId& process) {

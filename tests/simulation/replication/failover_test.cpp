@@ -8,13 +8,66 @@ using namespace std::chrono_literals;
 using FailoverTest = ShardFixture;
 using RestartTest = ShardFixture;
 
-TEST_F(FailoverTest, CrashOfThePrimaryStallsCommitsAndChannelsBriefly) {
+TEST_F(FailoverTest, CrashOfThePrimaryStallsCommitsBriefly) {
   const WriteId write = save_records(100, 1000);
   cluster.crash_site(*primary);
   const Duration stall = measure_confirmation();
   RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
   EXPECT_LE(stall, 100ms);
   expect_state(write);
+}
+
+TEST_F(FailoverTest, LargeShardIsCopiedAtTheRateOfTheLink) {
+  const WriteId write = save_records(400, 250'000);
+  cluster.crash_site(*primary);
+  const Duration stall = measure_confirmation();
+  RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
+  EXPECT_LE(stall, 800ms + 100ms);
+  expect_state(write);
+}
+
+TEST_F(FailoverTest, MessagesInFlightReachAndLeaveTheNewPrimaryPromptly) {
+  const auto is_elsewhere = [&](const auto& entry) {
+    return entry.second.primary != primary->process && entry.second.backup != primary->process;
+  };
+  const ShardId peer = std::ranges::find_if(cluster.get_view().shards, is_elsewhere)->first;
+  const uint64_t applied_count = simulator.get_fault_point_count("replication.batch_applied");
+  get_state_machine().send_message(peer, 10);
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return simulator.get_fault_point_count("replication.batch_applied") > applied_count; }, 1s));
+  cluster.find_state_machine(peer)->send_message(shard, 10);
+  cluster.crash_site(*primary);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.are_channels_drained(); }, 100ms));
+  EXPECT_EQ(get_state_machine().get_summary().received_counts.at(peer), 1);
+  EXPECT_EQ(cluster.find_state_machine(peer)->get_summary().received_counts.at(shard), 1);
+}
+
+TEST(DrainTest, HalfOfTheSitesLeaveAtOnceWithTwoLiveCopiesThroughout) {
+  constexpr size_t kSiteCount = 100;
+  ReplicatedCluster cluster(1, kSiteCount);
+  ASSERT_TRUE(cluster.wait_until_replicated()) << cluster.describe_state();
+  std::map<ShardId, WriteId> writes;
+  for (const auto& [shard, config] : cluster.get_view().shards) {
+    cluster.find_state_machine(shard)->put_record("data", 4'000'000);
+    writes[shard] = cluster.find_state_machine(shard)->get_summary().write;
+  }
+  const TimePoint start = cluster.get_simulator().get_time();
+  for (size_t index = 0; index < kSiteCount / 2; ++index) {
+    cluster.begin_leave(cluster.get_sites()[index]);
+  }
+  ASSERT_TRUE(cluster.wait_until([&] {
+    for (const auto& [shard, config] : cluster.get_view().shards) {
+      EXPECT_TRUE(cluster.get_site(config.primary.site).host->is_running() &&
+                  cluster.get_site(config.backup.site).host->is_running())
+          << "shard " << shard;
+    }
+    return cluster.get_view().sites.size() == kSiteCount / 2;
+  })) << cluster.describe_state();
+  RecordProperty("drain_ms", static_cast<int>((cluster.get_simulator().get_time() - start) / 1ms));
+  ASSERT_TRUE(cluster.wait_until_replicated()) << cluster.describe_state();
+  for (const auto& [shard, write] : writes) {
+    EXPECT_EQ(cluster.find_state_machine(shard)->get_summary().write, write);
+  }
 }
 
 TEST_F(FailoverTest, ReplacedPrimaryConfirmsNoRead) {
@@ -91,6 +144,34 @@ TEST_F(RestartTest, DurableShardWaitsForBothDisksAndTheNewerWins) {
   expect_state(write);
 }
 
+TEST_F(RestartTest, ConfirmedWriteOutranksAnUnsavedWriteOfALaterEpoch) {
+  select_shard(ShardKind::kCatalog);
+  // No third site can copy this much before the test ends.
+  set_host_options({.link_mbit = 0, .disk_bytes_per_s = 1e12});
+  save_records(1000, 4 * kMebibyte);
+  set_host_options({});
+
+  simulator.isolate_host(*primary->host);
+  const WriteId write = put_records(1, 10);
+  get_state_machine().confirm_state();
+  ASSERT_TRUE(simulator.run_until([&] { return backup->state_machines.contains(shard); }, 30s));
+  simulator.heal_network();
+  simulator.isolate_host(*backup->host);
+  backup->state_machines.at(shard)->put_record("data/0", 20);
+  backup->state_machines.at(shard)->confirm_state();
+  ASSERT_TRUE(cluster.wait_until([&] { return get_config().primary == primary->process; }));
+  const SimulatedDisk disk_with_unsaved_write = backup->host->get_disk();
+  simulator.heal_network();
+  measure_confirmation();
+  ASSERT_EQ(std::minmax(get_config().primary, get_config().backup), std::minmax(primary->process, backup->process));
+
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  backup->host->get_disk() = disk_with_unsaved_write;
+  cluster.start_stopped_sites();
+  expect_state(write);
+}
+
 TEST_F(RestartTest, DurableShardNamesThePartnerWhoseDiskWasErased) {
   select_shard(ShardKind::kCatalog);
   save_records(1, 10);
@@ -103,6 +184,21 @@ TEST_F(RestartTest, DurableShardNamesThePartnerWhoseDiskWasErased) {
   const ShardHealth health = get_shard_health(cluster.get_view(), get_config());
   EXPECT_TRUE(health.is_unavailable);
   EXPECT_EQ(health.awaited_sites, std::vector{erased_site});
+}
+
+TEST(DeterminismTest, SeedReproducesAFailover) {
+  const auto run_failover = [](uint64_t seed) {
+    ReplicatedCluster cluster(seed, 5);
+    EXPECT_TRUE(cluster.wait_until_replicated());
+    for (ShardId shard = 1; shard < kCatalogShardCount; ++shard) {
+      cluster.find_state_machine(shard)->send_message(shard + 1, 1000);
+    }
+    cluster.crash_site(cluster.get_sites().back());
+    EXPECT_TRUE(cluster.wait_until_replicated());
+    return cluster.get_simulator().get_trace_hash();
+  };
+  EXPECT_EQ(run_failover(1), run_failover(1));
+  EXPECT_NE(run_failover(1), run_failover(2));
 }
 
 TEST(TwoSiteTest, ReturningReplicaReceivesOnlyTheRecordsThatDiffer) {

@@ -157,13 +157,14 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
   }
 
   void run_single_crash_round(bool is_disk_erased) {
-    run_faults(Fault::kReset, 3);
+    // A voter's disk that is erased while others are leaving can rightly block the cluster.
+    run_faults(is_disk_erased ? Fault::kReset : kLastLosslessFault, 3);
     Site& site = select_site();
     inject_fault(site, generate_below(2) == 0 ? Fault::kCrash : Fault::kPowerLoss);
     if (is_disk_erased) {
       site.host->get_disk() = {};
     }
-    run_faults(Fault::kJoin, 4);
+    run_faults(is_disk_erased ? Fault::kJoin : kLastLosslessFault, 4);
   }
 
   /// Ends every site by one of `faults`, and starts the sites again in a random order.
@@ -270,7 +271,7 @@ uint64_t read_environment_number(const char* name, uint64_t default_value) {
 
 auto generate_seeds() {
   const uint64_t first_seed = read_environment_number("NEAP_FIRST_SEED", 1);
-  return testing::Range(first_seed, first_seed + read_environment_number("NEAP_SEED_COUNT", 200));
+  return testing::Range(first_seed, first_seed + read_environment_number("NEAP_SEED_COUNT", 400));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(), testing::PrintToStringParamName());
