@@ -98,9 +98,9 @@ std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutat
 }
 
 void Outbox::release_packets(std::vector<Packet> packets) {
-  for (auto& [receiver, messages] : packets) {
-    if (const auto entry = channels_.find(receiver); entry != channels_.end()) {
-      entry->second.window.append_entry(std::move(messages));
+  for (Packet& packet : packets) {
+    if (const auto entry = channels_.find(packet.receiver); entry != channels_.end()) {
+      entry->second.window.append_entry(std::move(packet.messages));
       entry->second.window.send_entries();
       context_.get_platform().reach_fault_point("replication.packet_released");
     }

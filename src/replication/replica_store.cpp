@@ -22,12 +22,13 @@ int64_t count_bytes(const VersionedRecords::value_type& entry) {
 }  // namespace
 
 int64_t apply_change(VersionedRecords& records, Change change) {
-  auto& [kind, key, value] = change.mutation;
+  const Mutation::Kind kind = change.mutation.kind;
+  std::string& key = change.mutation.key;
   int64_t removed_bytes = 0;
   if (kind == Mutation::Kind::kPut) {
     const auto [entry, is_new] = records.try_emplace(std::move(key));
     removed_bytes = is_new ? 0 : count_bytes(*entry);
-    entry->second = {change.version, std::move(value)};
+    entry->second = {change.version, std::move(change.mutation.value)};
     return count_bytes(*entry) - removed_bytes;
   }
   auto entry = records.lower_bound(key);
@@ -89,7 +90,7 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
   }
 }
 
-void ReplicaStore::install_snapshot(VersionedRecords records, const LogPosition& position) {
+void ReplicaStore::install_snapshot(VersionedRecords&& records, const LogPosition& position) {
   std::vector<Change> changes;
   for (const auto& [key, record] : records_) {
     if (!records.contains(key)) {

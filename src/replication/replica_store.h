@@ -42,7 +42,7 @@ class ReplicaStore {
 
   void apply_batch(std::vector<Change> changes, const LogPosition& position);
   /// Replaces the copy. Only the records that differ are written.
-  void install_snapshot(VersionedRecords records, const LogPosition& position);
+  void install_snapshot(VersionedRecords&& records, const LogPosition& position);
   /// Erases the copy from the disk. The store must be destroyed afterwards.
   void erase_from_disk();
 
