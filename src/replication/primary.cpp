@@ -74,6 +74,7 @@ void Primary::cut_batch() {
     position = {context_.get_config().epoch, position.sequence + 1};
   }
   batch.number = followers_.send_batch(changes, position);
+  batch.position = position;
   store_.apply_batch(std::move(changes), position);
   batch.write_count = store_.get_write_count();
   update_scheduler();
@@ -98,6 +99,7 @@ void Primary::release_saved_batches() {
     UnsavedBatch batch = std::move(unsaved_batches_.front());
     unsaved_batches_.pop_front();
     saved_batch_ = batch.number;
+    saved_position_ = batch.position;
     ++context_.get_counters().saved_batch_count;
     scheduler_.record_save_duration(context_.get_platform().loop.get_time() - batch.cut_time);
     outbox_.release_packets(std::move(batch.packets));

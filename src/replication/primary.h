@@ -29,6 +29,8 @@ class Primary final : public Shard {
   /// Puts the last changes into the store and destroys the state machine, if it still runs.
   void stop_state_machine();
   bool is_stopped() const { return state_machine_ == nullptr; }
+  /// Is empty until this primary has saved a batch.
+  const std::optional<LogPosition>& get_saved_position() const { return saved_position_; }
 
   void handle_view_change(const ViewChange& change);
   /// Handles the answers of followers and the traffic of channels.
@@ -40,6 +42,7 @@ class Primary final : public Shard {
  private:
   struct UnsavedBatch {
     uint64_t number = 0;
+    LogPosition position;
     uint64_t write_count = 0;
     TimePoint cut_time;
     std::vector<Outbox::Packet> packets;
@@ -62,6 +65,7 @@ class Primary final : public Shard {
   uint64_t next_version_;
   uint64_t initial_write_count_;
   uint64_t saved_batch_ = 0;
+  std::optional<LogPosition> saved_position_;
   std::vector<Callback> next_batch_callbacks_;
   std::deque<UnsavedBatch> unsaved_batches_;
   /// Last, so that its destructor may call the Shard.

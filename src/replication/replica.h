@@ -20,6 +20,9 @@ class Replica {
 
   ReplicaStore& get_store() { return store_; }
   const ReplicaStore& get_store() const { return store_; }
+  std::optional<LogPosition> get_saved_position() const {
+    return primary_ ? primary_->get_saved_position() : std::nullopt;
+  }
   bool has_state_machine() const { return primary_ && !primary_->is_stopped(); }
 
   /// Takes the role that the view assigns. It must precede all other events, and the view must have the shard.

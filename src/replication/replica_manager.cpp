@@ -55,6 +55,15 @@ class ReplicaManager::Implementation {
     return counters;
   }
 
+  std::vector<ReplicaStatus> list_replicas() const {
+    std::vector<ReplicaStatus> statuses;
+    statuses.reserve(replicas_.size());
+    for (const auto& [shard, replica] : replicas_) {
+      statuses.push_back({shard, replica.get_store().get_position(), replica.get_saved_position()});
+    }
+    return statuses;
+  }
+
   void scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {
     if (const auto entry = replicas_.find(shard); entry != replicas_.end()) {
       entry->second.get_store().scan_prefix(prefix, visitor);
@@ -187,6 +196,8 @@ ReplicaManager::~ReplicaManager() = default;
 void ReplicaManager::close(Callback on_closed) { implementation_->close(std::move(on_closed)); }
 
 ReplicationCounters ReplicaManager::get_counters() const { return implementation_->get_counters(); }
+
+std::vector<ReplicaStatus> ReplicaManager::list_replicas() const { return implementation_->list_replicas(); }
 
 void ReplicaManager::scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {
   implementation_->scan_records(shard, prefix, visitor);

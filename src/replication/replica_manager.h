@@ -5,10 +5,17 @@
 #include "membership/membership.h"
 #include "membership/messenger.h"
 #include "platform/platform.h"
+#include "replication/protocol.h"
 #include "replication/replication_counters.h"
 #include "replication/shard.h"
 
 namespace neap {
+
+struct ReplicaStatus {
+  ShardId shard = kNoShard;
+  std::optional<replication::LogPosition> position;        ///< Empty while the site has no copy.
+  std::optional<replication::LogPosition> saved_position;  ///< Set only on a primary that has saved a batch.
+};
 
 /// The replication layer of one site: it plays the roles that the view gives to the site, and moves the replicas to
 /// their targets. A leaving site may exit once no shard of the view names it as primary or backup.
@@ -27,6 +34,8 @@ class ReplicaManager {
   void close(Callback on_closed);
 
   ReplicationCounters get_counters() const;
+  /// Returns this site's replicas in shard order, for checks and diagnosis.
+  std::vector<ReplicaStatus> list_replicas() const;
   /// Calls `visitor` with the rest of the key and the value of each record under `prefix` in this site's copy of
   /// `shard`. The copy may be old or unsaved, so this serves only checks and diagnosis.
   void scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const;
