@@ -27,26 +27,23 @@ void FiredKeys::insert(uint32_t microthread, uint64_t key) {
 AnchorTable::AnchorTable(Shard& shard, std::string key_prefix, const RecordMap& records)
     : shard_(shard), key_prefix_(std::move(key_prefix)) {
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
-    anchors_[read_key_part<ItemId>(key, key_prefix_.size())].fired_keys = decode<FiredKeys>(value);
+    anchors_[read_key_part<ItemId>(key, key_prefix_.size())].attachment.fired_keys = decode<FiredKeys>(value);
   }
 }
 
 bool AnchorTable::has_fired(const ItemId& anchor, uint32_t microthread, uint64_t key) const {
   const auto found = anchors_.find(anchor);
-  return found != anchors_.end() && found->second.fired_keys.contains(microthread, key);
+  return found != anchors_.end() && found->second.attachment.fired_keys.contains(microthread, key);
 }
 
 void AnchorTable::add_waiting_frame(const ItemId& anchor, const FrameId& frame) {
-  auto& waiting_frames = anchors_[anchor].waiting_frames;
-  waiting_anchor_count_ += waiting_frames.empty() ? 1 : 0;
-  waiting_frames.insert(frame);
+  anchors_[anchor].waiting_frames.insert(frame);
 }
 
 void AnchorTable::mark_fired(const ItemId& anchor, const FrameId& frame, uint32_t microthread, uint64_t key) {
   Anchor& entry = anchors_.at(anchor);
   entry.waiting_frames.erase(frame);
-  waiting_anchor_count_ -= entry.waiting_frames.empty() ? 1 : 0;
-  entry.fired_keys.insert(microthread, key);
+  entry.attachment.fired_keys.insert(microthread, key);
   mark_changed(anchor);
 }
 
@@ -55,27 +52,66 @@ AnchorTable::Anchor AnchorTable::take_anchor(const ItemId& anchor) {
   if (!node) {
     return {};
   }
-  waiting_anchor_count_ -= node.mapped().waiting_frames.empty() ? 0 : 1;
   mark_changed(anchor);
   return std::move(node.mapped());
 }
 
-void AnchorTable::put_fired_keys(const ItemId& anchor, FiredKeys fired_keys) {
-  if (!fired_keys.ranges.empty()) {
-    anchors_[anchor].fired_keys = std::move(fired_keys);
+void AnchorTable::put_attachment(const ItemId& anchor, AnchorAttachment attachment) {
+  if (!attachment.fired_keys.ranges.empty()) {
+    mean_run_time_ = mean_run_time_ == Duration() ? Duration(attachment.run_time_ns) : mean_run_time_;
+    anchors_[anchor].attachment = std::move(attachment);
     mark_changed(anchor);
   }
 }
 
-std::vector<ItemId> AnchorTable::list_waiting_anchors(const ItemId& member) const {
-  std::vector<ItemId> ids;
-  for (auto entry = anchors_.lower_bound({member.high, member.low});
-       entry != anchors_.end() && entry->first.high == member.high && entry->first.low == member.low; ++entry) {
-    if (!entry->second.waiting_frames.empty()) {
-      ids.push_back(entry->first);
-    }
+void AnchorTable::add_live_frame(const ItemId& anchor) {
+  LiveAnchor& live = live_anchors_[anchor];
+  if (live.frame_count++ == 0) {
+    const auto found = anchors_.find(anchor);
+    live.run_time = Duration(found == anchors_.end() ? 0 : found->second.attachment.run_time_ns);
+    count_load(live, 1);
   }
-  return ids;
+}
+
+void AnchorTable::remove_live_frame(const ItemId& anchor) {
+  const auto live = live_anchors_.find(anchor);
+  if (--live->second.frame_count == 0) {
+    count_load(live->second, -1);
+    live_anchors_.erase(live);
+  }
+}
+
+void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
+  // A preempted task seems long, so one sample can raise an estimate only a little.
+  const auto smooth = [run_time](Duration mean) {
+    return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
+  };
+  mean_run_time_ = smooth(mean_run_time_);
+  LiveAnchor& live = live_anchors_.at(anchor);
+  count_load(live, -1);
+  live.run_time = smooth(live.run_time);
+  count_load(live, 1);
+  if (const auto found = anchors_.find(anchor); found != anchors_.end()) {
+    found->second.attachment.run_time_ns = live.run_time.count();
+  }
+}
+
+void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
+  measured_run_time_ += sign * anchor.run_time;
+  unmeasured_count_ += anchor.run_time == Duration() ? sign : 0;
+}
+
+Duration AnchorTable::get_default_run_time() const {
+  return mean_run_time_ == Duration() ? std::chrono::milliseconds(10) : mean_run_time_;
+}
+
+std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
+  std::vector<Load> loads;
+  loads.reserve(live_anchors_.size());
+  for (const auto& [id, live] : live_anchors_) {
+    loads.push_back({id, live.run_time == Duration() ? get_default_run_time() : live.run_time});
+  }
+  return loads;
 }
 
 void AnchorTable::mark_changed(const ItemId& anchor) {
@@ -86,7 +122,8 @@ void AnchorTable::mark_changed(const ItemId& anchor) {
 void AnchorTable::collect_changes(std::vector<Mutation>& mutations) {
   for (const ItemId& id : changed_ids_) {
     if (const auto found = anchors_.find(id); found != anchors_.end()) {
-      mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(found->second.fired_keys)});
+      mutations.push_back(
+          {Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(found->second.attachment.fired_keys)});
     } else {
       mutations.push_back({Mutation::Kind::kErase, make_record_key(key_prefix_, id)});
     }

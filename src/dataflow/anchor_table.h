@@ -21,11 +21,23 @@ struct FiredKeys {
   void insert(uint32_t microthread, uint64_t key);
 };
 
-/// For each anchor that a shard owns: its fired keys, which are replicated, and its waiting frames.
+/// What moves with an anchor's item.
+struct AnchorAttachment {
+  FiredKeys fired_keys;
+  int64_t run_time_ns = 0;  ///< 0 until a frame has run.
+};
+
+/// For each anchor that a shard owns: its fired keys, which are replicated, its waiting frames, and the measured run
+/// time of its frames. An anchor is live while it has a frame in the shard.
 class AnchorTable {
  public:
+  struct Load {
+    ItemId id;
+    Duration run_time{};
+  };
+
   struct Anchor {
-    FiredKeys fired_keys;
+    AnchorAttachment attachment;
     absl::btree_set<FrameId> waiting_frames;
   };
 
@@ -35,23 +47,40 @@ class AnchorTable {
   void add_waiting_frame(const ItemId& anchor, const FrameId& frame);
   void mark_fired(const ItemId& anchor, const FrameId& frame, uint32_t microthread, uint64_t key);
 
-  Anchor take_anchor(const ItemId& anchor);
-  void put_fired_keys(const ItemId& anchor, FiredKeys fired_keys);
+  /// Count a keyed frame, waiting or ready, in and out. Its anchor need not be owned.
+  void add_live_frame(const ItemId& anchor);
+  void remove_live_frame(const ItemId& anchor);
+  void record_run_time(const ItemId& anchor, Duration run_time);
 
-  /// Returns the anchors with a waiting frame in the collection of `member`, in index order.
-  std::vector<ItemId> list_waiting_anchors(const ItemId& member) const;
-  size_t get_waiting_anchor_count() const { return waiting_anchor_count_; }
+  Anchor take_anchor(const ItemId& anchor);
+  void put_attachment(const ItemId& anchor, AnchorAttachment attachment);
+
+  /// Returns the live anchors in id order. One that has never run is estimated from the others.
+  std::vector<Load> list_loads() const;
+  /// Returns the sum over list_loads(), in constant time.
+  Duration get_total_run_time() const { return measured_run_time_ + get_default_run_time() * unmeasured_count_; }
+  size_t get_live_count() const { return live_anchors_.size(); }
 
   void collect_changes(std::vector<Mutation>& mutations);
 
  private:
+  struct LiveAnchor {
+    uint32_t frame_count = 0;
+    Duration run_time{};
+  };
+
+  Duration get_default_run_time() const;
+  void count_load(const LiveAnchor& anchor, int64_t sign);
   void mark_changed(const ItemId& anchor);
 
   Shard& shard_;
   std::string key_prefix_;
   absl::btree_map<ItemId, Anchor> anchors_;
   absl::btree_set<ItemId> changed_ids_;
-  size_t waiting_anchor_count_ = 0;
+  absl::btree_map<ItemId, LiveAnchor> live_anchors_;
+  Duration measured_run_time_{};
+  int64_t unmeasured_count_ = 0;
+  Duration mean_run_time_{};
 };
 
 }  // namespace neap

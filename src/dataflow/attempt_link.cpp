@@ -38,6 +38,11 @@ std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
   return neap::get_microthread_name(state_.info.microthread_names, microthread);
 }
 
+Urgency AttemptLink::get_urgency() const {
+  return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.active_shard_count,
+          id_.program.low};
+}
+
 void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   AttemptEnvelope envelope{id_, std::nullopt, std::move(message)};
   if (state_.peers.insert(receiver).second) {
@@ -47,6 +52,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   }
   shard_.send_message(receiver, encode_shard_message(std::move(envelope)));
   ++counts_.sent_count;
+  is_exposed_ = true;
   mark_counts_changed();
 }
 
@@ -56,6 +62,7 @@ void AttemptLink::count_received(std::optional<AttemptInfo> info) {
     is_state_changed_ = true;
   }
   ++counts_.received_count;
+  is_exposed_ = true;
   mark_counts_changed();
 }
 
@@ -111,6 +118,7 @@ void AttemptLink::send_report(uint64_t probe_id) {
   inspector_(report);
   report.activity.sent_count = counts_.sent_count;
   report.activity.received_count = counts_.received_count;
+  report.active_shard_count = state_.info.active_shard_count;
   report.totals = counts_.totals;
   report.new_peers = std::exchange(state_.unreported_peers, {});
   is_state_changed_ |= !report.new_peers.empty();
@@ -120,10 +128,14 @@ void AttemptLink::send_report(uint64_t probe_id) {
 }
 
 void AttemptLink::send_to_catalog(const ShardMessage& message) {
+  // An active report only carries progress, which may be lost again.
+  const auto* report = std::get_if<AttemptReport>(&message);
+  is_exposed_ |= report == nullptr || report->activity.is_passive;
   shard_.send_message(get_catalog_shard(id_.program), encode_shard_message(message));
 }
 
 void AttemptLink::collect_changes(std::vector<Mutation>& mutations) {
+  is_exposed_ = false;
   if (std::exchange(is_state_changed_, false)) {
     mutations.push_back({Mutation::Kind::kPut, state_key_, encode(state_)});
   }

@@ -29,6 +29,9 @@ class AttemptLink {
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
 
+  Urgency get_urgency() const;
+  void set_active_shard_count(uint32_t count) { state_.info.active_shard_count = count; }
+
   void send_to_peer(ShardId receiver, AttemptMessage message);
   void count_received(std::optional<AttemptInfo> info);
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
@@ -42,6 +45,8 @@ class AttemptLink {
   void schedule_report(bool is_passive);
   void send_report(uint64_t probe_id);
 
+  /// Returns whether another shard depends on changes that have not been collected: a message was sent or consumed.
+  bool is_exposed() const { return is_exposed_; }
   void collect_changes(std::vector<Mutation>& mutations);
 
  private:
@@ -71,6 +76,7 @@ class AttemptLink {
   Counts counts_;
   bool is_state_changed_ = false;
   bool are_counts_changed_ = false;
+  bool is_exposed_ = false;
   bool has_failed_ = false;
   TimePoint start_time_;
   Timer passive_timer_;

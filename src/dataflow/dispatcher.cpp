@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeSlice = 50ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
 constexpr Duration kTaskOverhead = 2us;
+/// Delaying a stencil that spans sites idles all of them, so it gets a larger share. The other programs here make up
+/// for that by spreading to more sites.
+constexpr int kCoupledWeight = 8;
 
 }  // namespace
 
@@ -42,9 +45,7 @@ std::vector<FrameRunner*> Dispatcher::list_backlogged_runners() const {
                        [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
   std::ranges::stable_sort(backlogged, {}, [this](const FrameRunner* runner) {
     const AttemptLink& link = runner->get_link();
-    const int64_t deadline_unix_ms = link.get_info().deadline_unix_ms;
-    return std::pair(deadline_unix_ms == 0 ? INT64_MAX : deadline_unix_ms,
-                     programs_.at(link.get_id().program).run_time / kTimeSlice);
+    return std::pair(link.get_urgency().deadline_unix_ms, programs_.at(link.get_id().program).run_time / kTimeSlice);
   });
   return backlogged;
 }
@@ -125,7 +126,7 @@ void Dispatcher::handle_task_result(TaskResult result) {
   Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
   run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice);
   run_time_floor_ = std::max(run_time_floor_, run_time);
-  run_time += task_time + kTaskOverhead;
+  run_time += (task_time + kTaskOverhead) / (runner.get_graph().is_coupled() ? kCoupledWeight : 1);
   total_run_time_ += task_time;
   runner.handle_task_result(std::move(result));
 }

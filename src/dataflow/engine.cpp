@@ -31,8 +31,10 @@ class SiteEngine final : public Engine {
                       thief_.update_search();
                       victim_.schedule_push();
                     }),
-        thief_(platform, membership, messenger, dispatcher_, [this](ShardKind kind) { return select_shard(kind); }),
-        victim_(platform, membership, messenger, dispatcher_),
+        gossip_(platform.loop),
+        thief_(platform, membership, messenger, dispatcher_, gossip_,
+               [this](ShardKind kind) { return select_shard(kind); }),
+        victim_(platform, membership, messenger, dispatcher_, gossip_),
         gateway_(platform, membership, messenger, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
           return found == catalog_shards_.end() ? nullptr : found->second;
@@ -135,6 +137,7 @@ class SiteEngine final : public Engine {
   std::map<ShardId, WorkShard*> work_shards_;
   size_t lost_shard_count_ = 0;
   Dispatcher dispatcher_;
+  LoadGossip gossip_;
   Thief thief_;
   Victim victim_;
   Gateway gateway_;

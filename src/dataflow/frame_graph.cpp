@@ -32,6 +32,9 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
       anchors_(link.get_shard(), key_prefix + 'a', records),
       items_(services, link.get_shard(), *this, key_prefix + 'i', records) {
   for (Frame* frame : frames_.list_frames()) {
+    if (frame->header.kind == FrameKind::kKeyed) {
+      anchors_.add_live_frame(frame->header.anchor);
+    }
     if (frame->empty_slot_count == 0) {
       ready_queue_.push_frame(*frame);
     } else if (frame->header.kind == FrameKind::kKeyed) {
@@ -51,10 +54,29 @@ void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
              message);
 }
 
+Frame* FrameGraph::insert_frame(FrameHeader header) {
+  Frame* frame = frames_.insert_frame(std::move(header));
+  if (frame != nullptr && frame->header.kind == FrameKind::kKeyed) {
+    anchors_.add_live_frame(frame->header.anchor);
+  }
+  return frame;
+}
+
+void FrameGraph::erase_frame(Frame& frame) {
+  if (frame.header.kind == FrameKind::kKeyed) {
+    anchors_.remove_live_frame(frame.header.anchor);
+  }
+  frames_.erase_frame(frame);
+}
+
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
+  if (frame.header.kind == FrameKind::kKeyed) {
+    ++frames_since_remote_token_;
+    anchors_.record_run_time(frame.header.anchor, Duration(result.run_time_ns));
+  }
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
-  frames_.erase_frame(frame);
+  erase_frame(frame);
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth};
@@ -85,9 +107,10 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
 void FrameGraph::send_to_anchor(const ItemId& anchor, AnchorPayload payload) {
   if (anchor.directory_shard <= kCatalogShardCount) {
     handle_undeliverable_payload(anchor, encode(payload));
-  } else if (const Item* item = items_.find_item(anchor); item != nullptr && item->state.is_owned) {
+  } else if (items_.is_owned(anchor)) {
     accept_payload(anchor, std::move(payload));
   } else {
+    frames_since_remote_token_ = 0;
     items_.send_to_owner(anchor, encode(payload));
   }
 }
@@ -112,7 +135,7 @@ void FrameGraph::handle_undeliverable_payload(const ItemId& item, const Message&
 }
 
 void FrameGraph::add_frame(FrameHeader header, std::vector<SlotValue> slots) {
-  Frame* frame = frames_.insert_frame(std::move(header));
+  Frame* frame = insert_frame(std::move(header));
   if (frame == nullptr) {
     link_.fail_program("two frames have the same id: a microthread has overwritten its worker's memory");
     return;
@@ -144,7 +167,7 @@ void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) 
       link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
       return;
     }
-    frame = frames_.insert_frame(std::move(header));
+    frame = insert_frame(std::move(header));
     anchors_.add_waiting_frame(anchor, id);
   } else if (frame->header.spec != token.spec) {
     link_.fail_program(fmt::format("the tokens for {} disagree on its slot count, arguments or accesses",
@@ -182,11 +205,11 @@ void FrameGraph::mark_ready(Frame& frame) {
 
 bool FrameGraph::forward_update(Frame& frame) {
   const ItemId anchor = frame.header.anchor;
-  if (frame.header.kind != FrameKind::kUpdate || items_.get_item(anchor).state.is_owned) {
+  if (frame.header.kind != FrameKind::kUpdate || items_.is_owned(anchor)) {
     return false;
   }
   ReadyFrame update{frame.header, std::move(frame.slots)};
-  frames_.erase_frame(frame);
+  erase_frame(frame);
   send_to_anchor(anchor, std::move(update));
   return true;
 }
@@ -201,10 +224,8 @@ void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
     }
     byte_count += estimate_message_bytes(*frame);
     FrameHeader& header = batch.emplace_back(ReadyFrame{frame->header, std::move(frame->slots)}).header;
-    frames_.erase_frame(*frame);
-    if (header.kind == FrameKind::kKeyed) {
-      items_.offer_ownership(header.anchor, receiver);
-    } else {
+    erase_frame(*frame);
+    if (header.kind == FrameKind::kUpdate) {
       header.kind = FrameKind::kContinuation;  // An update would come straight back if its item cannot move yet.
     }
     for (const abi::Access& access : header.spec.accesses) {
@@ -215,6 +236,17 @@ void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
   }
   link_.send_to_peer(receiver, std::move(batch));
   platform_.reach_fault_point("steal.sent");
+}
+
+void FrameGraph::send_anchors(ShardId receiver, std::span<const ItemId> anchors) {
+  // Each ready frame follows its own anchor, so the thief starts while the other anchors are still in transit.
+  for (Frame* frame : ready_queue_.take_keyed_frames(anchors)) {
+    items_.offer_ownership(frame->header.anchor, receiver);
+    send_frames(receiver, std::span(&frame, 1));
+  }
+  for (const ItemId& anchor : anchors) {
+    items_.offer_ownership(anchor, receiver);
+  }
 }
 
 void FrameGraph::send_item_message(ShardId receiver, ItemMessage message) {
@@ -231,13 +263,13 @@ Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& 
             encode(AnchorPayload(KeyedSlotToken{frame.header.key, frame.header.spec, index, frame.slots[index]})));
       }
     }
-    frames_.erase_frame(frame);
+    erase_frame(frame);
   }
-  return encode(anchor.fired_keys);
+  return encode(anchor.attachment);
 }
 
 void FrameGraph::import_attachment(const ItemId& item, const Message& attachment) {
-  anchors_.put_fired_keys(item, decode<FiredKeys>(attachment));
+  anchors_.put_attachment(item, decode<AnchorAttachment>(attachment));
 }
 
 void FrameGraph::handle_race(const ItemId& item, const Race& race) {

@@ -28,10 +28,14 @@ class FrameGraph : private ItemSpaceHost {
   bool forward_update(Frame& frame);
   /// Moves frames that were taken from the ready queue to `receiver`, after the items that they write.
   void send_frames(ShardId receiver, std::span<Frame* const> frames);
+  /// Moves anchors to `receiver`, with their waiting and their ready frames.
+  void send_anchors(ShardId receiver, std::span<const ItemId> anchors);
 
   ItemSpace& get_items() { return items_; }
   ReadyQueue& get_ready_queue() { return ready_queue_; }
   const AnchorTable& get_anchors() const { return anchors_; }
+  /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
+  bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -46,6 +50,8 @@ class FrameGraph : private ItemSpaceHost {
   void import_attachment(const ItemId& item, const Message& attachment) override;
   void handle_race(const ItemId& item, const Race& race) override;
 
+  Frame* insert_frame(FrameHeader header);
+  void erase_frame(Frame& frame);
   void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
   void accept_payload(const ItemId& anchor, AnchorPayload payload);
   void add_frame(FrameHeader header, std::vector<SlotValue> slots);
@@ -62,6 +68,7 @@ class FrameGraph : private ItemSpaceHost {
   AnchorTable anchors_;
   ReadyQueue ready_queue_;
   ItemSpace items_;
+  uint64_t frames_since_remote_token_ = UINT32_MAX;
 };
 
 }  // namespace neap

@@ -201,6 +201,21 @@ void FrameRunner::give_frames(ShardId receiver, std::span<Frame* const> frames) 
   on_frame_removed_();
 }
 
+void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors) {
+  graph_.send_anchors(receiver, anchors);
+  on_frame_removed_();
+}
+
+absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
+  absl::flat_hash_set<ItemId> anchors;
+  for (const auto& [id, run] : runs_) {
+    if (run.frame.header.kind == FrameKind::kKeyed && run.stage != Stage::kRunnable) {
+      anchors.insert(run.frame.header.anchor);
+    }
+  }
+  return anchors;
+}
+
 std::vector<TaskId> FrameRunner::list_run_ids() const {
   std::vector<TaskId> ids;
   ids.reserve(runs_.size());

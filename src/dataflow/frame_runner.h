@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
@@ -35,6 +36,9 @@ class FrameRunner {
   void cancel_runnable_runs();
   /// Moves frames that were taken from the ready queue to `receiver`.
   void give_frames(ShardId receiver, std::span<Frame* const> frames);
+  void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
+  /// Returns the anchors that cannot move now, because a frame of theirs is fetching or running.
+  absl::flat_hash_set<ItemId> list_running_anchors() const;
 
   AttemptLink& get_link() const { return link_; }
   FrameGraph& get_graph() const { return graph_; }

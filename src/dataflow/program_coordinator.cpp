@@ -130,7 +130,13 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
       answer_request(request);
     }
   }
+  const uint32_t estimated_count = report.frame_count == 0 ? 0 : report.active_shard_count;
   detector_.add_report(sender, std::move(report));
+  const uint32_t active_count = detector_.get_occupied_count();
+  if (estimated_count > 0 &&
+      4 * std::max(active_count, estimated_count) > 5 * std::min(active_count, estimated_count)) {
+    context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), active_count}));
+  }
   if (record_.participants.size() > participant_count) {
     save_record();
     handle_view_change();

@@ -1,5 +1,7 @@
 #include "dataflow/ready_queue.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace neap {
@@ -12,7 +14,9 @@ constexpr size_t kMaxRecursionStackSize = 64;
 
 void ReadyQueue::push_frame(Frame& frame) {
   if (frame.header.kind == FrameKind::kKeyed) {
-    keyed_.insert(&frame);
+    const ItemId& anchor = frame.header.anchor;
+    keyed_[{anchor.low, frame.depth, anchor.index, frame.header.id}] = &frame;
+    collection_turns_.push_back(anchor.low);
   } else if (frame.header.kind == FrameKind::kUpdate) {
     updates_.push_back(&frame);
   } else {
@@ -26,13 +30,36 @@ Frame& ReadyQueue::pop_frame() {
     frame = urgent.front();
     urgent.pop_front();
   } else if (!keyed_.empty()) {
-    frame = *keyed_.begin();
-    keyed_.erase(keyed_.begin());
+    for (; frame == nullptr; collection_turns_.pop_front()) {
+      if (const auto first = find_keyed_frame(collection_turns_.front()); first != keyed_.end()) {
+        frame = first->second;
+        keyed_.erase(first);
+      }
+    }
   } else {
     frame = spawned_.back();
     spawned_.pop_back();
   }
   return *frame;
+}
+
+ReadyQueue::KeyedFrames::const_iterator ReadyQueue::find_keyed_frame(uint64_t collection) const {
+  const auto first = keyed_.lower_bound({collection, 0, 0, {}});
+  return first != keyed_.end() && std::get<0>(first->first) == collection ? first : keyed_.end();
+}
+
+std::vector<Frame*> ReadyQueue::take_keyed_frames(std::span<const ItemId> anchors) {
+  const absl::flat_hash_set<ItemId> anchor_set(anchors.begin(), anchors.end());
+  std::vector<Frame*> frames;
+  for (auto entry = keyed_.begin(); entry != keyed_.end();) {
+    if (anchor_set.contains(entry->second->header.anchor)) {
+      frames.push_back(entry->second);
+      entry = keyed_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  return frames;
 }
 
 const Frame* ReadyQueue::get_oldest_continuation() const {

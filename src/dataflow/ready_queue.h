@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 
 #include <deque>
 #include <tuple>
@@ -12,18 +12,10 @@ namespace neap {
 
 /// The ready frames of one attempt in one shard, in the order in which they run there:
 ///   1. updates and joins, oldest first: others wait for them, and they release memory;
-///   2. keyed frames, shallowest first, so that no tile falls behind its neighbours;
+///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
 class ReadyQueue {
  public:
-  struct KeyedOrder {
-    bool operator()(const Frame* left, const Frame* right) const {
-      return std::tie(left->depth, left->header.anchor, left->header.id) <
-             std::tie(right->depth, right->header.anchor, right->header.id);
-    }
-  };
-  using KeyedFrames = absl::btree_set<Frame*, KeyedOrder>;
-
   void push_frame(Frame& frame);
   /// The queue is not empty.
   Frame& pop_frame();
@@ -36,13 +28,22 @@ class ReadyQueue {
   /// Removes about half of the work that the continuation frames stand for.
   std::vector<Frame*> take_continuation_share();
 
-  const KeyedFrames& get_keyed_frames() const { return keyed_; }
-  void erase_keyed_frame(Frame& frame) { keyed_.erase(&frame); }
+  /// `collection` is the low word of the anchors' id.
+  bool has_keyed_frame(uint64_t collection) const { return find_keyed_frame(collection) != keyed_.end(); }
+  /// Removes the keyed frames whose anchor is in `anchors`.
+  std::vector<Frame*> take_keyed_frames(std::span<const ItemId> anchors);
 
  private:
+  /// By collection, depth, index and frame id.
+  using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t, FrameId>, Frame*>;
+
+  KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
+
   std::deque<Frame*> updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;
+  /// One entry for each keyed frame pushed, so a collection's share of the turns is its share of the frames.
+  std::deque<uint64_t> collection_turns_;
   std::deque<Frame*> spawned_;
 };
 

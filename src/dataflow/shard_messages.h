@@ -25,6 +25,16 @@ struct AttemptInfo {
   int64_t deadline_unix_ms = 0;
   bool is_durable = false;
   std::vector<std::string> microthread_names;
+  uint32_t active_shard_count = 1;  ///< An estimate; see AttemptShare.
+};
+
+/// A program's claim on the pool: an earlier deadline comes first, then a smaller share.
+struct Urgency {
+  int64_t deadline_unix_ms = INT64_MAX;
+  uint32_t active_shard_count = UINT32_MAX;
+  uint64_t program_tag = 0;
+
+  auto operator<=>(const Urgency&) const = default;
 };
 
 struct SlotToken {
@@ -83,6 +93,7 @@ struct AttemptReport {
   Activity activity;
   std::vector<ShardId> new_peers;  ///< Shards first sent to since the last report.
   uint64_t frame_count = 0;
+  uint32_t active_shard_count = 0;  ///< The sender's estimate.
   AttemptTotals totals;
   std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
 };
@@ -112,6 +123,12 @@ struct AttemptProbe {
   uint64_t probe_id = 0;
 };
 
+/// The number of shards that hold frames of the attempt. It is sent when it has changed by a large factor.
+struct AttemptShare {
+  AttemptId attempt;
+  uint32_t active_shard_count = 0;
+};
+
 struct AttemptEnd {
   AttemptId attempt;
 };
@@ -123,7 +140,7 @@ struct ProgramEnd {
 
 /// A bare ItemMessage concerns a shared item.
 using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
-                                  NameRegistration, AttemptProbe, AttemptEnd, ProgramEnd>;
+                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, ProgramEnd>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

@@ -1,32 +1,51 @@
 // Work stealing. These messages are hints between sites; the frames themselves travel on the shards' channels, so a
 // lost, repeated or late hint costs only time.
 //
-// A site with an idle worker (the Thief) probes a few sites, one at a time. If none has work, it registers with its
-// lifelines, a logarithmic number of fixed neighbours, and its probes back off until they stop. A site with surplus
-// work (the Victim) answers probes, and pushes work to the thieves registered with it. Each steal takes about half of
-// the surplus, so work spreads exponentially.
+// Each site has a logarithmic number of neighbours. A site with an idle worker (the Thief) probes a few sites, one at a
+// time. If none has work, it registers with all its neighbours as lifelines, and its probes back off until they stop. A
+// site with surplus work (the Victim) answers probes, and pushes work to the thieves registered with it. A steal evens
+// out the two sites' loads, so work spreads exponentially. A busy site probes too, slowly: that is how an urgent or a
+// starved program spreads over a full pool.
+//
+// Requests and replies carry the most loaded site that the sender has heard of, and a thief asks that site first. So
+// the one overloaded site of a large pool is found in a logarithmic number of probes.
 #pragma once
 
 #include <variant>
 
+#include "dataflow/shard_messages.h"
 #include "membership/view.h"
+#include "platform/event_loop.h"
 
 namespace neap {
 
+struct LoadHint {
+  SiteId site = kNoSite;
+  int64_t load_ns = 0;  ///< SiteLoad::surplus_time for each worker.
+  int64_t age_ns = 0;
+};
+
 struct StealRequest {
+  enum class Kind : uint8_t {
+    kIdle,
+    kLifeline,  ///< As kIdle, but if there is no work, the request is kept instead of refused.
+    kBusy,
+  };
+
+  Kind kind = Kind::kIdle;
   /// Where the thief takes work of each storage class, or kNoShard.
   ShardId durable_shard = kNoShard;
   ShardId recomputable_shard = kNoShard;
-  /// The thief's anchors with a waiting frame: work that it already has, although none is ready.
-  uint32_t waiting_anchor_count = 0;
-  /// If there is no work, the request is kept instead of refused.
-  bool is_lifeline = false;
-
-  bool operator==(const StealRequest&) const = default;
+  int64_t load_ns = 0;  ///< Work that the thief already has, although none may be ready; see measure_load().
+  int64_t round_trip_ns = 0;
+  Urgency urgency;  ///< Of the program that a busy thief runs.
+  LoadHint hint;
 };
 
 struct StealReply {
   bool is_work_sent = false;
+  int64_t surplus_load_ns = 0;  ///< Of the victim, after any steal.
+  LoadHint hint;
 };
 
 struct LifelineCancellation {};

@@ -1,133 +1,200 @@
 #include "dataflow/steal_policy.h"
 
-#include <map>
-
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
+using Kind = StealRequest::Kind;
 
 /// Frames that will run here within this time are not worth the messages of a steal.
 constexpr Duration kMinBacklogTime = 1ms;
+/// A token to another shard takes two round trips, and about this much processing.
+constexpr Duration kTokenProcessingTime = 200us;
+constexpr Duration kFreshHintAge = 100ms;
+constexpr int kBetterVictimRatio = 8;
+/// A program takes over busy sites from one that has this many times as many.
+constexpr uint32_t kUnfairShareRatio = 2;
+/// Cutting a collection costs throughput, so that needs a larger ratio.
+constexpr uint32_t kStarvedShareRatio = 16;
 
-/// The keyed frames that are ready on one collection.
-struct FrameGroup {
+/// The anchors of one collection that have a frame.
+struct AnchorGroup {
   FrameRunner* runner = nullptr;
-  std::vector<Frame*> frames;
-  std::vector<ItemId> anchors;  ///< With a ready or a waiting frame, in index order.
+  uint64_t collection = 0;
+  std::vector<AnchorTable::Load> anchors;  ///< Those that can move now, in index order.
+  bool is_running = false;
+  Duration time{};
 };
 
 ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
   const Shard& shard = runner.get_link().get_shard();
   const ShardId receiver = shard.get_kind() == ShardKind::kDurable ? request.durable_shard : request.recomputable_shard;
-  return receiver == shard.get_id() ? kNoShard : receiver;
+  return receiver == shard.get_id() || runner.get_link().has_failed() ? kNoShard : receiver;
 }
 
 Duration estimate_run_time(const FrameRunner& runner, size_t frame_count) {
   return runner.get_mean_run_time().value_or(kMinBacklogTime) * static_cast<int64_t>(frame_count);
 }
 
-void append_groups(FrameRunner& runner, std::vector<FrameGroup>& groups) {
-  std::map<Uid, std::vector<Frame*>> frames_by_collection;
-  for (Frame* frame : runner.get_graph().get_ready_queue().get_keyed_frames()) {
-    frames_by_collection[{frame->header.anchor.high, frame->header.anchor.low}].push_back(frame);
-  }
-  for (auto& [collection, frames] : frames_by_collection) {
-    std::vector<ItemId> anchors = runner.get_graph().get_anchors().list_waiting_anchors(frames.front()->header.anchor);
-    for (const Frame* frame : frames) {
-      anchors.push_back(frame->header.anchor);
-    }
-    std::ranges::sort(anchors);
-    anchors.erase(std::unique(anchors.begin(), anchors.end()), anchors.end());
-    groups.push_back({&runner, std::move(frames), std::move(anchors)});
-  }
+/// Returns whether the program of `runner` should displace the one that a busy thief runs.
+bool has_precedence(const FrameRunner& runner, const StealRequest& request, uint32_t share_ratio) {
+  const Urgency urgency = runner.get_link().get_urgency();
+  return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
+         Urgency{urgency.deadline_unix_ms, urgency.active_shard_count * share_ratio, UINT64_MAX} < request.urgency;
 }
 
-std::vector<Frame*> select_frames(const FrameGroup& group, std::span<const ItemId> anchors) {
-  std::vector<Frame*> frames;
-  std::ranges::copy_if(group.frames, std::back_inserter(frames), [anchors](const Frame* frame) {
-    return anchors.front() <= frame->header.anchor && frame->header.anchor <= anchors.back();
-  });
-  return frames;
-}
-
-/// Gives `count` anchors from the end of `group` that has more ready frames, unless neither end has any.
-bool give_anchors(const FrameGroup& group, size_t count, const StealRequest& request) {
-  const auto low_anchors = std::span(group.anchors).first(count);
-  const auto high_anchors = std::span(group.anchors).last(count);
-  const std::vector<Frame*> low_frames = select_frames(group, low_anchors);
-  const std::vector<Frame*> high_frames = select_frames(group, high_anchors);
-  const bool is_low = low_frames.size() > high_frames.size();
-  const std::vector<Frame*>& frames = is_low ? low_frames : high_frames;
-  if (frames.empty()) {
+bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
+  ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  if (queue.empty()) {
+    runner.cancel_runnable_runs();
+  }
+  const Frame* oldest = queue.get_oldest_continuation();
+  if (oldest == nullptr ||
+      (now - oldest->ready_time < kMinBacklogTime &&
+       estimate_run_time(runner, queue.get_continuation_count()) < kMinBacklogTime * worker_count)) {
     return false;
   }
-  FrameGraph& graph = group.runner->get_graph();
-  const ShardId receiver = get_receiver(*group.runner, request);
-  for (Frame* frame : frames) {
-    graph.get_ready_queue().erase_keyed_frame(*frame);
-  }
-  for (const ItemId& anchor : is_low ? low_anchors : high_anchors) {
-    graph.get_items().offer_ownership(anchor, receiver);
-  }
-  group.runner->give_frames(receiver, frames);
+  runner.give_frames(get_receiver(runner, request), queue.take_continuation_share());
   return true;
 }
 
-bool share_groups(std::vector<FrameGroup>& groups, const StealRequest& request) {
-  size_t anchor_count = 0;
-  size_t frame_count = 0;
-  for (const FrameGroup& group : groups) {
-    anchor_count += group.anchors.size();
-    frame_count += group.frames.size();
-  }
-  // Even out the anchors. Tiles differ in cost, so a long backlog is shared whatever the counts say.
-  size_t quota =
-      std::max((anchor_count + 1 - std::min<size_t>(anchor_count, request.waiting_anchor_count)) / 2, frame_count / 4);
-  std::ranges::stable_sort(groups, std::greater(), [](const FrameGroup& group) { return group.anchors.size(); });
-  bool is_given = false;
-  for (const FrameGroup& group : groups) {
-    if (group.anchors.size() <= quota + quota / 2) {
-      is_given |= give_anchors(group, group.anchors.size(), request);
-      quota -= std::min(quota, group.anchors.size());
+/// Returns the groups in `runners`, largest first.
+std::vector<AnchorGroup> list_groups(std::span<FrameRunner* const> runners) {
+  std::vector<AnchorGroup> groups;
+  for (FrameRunner* runner : runners) {
+    const absl::flat_hash_set<ItemId> running_anchors = runner->list_running_anchors();
+    for (const AnchorTable::Load& anchor : runner->get_graph().get_anchors().list_loads()) {
+      if (groups.empty() || groups.back().runner != runner || groups.back().collection != anchor.id.low) {
+        groups.push_back({runner, anchor.id.low});
+      }
+      if (running_anchors.contains(anchor.id)) {
+        groups.back().is_running = true;
+      } else {
+        groups.back().anchors.push_back(anchor);
+      }
+      groups.back().time += anchor.run_time;
     }
   }
-  return is_given || (quota > 0 && give_anchors(groups.front(), quota, request));
+  std::ranges::stable_sort(groups, std::greater(), &AnchorGroup::time);
+  return groups;
+}
+
+/// Gives anchors of `group`, from its high end, for as long as that brings the time given closer to `quota`.
+Duration give_anchors(const AnchorGroup& group, Duration quota, const StealRequest& request) {
+  FrameRunner& runner = *group.runner;
+  const ShardId receiver = get_receiver(runner, request);
+  runner.cancel_runnable_runs();
+  std::vector<ItemId> anchors;
+  Duration time{};
+  for (auto anchor = group.anchors.rbegin(); anchor != group.anchors.rend(); ++anchor) {
+    if (time + anchor->run_time * 3 / 4 > quota) {
+      break;
+    }
+    anchors.push_back(anchor->id);
+    time += anchor->run_time;
+  }
+  if (!anchors.empty()) {
+    runner.give_anchors(receiver, anchors);
+  }
+  return time;
+}
+
+bool share_groups(std::span<FrameRunner* const> runners, Duration quota, bool may_cut, const StealRequest& request) {
+  const std::vector<AnchorGroup> groups = list_groups(runners);
+  Duration given_time{};
+  for (const AnchorGroup& group : groups) {
+    if (group.time * 3 / 4 <= quota - given_time && !group.is_running) {
+      given_time += give_anchors(group, group.time, request);
+    }
+  }
+  // Each half of a cut collection must have work for as long as a token takes to cross the cut.
+  const Duration token_latency = 2 * Duration(request.round_trip_ns) + kTokenProcessingTime;
+  if (may_cut && given_time == Duration() && !groups.empty() && groups.front().time >= 2 * token_latency) {
+    given_time = give_anchors(groups.front(), quota, request);
+  }
+  return given_time > Duration();
+}
+
+/// A collection that waits for no other shard keeps a worker busy by itself, so a further one is of more use to an idle
+/// thief, whatever the loads are.
+bool share_independent_group(std::vector<FrameRunner*> runners, const StealRequest& request, uint32_t worker_count) {
+  std::erase_if(runners, [](const FrameRunner* runner) {
+    return runner->get_graph().is_coupled() || runner->get_backlog_count() == 0;
+  });
+  std::vector<AnchorGroup> groups = list_groups(runners);
+  std::erase_if(groups, [](const AnchorGroup& group) {
+    return !group.runner->get_graph().get_ready_queue().has_keyed_frame(group.collection);
+  });
+  const auto smallest = std::ranges::find(groups.rbegin(), groups.rend(), false, &AnchorGroup::is_running);
+  return groups.size() > worker_count && smallest != groups.rend() &&
+         give_anchors(*smallest, smallest->time, request) > Duration();
 }
 
 }  // namespace
 
+SiteLoad measure_load(std::span<FrameRunner* const> runners) {
+  SiteLoad load;
+  Duration frame_time{};
+  for (const FrameRunner* runner : runners) {
+    const AnchorTable& anchors = runner->get_graph().get_anchors();
+    const size_t frame_count = runner->get_graph().get_ready_queue().get_continuation_count();
+    const Duration anchor_time = anchors.get_total_run_time();
+    const Duration time = std::max(anchor_time, estimate_run_time(*runner, runner->get_fetching_count())) +
+                          estimate_run_time(*runner, frame_count);
+    load.time += time;
+    if (anchor_time > Duration()) {
+      frame_time = std::max(frame_time, anchor_time / static_cast<int64_t>(anchors.get_live_count()));
+    }
+  }
+  load.surplus_time = std::max(load.time - frame_time * 3 / 2, Duration());
+  return load;
+}
+
+Urgency find_highest_urgency(std::span<FrameRunner* const> runners) {
+  Urgency highest;
+  for (const FrameRunner* runner : runners) {
+    if (runner->get_backlog_count() + runner->get_run_count() > 0) {
+      highest = std::min(highest, runner->get_link().get_urgency());
+    }
+  }
+  return highest;
+}
+
+Duration get_min_victim_load(const StealRequest& request) {
+  // A busy thief gains nothing at once, so it only relieves a site that would otherwise finish long after the rest.
+  return request.kind == Kind::kBusy ? 4 * Duration(request.load_ns) + 100ms : Duration(request.load_ns);
+}
+
 bool share_frames(std::span<FrameRunner* const> runners, const StealRequest& request, TimePoint now,
                   uint32_t worker_count) {
-  const auto is_worth_moving = [&](const FrameRunner& runner, const Frame& oldest, size_t frame_count) {
-    return now - oldest.ready_time >= kMinBacklogTime ||
-           estimate_run_time(runner, frame_count) >= kMinBacklogTime * worker_count;
-  };
-  std::vector<FrameRunner*> keyed_runners;
-  for (FrameRunner* runner : runners) {
-    const ShardId receiver = get_receiver(*runner, request);
-    if (receiver == kNoShard) {
-      continue;
-    }
-    ReadyQueue& queue = runner->get_graph().get_ready_queue();
-    if (queue.empty()) {
-      runner->cancel_runnable_runs();
-    }
-    const Frame* oldest = queue.get_oldest_continuation();
-    if (oldest != nullptr && is_worth_moving(*runner, *oldest, queue.get_continuation_count())) {
-      runner->give_frames(receiver, queue.take_continuation_share());
+  std::vector<FrameRunner*> candidates;
+  std::ranges::copy_if(runners, std::back_inserter(candidates), [&request](const FrameRunner* runner) {
+    return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
+           (request.kind != Kind::kBusy ||
+            runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
+  });
+  std::ranges::stable_sort(candidates, {}, [](const FrameRunner* runner) { return runner->get_link().get_urgency(); });
+  const SiteLoad load = measure_load(runners);
+  const bool is_overloaded = load.surplus_time / worker_count > get_min_victim_load(request);
+  for (FrameRunner* runner : candidates) {
+    const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);
+    if ((request.kind != Kind::kBusy || is_overloaded || is_entitled) &&
+        share_continuations(*runner, request, now, worker_count)) {
       return true;
     }
-    const auto& keyed_frames = queue.get_keyed_frames();
-    if (!keyed_frames.empty() && is_worth_moving(*runner, **keyed_frames.begin(), keyed_frames.size())) {
-      keyed_runners.push_back(runner);
+    if (is_entitled && share_groups(std::span(&runner, 1), runner->get_graph().get_anchors().get_total_run_time() / 2,
+                                    has_precedence(*runner, request, kStarvedShareRatio), request)) {
+      return true;
     }
   }
-  std::vector<FrameGroup> groups;
-  for (FrameRunner* runner : keyed_runners) {
-    append_groups(*runner, groups);
+  if (!is_overloaded) {
+    return request.kind != Kind::kBusy && share_independent_group(candidates, request, worker_count);
   }
-  return !groups.empty() && share_groups(groups, request);
+  // Small pieces would scatter the collection, when the thief can have one large piece elsewhere.
+  const bool has_better_victim = Duration(request.hint.age_ns) < kFreshHintAge &&
+                                 Duration(request.hint.load_ns) * worker_count > kBetterVictimRatio * load.time;
+  return share_groups(candidates, (load.time - Duration(request.load_ns) * worker_count) / 2, !has_better_victim,
+                      request);
 }
 
 ShardId choose_working_shard(const View& view, ShardKind kind, uint64_t random) {

@@ -1,141 +1,194 @@
 #include "dataflow/thief.h"
 
 #include "base/codec.h"
-#include "dataflow/frame_runner.h"
+#include "dataflow/steal_policy.h"
 
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
+using Kind = StealRequest::Kind;
 
-constexpr uint32_t kImmediateProbeCount = 2;
+constexpr uint32_t kImmediateProbeCount = 3;
 /// Further probes back off from kFirstBackoff, doubling each time, and then stop: an idle pool is silent.
 constexpr uint32_t kBackoffProbeCount = 8;
 constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kBusyProbeInterval = 200ms;
 constexpr Duration kProbeTimeout = 50ms;
 constexpr Duration kDeliveryTimeout = 250ms;
-/// A site that waits for tokens or items usually gets them within this time, and stealing would only scatter its data.
-constexpr Duration kTransientIdleTime = 5ms;
+/// A site that waits for tokens or items usually gets them within a few round trips.
+constexpr int kTransientIdleRoundTripCount = 2;
+constexpr Duration kMinTransientIdleTime = 1ms;
+/// Frames that have not become ready in this time, or in a round if that is longer, no longer count as load.
+constexpr Duration kMinStalledIdleTime = 500ms;
 constexpr Duration kLifelineRefreshDelay = 20ms;
 
 }  // namespace
 
 Thief::Thief(Platform& platform, const Membership& membership, Messenger& messenger, const Dispatcher& dispatcher,
-             ShardSelector select_shard)
+             LoadGossip& gossip, ShardSelector select_shard)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       dispatcher_(dispatcher),
+      gossip_(gossip),
       select_shard_(std::move(select_shard)),
       probe_timer_(platform.loop),
       lifeline_timer_(platform.loop) {}
 
 void Thief::update_search() {
-  if (dispatcher_.has_idle_worker() == is_searching_) {
+  if (dispatcher_.has_idle_worker() == idle_start_time_.has_value()) {
     return;
   }
-  is_searching_ = !is_searching_;
   refusal_count_ = 0;
-  probed_site_ = kNoSite;
-  if (!is_searching_) {
-    probe_timer_.cancel();
+  if (idle_start_time_) {
+    idle_start_time_.reset();
     cancel_lifelines();
+    schedule_probe(kBusyProbeInterval);
     return;
   }
-  const bool is_work_expected = std::ranges::any_of(dispatcher_.get_runners(), [](const FrameRunner* runner) {
-    return runner->get_fetching_count() + runner->get_graph().get_anchors().get_waiting_anchor_count() > 0;
-  });
-  probe_timer_.start(is_work_expected ? kTransientIdleTime : Duration(), [this] { send_probe(); });
+  idle_start_time_ = platform_.loop.get_time();
+  const bool is_work_expected = measure_load(dispatcher_.get_runners()).time > Duration();
+  schedule_probe(is_work_expected ? kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_ : Duration());
 }
 
-StealRequest Thief::make_request(bool is_lifeline) const {
-  StealRequest request{select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable), 0, is_lifeline};
-  for (const FrameRunner* runner : dispatcher_.get_runners()) {
-    request.waiting_anchor_count += runner->get_graph().get_anchors().get_waiting_anchor_count();
+void Thief::schedule_probe(Duration delay) {
+  probed_site_ = kNoSite;
+  probe_timer_.start(delay, [this] { send_probe(); });
+}
+
+StealRequest Thief::make_request(Kind kind) const {
+  StealRequest request{kind, select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable)};
+  const Duration load = measure_load(dispatcher_.get_runners()).time / std::max(dispatcher_.get_worker_count(), 1U);
+  if (!idle_start_time_ || platform_.loop.get_time() - *idle_start_time_ < std::max(load, kMinStalledIdleTime)) {
+    request.load_ns = load.count();
   }
+  request.round_trip_ns = round_trip_.count();
+  request.urgency = find_highest_urgency(dispatcher_.get_runners());
+  request.hint = gossip_.get_hint();
   return request;
 }
 
-/// Returns the first other working site from `start` on the ring of site ids, or kNoSite.
-SiteId Thief::find_working_site(SiteId start) const {
+/// The successors of id + 2^k on the ring of site ids: a connected graph of logarithmic diameter, which a join barely
+/// changes.
+const std::vector<ProcessId>& Thief::get_neighbours() {
+  if (neighbours_) {
+    return *neighbours_;
+  }
+  std::vector<ProcessId>& neighbours = neighbours_.emplace();
   const auto& sites = membership_.get_view().sites;
-  auto site = sites.lower_bound(start);
-  for (size_t step = 0; step < sites.size(); ++step, ++site) {
-    site = site == sites.end() ? sites.begin() : site;
-    if (is_working_site(site->second) && site->first != membership_.get_local_process().site) {
-      return site->first;
+  const SiteId local_site = membership_.get_local_process().site;
+  for (uint64_t offset = 1; offset != 0; offset *= 2) {
+    auto site = sites.lower_bound(local_site + offset);
+    for (size_t step = 0; step < sites.size(); ++step, ++site) {
+      site = site == sites.end() ? sites.begin() : site;
+      if (is_working_site(site->second) && site->first != local_site) {
+        if (std::ranges::count(neighbours, site->second.process) == 0) {
+          neighbours.push_back(site->second.process);
+        }
+        break;
+      }
     }
   }
-  return kNoSite;
+  return neighbours;
+}
+
+SiteId Thief::choose_victim(const StealRequest& request) {
+  const LoadHint& hint = request.hint;
+  const bool is_refused =
+      hint.site == refused_hint_.site && hint.load_ns <= refused_hint_.load_ns && refusal_count_ > 0;
+  if (hint.site != kNoSite && hint.site != membership_.get_local_process().site && !is_refused &&
+      Duration(hint.load_ns) > get_min_victim_load(request)) {
+    refused_hint_ = hint;
+    return hint.site;
+  }
+  const std::vector<ProcessId>& neighbours = get_neighbours();
+  return neighbours.empty() ? kNoSite : neighbours[platform_.loop.generate_random() % neighbours.size()].site;
 }
 
 void Thief::send_probe() {
-  if (!dispatcher_.list_backlogged_runners().empty() && refusal_count_ == 0) {
-    // The worker is idle only because the frames here wait for a module or for items; more frames would wait too.
-    ++refusal_count_;
-    probe_timer_.start(kDeliveryTimeout, [this] { send_probe(); });
+  if (dispatcher_.get_worker_count() == 0) {
     return;
   }
-  const SiteId last_victim = std::exchange(last_victim_, kNoSite);
-  probed_site_ = find_working_site(last_victim != kNoSite ? last_victim : platform_.loop.generate_random());
+  if (idle_start_time_ && refusal_count_ == 0 && !dispatcher_.list_backlogged_runners().empty()) {
+    // The worker is idle only because the frames here wait for a module or for items; more frames would wait too.
+    ++refusal_count_;
+    schedule_probe(kDeliveryTimeout);
+    return;
+  }
+  const StealRequest request = make_request(idle_start_time_ ? Kind::kIdle : Kind::kBusy);
+  probed_site_ = choose_victim(request);
+  probe_time_ = platform_.loop.get_time();
   if (probed_site_ != kNoSite) {
-    send_message(probed_site_, make_request(false));
+    send_message(probed_site_, request);
     platform_.reach_fault_point("steal.requested");
   }
-  probe_timer_.start(probed_site_ != kNoSite ? kProbeTimeout : Duration(), [this] { handle_refusal(); });
+  probe_timer_.start(probed_site_ != kNoSite ? kProbeTimeout + 4 * round_trip_ : Duration(),
+                     [this] { handle_refusal(); });
 }
 
 void Thief::handle_reply(SiteId victim, const StealReply& reply) {
-  if (reply.is_work_sent) {
-    last_victim_ = victim;
+  gossip_.merge_hint({victim, reply.surplus_load_ns});
+  gossip_.merge_hint(reply.hint);
+  if (victim == probed_site_) {
+    // A slow sample says more about the victim's queue or a new connection than about the link.
+    const Duration sample = platform_.loop.get_time() - probe_time_;
+    round_trip_ = round_trip_ == Duration() ? sample : std::min(sample, round_trip_ + round_trip_ / 8);
   }
-  if (is_searching_ && reply.is_work_sent) {
+  if (reply.is_work_sent && idle_start_time_) {
+    idle_start_time_ = platform_.loop.get_time();
     refusal_count_ = 0;
-    probed_site_ = kNoSite;
     cancel_lifelines();
-    probe_timer_.start(kDeliveryTimeout, [this] { send_probe(); });
+    schedule_probe(kDeliveryTimeout);
   } else if (victim == probed_site_) {
     handle_refusal();
   }
 }
 
 void Thief::handle_refusal() {
-  probed_site_ = kNoSite;
-  probe_timer_.cancel();
+  if (!idle_start_time_) {
+    schedule_probe(kBusyProbeInterval);
+    return;
+  }
   if (++refusal_count_ < kImmediateProbeCount) {
     send_probe();
     return;
   }
-  register_lifelines();
-  if (const uint32_t backoff_count = refusal_count_ - kImmediateProbeCount; backoff_count < kBackoffProbeCount) {
-    probe_timer_.start(kFirstBackoff * (1U << backoff_count), [this] { send_probe(); });
+  const Duration load(make_request(Kind::kLifeline).load_ns);
+  // Several lifelines could each fill the small gap of a loaded site, and overload it.
+  if (load == Duration()) {
+    needs_lifelines_ = true;
+    register_lifelines();
+  }
+  const uint32_t backoff_count = refusal_count_ - kImmediateProbeCount;
+  schedule_probe(kFirstBackoff * (1U << std::min(backoff_count, kBackoffProbeCount)));
+  if (backoff_count >= kBackoffProbeCount && load == Duration()) {
+    probe_timer_.cancel();
   }
 }
 
 void Thief::register_lifelines() {
-  // The successors of id + 2^k on the ring: a connected graph of logarithmic diameter, which a join barely changes.
-  std::set<ProcessId> neighbours;
-  for (uint64_t offset = 1; offset != 0; offset *= 2) {
-    if (const SiteId site = find_working_site(membership_.get_local_process().site + offset); site != kNoSite) {
-      neighbours.insert(membership_.get_view().sites.at(site).process);
-    }
-  }
+  const std::vector<ProcessId>& neighbours = get_neighbours();
   for (const ProcessId& lifeline : lifelines_) {
-    if (!neighbours.contains(lifeline)) {
+    if (std::ranges::count(neighbours, lifeline) == 0) {
       send_message(lifeline.site, LifelineCancellation{});
     }
   }
-  const StealRequest request = make_request(true);
+  const StealRequest request = make_request(Kind::kLifeline);
+  const auto get_terms = [](const StealRequest& terms) {
+    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns);
+  };
   for (const ProcessId& neighbour : neighbours) {
-    if (!lifelines_.contains(neighbour) || request != lifeline_request_) {
+    if (!lifelines_.contains(neighbour) || get_terms(request) != get_terms(lifeline_request_)) {
       send_message(neighbour.site, request);
     }
   }
-  lifelines_ = std::move(neighbours);
+  lifelines_ = {neighbours.begin(), neighbours.end()};
   lifeline_request_ = request;
 }
 
 void Thief::cancel_lifelines() {
+  needs_lifelines_ = false;
   lifeline_timer_.cancel();
   for (const ProcessId& lifeline : std::exchange(lifelines_, {})) {
     send_message(lifeline.site, LifelineCancellation{});
@@ -143,7 +196,8 @@ void Thief::cancel_lifelines() {
 }
 
 void Thief::refresh_lifelines() {
-  if (is_searching_ && refusal_count_ >= kImmediateProbeCount && !lifeline_timer_.is_pending()) {
+  neighbours_.reset();
+  if (needs_lifelines_ && !lifeline_timer_.is_pending()) {
     lifeline_timer_.start(kLifelineRefreshDelay, [this] { register_lifelines(); });
   }
 }

@@ -12,25 +12,28 @@ constexpr Duration kPushDelay = 1ms;
 
 }  // namespace
 
-Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher)
+Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
+               LoadGossip& gossip)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       dispatcher_(dispatcher),
+      gossip_(gossip),
       push_timer_(platform.loop) {}
 
 void Victim::handle_request(SiteId thief, const StealRequest& request) {
-  if (request.is_lifeline) {
+  gossip_.merge_hint(request.hint);
+  if (request.kind == StealRequest::Kind::kLifeline) {
     cancel_lifeline(thief);
   }
   if (serve_request(thief, request)) {
     return;
   }
-  if (request.is_lifeline) {
+  if (request.kind == StealRequest::Kind::kLifeline) {
     lifeline_requests_.emplace_back(thief, request);
     schedule_push();
   } else {
-    messenger_.send_message(thief, Service::kScheduler, Priority::kControl, encode(StealMessage(StealReply{false})));
+    send_reply(thief, false);
   }
 }
 
@@ -47,11 +50,20 @@ bool Victim::serve_request(SiteId thief, const StealRequest& request) {
   // A lone frame that an idle worker has not started waits for its module, as it would on the thief.
   const bool is_needed_here =
       dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
-  if (is_needed_here || !share_frames(runners, request, platform_.loop.get_time(), dispatcher_.get_worker_count())) {
+  const uint32_t worker_count = std::max(dispatcher_.get_worker_count(), 1U);
+  if (is_needed_here || !share_frames(dispatcher_.get_runners(), request, platform_.loop.get_time(), worker_count)) {
     return false;
   }
-  messenger_.send_message(thief, Service::kScheduler, Priority::kControl, encode(StealMessage(StealReply{true})));
+  send_reply(thief, true);
   return true;
+}
+
+void Victim::send_reply(SiteId thief, bool is_work_sent) {
+  const Duration surplus_time =
+      measure_load(dispatcher_.get_runners()).surplus_time / std::max(dispatcher_.get_worker_count(), 1U);
+  gossip_.merge_hint({membership_.get_local_process().site, surplus_time.count()});
+  messenger_.send_message(thief, Service::kScheduler, Priority::kControl,
+                          encode(StealMessage(StealReply{is_work_sent, surplus_time.count(), gossip_.get_hint()})));
 }
 
 void Victim::schedule_push() {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "dataflow/dispatcher.h"
-#include "dataflow/steal_messages.h"
+#include "dataflow/load_gossip.h"
 #include "membership/membership.h"
 #include "membership/messenger.h"
 
@@ -13,7 +13,8 @@ namespace neap {
 /// Gives a site's surplus frames to thieves; see steal_messages.h. A site with no workers passes all its frames on.
 class Victim {
  public:
-  Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher);
+  Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
+         LoadGossip& gossip);
 
   void handle_request(SiteId thief, const StealRequest& request);
   void cancel_lifeline(SiteId thief);
@@ -22,6 +23,7 @@ class Victim {
 
  private:
   bool serve_request(SiteId thief, const StealRequest& request);
+  void send_reply(SiteId thief, bool is_work_sent);
   void push_surplus();
   void evacuate_frames();
 
@@ -29,6 +31,7 @@ class Victim {
   const Membership& membership_;
   Messenger& messenger_;
   Dispatcher& dispatcher_;
+  LoadGossip& gossip_;
   std::vector<std::pair<SiteId, StealRequest>> lifeline_requests_;  ///< Oldest first; one for each thief.
   bool is_push_repeated_ = false;
   Timer push_timer_;

@@ -16,8 +16,8 @@ WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordM
            [this](AttemptReport& report) { inspect_state(report); }),
       graph(owner.services_, link, make_record_key(kAttemptKeyPrefix, id), records,
             [&owner] { owner.dispatcher_.request_dispatch(); }),
-      runner(owner.dispatcher_, link, graph, owner.get_shared_items(), [this] { link.schedule_report(is_passive()); }) {
-}
+      runner(owner.dispatcher_, link, graph, owner.get_shared_items(), [this] { link.schedule_report(is_passive()); }),
+      checkpoint_timer(owner.services_.platform.loop, owner.shard_) {}
 
 void WorkShard::Attempt::inspect_state(AttemptReport& report) {
   // A passive shard must send nothing more unless it receives something.
@@ -51,9 +51,20 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   journal_.collect_changes(mutations);
   get_shared_items().collect_changes(mutations);
+  // A durable attempt commits together with its named items, and a shard that is about to move takes all its work
+  // along.
+  const auto& shards = services_.membership.get_view().shards;
+  const auto config = shards.find(shard_.get_id());
+  const bool may_defer = shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
+                         config != shards.end() && config->second.target_primary == config->second.primary.site;
   for (auto& [id, attempt] : attempts_) {
+    if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
+      continue;
+    }
+    const size_t first_index = mutations.size();
     attempt.link.collect_changes(mutations);
     attempt.graph.collect_changes(mutations);
+    attempt.checkpoint_timer.record_checkpoint(std::span(mutations).subspan(first_index));
   }
 }
 
@@ -62,6 +73,11 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
   std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope); },
                         [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
+                        [&](AttemptShare& share) {
+                          if (const auto found = attempts_.find(share.attempt); found != attempts_.end()) {
+                            found->second.link.set_active_shard_count(share.active_shard_count);
+                          }
+                        },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },
                         [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
              decoded);

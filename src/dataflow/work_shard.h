@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "dataflow/checkpoint_timer.h"
 #include "dataflow/dispatcher.h"
 #include "dataflow/frame_runner.h"
 #include "dataflow/shared_items.h"
@@ -30,6 +31,7 @@ class WorkShard : public StateMachine {
     AttemptLink link;
     FrameGraph graph;
     FrameRunner runner;
+    CheckpointTimer checkpoint_timer;
   };
 
   void handle_envelope(ShardId sender, AttemptEnvelope& envelope);

@@ -156,6 +156,9 @@ void ItemSpace::offer_ownership(const ItemId& id, ShardId receiver) {
   Item& item = get_item(id);
   if (item.waits.empty() && try_pinnable_permission(item, Permission::kWrite)) {
     transfer_ownership(item, receiver);
+  } else if (item.state.is_owned &&
+             std::ranges::count(item.state.queue, receiver, &PermissionRequest::requester) == 0) {
+    accept_message(item, {.item = id, .origin = receiver, .content = Permission::kWrite});
   }
 }
 

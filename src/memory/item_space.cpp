@@ -33,6 +33,11 @@ Item& ItemSpace::get_item(const ItemId& id) {
   return item;
 }
 
+bool ItemSpace::is_owned(const ItemId& id) {
+  const Item* item = table_.find_item(id);
+  return item != nullptr ? item->state.is_owned : is_directory(id) && id.kind != ItemKind::kSingle;
+}
+
 Item& ItemSpace::create_item(const ItemId& id) {
   Item& item = table_.insert_item(id);
   item.is_freed = false;

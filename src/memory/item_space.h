@@ -69,6 +69,7 @@ class ItemSpace {
   /// Returns the entry for `id`, creating one if needed.
   Item& get_item(const ItemId& id);
   Item* find_item(const ItemId& id) { return table_.find_item(id); }
+  bool is_owned(const ItemId& id);
   /// Adds a kSingle item, absent and owned by this shard.
   Item& create_item(const ItemId& id);
   /// Returns whether `permission` can be used right now, switching to it if that takes no message.
@@ -95,7 +96,7 @@ class ItemSpace {
 
   // Coherence (item_coherence.cpp).
 
-  /// Moves an owned item to `receiver` if nothing else uses it.
+  /// Moves an owned item to `receiver`, once the requests before it are served.
   void offer_ownership(const ItemId& id, ShardId receiver);
   void handle_message(ShardId sender, ItemMessage message);
   /// Does the deferred work now. Afterwards the space sends nothing until it is called or a waiter's body arrives.

@@ -1,4 +1,4 @@
 neap_add_test(dataflow_simulation_test USES neap_simulation_support)
 target_include_directories(dataflow_simulation_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/modules/dataflow)
 target_compile_definitions(dataflow_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
-add_dependencies(dataflow_simulation_test fibonacci stencil random_program invalid_programs named_item_programs)
+add_dependencies(dataflow_simulation_test fibonacci stencil random_program invalid_programs named_item_programs grid_stencil)

@@ -1,0 +1,49 @@
+# Stealing: which frames move, and from whom
+
+## Problem
+
+A stencil runs at the pace of its most loaded site: with 16 tiles a site, one site with 17 costs everybody 6%. Its sites
+are also idle for a moment in most rounds, so a thief that reacts to idleness alone moves tiles for ever.
+
+All figures here are **simulated**, with office links, one worker a site, and one run of seed 1 unless two are given.
+The workload is `tests/modules/dataflow/grid_stencil.cpp`: 16 tiles of 192 KiB a site, all created on one site, and 10 ms
+tasks. "Steady" is the busy fraction in the last tenth of the ideal run time. "Whole" is the efficiency from submission
+to result.
+
+## Options tried
+
+The first design probed random sites, and evened out the number of anchors with a waiting frame, but always gave at least
+a quarter of the ready frames.
+
+| Step | 16 sites: steady, whole, moves | 100 sites: steady, whole, moves |
+|---|---|---|
+| First design (100 and 50 steps) | 99%, 96.5%, 1,487 and still rising | 98%, 89.7%, 13,288 and still rising |
+| Even out measured round times; probe neighbours and the hinted site; busy sites probe for fairness | 100%, 97.0%, 876 | **79%, 71.8%**, 9,845 |
+
+Wrong guess: that the drop at 100 sites came from a site that was the backup of several shards. Every site was the
+backup of exactly one. A log of each steal showed the cause: two sites with different estimates of one program's share of
+the pool each took that program for a starved one, and moved half their tiles. A program now never displaces itself.
+
+The next steps are cumulative, with 50 steps on 16 sites and 30 on 100 (seeds 1 and 2).
+
+| Step | 16 sites: whole | 100 sites: whole | Kept |
+|---|---|---|---|
+| A program never displaces itself | 94.2% | 83.3%, 77.2% | yes |
+| Remember refuted hints, so that gossip cannot bring them back | 92.1% | 85.2%, 84.5% | yes |
+| No lifelines for a site that has tiles | 91.5% | 78.2%, 81.1% | yes: no gain in time, but it saves about 18 messages for each wait |
+| No small cuts while a fresh hint names a site with 8 times the load | 94.7% | 83.8%, 81.1% | yes, though within the noise between seeds |
+
+All four end at 98 to 100% steady, with no tile moving. What is lost is the first 10 to 15 rounds, in which each tile moves
+about five times, and every first token for a tile passes through the collection's directory shard.
+
+With 1 ms tasks the steady figure is 76 to 91%: a token takes 4 ms between sites, and single tiles that were moved to even
+out the load have all their neighbours elsewhere. Choosing the tiles next to the thief's own is untried.
+
+Fork-join (Fibonacci of 23, 10 ms tasks, 100 sites) reaches 95% under either design. A thief takes half of the frames at
+the bottom of the stack, not half of the stack, which would be nearly all the work.
+
+## Checkpoints by program
+
+A message releases only when its batch is saved, and a batch used to hold every change in the shard. So one token of one
+program shipped the tiles of all the others. An attempt that has neither sent nor consumed a message is now left out of
+the batch until its own checkpoint is due (`src/dataflow/checkpoint_timer.h`).
