@@ -1,0 +1,6 @@
+install(TARGETS neap-worker)
+install(FILES ../CHANGELOG.md ../LICENSE ../README.md DESTINATION share/doc/neap)
+install(DIRECTORY ../docs DESTINATION share/doc/neap)
+install(DIRECTORY ../examples/fibonacci ../examples/histogram ../examples/stencil DESTINATION share/neap/examples)
+install(TARGETS fibonacci histogram stencil DESTINATION share/neap/modules)
+install(FILES ../scripts/demo.py DESTINATION share/neap)
