@@ -26,6 +26,7 @@ class Site final : public SiteLifeCycle {
 
   const View& get_view() { return membership_service_.get_membership().get_view(); }
   SiteReport get_report();
+  const ReplicaManager& get_replica_manager() const { return replica_manager_; }
   size_t get_open_call_count() const { return client_service_.get_open_call_count(); }
 
  private:

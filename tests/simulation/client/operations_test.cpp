@@ -131,6 +131,13 @@ TEST_P(OperationsTest, ReadRestartsAfterAConcurrentOverwrite) {
   EXPECT_TRUE(sink.values.back() == make_chunked_value('k'));
 }
 
+TEST_P(OperationsTest, WaitThatTimesOutLeavesTheProgramRunning) {
+  const ProgramUid program = submit_fibonacci();
+  EXPECT_THAT([&] { client.wait_for_program(program, 10ms); },
+              throws_client_error(Code::kUnavailable, "has not ended"));
+  expect_fibonacci_output(program);
+}
+
 TEST_P(OperationsTest, WaitOutlastsAnOutageOfAllSites) {
   const ProgramUid program = submit_fibonacci();
   for (size_t index = 0; index < kSiteCount; ++index) {

@@ -45,15 +45,21 @@ void SimulatedCluster::restart_site(size_t index) {
   }
   SiteSlot& slot = slots_[index];
   slot.platform = &slot.host->start_process();
+  MembershipOptions membership{.seed_addresses = get_addresses(), .worker_count = options_.executor.worker_count};
+  membership.seed_addresses.resize(std::min(slots_.size(), kMaxSeedCount));
+  if (options_.configure_site) {
+    options_.configure_site(index, membership);
+  }
   InProcessExecutorOptions executor_options = options_.executor;
+  executor_options.worker_count = membership.worker_count;
   executor_options.seed = simulator_.generate_random();
   slot.executor = &slot.host->adopt_object(create_in_process_executor(slot.platform->loop, executor_options));
   for (const auto& [digest, module] : modules_) {
     slot.executor->register_module(digest, *module);
   }
-  MembershipOptions membership{.seed_addresses = get_addresses(), .worker_count = executor_options.worker_count};
-  membership.seed_addresses.resize(std::min(slots_.size(), kMaxSeedCount));
-  slot.site = &slot.host->emplace_object<Site>(*slot.platform, *slot.executor, std::move(membership),
+  Executor& executor =
+      options_.wrap_executor ? slot.host->adopt_object(options_.wrap_executor(*slot.executor)) : *slot.executor;
+  slot.site = &slot.host->emplace_object<Site>(*slot.platform, executor, std::move(membership),
                                                [host = slot.host] { host->exit_process(); });
 }
 

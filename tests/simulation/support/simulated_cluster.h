@@ -23,6 +23,10 @@ struct SimulatedClusterOptions {
   HostOptions host;
   /// Its seed is drawn from the simulator for each process.
   InProcessExecutorOptions executor{.max_task_duration = std::chrono::milliseconds(1)};
+  /// If set, it adjusts the options of each new process of site `index`. The worker count applies to the executor too.
+  std::function<void(size_t index, MembershipOptions& options)> configure_site;
+  /// If set, each site uses the executor that it returns, which forwards to `executor`.
+  std::function<std::unique_ptr<Executor>(Executor& executor)> wrap_executor;
 };
 
 /// Sites are indexed in the order in which they were added. Inject other faults through get_host() and get_simulator().
