@@ -4,7 +4,6 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <neap/client.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <thread>
@@ -27,14 +26,6 @@ constexpr auto kPollInterval = std::chrono::milliseconds(20);
 constexpr auto kStatusTimeout = std::chrono::seconds(3);
 /// The sites of a failed `up` leave gracefully if they can: two of them may hold both replicas of a shard by then.
 constexpr auto kRollbackTimeout = std::chrono::seconds(20);
-
-/// Each site takes two descriptors here, and the usual soft limit is 1,024.
-void raise_descriptor_limit() {
-  rlimit limit = {};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 void check_restart_options(const ClusterOptions& options, const ClusterDirectory& directory, size_t site_count) {
   if (options.site_count.value_or(site_count) < site_count) {

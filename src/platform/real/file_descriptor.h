@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -34,6 +35,15 @@ class FileDescriptor {
 inline bool sync_directory_entry(const std::filesystem::path& path) {
   const FileDescriptor directory(std::filesystem::canonical(path).parent_path(), O_RDONLY | O_DIRECTORY);
   return directory.is_open() && ::fsync(directory.get_number()) == 0;
+}
+
+/// Raises the soft limit on open descriptors, usually 1,024, to the hard limit.
+inline void raise_descriptor_limit() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
 }
 
 }  // namespace neap
