@@ -19,7 +19,7 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
     : journal_(shard),
       context_{services.platform, membership, shard, journal_},
       ended_programs_(journal_, records),
-      shared_items_(services, shard, records),
+      shared_items_(services, shard, ended_programs_, records),
       names_(shared_items_.get_space(), journal_, records) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
@@ -63,6 +63,10 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  [&](ProgramEnd& end) {
                    ended_programs_.insert({end.program});
                    get_shared_items().forget_program(end.program);
+                   // The owner of a named item may hold the program's depth marks without having taken part in it.
+                   for (const ShardId owner : get_shared_items().list_registered_owners()) {
+                     context_.shard.send_message(owner, message);
+                   }
                  },
                  [](auto& /*content*/) { fail_assertion("message is for a catalog shard", __FILE__, __LINE__); }},
       decoded);

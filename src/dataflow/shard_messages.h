@@ -133,7 +133,7 @@ struct AttemptEnd {
   AttemptId attempt;
 };
 
-/// To every catalog shard, which drops the program's inputs.
+/// To every catalog shard, which drops the program's inputs, and from there to the owners of its named items.
 struct ProgramEnd {
   ProgramUid program;
 };

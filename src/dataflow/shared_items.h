@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dataflow/shard_messages.h"
+#include "dataflow/tombstone_set.h"
 #include "memory/item_space.h"
 
 namespace neap {
@@ -8,8 +9,8 @@ namespace neap {
 /// A shard's space of named items and inputs. Its messages belong to no attempt.
 class SharedItems : private ItemSpaceHost {
  public:
-  SharedItems(MemoryServices& services, Shard& shard, const RecordMap& records)
-      : shard_(shard), space_(services, shard, *this, "s", records) {}
+  SharedItems(MemoryServices& services, Shard& shard, const TombstoneSet& tombstones, const RecordMap& records)
+      : shard_(shard), tombstones_(tombstones), space_(services, shard, *this, "s", records) {}
 
   ItemSpace& get_space() { return space_; }
 
@@ -18,7 +19,11 @@ class SharedItems : private ItemSpaceHost {
     shard_.send_message(receiver, encode_shard_message(std::move(message)));
   }
 
+  /// Only durable programs mark shared items, and they have one attempt.
+  bool has_program_ended(uint64_t program_tag) const override { return tombstones_.contains_program_tag(program_tag); }
+
   Shard& shard_;
+  const TombstoneSet& tombstones_;
   ItemSpace space_;
 };
 

@@ -13,7 +13,10 @@ constexpr size_t kMaxTombstoneCount = 4096;
 
 TombstoneSet::TombstoneSet(RecordJournal& journal, const RecordMap& records) : journal_(journal) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
-    attempts_.insert(attempts_by_age_[read_key_part<uint64_t>(key, 1)] = decode<AttemptId>(value));
+    const auto attempt = decode<AttemptId>(value);
+    attempts_by_age_[read_key_part<uint64_t>(key, 1)] = attempt;
+    attempts_.insert(attempt);
+    program_tags_.insert(attempt.program.low);
   }
 }
 
@@ -23,10 +26,12 @@ void TombstoneSet::insert(const AttemptId& attempt) {
   }
   const uint64_t sequence_number = attempts_by_age_.empty() ? 0 : attempts_by_age_.rbegin()->first + 1;
   attempts_by_age_[sequence_number] = attempt;
+  program_tags_.insert(attempt.program.low);
   journal_.put_record(make_record_key(kKeyPrefix, sequence_number), encode(attempt));
   if (attempts_.size() > kMaxTombstoneCount) {
     const auto oldest = attempts_by_age_.extract(attempts_by_age_.begin());
     attempts_.erase(oldest.mapped());
+    program_tags_.extract(oldest.mapped().program.low);
     journal_.erase_prefix(make_record_key(kKeyPrefix, oldest.key()));
   }
 }

@@ -15,11 +15,14 @@ class TombstoneSet {
   TombstoneSet(RecordJournal& journal, const RecordMap& records);
 
   bool contains(const AttemptId& attempt) const { return attempts_.contains(attempt); }
+  /// Returns whether `program_tag` is the low half of the id of a contained attempt's program.
+  bool contains_program_tag(uint64_t program_tag) const { return program_tags_.contains(program_tag); }
   void insert(const AttemptId& attempt);
 
  private:
   RecordJournal& journal_;
   std::set<AttemptId> attempts_;
+  std::multiset<uint64_t> program_tags_;
   std::map<uint64_t, AttemptId> attempts_by_age_;
 };
 

@@ -38,7 +38,7 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
       shard_(shard),
       journal_(shard),
       ended_attempts_(journal_, records),
-      shared_items_(services, shard, records) {
+      shared_items_(services, shard, ended_attempts_, records) {
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
     const auto id = read_key_part<AttemptId>(key, 1);
     attempts_.try_emplace(id, *this, id, records);
@@ -71,7 +71,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
 void WorkShard::handle_message(ShardId sender, const Message& message) {
   ShardMessage decoded = decode_shard_message(message);
   std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope); },
-                        [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
+                        [&](ItemMessage& content) { handle_item_message(sender, content); },
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
                         [&](AttemptShare& share) {
                           if (const auto found = attempts_.find(share.attempt); found != attempts_.end()) {
@@ -79,6 +79,7 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                           }
                         },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },
+                        [&](ProgramEnd& end) { forget_program(end.program); },
                         [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
              decoded);
 }
@@ -100,6 +101,24 @@ void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope) {
   attempt.link.count_received(std::move(envelope.info));
   attempt.graph.handle_message(sender, std::move(envelope.message));
   attempt.link.schedule_report(attempt.is_passive());
+}
+
+void WorkShard::handle_item_message(ShardId sender, ItemMessage& message) {
+  const auto* grant = std::get_if<PermissionGrant>(&message);
+  // The end of an attempt evicts the unused copies, but not one that is granted after the last end.
+  const auto late_copy = grant != nullptr && attempts_.empty() ? std::optional(grant->item) : std::nullopt;
+  get_shared_items().handle_message(sender, std::move(message));
+  if (late_copy) {
+    get_shared_items().evict_unused_copy(*late_copy);
+  }
+}
+
+void WorkShard::forget_program(const ProgramUid& program) {
+  // A participant forgets the program when its attempt ends.
+  if (const auto next = attempts_.lower_bound({program}); next == attempts_.end() || next->first.program != program) {
+    ended_attempts_.insert({program});
+    get_shared_items().forget_program(program);
+  }
 }
 
 void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {

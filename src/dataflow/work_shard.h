@@ -35,6 +35,8 @@ class WorkShard : public StateMachine {
   };
 
   void handle_envelope(ShardId sender, AttemptEnvelope& envelope);
+  void handle_item_message(ShardId sender, ItemMessage& message);
+  void forget_program(const ProgramUid& program);
   void handle_probe(ShardId sender, const AttemptProbe& probe);
   void end_attempt(const AttemptId& id);
 

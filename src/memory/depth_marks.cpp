@@ -94,8 +94,8 @@ void DepthMarks::merge_mode(const DepthMarks& other, AccessMode mode) {
   }
 }
 
-bool DepthMarks::erase_program(uint64_t program_tag) {
-  return std::erase_if(layers_, [program_tag](const Layer& layer) { return layer.program_tag == program_tag; }) > 0;
+bool DepthMarks::erase_programs(const std::function<bool(uint64_t program_tag)>& is_erased) {
+  return std::erase_if(layers_, [&is_erased](const Layer& layer) { return is_erased(layer.program_tag); }) > 0;
 }
 
 std::string get_microthread_name(const std::vector<std::string>& names, uint32_t microthread) {

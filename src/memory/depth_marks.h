@@ -7,6 +7,7 @@
 
 #include <neap/abi.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -46,8 +47,8 @@ class DepthMarks {
   DepthMarks select_conflicting(AccessMode mode) const;
   /// Adds the `mode` marks that such a holder returned.
   void merge_mode(const DepthMarks& other, AccessMode mode);
-  /// Returns whether the program had any marks.
-  bool erase_program(uint64_t program_tag);
+  /// Erases the marks of the programs for which `is_erased` holds, and returns whether there were any.
+  bool erase_programs(const std::function<bool(uint64_t program_tag)>& is_erased);
   bool empty() const { return layers_.empty(); }
 
   template <class Archive>

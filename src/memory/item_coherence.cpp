@@ -193,6 +193,7 @@ void ItemSpace::receive(ShardId sender, OwnershipTransfer& transfer) {
   ItemState& state = item.state;
   NEAP_ASSERT(!state.is_owned && !state.shared_permission && state.revoker == kNoShard);
   state.value = transfer.value;
+  erase_ended_marks(transfer.marks);
   state.marks = std::move(transfer.marks);
   item.body = std::move(transfer.body);
   // The local writer goes first, or the item could leave again unused.
@@ -263,6 +264,7 @@ void ItemSpace::receive(ShardId sender, PermissionRelease& release) {
   ItemState& state = item->state;
   std::erase(state.awaited_releases, sender);
   const Permission permission = state.shared_permission.value_or(state.revoked_permission);
+  erase_ended_marks(release.marks);
   state.marks.merge_mode(release.marks, permission);
   if (const auto race = item->deltas.merge_set(release.deltas, permission)) {
     host_.handle_race(item->id, *race);

@@ -24,14 +24,33 @@ void ItemSpace::forget_program(const ProgramUid& program) {
       }
       continue;
     }
-    if (item.state.marks.erase_program(program.low)) {
+    if (item.state.marks.erase_programs([&program](uint64_t tag) { return tag == program.low; })) {
       table_.mark_changed(item, ItemTable::kState);
       schedule_item(item);
     }
-    if (!item.state.is_owned && item.state.shared_permission && item.waits.empty()) {
-      host_.send_item_message(item.state.grantor, EvictionRequest{id});
+    evict_unused_copy(id);
+  }
+}
+
+void ItemSpace::evict_unused_copy(const ItemId& id) {
+  const Item* item = id.kind == ItemKind::kNamed ? find_item(id) : nullptr;
+  if (item != nullptr && !item->state.is_owned && item->state.shared_permission && item->waits.empty()) {
+    host_.send_item_message(item->state.grantor, EvictionRequest{id});
+  }
+}
+
+std::set<ShardId> ItemSpace::list_registered_owners() {
+  std::set<ShardId> owners;
+  for (const ItemId& id : table_.list_ids()) {
+    if (const ItemState& state = find_item(id)->state; is_directory(id) && !state.is_owned) {
+      owners.insert(state.registered_owner);
     }
   }
+  return owners;
+}
+
+void ItemSpace::erase_ended_marks(DepthMarks& marks) const {
+  marks.erase_programs([this](uint64_t tag) { return host_.has_program_ended(tag); });
 }
 
 void ItemSpace::receive(ShardId sender, EvictionRequest& request) {

@@ -52,6 +52,8 @@ class ItemSpaceHost {
   /// Removes and returns the state that moves with `item`, and appends payloads that follow it to the new owner.
   virtual Message export_attachment(const ItemId& /*item*/, std::vector<Message>& /*payloads*/) { return {}; }
   virtual void import_attachment(const ItemId& /*item*/, const Message& /*attachment*/) {}
+  /// Returns whether the program with this tag (see DepthMarks) is known to have ended.
+  virtual bool has_program_ended(uint64_t /*program_tag*/) const { return false; }
   /// Deltas from different shards conflict.
   virtual void handle_race(const ItemId& /*item*/, const Race& /*race*/) {}
 };
@@ -108,6 +110,10 @@ class ItemSpace {
   void forget_lost_shards();
   /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
   void forget_program(const ProgramUid& program);
+  /// Asks the owner to revoke the copy of a named item, if this shard holds one on which nothing waits.
+  void evict_unused_copy(const ItemId& id);
+  /// Returns the other shards that own an item whose directory is this shard.
+  std::set<ShardId> list_registered_owners();
 
   size_t get_item_count() const { return table_.size(); }
   void collect_changes(std::vector<Mutation>& mutations) { table_.collect_changes(mutations); }
@@ -140,6 +146,8 @@ class ItemSpace {
   void transfer_ownership(Item& item, ShardId receiver);
   void revoke_holders(Item& item, Permission permission, std::span<const ShardId> holders);
   void clear_value(Item& item);
+  /// Marks that were under way when their program ended escape forget_program().
+  void erase_ended_marks(DepthMarks& marks) const;
 
   void receive(ShardId sender, OwnerMessage& message);
   void receive(ShardId sender, OwnerNotice& notice);
