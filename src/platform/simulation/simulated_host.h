@@ -61,6 +61,7 @@ class SimulatedHost {
   /// Takes effect at once: a slow link, a slow disk, a clock jump or skew.
   void set_options(const HostOptions& options);
   SimulatedDisk& get_disk() { return disk_; }
+  spdlog::logger& get_logger() { return logger_; }
   const TrafficCounters& get_traffic() const { return traffic_; }
 
   /// Powers the host on if needed, and starts a process. The Platform is valid until the process ends.

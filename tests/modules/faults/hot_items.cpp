@@ -1,0 +1,66 @@
+// In each round, all tasks access the same item in the same mode, and read the input "table" if it was submitted.
+// Every task has an output. Arguments: seed, round count, task count, element count (at least the task count).
+#include <neap/neap.h>
+
+#include "random_plan.h"
+
+using random_plan::mix_hash;
+
+namespace {
+
+struct Program {
+  random_plan::Plan plan;
+  uint64_t element_count;
+  neap::Item<uint64_t> item;
+};
+
+/// Depends on every element and its index, and is fast enough for megabytes.
+uint64_t compute_checksum(std::span<const uint64_t> values) {
+  uint64_t sum = values.size();
+  for (size_t index = 0; index < values.size(); ++index) {
+    sum += values[index] * (2 * index + 1);
+  }
+  return sum;
+}
+
+neap::Done run_task(neap::Context& context, const Program& program, uint32_t round, uint32_t task) {
+  const uint64_t round_random = mix_hash(program.plan.seed, round);
+  const size_t stride = program.element_count / program.plan.task_count;
+  const size_t index = task * stride + program.plan.seed % stride;
+  uint64_t hash = mix_hash(round_random, task);
+  if (round == 0) {
+    hash = mix_hash(hash, compute_checksum(context.read(context.get_input<uint64_t>("table"))));
+  }
+  const uint64_t mode = round_random % 6;
+  if (mode < 3) {
+    hash = mix_hash(hash, compute_checksum(context.read(program.item)));
+  } else if (mode == 3) {
+    context.accumulate(program.item, hash % 2 * index, hash);
+  } else if (mode == 4) {
+    context.write_range(program.item, index, hash);
+  } else if (task == (round_random >> 8U) % program.plan.task_count) {
+    context.write(program.item)[index] ^= hash;
+  }
+  context.emit_text({round, task}, hash);
+  return {};
+}
+
+void start_round(neap::Context& context, const Program& program, uint32_t round, neap::Tokens<neap::Done> /*tasks*/) {
+  if (round == program.plan.round_count) {
+    return context.print(compute_checksum(context.read(program.item)));
+  }
+  const auto slots = context.create_frame<start_round>(program, round + 1, neap::SlotCount(program.plan.task_count));
+  for (uint32_t task = 0; task < program.plan.task_count; ++task) {
+    context.spawn<run_task>(slots[task], program, round, task);
+  }
+}
+
+}  // namespace
+
+void neap_main(neap::Context& context, const neap::Arguments& arguments) {
+  const auto element_count = arguments.get<uint64_t>(3);
+  const Program program{{arguments.get<uint64_t>(0), arguments.get<uint32_t>(1), arguments.get<uint32_t>(2)},
+                        element_count,
+                        context.create_item<uint64_t>(element_count)};
+  context.send(context.create_frame<start_round>(program, 0U, neap::SlotCount(1))[0], neap::Done());
+}

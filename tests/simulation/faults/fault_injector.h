@@ -1,0 +1,86 @@
+#pragma once
+
+#include "faults/site_supervisor.h"
+
+namespace neap::faults {
+
+/// Injects faults of a random subset of the fault kinds, on request and at a random subset of the fault points. Each
+/// fault is undone after a random duration, so faults overlap.
+class FaultInjector {
+ public:
+  /// Adds the faults of each kind to `counters`, and those aimed at each fault point to `aimed_counts`.
+  FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monitor, Counters& counters, Counters& aimed_counts,
+                uint64_t seed, bool is_disk_loss_unlimited);
+
+  void inject_random_fault();
+  void handle_fault_point(const SimulatedHost& host, std::string_view name);
+  /// Returns when the last fault so far will be undone.
+  TimePoint get_last_undo_time() const { return last_undo_time_; }
+  /// Undoes all faults, apart from lost disks, and injects no more.
+  void heal_cluster();
+
+ private:
+  struct FaultKind {
+    std::string_view name;
+    bool ends_process = false;
+    void (FaultInjector::*inject)(size_t index) = nullptr;
+  };
+
+  static std::span<const FaultKind> list_fault_kinds();
+
+  void inject_fault(size_t index);
+  Duration draw_fault_duration();
+  size_t draw_site() { return random_.draw_index(cluster_.get_site_count()); }
+  /// Returns a site that shares a shard with site `index`, or `index` if there is none.
+  size_t draw_partner(size_t index);
+  void schedule_undo(Callback undo) { simulator_.schedule_timer(draw_fault_duration(), std::move(undo)); }
+  /// Blocks each link, of clients too, for whose sender and receiver `is_blocked` returns true.
+  void block_links(const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked);
+  void degrade_host(size_t index, const HostOptions& options);
+  /// Applies `inject` to each site but `spared_index`, with the given probability.
+  void inject_on_sites(void (FaultInjector::*inject)(size_t index), double probability, size_t spared_index = SIZE_MAX);
+
+  void crash_site(size_t index);
+  void cut_power(size_t index);
+  void crash_replica_pair(size_t index);
+  void cut_all_power(size_t index);
+  void crash_other_sites(size_t index);
+  void stop_site(size_t index);
+  void stop_some_sites(size_t index);
+  void stop_all_sites(size_t index);
+  void add_sites(size_t index);
+  void pause_site(size_t index);
+  void isolate_site(size_t index);
+  void isolate_replica_pair(size_t index);
+  void split_network(size_t index);
+  void block_one_direction(size_t index);
+  void block_some_links(size_t index);
+  void reset_connections(size_t index);
+  void slow_link(size_t index);
+  void skew_clock(size_t index);
+  void slow_disk(size_t index);
+  void fill_disk(size_t index);
+  void corrupt_disk(size_t index);
+  void restore_old_disk(size_t index);
+  void lose_disk(size_t index);
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  InvariantMonitor& monitor_;
+  Counters& counters_;
+  Counters& aimed_counts_;
+  RandomSource random_;
+  SiteSupervisor supervisor_;
+  HostOptions healthy_options_;
+  size_t max_site_count_;
+  Duration max_fault_duration_;
+  double aim_probability_;
+  std::vector<FaultKind> kinds_;
+  /// For each fault point, how often it has yet to be reached until a fault; 0 if none is aimed at it.
+  absl::flat_hash_map<std::string, uint32_t> countdowns_;
+  size_t remaining_aimed_count_;
+  TimePoint last_undo_time_;
+  bool is_healed_ = false;
+};
+
+}  // namespace neap::faults

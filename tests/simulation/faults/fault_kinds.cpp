@@ -1,0 +1,226 @@
+#include "faults/fault_injector.h"
+
+namespace neap::faults {
+
+using namespace std::chrono_literals;
+
+std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
+  using Self = FaultInjector;
+  static constexpr FaultKind kKinds[] = {
+      {"crash", true, &Self::crash_site},
+      {"power_loss", true, &Self::cut_power},
+      {"replica_pair_crash", true, &Self::crash_replica_pair},
+      {"total_power_loss", true, &Self::cut_all_power},
+      {"one_live_site", true, &Self::crash_other_sites},
+      {"leave", true, &Self::stop_site},
+      {"overlapping_leaves", true, &Self::stop_some_sites},
+      {"total_leave", true, &Self::stop_all_sites},
+      {"joins", false, &Self::add_sites},
+      {"pause", false, &Self::pause_site},
+      {"isolation", false, &Self::isolate_site},
+      {"replica_pair_isolation", false, &Self::isolate_replica_pair},
+      {"two_way_partition", false, &Self::split_network},
+      {"one_way_partition", false, &Self::block_one_direction},
+      {"partial_partition", false, &Self::block_some_links},
+      {"connection_reset", false, &Self::reset_connections},
+      {"slow_link", false, &Self::slow_link},
+      {"clock_skew", false, &Self::skew_clock},
+      {"slow_disk", false, &Self::slow_disk},
+      {"full_disk", true, &Self::fill_disk},
+      {"corrupt_disk", true, &Self::corrupt_disk},
+      {"old_disk", true, &Self::restore_old_disk},
+      {"disk_loss", true, &Self::lose_disk},
+  };
+  return kKinds;
+}
+
+void FaultInjector::inject_on_sites(void (FaultInjector::*inject)(size_t index), double probability,
+                                    size_t spared_index) {
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    if (index != spared_index && random_.draw_chance(probability)) {
+      (this->*inject)(index);
+    }
+  }
+}
+
+void FaultInjector::crash_site(size_t index) {
+  cluster_.kill_site(index);
+  supervisor_.set_downtime(index, draw_fault_duration());
+}
+
+void FaultInjector::cut_power(size_t index) {
+  cluster_.get_host(index).cut_power();
+  supervisor_.set_downtime(index, draw_fault_duration());
+}
+
+void FaultInjector::crash_replica_pair(size_t index) {
+  crash_site(draw_partner(index));
+  crash_site(index);
+}
+
+void FaultInjector::cut_all_power(size_t /*index*/) { inject_on_sites(&FaultInjector::cut_power, 1); }
+
+void FaultInjector::crash_other_sites(size_t index) {
+  inject_on_sites(random_.draw_value({&FaultInjector::crash_site, &FaultInjector::stop_site}), 1, index);
+}
+
+void FaultInjector::stop_site(size_t index) {
+  if (cluster_.is_running(index)) {
+    cluster_.stop_site(index);
+    supervisor_.set_downtime(index, draw_fault_duration());
+  }
+}
+
+void FaultInjector::stop_some_sites(size_t index) {
+  stop_site(index);
+  stop_site(draw_partner(index));
+  inject_on_sites(&FaultInjector::stop_site, 0.3);
+}
+
+void FaultInjector::stop_all_sites(size_t /*index*/) {
+  const Duration spread = random_.draw_duration(10us, 1s);
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    simulator_.schedule_timer(random_.draw_duration(spread / 10, spread), [this, index] {
+      if (!is_healed_ && supervisor_.can_end_process()) {
+        stop_site(index);
+      }
+    });
+  }
+}
+
+void FaultInjector::add_sites(size_t /*index*/) {
+  for (size_t count = random_.draw_count(1, 3); count > 0 && cluster_.get_site_count() < max_site_count_; --count) {
+    cluster_.add_site();
+  }
+}
+
+void FaultInjector::pause_site(size_t index) {
+  SimulatedHost& host = cluster_.get_host(index);
+  host.pause_process();
+  schedule_undo([&host] { host.resume_process(); });
+}
+
+void FaultInjector::block_links(
+    const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked) {
+  std::vector<std::pair<const SimulatedHost*, const SimulatedHost*>> links;
+  const size_t host_count = simulator_.get_host_count();
+  for (size_t link = 0; link < host_count * host_count; ++link) {
+    const SimulatedHost& sender = simulator_.get_host(link / host_count);
+    const SimulatedHost& receiver = simulator_.get_host(link % host_count);
+    if (&sender != &receiver && is_blocked(sender, receiver) && !simulator_.is_link_blocked(sender, receiver)) {
+      simulator_.block_link(sender, receiver);
+      links.emplace_back(&sender, &receiver);
+    }
+  }
+  schedule_undo([this, links] {
+    for (const auto& [sender, receiver] : links) {
+      simulator_.unblock_link(*sender, *receiver);
+    }
+  });
+}
+
+void FaultInjector::isolate_site(size_t index) {
+  const SimulatedHost* host = &cluster_.get_host(index);
+  const bool keeps_clients = random_.draw_chance(0.5);
+  block_links([=](const SimulatedHost& sender, const SimulatedHost& receiver) {
+    return (&sender == host || &receiver == host) &&
+           (!keeps_clients || (sender.get_options().is_listening && receiver.get_options().is_listening));
+  });
+}
+
+void FaultInjector::isolate_replica_pair(size_t index) {
+  const std::set side{cluster_.get_host(index).get_index(), cluster_.get_host(draw_partner(index)).get_index()};
+  block_links([&side](const SimulatedHost& sender, const SimulatedHost& receiver) {
+    return side.contains(sender.get_index()) != side.contains(receiver.get_index()) &&
+           sender.get_options().is_listening && receiver.get_options().is_listening;
+  });
+}
+
+void FaultInjector::split_network(size_t /*index*/) {
+  block_links([sides = random_.draw_bits()](const SimulatedHost& sender, const SimulatedHost& receiver) {
+    return (sides >> sender.get_index() % 64 ^ sides >> receiver.get_index() % 64) % 2 == 1;
+  });
+}
+
+void FaultInjector::block_one_direction(size_t index) {
+  const SimulatedHost* host = &cluster_.get_host(index);
+  block_links(
+      [host, is_outgoing = random_.draw_chance(0.5)](const SimulatedHost& sender, const SimulatedHost& receiver) {
+        return (is_outgoing ? &sender : &receiver) == host;
+      });
+}
+
+void FaultInjector::block_some_links(size_t index) {
+  const std::set pair{cluster_.get_host(index).get_index(), cluster_.get_host(draw_partner(index)).get_index()};
+  const double probability = random_.draw_value({0.0, 0.1, 0.3});
+  block_links([&](const SimulatedHost& sender, const SimulatedHost& receiver) {
+    return (pair.contains(sender.get_index()) && pair.contains(receiver.get_index())) ||
+           random_.draw_chance(probability);
+  });
+}
+
+void FaultInjector::reset_connections(size_t index) {
+  for (size_t peer = 0; peer < simulator_.get_host_count(); ++peer) {
+    if (random_.draw_chance(0.7)) {
+      cluster_.get_host(index).reset_connections(simulator_.get_host(peer));
+    }
+  }
+}
+
+void FaultInjector::degrade_host(size_t index, const HostOptions& options) {
+  SimulatedHost& host = cluster_.get_host(index);
+  host.set_options(options);
+  schedule_undo([this, &host] { host.set_options(healthy_options_); });
+}
+
+void FaultInjector::slow_link(size_t index) {
+  HostOptions options = cluster_.get_host(index).get_options();
+  options.latency = random_.draw_duration(1ms, 300ms);
+  options.jitter = random_.draw_duration(1ms, 300ms);
+  options.link_mbit = random_.draw_value({1, 10, 100});
+  degrade_host(index, options);
+}
+
+void FaultInjector::skew_clock(size_t index) {
+  HostOptions options = cluster_.get_host(index).get_options();
+  options.clock_rate = random_.draw_value({0.05, 0.5, 0.99, 1.01, 2.0, 20.0});
+  options.clock_offset = random_.draw_duration(1ms, 24h);
+  options.clock_offset *= random_.draw_value({-1, 1});
+  degrade_host(index, options);
+}
+
+void FaultInjector::slow_disk(size_t index) {
+  HostOptions options = cluster_.get_host(index).get_options();
+  options.sync_latency = random_.draw_duration(10ms, 200ms);
+  degrade_host(index, options);
+}
+
+void FaultInjector::fill_disk(size_t index) {
+  SimulatedDisk& disk = cluster_.get_host(index).get_disk();
+  disk.is_full = true;
+  supervisor_.set_downtime(index, draw_fault_duration());
+  schedule_undo([&disk] { disk.is_full = false; });
+}
+
+void FaultInjector::corrupt_disk(size_t index) {
+  cluster_.get_host(index).get_disk().is_corrupt = true;
+  cut_power(index);
+}
+
+void FaultInjector::restore_old_disk(size_t index) {
+  supervisor_.restore_old_disk(index);
+  // An old disk is most dangerous when no live process knows better.
+  (this->*random_.draw_value(
+              {&FaultInjector::crash_site, &FaultInjector::crash_replica_pair, &FaultInjector::cut_all_power}))(index);
+}
+
+void FaultInjector::lose_disk(size_t index) {
+  const size_t partner = draw_partner(index);
+  supervisor_.set_downtime(index, draw_fault_duration());
+  supervisor_.lose_disk(index);
+  if (random_.draw_chance(0.5)) {
+    supervisor_.lose_disk(partner);
+  }
+}
+
+}  // namespace neap::faults

@@ -1,0 +1,135 @@
+#include "faults/invariant_monitor.h"
+
+#include "faults/check_failure.h"
+#include "faults/stored_records.h"
+
+namespace neap::faults {
+namespace {
+
+/// A scan of all items is slow, and a second owner persists, so only some transfers and failovers cause one.
+constexpr uint64_t kEventsPerOwnerScan = 16;
+
+}  // namespace
+
+InvariantMonitor::InvariantMonitor(SimulatedCluster& cluster, Counters& counters)
+    : cluster_(cluster),
+      checked_batch_count_(counters["check.saved_batches"]),
+      checked_owner_count_(counters["check.item_owners"]) {}
+
+void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string_view name) {
+  if (!host.is_running()) {
+    return;
+  }
+  const size_t site_index = get_site_index(host);
+  record_view(site_index);
+  if (name == "replication.batch_saved") {
+    check_saved_batches(site_index);
+  } else if ((name == "ownership.received" || name == "replication.state_machine_restored") &&
+             ++ownership_event_count_ % kEventsPerOwnerScan == 0) {
+    check_owners();
+  }
+}
+
+void InvariantMonitor::handle_disk_replacement(size_t site_index) {
+  std::erase_if(site_indexes_, [site_index](const auto& entry) { return entry.second == site_index; });
+}
+
+std::optional<size_t> InvariantMonitor::find_site_index(SiteId site) const {
+  const auto entry = site_indexes_.lower_bound({site, 0});
+  return entry != site_indexes_.end() && entry->first.site == site ? std::optional(entry->second) : std::nullopt;
+}
+
+size_t InvariantMonitor::get_site_index(const SimulatedHost& host) const {
+  size_t index = std::min(host.get_index(), cluster_.get_site_count() - 1);
+  while (&cluster_.get_host(index) != &host) {
+    --index;
+  }
+  return index;
+}
+
+void InvariantMonitor::record_view(size_t site_index) {
+  Site& site = cluster_.get_site(site_index);
+  const View& view = site.get_view();
+  if (std::exchange(checked_view_numbers_[site_index], view.number) == view.number) {
+    return;
+  }
+  site_indexes_[site.get_report().process] = site_index;
+  if (view.number > view_.number) {
+    view_ = view;
+  } else if (view.number == view_.number && view != view_) {
+    fail_check("agreed_views",
+               fmt::format("site {} has another view {} than an earlier site", site_index, view.number));
+  }
+}
+
+Site* InvariantMonitor::find_process(const ProcessId& process) const {
+  const auto entry = site_indexes_.find(process);
+  if (entry == site_indexes_.end() || !cluster_.is_running(entry->second)) {
+    return nullptr;
+  }
+  Site& site = cluster_.get_site(entry->second);
+  return site.get_report().process == process ? &site : nullptr;
+}
+
+void InvariantMonitor::check_saved_batches(size_t site_index) {
+  for (const auto& [shard, position, saved] : cluster_.get_site(site_index).get_replica_manager().list_replicas()) {
+    if (!saved || std::exchange(checked_positions_[{site_index, shard}], *saved) == *saved) {
+      continue;
+    }
+    if (const auto config = view_.shards.find(shard); config != view_.shards.end()) {
+      if (config->second.primary.site == config->second.backup.site) {
+        fail_check("two_holders", fmt::format("both replicas of shard {} are on one site", shard));
+      }
+      check_holder(shard, config->second.primary, *saved);
+      check_holder(shard, config->second.backup, *saved);
+      ++checked_batch_count_;
+    }
+  }
+}
+
+void InvariantMonitor::check_holder(ShardId shard, const ProcessId& holder,
+                                    const replication::LogPosition& saved_position) {
+  const auto entry = site_indexes_.find(holder);
+  if (entry == site_indexes_.end()) {
+    return;
+  }
+  const auto check_position = [&](const std::optional<replication::LogPosition>& position, std::string_view medium) {
+    if (position < saved_position) {
+      fail_check("two_holders",
+                 fmt::format("batch {}.{} of shard {} is acknowledged, but is not in the {} of site {}",
+                             saved_position.epoch, saved_position.sequence, shard, medium, entry->second));
+    }
+  };
+  if (view_.shards.at(shard).kind != ShardKind::kRecomputable) {
+    check_position(read_disk_position(cluster_.get_host(entry->second).get_disk(), shard), "disk");
+  } else if (const Site* site = find_process(holder)) {
+    const std::vector<ReplicaStatus> replicas = site->get_replica_manager().list_replicas();
+    const auto replica = std::ranges::find(replicas, shard, &ReplicaStatus::shard);
+    // A leaving site may have closed its replicas to disk.
+    if (!replicas.empty() || !site->is_leaving()) {
+      check_position(replica == replicas.end() ? std::nullopt : replica->position, "memory");
+    }
+  }
+}
+
+void InvariantMonitor::check_owners() {
+  absl::flat_hash_map<std::string, ShardId> owners;
+  for (const auto& entry : view_.shards) {
+    const ShardId shard = entry.first;
+    const Site* primary = find_process(entry.second.primary);
+    const Site* site = primary != nullptr ? primary : find_process(entry.second.backup);
+    if (site == nullptr) {
+      continue;
+    }
+    scan_item_states(site->get_replica_manager(), shard,
+                     [&](std::string_view key, const ItemId& id, const ItemState& state) {
+                       if (state.is_owned && !owners.emplace(key, shard).second) {
+                         fail_check("one_owner", fmt::format("shards {} and {} both own {}",
+                                                             owners.at(std::string(key)), shard, describe_item(id)));
+                       }
+                     });
+  }
+  checked_owner_count_ += owners.size();
+}
+
+}  // namespace neap::faults

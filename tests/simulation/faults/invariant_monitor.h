@@ -1,0 +1,52 @@
+// Checks the invariants of a running cluster against the replicas in its sites' memory and on their disks.
+//
+//   agreed_views  Views with the same number are equal.
+//   two_holders   When a batch is saved, both replicas of the newest configuration hold it, on disk if it is durable.
+//   one_owner     No two shards own the same item. Each named replica includes every saved batch, and an item arrives
+//                 only after its departure was saved, so this holds for any choice of one named replica of each shard.
+#pragma once
+
+#include <set>
+
+#include "simulation_support/simulated_cluster.h"
+
+namespace neap::faults {
+
+using Counters = std::map<std::string, uint64_t, std::less<>>;
+
+class InvariantMonitor {
+ public:
+  /// Adds the number of checks made to `counters`.
+  InvariantMonitor(SimulatedCluster& cluster, Counters& counters);
+
+  /// To be called from the simulator's fault point hook.
+  void handle_fault_point(const SimulatedHost& host, std::string_view name);
+  /// Exempts the disk of a site's earlier processes from the checks.
+  void handle_disk_replacement(size_t site_index);
+
+  /// Returns the newest view that any site has had.
+  const View& get_newest_view() const { return view_; }
+  /// Returns the index in the cluster of a site that has been a member, or of a host.
+  std::optional<size_t> find_site_index(SiteId site) const;
+  size_t get_site_index(const SimulatedHost& host) const;
+
+ private:
+  void record_view(size_t site_index);
+  /// Returns null unless `process` is running.
+  Site* find_process(const ProcessId& process) const;
+  void check_saved_batches(size_t site_index);
+  void check_holder(ShardId shard, const ProcessId& holder, const replication::LogPosition& saved_position);
+  void check_owners();
+
+  SimulatedCluster& cluster_;
+  uint64_t& checked_batch_count_;
+  uint64_t& checked_owner_count_;
+  View view_;
+  std::map<size_t, uint64_t> checked_view_numbers_;
+  /// Of the processes that have been members, and whose disk has not been replaced.
+  std::map<ProcessId, size_t> site_indexes_;
+  std::map<std::pair<size_t, ShardId>, replication::LogPosition> checked_positions_;
+  uint64_t ownership_event_count_ = 0;
+};
+
+}  // namespace neap::faults

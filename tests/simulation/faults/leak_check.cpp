@@ -1,0 +1,79 @@
+#include "faults/leak_check.h"
+
+#include "faults/check_failure.h"
+#include "faults/stored_records.h"
+
+namespace neap::faults {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReclamationTimeout = 2min;
+constexpr Duration kQuietPeriod = 1s;
+
+std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
+  const View& view = site.get_view();
+  const auto is_holder = [&](ShardId shard) {
+    const auto config = view.shards.find(shard);
+    const SiteId id = site.get_report().process.site;
+    return config != view.shards.end() && (config->second.primary.site == id || config->second.backup.site == id);
+  };
+  for (const ReplicaStatus& replica : site.get_replica_manager().list_replicas()) {
+    if (!is_holder(replica.shard)) {
+      return fmt::format("a surplus replica of shard {}", replica.shard);
+    }
+    if (const std::string leak = find_leaked_record(site.get_replica_manager(), replica.shard); !leak.empty()) {
+      return fmt::format("{} in shard {}", leak, replica.shard);
+    }
+  }
+  for (ShardId shard = 1; shard < view.next_shard_id; ++shard) {
+    if (!is_holder(shard) && read_disk_position(disk, shard)) {
+      return fmt::format("a surplus replica of shard {} on disk", shard);
+    }
+  }
+  const EngineCounters engine = site.get_report().engine;
+  if (engine.program_count + engine.frame_count + engine.running_task_count + engine.private_item_count > 0) {
+    return fmt::format("{} frames of {} programs", engine.frame_count, engine.program_count);
+  }
+  return site.get_open_call_count() > 0 ? "an open client call" : "";
+}
+
+std::string find_leak(SimulatedCluster& cluster) {
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    if (cluster.is_running(index)) {
+      if (auto leak = find_site_leak(cluster.get_site(index), cluster.get_host(index).get_disk()); !leak.empty()) {
+        return fmt::format("site {} still has {}", index, leak);
+      }
+    }
+  }
+  return "";
+}
+
+uint64_t sum_activity(SimulatedCluster& cluster) {
+  uint64_t sum = 0;
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    if (cluster.is_running(index)) {
+      Site& site = cluster.get_site(index);
+      sum += site.get_view().number + site.get_report().replication.saved_batch_count;
+    }
+  }
+  return sum;
+}
+
+}  // namespace
+
+void check_reclamation(SimulatedCluster& cluster) {
+  for (Duration elapsed{}; elapsed < kReclamationTimeout; elapsed += kQuietPeriod) {
+    const uint64_t activity = sum_activity(cluster);
+    cluster.get_simulator().run_for(kQuietPeriod);
+    if (sum_activity(cluster) == activity && find_leak(cluster).empty()) {
+      return;
+    }
+  }
+  if (const std::string leak = find_leak(cluster); !leak.empty()) {
+    fail_check("no_leak", leak);
+  }
+  fail_check("quiescence", "an idle cluster keeps saving batches or changing views");
+}
+
+}  // namespace neap::faults

@@ -1,0 +1,186 @@
+#include "faults/program_case.h"
+
+#include <fmt/format.h>
+
+#include "client/program_operations.h"
+#include "faults/single_machine_run.h"
+#include "named_value.h"
+#include "racy_plan.h"
+
+namespace neap::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using catalog::ProgramPhase;
+
+std::string expect_output(const ProgramResult& result, const std::string& output) {
+  return result.status.phase == ProgramPhase::kSucceeded && result.format_output() == output
+             ? ""
+             : fmt::format("the output \"{:.200}\"", output);
+}
+
+std::string expect_error(const ProgramResult& result, std::string_view text) {
+  return result.status.phase == ProgramPhase::kFailed && result.status.error.find(text) != std::string::npos
+             ? ""
+             : fmt::format("an error with \"{}\"", text);
+}
+
+/// A frame whose effects counted twice, or never, changes the output or the task count.
+ProgramCase compare_with_single_machine(ProgramCase program, const std::optional<std::string>& known_output = {}) {
+  program.check_result = [submission = program.submission, known_output](const ProgramResult& result) {
+    const ProgramResult expected = run_on_single_machine(submission);
+    if (expected.status.phase != ProgramPhase::kSucceeded) {
+      return "a single-machine run without the error " + expected.status.error;
+    }
+    if (result.status.task_count != expected.status.task_count) {
+      return fmt::format("success after {} tasks", expected.status.task_count);
+    }
+    return expect_output(result, expected.format_output()) + (known_output ? expect_output(result, *known_output) : "");
+  };
+  return program;
+}
+
+}  // namespace
+
+std::string ProgramResult::format_output() const {
+  std::string text;
+  for (const auto& [key, value] : output) {
+    text.append(key).append(value.as_string_view());
+  }
+  return text;
+}
+
+ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
+  for (const std::string name : {"fibonacci", "hot_items", "invalid_programs", "named_item_programs",
+                                 "named_operations", "racy_accesses", "random_program", "stencil"}) {
+    const Buffer code = read_module_file(directory / (name + ".so"));
+    modules_[name] = {code, compute_sha256(code.as_span())};
+  }
+}
+
+ProgramCase ModuleLibrary::make_case(const ProgramUid& id, const std::string& module,
+                                     const std::vector<std::string>& arguments, bool is_durable) const {
+  const auto& [code, digest] = modules_.at(module);
+  const catalog::ProgramSpec spec{
+      .name = module, .module_digest = digest, .arguments = arguments, .is_durable = is_durable};
+  return {id,
+          fmt::format("{}program {} ({} {})", is_durable ? "durable " : "", format_uid(id), module,
+                      fmt::join(arguments, " ")),
+          {catalog::CreateProgram{id, spec}, catalog::PutInput{id, "", code}, catalog::StartProgram{id}}};
+}
+
+ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder& recorder, uint64_t seed,
+                                   uint32_t site_count, uint32_t key_count)
+    : modules_(modules),
+      recorder_(recorder),
+      random_(seed),
+      site_count_(site_count),
+      key_count_(key_count),
+      durable_probability_(random_.draw_value({0.1, 0.5, 0.9})),
+      cancel_probability_(random_.draw_value({0.0, 0.0, 0.2, 0.6})) {
+  using Self = ProgramGenerator;
+  for (size_t count = random_.draw_count(1, 4); count > 0; --count) {
+    generators_.push_back(
+        random_.draw_value({&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses,
+                            &Self::draw_hot_items, &Self::draw_hot_items, &Self::draw_named_operations,
+                            &Self::draw_named_operations, &Self::draw_named_operations, &Self::draw_fork_join,
+                            &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program}));
+  }
+}
+
+ProgramCase ProgramGenerator::draw_program() {
+  is_durable_ = random_.draw_chance(durable_probability_);
+  ProgramCase program = (this->*generators_[random_.draw_index(generators_.size())])();
+  if (random_.draw_chance(cancel_probability_)) {
+    program.late_request = catalog::CancelProgram{program.id};
+  }
+  program.late_request_delay = random_.draw_duration(100us, 2s);
+  return program;
+}
+
+template <class... Arguments>
+ProgramCase ProgramGenerator::make_case(const std::string& module, const Arguments&... arguments) {
+  return modules_.make_case({random_.draw_bits(), random_.draw_bits()}, module, {fmt::to_string(arguments)...},
+                            is_durable_);
+}
+
+ProgramCase ProgramGenerator::draw_random_accesses() {
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 5),
+                               random_.draw_count(2, 4 + 2 * site_count_)};
+  return compare_with_single_machine(make_case("random_program", plan.seed, plan.round_count, plan.task_count),
+                                     std::to_string(random_plan::compute_expected_hash(plan)));
+}
+
+ProgramCase ProgramGenerator::draw_hot_items() {
+  // The sizes that travel in a grant, in one chunk, in two, and in more than one window of chunks.
+  const auto draw_element_count = [this] {
+    return random_.draw_value({64, 64, 64, 1000, 1000, 40'000, 40'000, 170'000});
+  };
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 6), 3 * site_count_};
+  ProgramCase program = make_case("hot_items", plan.seed, plan.round_count, plan.task_count, draw_element_count());
+  if (random_.draw_chance(0.7)) {
+    std::vector<uint64_t> table(draw_element_count());
+    std::iota(table.begin(), table.end(), plan.seed);
+    program.submission.insert(
+        program.submission.end() - 1,
+        catalog::PutInput{program.id, "table", Buffer::copy_from(std::as_bytes(std::span(table)))});
+  }
+  return compare_with_single_machine(std::move(program));
+}
+
+ProgramCase ProgramGenerator::draw_fork_join() {
+  return compare_with_single_machine(make_case("fibonacci", random_.draw_count(3, 11)));
+}
+
+ProgramCase ProgramGenerator::draw_stencil() {
+  const uint32_t tile_count = random_.draw_count(3, 3 * site_count_);
+  const uint32_t cell_count = random_.draw_value({4, 600});
+  return compare_with_single_machine(make_case("stencil", tile_count, cell_count, random_.draw_count(2, 12)));
+}
+
+ProgramCase ProgramGenerator::draw_named_operations() {
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 10), random_.draw_count(1, 5)};
+  ProgramCase program =
+      make_case("named_operations", plan.seed, plan.round_count, plan.task_count, key_count_, is_durable_ ? 1 : 0);
+  recorder_.watch_program(program.id);
+  program.check_result = [&recorder = recorder_, plan](const ProgramResult& result) {
+    const uint64_t task_count = 2 + plan.round_count * (1 + plan.task_count);
+    if (result.status.phase != ProgramPhase::kSucceeded || result.status.task_count != task_count) {
+      return fmt::format("success after {} tasks", task_count);
+    }
+    recorder.add_committed_operations(result.status.program, result.output);
+    return std::string();
+  };
+  return program;
+}
+
+ProgramCase ProgramGenerator::draw_await() {
+  const std::string name = fmt::format("awaited{}", random_.draw_bits());
+  const std::string value = named_value::make_value(name, random_.draw_bits());
+  ProgramCase program = make_case("named_item_programs", "await", name);
+  program.late_request = catalog::PutItem{.name = name, .value = Buffer::copy_from(value)};
+  program.check_result = [value](const ProgramResult& result) { return expect_output(result, value); };
+  return program;
+}
+
+ProgramCase ProgramGenerator::draw_race() {
+  const uint64_t seed = random_.draw_bits();
+  ProgramCase program = make_case("racy_accesses", seed);
+  program.check_result = [seed](const ProgramResult& result) {
+    const std::optional<std::string> output = racy_plan::compute_ordered_output(seed);
+    return output && result.status.phase == ProgramPhase::kSucceeded ? expect_output(result, *output)
+                                                                     : expect_error(result, "data race");
+  };
+  return program;
+}
+
+ProgramCase ProgramGenerator::draw_invalid_program() {
+  using Defect = std::pair<const char*, const char*>;
+  const auto defect = random_.draw_value<Defect>(
+      {{"deadlock", "deadlock"}, {"write_sealed", "sealed"}, {"read_freed", "freed"}, {"write_write", "data race"}});
+  ProgramCase program = make_case("invalid_programs", defect.first);
+  program.check_result = [defect](const ProgramResult& result) { return expect_error(result, defect.second); };
+  return program;
+}
+
+}  // namespace neap::faults

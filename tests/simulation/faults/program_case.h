@@ -1,0 +1,79 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "faults/history_recorder.h"
+#include "faults/random_source.h"
+
+namespace neap::faults {
+
+struct ProgramResult {
+  catalog::ProgramStatus status;
+  std::vector<catalog::OutputEntry> output;
+
+  /// Returns the keys and values of the output, concatenated.
+  std::string format_output() const;
+};
+
+/// A program to run, and the check of its result.
+struct ProgramCase {
+  ProgramUid id;
+  std::string description;
+  /// In order. The last one starts the program.
+  std::vector<catalog::Request> submission;
+  /// Sent `late_request_delay` after the start: a cancellation, or the item that the program awaits.
+  std::optional<catalog::Request> late_request;
+  Duration late_request_delay{};
+  /// Returns what was expected instead, or an empty string. It is not called after a cancellation has taken effect.
+  std::function<std::string(const ProgramResult& result)> check_result;
+};
+
+/// Reads and hashes each module once.
+class ModuleLibrary {
+ public:
+  explicit ModuleLibrary(const std::filesystem::path& directory);
+
+  /// Returns a case with no late request and no check.
+  ProgramCase make_case(const ProgramUid& id, const std::string& module, const std::vector<std::string>& arguments,
+                        bool is_durable) const;
+
+ private:
+  std::map<std::string, std::pair<Buffer, Sha256Digest>> modules_;
+};
+
+/// Draws programs from a random subset of the program kinds.
+class ProgramGenerator {
+ public:
+  ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder& recorder, uint64_t seed, uint32_t site_count,
+                   uint32_t key_count);
+
+  ProgramCase draw_program();
+
+ private:
+  using Generator = ProgramCase (ProgramGenerator::*)();
+
+  template <class... Arguments>
+  ProgramCase make_case(const std::string& module, const Arguments&... arguments);
+
+  ProgramCase draw_random_accesses();
+  ProgramCase draw_hot_items();
+  ProgramCase draw_fork_join();
+  ProgramCase draw_stencil();
+  ProgramCase draw_named_operations();
+  ProgramCase draw_await();
+  ProgramCase draw_race();
+  ProgramCase draw_invalid_program();
+
+  const ModuleLibrary& modules_;
+  HistoryRecorder& recorder_;
+  RandomSource random_;
+  uint32_t site_count_;
+  uint32_t key_count_;
+  double durable_probability_;
+  double cancel_probability_;
+  std::vector<Generator> generators_;
+  bool is_durable_ = false;  ///< Of the program that is being drawn.
+};
+
+}  // namespace neap::faults

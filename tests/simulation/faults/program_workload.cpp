@@ -1,0 +1,115 @@
+#include "faults/program_workload.h"
+
+#include "faults/check_failure.h"
+
+namespace neap::faults {
+namespace {
+
+using catalog::ProgramPhase;
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+constexpr uint32_t kStatusWaitMs = 10'000;
+
+std::string_view get_phase_name(ProgramPhase phase) {
+  return std::array{"uploading", "running", "succeeded", "failed", "cancelled"}.at(static_cast<size_t>(phase));
+}
+
+std::string describe_result(const ProgramResult& result) {
+  const catalog::ProgramStatus& status = result.status;
+  return fmt::format("{} in attempt {} after {} tasks with \"{}{:.200}\"", get_phase_name(status.phase),
+                     status.attempt_number, status.task_count, status.error, result.format_output());
+}
+
+}  // namespace
+
+void ProgramWorkload::start_program(ProgramCase program) {
+  continue_submission(runs_.emplace_back(Run{std::move(program)}), 0);
+}
+
+void ProgramWorkload::send_request(const Run& run, const catalog::Request& request, const ReplyHandler& on_reply) {
+  ++open_count_;
+  client_.get_session().send_request(request, kRequestTimeout, [=, this, &run](const client_protocol::Reply& reply) {
+    --open_count_;
+    const auto* error = std::get_if<client_protocol::Error>(&reply);
+    if (error == nullptr) {
+      on_reply(std::get<catalog::Reply>(reply));
+    } else if (error->code == ClientError::Code::kUnavailable || error->code == ClientError::Code::kOutcomeUnknown) {
+      send_request(run, request, on_reply);
+    } else {
+      fail_check("client_reply", fmt::format("a request for {} got \"{}\"", run.program.description, error->message));
+    }
+  });
+}
+
+void ProgramWorkload::continue_submission(Run& run, size_t step) {
+  if (step < run.program.submission.size()) {
+    send_request(run, run.program.submission[step],
+                 [this, &run, step](const catalog::Reply& /*reply*/) { continue_submission(run, step + 1); });
+    return;
+  }
+  poll_status(run);
+  if (run.program.late_request) {
+    ++open_count_;
+    simulator_.schedule_timer(run.program.late_request_delay, [this, &run] {
+      send_request(run, *run.program.late_request, [this](const catalog::Reply& /*reply*/) { --open_count_; });
+    });
+  }
+}
+
+void ProgramWorkload::poll_status(Run& run) {
+  send_request(run, catalog::GetProgram{run.program.id, kStatusWaitMs}, [this, &run](const catalog::Reply& reply) {
+    const auto& status = std::get<catalog::ProgramStatus>(reply);
+    if (status.phase == ProgramPhase::kRunning) {
+      poll_status(run);
+    } else if (status.phase != ProgramPhase::kSucceeded) {
+      finish_run(run, {status});
+    } else {
+      send_request(run, catalog::GetOutput{run.program.id}, [this, &run, status](const catalog::Reply& page) {
+        finish_run(run, {status, std::get<catalog::OutputPage>(page).entries});
+      });
+    }
+  });
+}
+
+void ProgramWorkload::finish_run(Run& run, ProgramResult result) {
+  const ProgramCase& program = run.program;
+  const bool is_cancelled = result.status.phase == ProgramPhase::kCancelled && program.late_request &&
+                            std::holds_alternative<catalog::CancelProgram>(*program.late_request);
+  if (const std::string expected = is_cancelled ? "" : program.check_result(result); !expected.empty()) {
+    fail_check("program_result",
+               fmt::format("{} {}; expected {}", program.description, describe_result(result), expected));
+  }
+  ++counters_[fmt::format("program.{}.{}", result.status.name, get_phase_name(result.status.phase))];
+  run.result = std::move(result);
+}
+
+std::string ProgramWorkload::explain_unfinished_programs() {
+  std::string text;
+  for (const Run& run : runs_) {
+    if (!run.result) {
+      text +=
+          fmt::format("\n  {}: {}", run.program.description, fmt::join(explain_program(client_, run.program.id), "; "));
+    }
+  }
+  return text;
+}
+
+void ProgramWorkload::verify_and_remove_programs() {
+  for (const auto& [program, first_result] : runs_) {
+    ProgramResult result{client_.run_request<catalog::ProgramStatus>(catalog::GetProgram{program.id})};
+    if (result.status.phase == ProgramPhase::kSucceeded) {
+      result.output = client_.run_request<catalog::OutputPage>(catalog::GetOutput{program.id}).entries;
+    }
+    if (describe_result(result) != describe_result(*first_result) ||
+        result.format_output() != first_result->format_output()) {
+      fail_check("stable_result", fmt::format("{} first {}, and later {}", program.description,
+                                              describe_result(*first_result), describe_result(result)));
+    }
+    remove_program(client_, program.id);
+    if (const auto* put = program.late_request ? std::get_if<catalog::PutItem>(&*program.late_request) : nullptr) {
+      delete_item(client_, put->name);
+    }
+  }
+}
+
+}  // namespace neap::faults

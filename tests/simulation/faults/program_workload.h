@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+
+#include "faults/invariant_monitor.h"
+#include "faults/program_case.h"
+
+namespace neap::faults {
+
+/// Submits programs in the background, repeats each request until it is answered, and checks the results.
+class ProgramWorkload {
+ public:
+  /// Adds the outcomes of the programs to `counters`.
+  ProgramWorkload(SimulatedCluster& cluster, Counters& counters)
+      : simulator_(cluster.get_simulator()), client_(cluster.add_client()), counters_(counters) {}
+
+  void start_program(ProgramCase program);
+  bool is_idle() const { return open_count_ == 0; }
+
+  // These two run the simulator.
+  /// Returns the unfinished programs, and what the cluster says that they wait for.
+  std::string explain_unfinished_programs();
+  /// Checks that each program still has the result that was first reported, and removes it and the item it awaited.
+  void verify_and_remove_programs();
+
+ private:
+  struct Run {
+    ProgramCase program;
+    std::optional<ProgramResult> result;
+  };
+
+  using ReplyHandler = std::function<void(const catalog::Reply& reply)>;
+
+  void send_request(const Run& run, const catalog::Request& request, const ReplyHandler& on_reply);
+  void continue_submission(Run& run, size_t step);
+  void poll_status(Run& run);
+  void finish_run(Run& run, ProgramResult result);
+
+  Simulator& simulator_;
+  SimulatedClient& client_;
+  Counters& counters_;
+  std::deque<Run> runs_;
+  size_t open_count_ = 0;
+};
+
+}  // namespace neap::faults

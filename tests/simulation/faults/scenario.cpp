@@ -1,0 +1,204 @@
+#include "faults/scenario.h"
+
+#include "faults/check_failure.h"
+#include "faults/fault_injector.h"
+#include "faults/item_workload.h"
+#include "faults/leak_check.h"
+#include "faults/program_workload.h"
+#include "replication/shard_health.h"
+
+namespace neap::faults {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStabilityTimeout = 2min;
+constexpr Duration kCompletionTimeout = 10min;
+/// How long answers are collected from a cluster that need not make progress.
+constexpr Duration kObservationPeriod = 10s;
+
+SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder) {
+  SimulatedClusterOptions options{.seed = random.draw_bits(),
+                                  .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 12})};
+  options.host.latency = random.draw_duration(20us, 3ms);
+  options.host.jitter = random.draw_duration(10us, 5ms);
+  options.host.link_mbit = random.draw_value({100, 1000, 1000});
+  options.host.sync_latency = random.draw_duration(100us, 10ms);
+  options.executor.max_task_duration = random.draw_duration(2ms, 300ms);
+  options.configure_site = [seed = random.draw_bits(), is_uniform = random.draw_chance(0.6)](size_t index,
+                                                                                             MembershipOptions& site) {
+    if (!is_uniform) {
+      RandomSource site_random(seed + index);
+      // Site 0 and each site that replaces a destroyed one have workers.
+      site.worker_count = site_random.draw_count(index == 1 ? 0 : 1, 3);
+      site.is_always_on = site_random.draw_chance(0.4);
+      site.zone = site_random.draw_value({"east", "west"});
+    }
+  };
+  options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
+  return options;
+}
+
+std::string describe_cluster(SimulatedCluster& cluster, const View& view) {
+  const auto describe_site = [&view](SiteId site) {
+    const SiteInfo* info = view.find_site(site);
+    return info == nullptr ? "none" : info->address + (info->is_live() ? "" : " (down)");
+  };
+  const auto describe_process = [&](const ProcessId& process) {
+    return describe_site(process.site) + (view.has_process(process) ? "" : " (earlier process)");
+  };
+  std::string text = fmt::format("\n  view {} has the voters", view.number);
+  for (const SiteId voter : view.voters) {
+    text += ' ' + describe_site(voter);
+  }
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    if (cluster.is_running(index)) {
+      Site& site = cluster.get_site(index);
+      text += fmt::format("\n  site {} has view {}. {}", index, site.get_view().number, site.describe_wait());
+    }
+  }
+  for (const auto& [shard, config] : view.shards) {
+    if (const ShardHealth health = get_shard_health(view, config); health.is_under_replicated || health.is_moving) {
+      text += fmt::format("\n  shard {} in epoch {} is on {} and {}, with the targets {} and {}", shard, config.epoch,
+                          describe_process(config.primary), describe_process(config.backup),
+                          describe_site(config.target_primary), describe_site(config.target_backup));
+    }
+  }
+  return text;
+}
+
+class Scenario {
+ public:
+  Scenario(uint64_t seed, const ModuleLibrary& modules)
+      : random_(seed),
+        is_progress_promised_(random_.draw_chance(0.94)),
+        key_count_(random_.draw_count(1, 5)),
+        recorder_([this] { return simulator_.get_time(); }),
+        cluster_(draw_cluster_options(random_, recorder_)),
+        simulator_(cluster_.get_simulator()),
+        monitor_(cluster_, report_.counters),
+        injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
+                  !is_progress_promised_),
+        generator_(modules, recorder_, random_.draw_bits(), cluster_.get_site_count(), key_count_),
+        programs_(cluster_, report_.counters),
+        items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
+    simulator_.set_fault_point_hook([this](const SimulatedHost& host, std::string_view name) {
+      monitor_.handle_fault_point(host, name);
+      if (is_injecting_) {
+        injector_.handle_fault_point(host, name);
+      }
+    });
+  }
+
+  ScenarioReport run_phases() {
+    if (random_.draw_chance(0.85)) {
+      demand_stability();
+    }
+    run_episodes();
+    injector_.heal_cluster();
+    if (is_progress_promised_) {
+      demand_completion();
+    } else {
+      simulator_.run_for(kObservationPeriod);
+      finish_item_operations(kObservationPeriod);
+      ++report_.counters[cluster_.is_stable() ? "scenario.uncovered_and_recovered" : "scenario.uncovered_and_stalled"];
+    }
+    check_history();
+    report_.trace_hash = simulator_.get_trace_hash();
+    report_.reached_counts = simulator_.get_fault_point_counts();
+    report_.counters["scenario.simulated_ms"] = simulator_.get_time().time_since_epoch() / 1ms;
+    return report_;
+  }
+
+ private:
+  [[noreturn]] void fail_progress(const std::string& detail) {
+    fail_check("progress", detail + describe_cluster(cluster_, monitor_.get_newest_view()));
+  }
+
+  void demand_stability() {
+    if (!cluster_.wait_until_stable(kStabilityTimeout)) {
+      fail_progress("the cluster does not become stable");
+    }
+  }
+
+  void run_episodes() {
+    is_injecting_ = true;
+    for (size_t episode = random_.draw_count(1, 5); episode > 0; --episode) {
+      for (size_t count = random_.draw_value({1, 1, 2}); count > 0; --count) {
+        programs_.start_program(generator_.draw_program());
+      }
+      for (size_t count = random_.draw_count(1, 3); count > 0; --count) {
+        items_.add_operations(5);
+        simulator_.run_for(random_.draw_duration(5ms, 1s));
+        injector_.inject_random_fault();
+      }
+      items_.add_operations(5);
+      if (random_.draw_chance(0.5)) {
+        simulator_.run_for(std::max<Duration>(injector_.get_last_undo_time() - simulator_.get_time() - 1s, {}));
+        items_.add_operations(5);
+        simulator_.run_for(1s);
+      }
+      simulator_.run_for(random_.draw_duration(10ms, 3s));
+    }
+  }
+
+  void finish_item_operations(Duration timeout) {
+    const auto wait_until_idle = [this] {
+      if (!simulator_.run_until([this] { return items_.is_idle(); }, kCompletionTimeout)) {
+        fail_progress("a client operation outlasts its timeout");
+      }
+    };
+    items_.stop_operations();
+    wait_until_idle();
+    items_.start_final_operations(timeout);
+    wait_until_idle();
+  }
+
+  void demand_completion() try {
+    demand_stability();
+    if (!simulator_.run_until([this] { return programs_.is_idle(); }, kCompletionTimeout)) {
+      fail_progress("programs do not finish" + programs_.explain_unfinished_programs());
+    }
+    programs_.verify_and_remove_programs();
+    finish_item_operations(1min);
+    if (!items_.get_final_error().empty()) {
+      fail_progress(items_.get_final_error());
+    }
+    check_reclamation(cluster_);
+  } catch (const ClientError& error) {
+    fail_progress(error.what());
+  }
+
+  void check_history() {
+    recorder_.add_unconfirmed_operations();
+    for (const std::string& violation : history::find_violations(recorder_.get_operations())) {
+      fail_check("linearizability", violation);
+    }
+    for (const history::Operation& operation : recorder_.get_operations()) {
+      ++report_.counters[fmt::format("operation.{}.{}", operation.client.starts_with("program") ? "task" : "client",
+                                     std::array{"ok", "failed", "unknown"}.at(static_cast<size_t>(operation.outcome)))];
+    }
+  }
+
+  ScenarioReport report_;
+  RandomSource random_;
+  bool is_progress_promised_;
+  bool is_injecting_ = false;
+  uint32_t key_count_;
+  HistoryRecorder recorder_;
+  SimulatedCluster cluster_;
+  Simulator& simulator_;
+  InvariantMonitor monitor_;
+  FaultInjector injector_;
+  ProgramGenerator generator_;
+  ProgramWorkload programs_;
+  ItemWorkload items_;
+};
+
+}  // namespace
+
+ScenarioReport run_scenario(uint64_t seed, const ModuleLibrary& modules) {
+  return Scenario(seed, modules).run_phases();
+}
+
+}  // namespace neap::faults

@@ -1,0 +1,145 @@
+#include "faults/site_supervisor.h"
+
+namespace neap::faults {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 50ms;
+/// Long enough for the slowest disk to sync what made the cluster stable.
+constexpr Duration kRepairMargin = 1s;
+
+}  // namespace
+
+SiteSupervisor::SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& monitor, Counters& counters, uint64_t seed,
+                               bool is_disk_loss_unlimited)
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      monitor_(monitor),
+      counters_(counters),
+      random_(seed),
+      is_disk_loss_unlimited_(is_disk_loss_unlimited),
+      poll_timer_(simulator_) {
+  poll_sites();
+}
+
+void SiteSupervisor::poll_sites() {
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    restart_if_due(index);
+    std::optional<SimulatedDisk>& old_disk = sites_[index].old_disk;
+    if (cluster_.is_running(index) && cluster_.get_site(index).is_member() &&
+        !cluster_.get_host(index).get_disk().records.empty() && random_.draw_chance(old_disk ? 0.002 : 0.3)) {
+      old_disk = SimulatedDisk{cluster_.get_host(index).get_disk().records};
+    }
+  }
+  update_damage();
+  poll_timer_.start(kPollInterval, [this] { poll_sites(); });
+}
+
+void SiteSupervisor::set_downtime(size_t index, Duration downtime) {
+  sites_[index].downtime = downtime;
+  restart_if_due(index);
+  simulator_.schedule_timer(downtime, [this, index] { restart_if_due(index); });
+}
+
+void SiteSupervisor::restart_if_due(size_t index) {
+  SiteState& site = sites_[index];
+  if (cluster_.is_running(index) || site.is_destroyed) {
+    return;
+  }
+  site.exit_time = site.exit_time.value_or(simulator_.get_time());
+  if (simulator_.get_time() < *site.exit_time + site.downtime) {
+    return;
+  }
+  SimulatedDisk& disk = cluster_.get_host(index).get_disk();
+  disk.is_full = false;
+  if (site.old_disk && random_.draw_chance(0.3)) {
+    site.old_disk = SimulatedDisk{disk.records};  // After a leave, it has the marks of gracefully closed replicas.
+  }
+  site.exit_time.reset();
+  try {
+    cluster_.restart_site(index);
+    site.downtime = {};
+  } catch (const StorageError&) {
+    cluster_.kill_site(index);
+    ++counters_["fault.corrupt_disk_refused"];
+  }
+  disk.is_corrupt = false;
+}
+
+void SiteSupervisor::restart_all_sites() {
+  pending_loss_index_.reset();
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    set_downtime(index, {});
+  }
+}
+
+void SiteSupervisor::restore_old_disk(size_t index) {
+  const std::optional<SimulatedDisk>& old_disk = sites_[index].old_disk;
+  if (damaged_index_ || !old_disk) {
+    return;
+  }
+  cluster_.kill_site(index);
+  cluster_.get_host(index).get_logger().info("fault: old disk");
+  cluster_.get_host(index).get_disk() = *old_disk;
+  monitor_.handle_disk_replacement(index);
+  damaged_index_ = index;
+  last_unstable_time_ = simulator_.get_time();
+  ++counters_["fault.old_disk_restored"];
+}
+
+void SiteSupervisor::lose_disk(size_t index) {
+  if (is_disk_loss_unlimited_) {
+    destroy_disk(index);
+  } else {
+    pending_loss_index_ = index;
+    update_damage();
+  }
+}
+
+void SiteSupervisor::update_damage() {
+  if (damaged_index_ && !(cluster_.is_running(*damaged_index_) && cluster_.is_stable())) {
+    last_unstable_time_ = simulator_.get_time();
+  } else if (damaged_index_ && simulator_.get_time() > last_unstable_time_ + kRepairMargin) {
+    damaged_index_.reset();
+    is_repairing_loss_ = false;
+  }
+  if (pending_loss_index_ && is_loss_covered()) {
+    const size_t index = *std::exchange(pending_loss_index_, {});
+    destroy_disk(index);
+    damaged_index_ = sites_[index].is_destroyed ? cluster_.get_site_count() - 1 : index;
+    last_unstable_time_ = simulator_.get_time();
+    is_repairing_loss_ = true;
+  }
+}
+
+bool SiteSupervisor::is_loss_covered() {
+  size_t running_count = 0;
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    if (cluster_.get_host(index).get_disk().is_full) {
+      return false;
+    }
+    running_count += cluster_.is_running(index) ? 1 : 0;
+  }
+  return !damaged_index_ && running_count >= 3 && cluster_.is_stable();
+}
+
+void SiteSupervisor::destroy_disk(size_t index) {
+  SiteState& site = sites_[index];
+  if (site.is_destroyed) {
+    return;
+  }
+  SimulatedHost& host = cluster_.get_host(index);
+  site.is_destroyed = random_.draw_chance(0.5);
+  site.old_disk.reset();
+  host.cut_power();
+  host.get_logger().info("fault: {} destroyed", site.is_destroyed ? "machine" : "disk");
+  host.get_disk() = {};
+  monitor_.handle_disk_replacement(index);
+  if (site.is_destroyed) {
+    cluster_.add_site();
+  }
+  ++counters_["fault.disk_destroyed"];
+}
+
+}  // namespace neap::faults

@@ -1,0 +1,62 @@
+// Restarts the sites whose process has ended, and damages their disks no further than the promises allow.
+//
+// Any number of crashes is covered. Damage to disks is covered one disk at a time, until the cluster is stable again:
+//   - an old disk, together with any other fault;
+//   - a lost disk, if the cluster could lose any one site then, and no other process ends meanwhile.
+// With `is_disk_loss_unlimited`, disks are also lost at any other time. Only safety is promised then.
+#pragma once
+
+#include "faults/invariant_monitor.h"
+#include "faults/random_source.h"
+
+namespace neap::faults {
+
+class SiteSupervisor {
+ public:
+  /// Adds the damaged disks to `counters`.
+  SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& monitor, Counters& counters, uint64_t seed,
+                 bool is_disk_loss_unlimited);
+
+  /// Returns whether a fault may end a process now.
+  bool can_end_process() const { return !is_repairing_loss_; }
+  /// Restarts the site `downtime` after its process has ended, whether that has happened or is about to.
+  void set_downtime(size_t index, Duration downtime);
+
+  /// Restarts the site with a copy of its disk from an earlier time, if that is covered now.
+  void restore_old_disk(size_t index);
+  /// Empties the site's disk or replaces its machine, as soon as that is covered.
+  void lose_disk(size_t index);
+
+  /// Restarts every site now, and from now on as soon as it exits.
+  void restart_all_sites();
+
+ private:
+  struct SiteState {
+    Duration downtime{};
+    std::optional<TimePoint> exit_time;
+    std::optional<SimulatedDisk> old_disk;
+    bool is_destroyed = false;
+  };
+
+  void poll_sites();
+  void restart_if_due(size_t index);
+  void update_damage();
+  bool is_loss_covered();
+  void destroy_disk(size_t index);
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  InvariantMonitor& monitor_;
+  Counters& counters_;
+  RandomSource random_;
+  bool is_disk_loss_unlimited_;
+  std::map<size_t, SiteState> sites_;
+  /// The site that must be part of a stable cluster before another disk is damaged.
+  std::optional<size_t> damaged_index_;
+  std::optional<size_t> pending_loss_index_;
+  bool is_repairing_loss_ = false;
+  TimePoint last_unstable_time_;
+  Timer poll_timer_;
+};
+
+}  // namespace neap::faults
