@@ -18,9 +18,11 @@ ProgramClient::ProgramClient(std::string name, const ConnectOptions& options, ui
       module_directory_(std::move(module_directory)) {}
 
 void ProgramClient::run_random_plan() {
+  // A large plan spans several faults; small ones start and end during them.
+  const uint64_t task_count_range = random_() % 16 == 0 ? 200 : 24;
   const random_plan::Plan plan{.seed = random_(),
                                .round_count = static_cast<uint32_t>(2 + random_() % 30),
-                               .task_count = static_cast<uint32_t>(4 + random_() % 200)};
+                               .task_count = static_cast<uint32_t>(4 + random_() % task_count_range)};
   run_program("random_program", {to_string(plan.seed), to_string(plan.round_count), to_string(plan.task_count)},
               random_() % 3 == 0,
               {{"kind", "plan"}, {"expected_output", to_string(random_plan::compute_expected_hash(plan))}});
