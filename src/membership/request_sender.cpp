@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
 /// Sites are often started together with their seed, which listens a moment later.
-constexpr Duration kFirstDialInterval = std::chrono::milliseconds(30);
+constexpr Duration kFirstDialInterval = std::chrono::milliseconds(15);
 
 }  // namespace
 
@@ -133,15 +133,20 @@ void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
     reset_retries();
     return;
   }
+  // A leader that is only busy is the common case, and new connections would add to its load.
+  const bool is_overdue = retry_interval_ == kMaxRetryInterval;
   if (view_.number == previous_view_number) {
-    dialer_.dial_sites();
+    dialer_.dial_seeds();
+    if (is_overdue || term_ == 0) {
+      dialer_.dial_members();
+    }
   }
-  if (view_.leader != kNoSite && view_.leader != announcement_.process.site) {
+  if (is_overdue && view_.leader != kNoSite && view_.leader != announcement_.process.site) {
     messenger_.probe_peer(view_.leader);
   }
   mark_all_unsent();
-  send_requests();
   retry_interval_ = std::min(2 * retry_interval_, kMaxRetryInterval);
+  send_requests();
 }
 
 void RequestSender::complete_read() {

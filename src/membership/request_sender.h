@@ -59,7 +59,7 @@ class RequestSender {
   std::optional<Read> read_;
   std::vector<Callback> next_read_callbacks_;  ///< Their calls came after `read_` was first sent.
 
-  uint64_t term_ = 0;
+  uint64_t term_ = 0;  ///< Of the latest view that arrived since the process started.
   Duration retry_interval_;
   Timer send_timer_;
   Timer retry_timer_;

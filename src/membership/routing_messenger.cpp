@@ -1,17 +1,21 @@
 #include "membership/routing_messenger.h"
 
-#include <set>
-
 namespace neap {
 namespace {
 
 constexpr Duration kSearchTick = std::chrono::milliseconds(200);
 constexpr uint32_t kFirstRelayTick = 2;
 constexpr uint32_t kLastSearchTick = 8;
+/// A relayed probe can cost two TLS handshakes, which make an overloaded cluster slower still. So they are limited in
+/// rate, and for a while after a direct reply has come late, a search tries a relay only in its last tick.
+constexpr size_t kMaxRelayProbesPerTick = 3;
+constexpr Duration kOverloadPeriod = std::chrono::seconds(5);
 /// A dying process may accept and reset a connection or two before its listening socket closes.
 constexpr uint32_t kMaxRedialCount = 3;
 constexpr Duration kRouteConfirmationInterval = std::chrono::seconds(1);
 constexpr size_t kMaxNeighborCount = 6;
+/// A search tries the latest neighbor, then random neighbors, and after this many attempts random members.
+constexpr uint32_t kNeighborAttemptCount = 5;
 
 }  // namespace
 
@@ -82,18 +86,20 @@ void RoutingMessenger::probe_peer(SiteId peer, Probe probe) {
 void RoutingMessenger::probe_all_paths(SiteId peer) {
   searches_.erase(peer);
   probe_peer(peer);
-  probe_relays(peer);
+  probe_relay(peer, 0);
 }
 
 void RoutingMessenger::handle_probe_reply(const Origin& origin) {
   remember_neighbor(origin);
   const SiteId peer = origin.process.site;
-  const bool was_searching = searches_.erase(peer) != 0;
+  const auto search = searches_.extract(peer);
   if (origin.relay == kNoSite) {
     if (relayed_routes_.erase(peer) != 0) {
       report_interruption(peer);
+    } else if (search && search.mapped().tick_count >= kFirstRelayTick) {
+      overload_end_time_ = platform_.loop.get_time() + kOverloadPeriod;
     }
-  } else if (was_searching) {
+  } else if (search) {
     RelayedRoute& route = relayed_routes_[peer];
     route.confirmation_time = platform_.loop.get_time();
     if (std::exchange(route.relay, origin.relay) != origin.relay) {
@@ -147,11 +153,17 @@ void RoutingMessenger::advance_searches() {
     return entry.second.tick_count == kLastSearchTick ||
            !(view_.is_site_live(entry.first) || view_.is_voter(entry.first));
   });
+  const uint32_t first_relay_tick = platform_.loop.get_time() < overload_end_time_ ? kLastSearchTick : kFirstRelayTick;
+  std::vector<SiteId> silent_peers;
   for (auto& [peer, search] : searches_) {
-    if (++search.tick_count >= kFirstRelayTick) {
-      send_probe(peer, kNoSite);
-      probe_relays(peer);
+    if (++search.tick_count >= first_relay_tick) {
+      silent_peers.push_back(peer);
     }
+  }
+  for (size_t count = 0; count < kMaxRelayProbesPerTick && !silent_peers.empty(); ++count) {
+    const SiteId peer = silent_peers[platform_.loop.generate_random() % silent_peers.size()];
+    std::erase(silent_peers, peer);
+    probe_relay(peer, searches_.at(peer).tick_count - first_relay_tick);
   }
   schedule_search_tick();
 }
@@ -166,20 +178,15 @@ void RoutingMessenger::send_probe(SiteId peer, SiteId relay, Probe probe) {
   transport_.send_message(peer, relay, Service::kMembership, Priority::kControl, encode_membership_message(probe));
 }
 
-void RoutingMessenger::probe_relays(SiteId peer) {
-  std::set<SiteId> relays;
-  if (!neighbors_.empty()) {
-    relays = {neighbors_.back(), neighbors_[platform_.loop.generate_random() % neighbors_.size()]};
-  }
-  if (!view_.sites.empty()) {
-    if (const SiteInfo& info = find_ring_successor(view_, platform_.loop.generate_random()); info.is_live()) {
-      relays.insert(info.process.site);
-    }
-  }
-  for (const SiteId relay : relays) {
-    if (relay != peer && relay != site_) {
-      send_probe(peer, relay);
-    }
+void RoutingMessenger::probe_relay(SiteId peer, uint32_t attempt_index) {
+  std::vector<SiteId> relays = neighbors_;
+  std::erase(relays, peer);
+  const uint64_t random = platform_.loop.generate_random();
+  if (!relays.empty() && attempt_index < kNeighborAttemptCount) {
+    send_probe(peer, attempt_index == 0 ? relays.back() : relays[random % relays.size()]);
+  } else if (const SiteInfo& info = find_ring_successor(view_, random);
+             info.is_live() && info.process.site != peer && info.process.site != site_) {
+    send_probe(peer, info.process.site);
   }
 }
 

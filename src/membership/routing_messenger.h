@@ -30,7 +30,7 @@ class RoutingMessenger final : public Messenger {
 
   /// Starts a search for a path to `peer` with `probe`, unless one is in progress.
   void probe_peer(SiteId peer, Probe probe = {});
-  /// Like probe_peer(), but tries relays at once.
+  /// Like probe_peer(), but also tries a relay at once.
   void probe_all_paths(SiteId peer);
   void handle_probe_reply(const Origin& origin);
   /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
@@ -51,7 +51,7 @@ class RoutingMessenger final : public Messenger {
   void advance_searches();
   void schedule_search_tick();
   void send_probe(SiteId peer, SiteId relay, Probe probe = {});
-  void probe_relays(SiteId peer);
+  void probe_relay(SiteId peer, uint32_t attempt_index);
   void remember_neighbor(const Origin& origin);
   void report_interruption(SiteId peer);
 
@@ -66,6 +66,7 @@ class RoutingMessenger final : public Messenger {
   std::map<SiteId, RelayedRoute> relayed_routes_;
   std::map<SiteId, Search> searches_;
   std::vector<SiteId> neighbors_;  ///< Sites recently heard on a direct link: the most promising relays.
+  TimePoint overload_end_time_ = TimePoint::min();
   Timer search_timer_;
 };
 

@@ -8,7 +8,6 @@ namespace neap {
 namespace {
 
 constexpr size_t kSeedsPerAttempt = 8;
-constexpr size_t kMembersPerAttempt = 2;
 constexpr Duration kMinRedialInterval = std::chrono::seconds(2);
 /// A seed receives two idle redials a second, whatever the size of the cluster.
 constexpr Duration kRedialIntervalPerSite = std::chrono::milliseconds(500);
@@ -36,18 +35,14 @@ SeedDialer::SeedDialer(Platform& platform, std::vector<Address> seed_addresses, 
   }
 }
 
-void SeedDialer::dial_sites() {
+void SeedDialer::dial_members() {
   if (view_.number == 0) {
-    dial_seeds(kSeedsPerAttempt);
     return;
   }
-  dial_seeds(1);
   dial_address(view_.sites.at(view_.voters[next_voter_index_++ % view_.voters.size()]).address);
-  for (size_t count = 0; count < kMembersPerAttempt; ++count) {
-    const SiteInfo& info = find_ring_successor(view_, last_dialed_site_);
-    last_dialed_site_ = info.process.site;
-    dial_address(info.address);
-  }
+  const SiteInfo& info = find_ring_successor(view_, last_dialed_site_);
+  last_dialed_site_ = info.process.site;
+  dial_address(info.address);
 }
 
 std::string SeedDialer::describe_seeds() const {
@@ -55,7 +50,8 @@ std::string SeedDialer::describe_seeds() const {
                                  : fmt::format("no answer from {}{}", fmt::join(seed_addresses_, ", "), last_error_);
 }
 
-void SeedDialer::dial_seeds(size_t count) {
+void SeedDialer::dial_seeds() {
+  const size_t count = view_.number == 0 ? kSeedsPerAttempt : 1;
   for (size_t index = 0; index < std::min(count, seed_addresses_.size()); ++index) {
     dial_address(seed_addresses_[next_seed_index_++ % seed_addresses_.size()]);
   }
@@ -69,7 +65,7 @@ void SeedDialer::schedule_redial() {
   // The random part keeps sites that started together from dialling together.
   const auto spread = static_cast<uint64_t>((2 * kRedialIntervalPerSite).count()) * (view_.sites.size() + 1);
   redial_timer_.start(kMinRedialInterval + Duration(platform_.loop.generate_random() % spread), [this] {
-    dial_seeds(1);
+    dial_seeds();
     schedule_redial();
   });
 }

@@ -13,13 +13,14 @@ class SeedDialer {
  public:
   SeedDialer(Platform& platform, std::vector<Address> seed_addresses, const View& view, SiteTransport& transport);
 
-  /// Sends a Hello to the next few seeds, to a voter and to some other members.
-  void dial_sites();
+  /// Sends a Hello to the next seed, or before the first view to the next few.
+  void dial_seeds();
+  /// Sends a Hello to the next voter and the next other member.
+  void dial_members();
   /// Names the seeds and the latest connection error of any of them.
   std::string describe_seeds() const;
 
  private:
-  void dial_seeds(size_t count);
   void dial_address(const Address& address);
   void schedule_redial();
 

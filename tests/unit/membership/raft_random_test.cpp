@@ -244,6 +244,8 @@ TEST(RaftRandomSchedules, CommitsLeadersAndReadsAreConsistent) {
 
 TEST(RaftRandomSchedules, DeposedLeaderInstallsSnapshotOfEarlierTerm) { EXPECT_GT(run_schedule(6528), 0); }
 
+TEST(RaftRandomSchedules, CandidateWithOldDiskRepeatsTerm) { EXPECT_GT(run_schedule(18520), 0); }
+
 TEST(RaftRandomSchedules, OldDiskReturnsWhileTwoVotersBecomeThree) { EXPECT_GT(run_schedule(82588), 0); }
 
 }  // namespace
