@@ -97,7 +97,7 @@ bool RequestSender::has_pending_requests() const {
 void RequestSender::send_requests() {
   ChangeRequest request{.proposals = std::exchange(unsent_proposals_, {}), .failures = detector_.get_reports()};
   absl::c_copy(request.proposals, std::back_inserter(sent_proposals_));
-  if (needs_announcement() && !std::exchange(is_announcement_sent_, true)) {
+  if (needs_announcement() && replica_.is_id_synced() && !std::exchange(is_announcement_sent_, true)) {
     request.announcement = announcement_;
   }
   if (request.announcement || !request.proposals.empty() || !request.failures.empty()) {

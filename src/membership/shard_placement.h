@@ -1,7 +1,7 @@
 // The placement policy: a pure function from a view to the targets of its shards.
 //
-// Each kind of shard is placed by itself, on the active sites (catalog shards: on the always-on ones, if there are
-// two).
+// Each kind of shard is placed by itself, on the active sites. Catalog shards use only the always-on sites if there
+// are at least two of them.
 //  1. A target that is still eligible stays. Otherwise a site that has a replica takes over, else the least loaded one.
 //  2. A site with no work shard adopts one from a site with several, or gets a new one. Catalog shards move until the
 //     sites' counts differ by at most one.

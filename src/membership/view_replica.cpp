@@ -19,10 +19,7 @@ SiteRecord read_or_create_record(Platform& platform) {
   if (std::optional<SiteRecord> record = read_site_record(platform.storage)) {
     return std::move(*record);
   }
-  SiteRecord record{.site = std::max<SiteId>(platform.loop.generate_random(), 1)};
-  // Writes are ordered, so a disk that holds anything of any layer also holds the id.
-  write_site_record(platform.storage, record.site, record.raft, record.view, [] {});
-  return record;
+  return {.site = std::max<SiteId>(platform.loop.generate_random(), 1)};
 }
 
 }  // namespace
@@ -39,6 +36,13 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
             platform.loop.get_time() + election_delay),
       raft_timer_(platform.loop),
       persist_timer_(platform.loop) {
+  if (view_.number == 0) {
+    is_id_synced_ = false;
+    persist_state([this] {
+      is_id_synced_ = true;
+      handlers_.on_id_synced();
+    });
+  }
   schedule_raft_timeout();
 }
 

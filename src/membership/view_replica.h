@@ -24,6 +24,7 @@ class ViewReplica {
     std::function<void(SiteId receiver, RaftMessage message)> send_message;
     std::function<void(const ViewAdvance& advance)> on_view;
     std::function<void()> on_raft_step;
+    std::function<void()> on_id_synced;
   };
 
   /// Reads the site's record, or creates a new site. A voter starts no election for `election_delay`.
@@ -31,6 +32,8 @@ class ViewReplica {
 
   const ProcessId& get_process() const { return process_; }
   const View& get_view() const { return view_; }
+  /// A site must not join before its id is on the disk: a crash would leave a member, or a voter, that never returns.
+  bool is_id_synced() const { return is_id_synced_; }
   /// Returns whether any view so far has held this incarnation.
   bool was_admitted() const { return was_admitted_; }
 
@@ -62,6 +65,7 @@ class ViewReplica {
   ProcessId process_;
   View view_;
   RaftNode raft_;
+  bool is_id_synced_ = true;
   bool was_admitted_ = false;
 
   std::deque<RaftEntry> history_;  ///< The entries that produced the latest views.

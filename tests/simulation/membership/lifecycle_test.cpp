@@ -41,6 +41,20 @@ TEST(MembershipLifecycle, SiteWithNoReachableSeedSaysSo) {
   EXPECT_TRUE(cluster.wait_until_stable(2s));
 }
 
+TEST(MembershipLifecycle, CrashDuringFirstJoinLeavesNoUnknownVoter) {
+  for (uint64_t delay_ms = 0; delay_ms < 150; delay_ms += 5) {
+    MembershipCluster cluster(delay_ms, 1);
+    ASSERT_TRUE(cluster.wait_until_stable());
+    const size_t index = cluster.add_host();
+    cluster.get_host(index).set_options({.sync_latency = 50ms});
+    cluster.start_site(index);
+    cluster.get_simulator().run_for(delay_ms * 1ms);
+    cluster.get_host(index).crash_process();
+    cluster.start_site(index);
+    ASSERT_TRUE(cluster.wait_until_stable()) << "crash after " << delay_ms << " ms";
+  }
+}
+
 TEST(MembershipLifecycle, ClustersWithDifferentIdsNeverMerge) {
   MembershipCluster cluster(4, 2);
   ASSERT_TRUE(cluster.wait_until_stable());
