@@ -109,6 +109,11 @@ void add_site_commands(CLI::App& app, DaemonOptions& options) {
   };
   site.add_option("--advertise", options.advertise_address, "Address at which others reach this site")
       ->type_name("HOST:PORT");
+  site.add_option("--counter-file", options.counter_file, "CSV file that records the site's counters")
+      ->type_name("FILE");
+  site.add_option("--counter-interval-ms", options.counter_interval_ms, "Interval between its lines")
+      ->capture_default_str()
+      ->check(make_range_validator(1, 1e9));
   add_site_options(site, options);
   site.callback([&, required_options] {
     apply_site_config(site);
@@ -244,9 +249,21 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
       ->required();
 }
 
+/// Replaces this process with neap-bench, which parses `arguments` itself.
+[[noreturn]] void execute_bench(std::vector<std::string> arguments) {
+  arguments[0] = std::filesystem::read_symlink("/proc/self/exe").replace_filename("neap-bench");
+  std::vector<char*> argv(arguments.size() + 1);
+  std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
+  execv(argv[0], argv.data());
+  throw fmt::system_error(errno, "cannot run {}", arguments[0]);
+}
+
 }  // namespace
 
 ExitCode dispatch_command_line(std::vector<std::string> arguments) {
+  if (!arguments.empty() && arguments[0] == "bench") {
+    execute_bench(arguments);
+  }
   Invocation invocation;
   CLI::App app("Neap turns the machines that are online now into one parallel computer.", "neap");
   app.set_version_flag("--version", "neap " NEAP_VERSION);
@@ -256,6 +273,7 @@ ExitCode dispatch_command_line(std::vector<std::string> arguments) {
   add_status_commands(app, invocation);
   add_program_commands(app, invocation);
   add_item_commands(app, invocation);
+  app.add_subcommand("bench", "Run a benchmark on a cluster of its own");
 
   const auto separator = std::ranges::find(arguments, "--");
   if (separator != arguments.end() && (arguments[0] == "run" || arguments[0] == "submit")) {

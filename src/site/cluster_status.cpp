@@ -7,32 +7,6 @@
 namespace neap {
 namespace {
 
-std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
-  const EngineCounters& engine = report.engine;
-  const ReplicationCounters& replication = report.replication;
-  return {{"committed_frame_count", engine.committed_frame_count},
-          {"run_time_ns", engine.run_time_ns},
-          {"stolen_frame_count", engine.stolen_frame_count},
-          {"migrated_item_count", engine.migrated_item_count},
-          {"copied_item_count", engine.copied_item_count},
-          {"invalidation_count", engine.invalidation_count},
-          {"program_count", engine.program_count},
-          {"frame_count", engine.frame_count},
-          {"running_task_count", engine.running_task_count},
-          {"private_item_count", engine.private_item_count},
-          {"primary_count", replication.primary_count},
-          {"replica_count", replication.replica_count},
-          {"held_bytes", replication.held_bytes},
-          {"saved_batch_count", replication.saved_batch_count},
-          {"sent_batch_bytes", replication.sent_batch_bytes},
-          {"sent_catch_up_bytes", replication.sent_catch_up_bytes},
-          {"sent_message_count", replication.sent_message_count},
-          {"delivered_message_count", replication.delivered_message_count},
-          {"retransmission_count", replication.retransmission_count},
-          {"promotion_count", replication.promotion_count},
-          {"catch_up_count", replication.catch_up_count}};
-}
-
 bool has_process_reported(const ProcessId& process, const SiteReports& reports) {
   const auto report = reports.find(process.site);
   return report != reports.end() && report->second.process == process;
@@ -137,6 +111,32 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
 }
 
 }  // namespace
+
+std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
+  const EngineCounters& engine = report.engine;
+  const ReplicationCounters& replication = report.replication;
+  return {{"committed_frame_count", engine.committed_frame_count},
+          {"run_time_ns", engine.run_time_ns},
+          {"stolen_frame_count", engine.stolen_frame_count},
+          {"migrated_item_count", engine.migrated_item_count},
+          {"copied_item_count", engine.copied_item_count},
+          {"invalidation_count", engine.invalidation_count},
+          {"program_count", engine.program_count},
+          {"frame_count", engine.frame_count},
+          {"running_task_count", engine.running_task_count},
+          {"private_item_count", engine.private_item_count},
+          {"primary_count", replication.primary_count},
+          {"replica_count", replication.replica_count},
+          {"held_bytes", replication.held_bytes},
+          {"saved_batch_count", replication.saved_batch_count},
+          {"sent_batch_bytes", replication.sent_batch_bytes},
+          {"sent_catch_up_bytes", replication.sent_catch_up_bytes},
+          {"sent_message_count", replication.sent_message_count},
+          {"delivered_message_count", replication.delivered_message_count},
+          {"retransmission_count", replication.retransmission_count},
+          {"promotion_count", replication.promotion_count},
+          {"catch_up_count", replication.catch_up_count}};
+}
 
 bool has_spare_voter(const View& view) {
   const auto is_live = [&view](SiteId site) { return find_live_process(view, site).has_value(); };

@@ -14,6 +14,9 @@ struct StatusEvidence {
   SiteReports reports;
 };
 
+/// Returns the counters of `report` by name.
+std::map<std::string, uint64_t> name_counters(const SiteReport& report);
+
 /// Returns whether the live voters of `view` would be a quorum without any one of them.
 bool has_spare_voter(const View& view);
 

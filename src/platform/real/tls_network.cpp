@@ -44,6 +44,10 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   const Address& get_local_address() const override { return local_address_; }
 
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override {
+    if (MessageCounters* counters = context_.options.counters) {
+      ++counters->sent_count;
+      counters->sent_bytes += message.get_byte_count();
+    }
     if (is_client_name(receiver) && !peers_.contains(receiver)) {
       post_disconnect(receiver, {DisconnectReason::kReset, "the client's connection has ended"});
     } else {
@@ -122,6 +126,10 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
       return;
     }
     serial_number = hello.serial_number;
+    if (MessageCounters* counters = context_.options.counters) {
+      ++counters->received_count;
+      counters->received_bytes += content.message.get_byte_count();
+    }
     if (const auto error = dispatch_message(connection.get_peer_name(), content.port, std::move(content.message))) {
       connection.fail_connection({DisconnectReason::kReset, *error});
     }

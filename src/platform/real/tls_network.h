@@ -10,6 +10,14 @@
 
 namespace neap {
 
+/// Totals over all peers. The bytes exclude framing, TLS and TCP.
+struct MessageCounters {
+  uint64_t sent_count = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_count = 0;
+  uint64_t received_bytes = 0;
+};
+
 struct NetworkOptions {
   ClusterKey key;
   /// "host:port" or "[ipv6]:port"; port 0 selects a free port. Empty for a client, which does not listen.
@@ -22,6 +30,8 @@ struct NetworkOptions {
   double link_rtt_ms = 0;
   /// Emulated bandwidth: the site's total, each way; 0 is unlimited.
   double link_mbit = 0;
+  /// If set, the network adds its messages to it. It must outlive the network.
+  MessageCounters* counters = nullptr;
 
   /// Bounds name resolution, connection and handshake together.
   Duration handshake_timeout = std::chrono::seconds(10);

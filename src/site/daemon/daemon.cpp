@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "daemon/core_count.h"
+#include "daemon/counter_file.h"
 #include "platform/real/disk_storage.h"
 #include "platform/real/tcp_socket.h"
 #include "platform/real/tls_network.h"
@@ -90,12 +91,14 @@ void run_site(const DaemonOptions& options) {
   require_way_to_join(options, is_absent_or_empty(options.data_directory));
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
   const std::unique_ptr<Executor> executor = create_worker_pool(loop, {.worker_count = worker_count});
+  MessageCounters message_counters;
   const std::unique_ptr<Network> network = create_tls_network(loop, logger,
                                                               {.key = key,
                                                                .listen_address = options.listen_address,
                                                                .advertised_address = options.advertise_address,
                                                                .link_rtt_ms = options.link_rtt_ms,
-                                                               .link_mbit = options.link_mbit});
+                                                               .link_mbit = options.link_mbit,
+                                                               .counters = &message_counters});
   const std::unique_ptr<Storage> storage = open_disk_storage(loop, options.data_directory);
   require_way_to_join(options, !has_site_state(*storage));
 
@@ -108,6 +111,11 @@ void run_site(const DaemonOptions& options) {
     }
     site.begin_leave();
   };
+  std::optional<CounterFile> counter_file;
+  if (!options.counter_file.empty()) {
+    counter_file.emplace(loop, options.counter_file, std::chrono::milliseconds(options.counter_interval_ms), site,
+                         message_counters);
+  }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   loop.run_loop();
 }

@@ -1,0 +1,227 @@
+// The phases of a run, which all hosts go through together: time the sequential kernels, start the initial sites, plan,
+// run, time the kernels again, and merge the measurements on host 0.
+#include "driver/benchmark.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "cli/cluster_readiness.h"
+#include "cli/exit_code.h"
+#include "driver/process_table.h"
+#include "driver/report.h"
+#include "driver/timing.h"
+
+namespace neap::bench {
+namespace {
+
+constexpr auto kStatusTimeout = std::chrono::seconds(3);
+constexpr size_t kMaxWaitReasonLength = 300;
+/// Without --run-timeout, a run is abandoned at this efficiency, plus --timeout.
+constexpr double kMinEfficiency = 0.1;
+
+struct HostInfo {
+  uint32_t core_count = 0;
+  double memory_bytes = 0;
+  std::vector<double> costs_s;
+  std::vector<std::pair<uint32_t, std::string>> addresses;
+};
+
+/// Returns the costs at the mean speed of all cores.
+template <class Host>
+std::vector<double> average_costs(const std::vector<Host>& hosts, std::vector<double> Host::*costs_s) {
+  std::vector<double> means((hosts[0].*costs_s).size());
+  for (size_t kernel = 0; kernel < means.size(); ++kernel) {
+    double core_count = 0;
+    double runs_per_s = 0;
+    for (const Host& host : hosts) {
+      core_count += host.core_count;
+      runs_per_s += host.core_count / (host.*costs_s).at(kernel);
+    }
+    means[kernel] = core_count / runs_per_s;
+  }
+  return means;
+}
+
+ConnectOptions get_connect_options(const Options& options, const RunDirectory& directory,
+                                   const SiteLauncher& launcher) {
+  return {{launcher.get_join_address()},
+          directory.get_key_file(),
+          std::chrono::milliseconds(std::llround(options.timeout_s * 1e3))};
+}
+
+class Benchmark {
+ public:
+  Benchmark(const Options& options, WorkloadFactory create_workload)
+      : options_(options),
+        schedule_(options),
+        directory_(options),
+        launcher_(options, directory_),
+        workload_(create_workload({options, schedule_, directory_})),
+        initial_costs_s_(workload_->measure_costs()),
+        supervisor_(launcher_, schedule_.get_initial_site_count()),
+        connection_(get_connect_options(options, directory_, launcher_)),
+        client_(Client::connect(connection_)),
+        hosts_(options, connection_) {}
+
+  std::optional<Json> run_phases() {
+    try {
+      plan_run(exchange_resources());
+      const double start_s = hosts_.synchronize_start();
+      supervisor_.start_schedule(result_.events, start_s);
+      run_workload(start_s);
+      return collect_report(start_s);
+    } catch (const std::exception& error) {
+      hosts_.report_failure(error.what());
+      throw;
+    }
+  }
+
+ private:
+  ReadyCluster get_cluster() { return {client_, connection_, addresses_}; }
+
+  double compute_sequential_s(const std::vector<double>& costs_s) const {
+    return std::inner_product(work_amounts_.begin(), work_amounts_.end(), costs_s.begin(), 0.0);
+  }
+
+  ClusterResources exchange_resources() {
+    const HostInfo local{options_.get_local_core_count(),
+                         static_cast<double>(get_host_memory_bytes()),
+                         initial_costs_s_,
+                         {launcher_.get_addresses().begin(), launcher_.get_addresses().end()}};
+    const std::vector<HostInfo> hosts = hosts_.gather_values(local, options_.timeout_s);
+    ClusterResources resources{.memory_bytes_per_site = INFINITY};
+    addresses_.resize(options_.site_count);
+    for (const HostInfo& host : hosts) {
+      resources.core_count += host.core_count;
+      resources.memory_bytes_per_site =
+          std::min(resources.memory_bytes_per_site, host.memory_bytes / host.addresses.size());
+      for (const auto& [site, address] : host.addresses) {
+        addresses_.at(site) = address;
+      }
+    }
+    if (hosts_.is_leader()) {
+      resources.costs_s = average_costs(hosts, &HostInfo::costs_s);
+    }
+    return hosts_.broadcast_value(resources);
+  }
+
+  /// Returns the indexes of the voters.
+  std::vector<uint32_t> wait_until_ready() {
+    Client client = Client::connect({connection_.addresses, connection_.key_file, kStatusTimeout});
+    cli::ClusterReadiness readiness({addresses_.begin(), addresses_.begin() + schedule_.get_initial_site_count()});
+    for (const double deadline_s = get_time_s() + options_.timeout_s;; sleep_interruptibly(0.05)) {
+      supervisor_.check_sites();
+      ClusterStatus status;
+      std::string wait_reason;
+      try {
+        status = client.get_status();
+        wait_reason = readiness.check_status(status);
+      } catch (const ClientError& error) {
+        wait_reason = error.what();
+      }
+      if (wait_reason.empty()) {
+        std::vector<uint32_t> voters;
+        for (const SiteStatus& site : status.sites) {
+          if (site.is_voter) {
+            voters.push_back(std::ranges::find(addresses_, site.address) - addresses_.begin());
+          }
+        }
+        return voters;
+      }
+      if (get_time_s() > deadline_s) {
+        throw std::runtime_error(fmt::format("the cluster is not ready after {} s: {}", options_.timeout_s,
+                                             wait_reason.substr(0, kMaxWaitReasonLength)));
+      }
+    }
+  }
+
+  void plan_run(const ClusterResources& resources) {
+    work_amounts_ = workload_->plan_work(resources, hosts_);
+    if (hosts_.is_leader()) {
+      const std::vector<uint32_t> voters = wait_until_ready();
+      client_.get_status();  // Opens the connection.
+      const std::vector<uint32_t> holders = workload_->prepare_cluster(get_cluster());
+      result_.initial_sequential_s = compute_sequential_s(resources.costs_s);
+      result_.time_scale = schedule_.choose_time_scale(result_.initial_sequential_s, resources.core_count);
+      result_.events = schedule_.generate_events(result_.time_scale, holders, voters);
+      run_timeout_s_ = options_.run_timeout_s.value_or(options_.timeout_s + result_.initial_sequential_s /
+                                                                                resources.core_count / kMinEfficiency);
+      print_progress(fmt::format("running {:.1f} CPU seconds of work on {} cores", result_.initial_sequential_s,
+                                 resources.core_count));
+    }
+    result_.events = hosts_.broadcast_value(result_.events);
+  }
+
+  /// Records a failure of `run_step`, so that the measurements of the run are still reported.
+  void record_failure(const std::function<void()>& run_step) {
+    try {
+      run_step();
+    } catch (const cli::CommandError&) {
+      throw;
+    } catch (const std::exception& error) {
+      result_.errors.emplace_back(error.what());
+    }
+  }
+
+  void run_workload(double start_s) {
+    if (hosts_.is_leader()) {
+      record_failure([&] {
+        workload_->run_workload(get_cluster(), start_s + run_timeout_s_);
+        result_.has_finished = true;
+      });
+      result_.makespan_s = get_time_s() - start_s;
+      print_progress(fmt::format("the run ended after {:.3f} s", result_.makespan_s));
+      record_failure([&] { hosts_.broadcast_value(result_.makespan_s); });
+    } else {
+      result_.makespan_s = hosts_.broadcast_value(0.0);
+    }
+    supervisor_.stop_schedule();
+    sleep_interruptibly(2e-3 * *options_.sample_ms);  // Each site writes a sample that follows the run.
+    for (const double deadline_s = get_time_s() + options_.timeout_s / 2;
+         supervisor_.has_leaving_site() && get_time_s() < deadline_s;) {
+      sleep_interruptibly(0.05);
+    }
+  }
+
+  std::optional<Json> collect_report(double start_s) {
+    HostReport local =
+        build_host_report(options_, supervisor_.get_histories(), result_.events, start_s, result_.makespan_s);
+    local.final_costs_s = workload_->measure_costs();
+    result_.hosts = hosts_.gather_values(local, options_.timeout_s, &result_.errors);
+    std::optional<Json> report;
+    if (hosts_.is_leader()) {
+      record_failure([&] { result_.is_correct = result_.has_finished && workload_->verify_answers(get_cluster()); });
+      result_.final_sequential_s = compute_sequential_s(average_costs(result_.hosts, &HostReport::final_costs_s));
+      report = build_report(options_, result_, *workload_);
+    }
+    hosts_.finish_run();
+    return report;
+  }
+
+  const Options& options_;
+  Schedule schedule_;
+  RunDirectory directory_;
+  SiteLauncher launcher_;
+  std::unique_ptr<Workload> workload_;
+  std::vector<double> initial_costs_s_;
+  SiteSupervisor supervisor_;
+  ConnectOptions connection_;
+  Client client_;
+  HostGroup hosts_;
+  RunResult result_;
+  // Known only on host 0.
+  std::vector<std::string> addresses_;
+  std::vector<double> work_amounts_;
+  double run_timeout_s_ = 0;
+};
+
+}  // namespace
+
+std::optional<Json> run_benchmark(const Options& options, WorkloadFactory create_workload) {
+  print_progress(fmt::format("starting {} with {} of {} sites on this host", options.workload,
+                             options.get_local_site_count(), options.site_count));
+  return Benchmark(options, create_workload).run_phases();
+}
+
+}  // namespace neap::bench

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+namespace neap::bench {
+
+/// The counters of a site that the benchmarks use, at one time.
+struct CounterSample {
+  double time_s = 0;
+  double task_count = 0;
+  double busy_s = 0;  ///< The run time of the committed tasks.
+  double daemon_cpu_s = 0;
+  double message_count = 0;  ///< Sent and received.
+  double sent_bytes = 0;
+  double received_bytes = 0;
+  double promotion_count = 0;
+  double held_bytes = 0;
+  double frame_count = 0;
+};
+
+using CounterField = double CounterSample::*;
+
+/// The contents of one site process's --counter-file.
+class CounterSeries {
+ public:
+  /// Sample times become relative to `origin_s`. A missing file, or a truncated last line, adds no samples.
+  CounterSeries(const std::filesystem::path& path, double origin_s);
+
+  const std::vector<CounterSample>& get_samples() const { return samples_; }
+  /// Interpolates between samples. The value is 0 before the first, and constant after the last.
+  double get_value(CounterField field, double time_s) const;
+  double get_increase(CounterField field, double begin_s, double end_s) const {
+    return get_value(field, end_s) - get_value(field, begin_s);
+  }
+  /// Returns the time of the first sample in which `field` exceeds `threshold`, or infinity.
+  double find_time_above(CounterField field, double threshold) const;
+
+ private:
+  std::vector<CounterSample> samples_;
+};
+
+}  // namespace neap::bench

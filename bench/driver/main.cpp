@@ -1,0 +1,174 @@
+// The command line of `neap bench`.
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <CLI/CLI.hpp>
+
+#include <csignal>
+#include <iostream>
+
+#include "cli/exit_code.h"
+#include "cli/interrupt.h"
+#include "cli/text_output.h"
+#include "daemon/core_count.h"
+#include "driver/benchmark.h"
+#include "driver/report.h"
+#include "model/hot_items.h"
+
+namespace neap::bench {
+namespace {
+
+using cli::ExitCode;
+
+struct WorkloadEntry {
+  WorkloadFactory create_workload = nullptr;
+  /// A cluster acknowledges a write once two sites have it, and survives a crash from three sites.
+  uint32_t min_site_count = 2;
+  std::vector<std::string> variants = {"mixed", "kill", "freeze"};  ///< The first is the default.
+};
+
+const std::map<std::string, WorkloadEntry> kWorkloads = {
+    {"fork-join", {create_program_workload}},
+    {"stencil", {create_program_workload}},
+    {"hot-items", {create_program_workload, 2, {"accumulate", "write-range", "update", "write"}}},
+    {"sealed-input", {create_program_workload}},
+    {"join-storm", {create_program_workload, 4}},
+    {"drain", {create_drain_workload, 3}},
+    {"crash", {create_program_workload, 3}},
+    {"items", {create_items_workload}},
+    {"idle", {create_idle_workload}},
+};
+
+/// Adds an option whose value is a number from `min` to `max`. Unlike CLI::Range, it refuses NaN.
+template <class T>
+CLI::Option* add_number(CLI::App& app, const std::string& name, T& target, double min, double max,
+                        const std::string& description) {
+  return app.add_option(name, target, description)->check([min, max](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= min && value <= max ? "" : fmt::format("expected a number from {} to {}, got '{}'", min, max, text);
+  });
+}
+
+void add_options(CLI::App& app, Options& options) {
+  app.add_option("WORKLOAD", options.workload, "What to run")->required()->check(CLI::IsMember(kWorkloads));
+  add_number(app, "--sites", options.site_count, 1, 4096, "Peak number of sites, over all hosts")->required();
+  add_number(app, "--workers", options.worker_count, 1, 1024, "Workers of each site")->capture_default_str();
+  app.add_option("--seed", options.seed, "Generates the data and the schedule")->capture_default_str();
+  add_number(app, "--task-ms", options.task_ms, 0, 1e5, "Mean task duration; 0 is empty")->capture_default_str();
+  CLI::Option* tasks = add_number(app, "--tasks", options.task_count, 1, 1e11, "Approximate number of tasks");
+  add_number(app, "--duration", options.duration_s, 0.01, 1e5, "Seconds that the run would take at efficiency 1")
+      ->excludes(tasks);
+  app.add_option("--variant", options.variant,
+                 "hot-items: accumulate, write-range, update or write; crashes: mixed, kill or freeze");
+  add_number(app, "--round-tasks", options.round_task_count, 1, 1e5, "hot-items: updates for each writer and round")
+      ->capture_default_str();
+  add_number(app, "--data-mib", options.data_mib, 0.01, 1e6,
+             "Size of the mesh, of a holder's items, of the largest item or of the night's state");
+  add_number(app, "--time-scale", options.time_scale, 1e-3, 100, "Multiplies the times of the churn schedule");
+  app.add_flag("--all-at-once", options.is_all_at_once, "The sites of a storm or a drain move at the same moment");
+  add_number(app, "--crash-interval", options.crash_interval_s, 0, 1e5, "Seconds between crashes; 0 means none");
+  add_number(app, "--link-mbit", options.link_mbit, 0, 1e6, "Emulated bandwidth of each site in Mbit/s");
+  add_number(app, "--link-rtt-ms", options.link_rtt_ms, 0, 1e4, "Emulated round trip");
+  app.add_option("--site-option", options.site_arguments, "An argument for every site: --site-option=--log-level=debug")
+      ->allow_extra_args(false);
+
+  add_number(app, "--host-index", options.host_index, 0, 4095, "This machine's index; host 0 prints the report");
+  add_number(app, "--host-count", options.host_count, 1, 4096, "Number of machines that run this command");
+  app.add_option("--join", options.join_address, "Address at which host 0 starts site 0")->type_name("HOST:PORT");
+  app.add_option("--key-file", options.key_file, "Cluster key that all hosts share")->envname("NEAP_KEY_FILE");
+  app.add_option("--host", options.listen_host, "Where this host's sites listen (default: the route to --join)");
+  add_number(app, "--base-port", options.base_port, 1, 65535, "Site I listens on this plus I (default: --join's port)");
+  add_number(app, "--cores", options.core_count, 1, 1e4, "Cores that this host counts for (default: those available)");
+
+  app.add_option("--dir", options.directory, "New or empty directory that keeps the sites' logs and counters");
+  app.add_option("--module", options.module_path, "Replaces the benchmark module")->check(CLI::ExistingFile);
+  add_number(app, "--sample-ms", options.sample_ms, 1, 1e4, "Interval at which the sites record their counters");
+  add_number(app, "--timeout", options.timeout_s, 1, 1e6, "Seconds to wait for a host, a site or a request")
+      ->capture_default_str();
+  add_number(app, "--run-timeout", options.run_timeout_s, 0, 1e7, "Seconds after which the timed run is abandoned");
+  app.add_flag("--json", options.is_json, "Print one JSON object");
+}
+
+void require_condition(bool condition, const std::string& message) {
+  if (!condition) {
+    throw CLI::ValidationError(message);
+  }
+}
+
+/// Checks the combination of the options, and sets the defaults that depend on others.
+void complete_options(const WorkloadEntry& workload, Options& options) {
+  const uint32_t min_site_count = std::max(workload.min_site_count, options.crash_interval_s > 0 ? 3U : 0U);
+  require_condition(options.site_count >= min_site_count,
+                    fmt::format("{} needs --sites {} or more", options.workload, min_site_count));
+  std::ranges::replace(options.variant, '_', '-');
+  options.variant = options.variant.empty() ? workload.variants[0] : options.variant;
+  require_condition(
+      std::ranges::count(workload.variants, options.variant) > 0,
+      fmt::format("--variant: expected one of {}, got '{}'", fmt::join(workload.variants, ", "), options.variant));
+  const uint64_t max_round_size = options.variant == "write-range" ? sizeof(HotArray) : UINT32_MAX;
+  require_condition(uint64_t{options.site_count} * options.worker_count * options.round_task_count <= max_round_size,
+                    fmt::format("--round-tasks: a round has at most {} updates over all writers", max_round_size));
+  require_condition(options.host_index < options.host_count && options.host_count <= options.site_count,
+                    "expected --host-index < --host-count <= --sites");
+  require_condition(options.host_count == 1 || (!options.join_address.empty() && !options.key_file.empty()),
+                    "--host-count needs --join and --key-file, a file of 64 hexadecimal digits that all hosts share");
+  // A host takes at most 4,000 samples a second.
+  const uint32_t min_sample_ms = options.workload == "idle" ? 1000 : 25;
+  options.sample_ms = options.sample_ms.value_or(std::max(min_sample_ms, options.site_count / options.host_count / 4));
+}
+
+ExitCode run_command(int argc, char** argv) {
+  Options options{.core_count = count_available_cores(), .module_path = get_installed_path(BENCH_MODULE_PATH)};
+  CLI::App app("Starts a cluster, runs a workload on it, verifies the answers and reports the measurements.",
+               "neap bench");
+  add_options(app, options);
+  try {
+    app.parse(argc, argv);
+    complete_options(kWorkloads.at(options.workload), options);
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+    return ExitCode::kSuccess;
+  } catch (const CLI::ParseError& error) {
+    throw cli::CommandError(ExitCode::kUsage, fmt::format("{} (see --help)", error.what()));
+  }
+  // Each reserved port takes a descriptor.
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    cli::catch_interrupt(signal_number);
+  }
+
+  const std::optional<Json> report = run_benchmark(options, kWorkloads.at(options.workload).create_workload);
+  if (!report) {
+    return ExitCode::kSuccess;
+  }
+  if (options.is_json) {
+    cli::print_json(*report);
+  } else {
+    std::cout << format_report(*report);
+  }
+  const Json& errors = report->at("errors");
+  if (report->at("correct") && errors.empty()) {
+    return ExitCode::kSuccess;
+  }
+  cli::print_message(errors.empty() ? "the answer differs from the sequential program's"
+                                    : errors[0].get<std::string>());
+  return ExitCode::kFailure;
+}
+
+}  // namespace
+}  // namespace neap::bench
+
+int main(int argc, char** argv) {
+  try {
+    return static_cast<int>(neap::bench::run_command(argc, argv));
+  } catch (const std::exception& error) {
+    neap::cli::print_message(error.what());
+    if (std::find(argv, argv + argc, std::string_view("--json")) != argv + argc) {
+      neap::cli::print_json({{"correct", false}, {"error", error.what()}});
+    }
+    const auto* command_error = dynamic_cast<const neap::cli::CommandError*>(&error);
+    return static_cast<int>(command_error != nullptr ? command_error->get_exit_code() : neap::cli::ExitCode::kFailure);
+  }
+}

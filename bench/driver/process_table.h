@@ -1,0 +1,25 @@
+// Reads /proc. A process that has exited gives zeros.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+#include <vector>
+
+namespace neap::bench {
+
+/// Returns the children of every process that has any.
+std::map<pid_t, std::vector<pid_t>> list_child_processes();
+
+/// Returns whether the process is on a core or waiting for one.
+bool is_process_runnable(pid_t pid);
+
+/// Returns a size from /proc/<pid>/status, such as "VmHWM:".
+uint64_t read_memory_bytes(pid_t pid, std::string_view field);
+
+/// Returns the memory of this machine, or the limit of its control group if that is lower.
+uint64_t get_host_memory_bytes();
+
+}  // namespace neap::bench

@@ -1,0 +1,84 @@
+#include "driver/program_run.h"
+
+#include <fmt/format.h>
+#include <neap/output_key.h>
+#include <neap/value.h>
+
+#include "driver/timing.h"
+
+namespace neap::bench {
+namespace {
+
+constexpr auto kWaitSlice = std::chrono::seconds(3);
+constexpr double kProgressIntervalS = 10;
+constexpr size_t kMaxExplanationLines = 10;
+
+std::string generate_chunk(const MeshSpec& mesh, uint64_t seed, uint32_t chunk) {
+  std::vector<uint64_t> words(mesh.chunk_word_count);
+  for (size_t index = 0; index < words.size(); ++index) {
+    words[index] = mesh.generate_word(seed, chunk, index);
+  }
+  return encode_value(words);
+}
+
+}  // namespace
+
+ProgramRun::ProgramRun(const ProgramSpec& spec, const MeshSpec& mesh, const std::filesystem::path& module_path)
+    : expected_(compute_sequential_result(spec)),
+      submission_{.module_path = module_path, .inputs = {{kSpecInputKey, encode_value(spec)}}} {
+  for (uint32_t chunk = 0; chunk < mesh.chunk_count; ++chunk) {
+    submission_.inputs.push_back({MeshSpec::get_input_key(chunk), generate_chunk(mesh, spec.seed, chunk)});
+  }
+}
+
+void ProgramRun::submit_program(Client& client) { program_.id = client.submit_program(submission_); }
+
+void ProgramRun::wait_for_progress(Client& client, double deadline_s) {
+  while (program_.total_units == 0 || program_.completed_units < program_.total_units) {
+    sleep_interruptibly(0.1);
+    program_ = client.get_program(program_.id);
+    check_program(client, deadline_s);
+  }
+}
+
+void ProgramRun::wait_for_output(Client& client, double deadline_s) {
+  for (double progress_s = get_time_s(); !program_.has_ended(); check_program(client, deadline_s)) {
+    try {
+      client.wait_for_program(
+          std::string(program_.id), [this](const ProgramInfo& program) { program_ = program; }, kWaitSlice);
+    } catch (const ClientError& error) {
+      if (error.get_code() != ClientError::Code::kUnavailable) {
+        throw;
+      }
+      sleep_interruptibly(0);
+    }
+    if (get_time_s() > progress_s + kProgressIntervalS) {
+      progress_s = get_time_s();
+      print_progress(fmt::format("{} tasks in attempt {}", program_.task_count, program_.attempt_number));
+    }
+  }
+  output_ = client.get_output(program_.id);
+}
+
+void ProgramRun::check_program(Client& client, double deadline_s) const {
+  if (program_.state > ProgramInfo::State::kSucceeded) {
+    throw std::runtime_error(fmt::format("the program {}: {}", get_state_name(program_.state), program_.error));
+  }
+  if (!program_.has_ended() && get_time_s() > deadline_s) {
+    std::vector<std::string> lines = client.explain_program(program_.id);
+    lines.resize(std::min(lines.size(), kMaxExplanationLines));
+    throw std::runtime_error(
+        fmt::format("the program timed out after {} tasks: {}", program_.task_count, fmt::join(lines, "; ")));
+  }
+}
+
+bool ProgramRun::verify_answers() const {
+  std::vector<ProgramOutput> expected_output;
+  expected_output.reserve(expected_.answers.size());
+  for (const auto& [key, answer] : expected_.answers) {
+    expected_output.push_back({OutputKey(key).to_string(), encode_value(answer)});
+  }
+  return output_ == expected_output;
+}
+
+}  // namespace neap::bench

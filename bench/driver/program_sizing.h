@@ -1,0 +1,17 @@
+#pragma once
+
+#include "driver/workload.h"
+#include "model/program_spec.h"
+
+namespace neap::bench {
+
+struct SizedProgram {
+  ProgramSpec spec;
+  MeshSpec mesh;
+  Json sizes;  ///< For the report.
+};
+
+/// Chooses the parts of the workload's program, their task counts, their padding and the size of the mesh.
+SizedProgram size_program(const WorkloadContext& context, const ClusterResources& resources);
+
+}  // namespace neap::bench

@@ -1,0 +1,27 @@
+// Merges the hosts' measurements into the report that docs/benchmarks.md describes.
+#pragma once
+
+#include "driver/host_report.h"
+#include "driver/workload.h"
+
+namespace neap::bench {
+
+struct RunResult {
+  bool has_finished = false;  ///< The workload ran to its end.
+  bool is_correct = false;
+  double makespan_s = 0;
+  double time_scale = 0;
+  /// The CPU seconds of the sequential program, at the kernel costs from before and from after the run.
+  double initial_sequential_s = 0;
+  double final_sequential_s = 0;
+  std::vector<Event> events;
+  std::vector<HostReport> hosts;  ///< Those that answered.
+  std::vector<std::string> errors;
+};
+
+Json build_report(const Options& options, const RunResult& result, const Workload& workload);
+
+/// Returns `report` as a table, without the timeline and the list of leaves.
+std::string format_report(const Json& report);
+
+}  // namespace neap::bench

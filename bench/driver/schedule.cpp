@@ -1,0 +1,165 @@
+#include "driver/schedule.h"
+
+#include <algorithm>
+#include <utility>
+#include <numeric>
+
+namespace neap::bench {
+namespace {
+
+constexpr uint32_t kFullSiteCount = 420;
+constexpr uint32_t kFullInitialSiteCount = 20;
+constexpr uint32_t kFullLeaverCount = 200;
+/// The smallest cluster that survives a crash.
+constexpr uint32_t kMinSiteCount = 3;
+constexpr double kMinDefaultTimeScale = 0.05;
+// These are not scaled: a shorter outage would end before the cluster has recovered by itself, and hide the stall.
+constexpr double kRestartDelayS = 3;
+constexpr double kFreezeDurationS = 6;
+constexpr double kMinRecoveryS = 2;
+
+ChurnProfile get_churn_profile(const std::string& workload) {
+  if (workload == "join-storm") {
+    return {.storm = Window{10, 100}, .duration_s = 120};
+  }
+  if (workload == "drain") {
+    return {.drain = Window{15, 315}, .duration_s = 330};
+  }
+  if (workload == "crash") {
+    return {.crash_interval_s = 10, .duration_s = 50};
+  }
+  if (workload == "night") {
+    return {.storm = Window{2, 92}, .drain = Window{130, 220}, .crash_interval_s = 30, .duration_s = 270};
+  }
+  return {.duration_s = workload == "idle" || workload == "sealed-input" ? 20.0 : 5.0};
+}
+
+double get_elapsed_fraction(const std::optional<Window>& window, double time_s) {
+  if (!window || time_s >= window->end_s) {
+    return 1;
+  }
+  return time_s <= window->begin_s ? 0 : (time_s - window->begin_s) / (window->end_s - window->begin_s);
+}
+
+void add_transitions(Action action, Window window, const std::vector<uint32_t>& sites, std::mt19937_64& generator,
+                     std::vector<Event>& events) {
+  for (const uint32_t site : sites) {
+    events.push_back({std::lerp(window.begin_s, window.end_s, generator() * 0x1p-64), site, action});
+  }
+}
+
+}  // namespace
+
+Schedule::Schedule(const Options& options)
+    : options_(options), profile_(get_churn_profile(options.workload)), initial_site_count_(options.site_count) {
+  profile_.crash_interval_s = options.crash_interval_s.value_or(profile_.crash_interval_s);
+  if (profile_.storm) {
+    initial_site_count_ = std::max(kMinSiteCount, options.site_count * kFullInitialSiteCount / kFullSiteCount);
+  }
+  if (profile_.drain) {
+    leaver_count_ = options.site_count * kFullLeaverCount / kFullSiteCount;
+  }
+  const bool has_one_window = profile_.storm.has_value() != profile_.drain.has_value();
+  for (std::optional<Window>* window : {&profile_.storm, &profile_.drain}) {
+    if (options.is_all_at_once && *window) {
+      const double removed_s = std::exchange((*window)->end_s, (*window)->begin_s) - (*window)->begin_s;
+      profile_.duration_s -= has_one_window ? 0.9 * removed_s : 0;
+    }
+  }
+}
+
+double Schedule::get_capacity_s(uint32_t core_count) const {
+  constexpr int kSliceCount = 1000;
+  const double slice_s = profile_.duration_s / kSliceCount;
+  double capacity_s = 0;
+  for (int slice = 0; slice < kSliceCount; ++slice) {
+    const double time_s = (slice + 0.5) * slice_s;
+    const double site_count =
+        initial_site_count_ - leaver_count_ * get_elapsed_fraction(profile_.drain, time_s) +
+        (options_.site_count - initial_site_count_) * get_elapsed_fraction(profile_.storm, time_s);
+    capacity_s += std::min<double>(site_count * options_.worker_count, core_count) * slice_s;
+  }
+  return capacity_s;
+}
+
+double Schedule::get_default_work_s(uint32_t core_count) const {
+  double time_scale = 1;
+  if (options_.duration_s) {
+    time_scale = *options_.duration_s / profile_.duration_s;
+  } else if (options_.time_scale) {
+    time_scale = *options_.time_scale;
+  } else if (profile_.storm || profile_.drain) {
+    time_scale = std::clamp(static_cast<double>(options_.site_count) / kFullSiteCount, kMinDefaultTimeScale, 1.0);
+  }
+  return time_scale * get_capacity_s(core_count);
+}
+
+double Schedule::choose_time_scale(double work_s, uint32_t core_count) const {
+  return options_.time_scale.value_or(work_s / get_capacity_s(core_count));
+}
+
+std::vector<Event> Schedule::generate_events(double time_scale, const std::vector<uint32_t>& preferred_leavers,
+                                             const std::vector<uint32_t>& voters) const {
+  std::mt19937_64 generator(options_.seed);
+  std::vector<Event> events;
+  if (profile_.storm) {
+    std::vector<uint32_t> joiners(options_.site_count - initial_site_count_);
+    std::iota(joiners.begin(), joiners.end(), initial_site_count_);
+    add_transitions(Action::kJoin, *profile_.storm, joiners, generator, events);
+  }
+  if (profile_.drain) {
+    // Site 0 stays, since its address is the one that all hosts know.
+    std::vector<uint32_t> leavers(options_.site_count - 1);
+    std::iota(leavers.begin(), leavers.end(), 1);
+    std::ranges::shuffle(leavers, generator);
+    std::stable_partition(leavers.begin(), leavers.end(),
+                          [&](uint32_t site) { return std::ranges::count(preferred_leavers, site) > 0; });
+    leavers.resize(leaver_count_);
+    add_transitions(Action::kLeave, *profile_.drain, leavers, generator, events);
+  }
+  // More work never makes a storm or a drain slower than its definition.
+  for (Event& event : events) {
+    event.time_s *= options_.time_scale.value_or(std::min(time_scale, 1.0));
+  }
+  if (profile_.crash_interval_s > 0) {
+    add_crashes(time_scale, voters, generator, events);
+  }
+  std::ranges::stable_sort(events, {}, &Event::time_s);
+  return events;
+}
+
+void Schedule::add_crashes(double time_scale, const std::vector<uint32_t>& voters, std::mt19937_64& generator,
+                           std::vector<Event>& events) const {
+  const double duration_s = profile_.duration_s * time_scale;
+  const double interval_s = options_.crash_interval_s.value_or(profile_.crash_interval_s * std::min(time_scale, 1.0));
+  std::vector<Window> lifetimes(options_.site_count, {-kMinRecoveryS, INFINITY});
+  for (const Event& event : events) {
+    (event.action == Action::kJoin ? lifetimes[event.site].begin_s : lifetimes[event.site].end_s) = event.time_s;
+  }
+  // A storm joins through site 0 alone, so it would stop while that site is down.
+  std::vector<uint32_t> victims(profile_.storm ? 0 : 1, 0);
+  std::ranges::copy_if(voters, std::back_inserter(victims),
+                       [&](uint32_t site) { return site != 0 && victims.size() < 3; });
+  size_t crash_count = 0;
+  for (double time_s = interval_s; time_s <= duration_s - interval_s / 2; ++crash_count) {
+    const bool is_kill = options_.variant == "kill" || (options_.variant != "freeze" && crash_count % 2 == 0);
+    const double return_s = time_s + (is_kill ? kRestartDelayS : kFreezeDurationS);
+    std::vector<uint32_t> candidates;
+    for (uint32_t site = profile_.storm ? 1 : 0; site < options_.site_count; ++site) {
+      if (lifetimes[site].begin_s + kMinRecoveryS <= time_s && return_s + kMinRecoveryS <= lifetimes[site].end_s) {
+        candidates.push_back(site);
+      }
+    }
+    if (crash_count < victims.size() && std::ranges::count(candidates, victims[crash_count]) > 0) {
+      candidates = {victims[crash_count]};
+    }
+    if (!candidates.empty()) {
+      const uint32_t site = candidates[generator() % candidates.size()];
+      events.push_back({time_s, site, is_kill ? Action::kKill : Action::kFreeze});
+      events.push_back({return_s, site, is_kill ? Action::kRestart : Action::kResume});
+    }
+    time_s = std::max(time_s + interval_s, return_s + kMinRecoveryS);
+  }
+}
+
+}  // namespace neap::bench

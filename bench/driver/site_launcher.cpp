@@ -1,0 +1,96 @@
+#include "driver/site_launcher.h"
+
+#include <fmt/format.h>
+#include <asio/io_context.hpp>
+#include <asio/ip/udp.hpp>
+
+#include "cli/files.h"
+#include "daemon/daemon.h"
+#include "platform/real/cluster_key.h"
+#include "platform/real/tcp_socket.h"
+
+namespace neap::bench {
+namespace {
+
+/// Returns the local IPv4 address of the route to `destination`. Connecting a UDP socket sends nothing.
+std::string find_local_host(const HostPort& destination) {
+  using asio::ip::udp;
+  asio::io_context context;
+  udp::socket socket(context);
+  socket.connect(*udp::resolver(context).resolve(udp::v4(), destination.host, std::to_string(destination.port)));
+  return socket.local_endpoint().address().to_string();
+}
+
+}  // namespace
+
+RunDirectory::RunDirectory(const Options& options) : is_temporary_(options.directory.empty()) {
+  if (is_temporary_) {
+    std::string pattern = std::filesystem::temp_directory_path() / "neap-bench-XXXXXX";
+    if (mkdtemp(pattern.data()) == nullptr) {
+      throw fmt::system_error(errno, "cannot create {}", pattern);
+    }
+    path_ = pattern;
+  } else {
+    path_ = std::filesystem::absolute(options.directory);
+    if (options.host_count > 1) {
+      path_ /= fmt::format("host-{}", options.host_index);
+    }
+    if (!std::filesystem::create_directories(path_) && !std::filesystem::is_empty(path_)) {
+      throw std::runtime_error(fmt::format("--dir: {} is not empty", path_.string()));
+    }
+  }
+  std::filesystem::create_directory(get_data_path());
+}
+
+RunDirectory::~RunDirectory() {
+  std::error_code ignored_error;
+  std::filesystem::remove_all(is_temporary_ ? path_ : get_data_path(), ignored_error);
+}
+
+SiteLauncher::SiteLauncher(const Options& options, const RunDirectory& directory)
+    : options_(options), directory_(directory), join_address_(options.join_address) {
+  const HostPort first_site = parse_address(join_address_.empty() ? "127.0.0.1:0" : join_address_);
+  const std::string host = options.listen_host.empty() ? find_local_host(first_site) : options.listen_host;
+  const uint32_t base_port = options.base_port != 0 ? options.base_port : first_site.port;
+  if (base_port + options.site_count > UINT16_MAX) {
+    throw std::runtime_error(fmt::format("{} ports from {} exceed 65535", options.site_count, base_port));
+  }
+  std::string address_lines;
+  for (uint32_t site = options.host_index; site < options.site_count; site += options.host_count) {
+    const uint32_t fixed_port = site == 0 && first_site.port != 0 ? first_site.port : base_port + site;
+    addresses_[site] = fmt::format("{}:{}", host, base_port == 0 ? ports_.reserve_free_port() : fixed_port);
+    address_lines += addresses_[site] + "\n";
+  }
+  cli::replace_file(directory.get_path() / "addresses", address_lines);
+  if (options.host_index == 0) {
+    join_address_ = addresses_.at(0);
+    initialize_cluster(directory.get_data_path() / "site-0", directory.get_key_file());
+  }
+  if (!options.key_file.empty()) {
+    load_key_file(options.key_file);  // Refuses a malformed key.
+    cli::replace_file(directory.get_key_file(), cli::read_file(options.key_file));
+  }
+}
+
+std::filesystem::path SiteLauncher::get_counter_file(uint32_t site, size_t process_index) const {
+  return directory_.get_path() / fmt::format("site-{}.{}.csv", site, process_index);
+}
+
+std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t process_index) const {
+  const std::string name = fmt::format("site-{}", site);
+  std::vector<std::string> arguments = {get_installed_path("bin/neap"),
+                                        "site",
+                                        "--data-dir=" + (directory_.get_data_path() / name).string(),
+                                        "--listen=" + addresses_.at(site),
+                                        "--key-file=" + directory_.get_key_file().string(),
+                                        "--join=" + join_address_,
+                                        "--counter-file=" + get_counter_file(site, process_index).string(),
+                                        fmt::format("--counter-interval-ms={}", *options_.sample_ms),
+                                        fmt::format("--workers={}", options_.worker_count),
+                                        fmt::format("--link-mbit={}", options_.link_mbit),
+                                        fmt::format("--link-rtt-ms={}", options_.link_rtt_ms)};
+  arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
+  return std::make_unique<ChildProcess>(std::move(arguments), directory_.get_path() / (name + ".log"));
+}
+
+}  // namespace neap::bench

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cli/port_reservations.h"
+#include "driver/child_process.h"
+#include "driver/options.h"
+
+namespace neap::bench {
+
+/// The directory of one host's run. Without --dir it is temporary; with --dir, all but the bulk data is kept.
+class RunDirectory {
+ public:
+  explicit RunDirectory(const Options& options);
+  RunDirectory(const RunDirectory&) = delete;
+  RunDirectory& operator=(const RunDirectory&) = delete;
+  ~RunDirectory();
+
+  const std::filesystem::path& get_path() const { return path_; }
+  std::filesystem::path get_data_path() const { return path_ / "data"; }
+  std::filesystem::path get_key_file() const { return get_data_path() / "key"; }
+
+ private:
+  std::filesystem::path path_;
+  bool is_temporary_;
+};
+
+/// The addresses, files and command lines of this host's sites. On host 0, it creates the cluster.
+class SiteLauncher {
+ public:
+  SiteLauncher(const Options& options, const RunDirectory& directory);
+
+  /// The address of site 0.
+  const std::string& get_join_address() const { return join_address_; }
+  /// By site index.
+  const std::map<uint32_t, std::string>& get_addresses() const { return addresses_; }
+  /// Each start of a site has a `process_index` of its own.
+  std::filesystem::path get_counter_file(uint32_t site, size_t process_index) const;
+  std::unique_ptr<ChildProcess> start_site(uint32_t site, size_t process_index) const;
+
+ private:
+  const Options& options_;
+  const RunDirectory& directory_;
+  cli::PortReservations ports_;
+  std::map<uint32_t, std::string> addresses_;
+  std::string join_address_;
+};
+
+}  // namespace neap::bench

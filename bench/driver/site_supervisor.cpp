@@ -1,0 +1,182 @@
+#include "driver/site_supervisor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+#include <csignal>
+
+#include "driver/process_table.h"
+#include "driver/timing.h"
+
+namespace neap::bench {
+namespace {
+
+constexpr double kTickS = 0.01;
+constexpr double kSurveyIntervalS = 2;
+
+}  // namespace
+
+SiteSupervisor::SiteSupervisor(const SiteLauncher& launcher, uint32_t initial_site_count) : launcher_(launcher) {
+  for (const auto& [site, address] : launcher.get_addresses()) {
+    if (site < initial_site_count) {
+      start_site(site, false);
+    }
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { supervise_sites(stop_token); });
+}
+
+SiteSupervisor::~SiteSupervisor() {
+  // All at once, so that the survivors do not start to repair the cluster.
+  const std::lock_guard lock(mutex_);
+  pending_events_.clear();
+  for (SiteProcess& site : processes_) {
+    if (site.is_running()) {
+      site.is_killed = true;
+      site.process->send_signal(SIGKILL);
+    }
+  }
+}
+
+void SiteSupervisor::start_schedule(const std::vector<Event>& events, double start_s) {
+  const std::lock_guard lock(mutex_);
+  for (const Event& event : events) {
+    if (launcher_.get_addresses().contains(event.site)) {
+      pending_events_.push_back({start_s + event.time_s, event.site, event.action});
+    }
+  }
+}
+
+void SiteSupervisor::stop_schedule() {
+  const std::lock_guard lock(mutex_);
+  for (const Event& event : std::exchange(pending_events_, {})) {
+    if (event.action == Action::kResume) {
+      apply_event(event);
+    }
+  }
+}
+
+bool SiteSupervisor::has_leaving_site() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(processes_, &SiteProcess::is_leaving);
+}
+
+void SiteSupervisor::check_sites() const {
+  const std::lock_guard lock(mutex_);
+  for (const SiteProcess& site : processes_) {
+    if (!site.history.error.empty()) {
+      throw std::runtime_error(site.history.error);
+    }
+  }
+}
+
+std::vector<ProcessHistory> SiteSupervisor::get_histories() {
+  const std::lock_guard lock(mutex_);
+  sample_memory();
+  std::vector<ProcessHistory> histories;
+  for (SiteProcess& site : processes_) {
+    if (site.is_running()) {
+      observe_process(site);
+    }
+    histories.push_back(site.history);
+  }
+  return histories;
+}
+
+void SiteSupervisor::supervise_sites(const std::stop_token& stop_token) {
+  for (double next_survey_s = 0; !stop_token.stop_requested(); sleep_for_s(kTickS)) {
+    const std::lock_guard lock(mutex_);
+    const double now_s = get_time_s();
+    bool has_new_leaver = false;
+    for (; !pending_events_.empty() && pending_events_.front().time_s <= now_s; pending_events_.pop_front()) {
+      apply_event(pending_events_.front());
+      has_new_leaver |= pending_events_.front().action == Action::kLeave;
+    }
+    const bool is_survey_due = now_s >= next_survey_s;
+    if (is_survey_due || has_new_leaver) {
+      find_workers();
+    }
+    for (SiteProcess& site : processes_) {
+      if (site.is_leaving() || (is_survey_due && site.is_running())) {
+        observe_process(site);
+      }
+    }
+    if (is_survey_due) {
+      sample_memory();
+      next_survey_s = get_time_s() + kSurveyIntervalS;
+    }
+  }
+}
+
+void SiteSupervisor::start_site(uint32_t site, bool is_newcomer) {
+  const size_t index = processes_.size();
+  SiteProcess& started = processes_.emplace_back();
+  started.history = {site, is_newcomer, launcher_.get_counter_file(site, index), get_time_s()};
+  try {
+    started.process = launcher_.start_site(site, index);
+  } catch (const std::system_error& error) {
+    started.history.exit_s = started.history.start_s;
+    started.history.error = error.what();
+  }
+}
+
+void SiteSupervisor::apply_event(const Event& event) {
+  if (event.action == Action::kJoin || event.action == Action::kRestart) {
+    return start_site(event.site, event.action == Action::kJoin);
+  }
+  const auto site = std::ranges::find_if(processes_, [&](const SiteProcess& candidate) {
+    return candidate.history.site == event.site && candidate.is_running();
+  });
+  if (site == processes_.end()) {
+    return;
+  }
+  if (event.action == Action::kLeave) {
+    site->history.leave_s = site->history.last_worker_run_s = get_time_s();
+    site->process->send_signal(SIGTERM);
+  } else if (event.action == Action::kKill) {
+    site->history.exit_s = get_time_s();
+    site->process->send_signal(SIGKILL);
+  } else {
+    site->process->send_signal(event.action == Action::kFreeze ? SIGSTOP : SIGCONT);
+  }
+}
+
+void SiteSupervisor::observe_process(SiteProcess& site) {
+  if (site.is_leaving() && std::ranges::any_of(site.workers, is_process_runnable)) {
+    site.history.last_worker_run_s = get_time_s();
+  }
+  if (const std::optional<ChildProcess::Exit>& exit = site.process->poll_exit()) {
+    if (!site.is_killed && (!site.is_leaving() || exit->wait_status != 0)) {
+      site.history.error = fmt::format("site {} ended with {}", site.history.site, site.process->describe_exit());
+      print_progress(site.history.error);
+    }
+    site.history.exit_s = get_time_s();
+  }
+}
+
+void SiteSupervisor::find_workers() {
+  std::map<pid_t, std::vector<pid_t>> children = list_child_processes();
+  for (SiteProcess& site : processes_) {
+    if (site.is_running()) {
+      site.workers = children[site.process->get_pid()];
+    }
+  }
+}
+
+void SiteSupervisor::sample_memory() {
+  for (SiteProcess& site : processes_) {
+    if (!site.is_running()) {
+      continue;
+    }
+    uint64_t worker_bytes = 0;
+    for (const pid_t worker : site.workers) {
+      worker_bytes += read_memory_bytes(worker, "RssAnon:");
+    }
+    const pid_t daemon = site.process->get_pid();
+    site.history.resident_bytes = read_memory_bytes(daemon, "VmRSS:") + worker_bytes;
+    site.history.peak_resident_bytes =
+        std::max(site.history.peak_resident_bytes, read_memory_bytes(daemon, "VmHWM:") + worker_bytes);
+  }
+}
+
+}  // namespace neap::bench

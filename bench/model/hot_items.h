@@ -1,0 +1,51 @@
+// Rounds of updates. Each update reads one array of the previous round and changes one array of this round, both chosen
+// by Zipf's law. A round's arrays start as zeros.
+#pragma once
+
+#include "model/random.h"
+
+namespace neap::bench {
+
+inline constexpr size_t kHotArrayCount = 16;
+inline constexpr size_t kHotArrayLength = 4096;
+
+using HotArray = std::array<uint64_t, kHotArrayLength>;
+
+enum class HotVariant : uint32_t { kAccumulate, kWriteRange, kUpdate, kWrite };
+
+struct HotItemsSpec {
+  uint64_t seed = 0;
+  uint64_t round_count = 0;
+  uint64_t padding_steps = 0;
+  uint32_t updates_per_round = 0;
+  HotVariant variant = HotVariant::kAccumulate;
+
+  /// With kWriteRange, update `index` writes this many bytes from offset `index` times this many.
+  size_t get_range_bytes() const { return sizeof(HotArray) / updates_per_round; }
+};
+
+struct HotUpdate {
+  uint64_t state = 0;  ///< The padding turns it into the update's addend.
+  uint32_t source = 0;
+  uint32_t target = 0;
+};
+
+inline HotUpdate generate_update(uint64_t seed, uint64_t round, uint32_t index) {
+  const uint64_t state = mix_words(mix_words(seed, round), index);
+  return {state, draw_zipf_rank<kHotArrayCount>(mix_words(state, 0)),
+          draw_zipf_rank<kHotArrayCount>(mix_words(state, 1))};
+}
+
+inline uint64_t compute_delta_word(const uint64_t* source, size_t index, uint64_t addend) {
+  return (source[index] ^ source[index] >> 29) + index + addend;
+}
+
+/// Fills `range` with the bytes that an update writes from `byte_offset`.
+inline void compute_range(const uint64_t* source, size_t byte_offset, uint64_t addend, std::span<uint8_t> range) {
+  for (uint8_t& byte : range) {
+    byte = compute_delta_word(source, byte_offset / 8, addend) >> (byte_offset % 8 * 8);
+    ++byte_offset;
+  }
+}
+
+}  // namespace neap::bench
