@@ -59,14 +59,21 @@ class Benchmark {
         launcher_(options, directory_),
         workload_(create_workload({options, schedule_, directory_})),
         initial_costs_s_(workload_->measure_costs()),
-        supervisor_(launcher_, schedule_.get_initial_site_count()),
+        // Several hosts need the cluster even to plan, since they communicate through it.
+supervisor_(launcher_, options.is_plan_only && options.host_count == 1 ? 0 : schedule_.get_initial_site_count()),
         connection_(get_connect_options(options, directory_, launcher_)),
         client_(Client::connect(connection_)),
         hosts_(options, connection_) {}
 
   std::optional<Json> run_phases() {
     try {
-      plan_run(exchange_resources());
+      const ClusterResources resources = exchange_resources();
+      work_amounts_ = workload_->plan_work(resources, hosts_);
+      if (options_.is_plan_only) {
+        hosts_.finish_run();
+        return std::nullopt;
+      }
+      plan_run(resources);
       const double start_s = hosts_.synchronize_start();
       supervisor_.start_schedule(result_.events, start_s);
       run_workload(start_s);
@@ -137,7 +144,6 @@ class Benchmark {
   }
 
   void plan_run(const ClusterResources& resources) {
-    work_amounts_ = workload_->plan_work(resources, hosts_);
     if (hosts_.is_leader()) {
       const std::vector<uint32_t> voters = wait_until_ready();
       client_.get_status();  // Opens the connection.

@@ -17,12 +17,12 @@ namespace {
 constexpr int kExecFailureCode = 127;
 
 /// posix_spawn cannot set the parent-death signal.
-pid_t start_process(char* const* argv, int log_descriptor) {
+pid_t start_process(char* const* argv, int output_descriptor, int log_descriptor) {
   const pid_t pid = vfork();
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     setpgid(0, 0);
-    dup2(log_descriptor, STDOUT_FILENO);
+    dup2(output_descriptor, STDOUT_FILENO);
     dup2(log_descriptor, STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, 0);
     execv(argv[0], argv);
@@ -35,12 +35,15 @@ double to_seconds(const timeval& time) { return time.tv_sec + time.tv_usec / 1e6
 
 }  // namespace
 
-ChildProcess::ChildProcess(std::vector<std::string> arguments, std::filesystem::path log_path)
+ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path, std::filesystem::path log_path)
     : log_path_(std::move(log_path)) {
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
-  const FileDescriptor log(open(log_path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  pid_ = log.is_open() && access(argv[0], X_OK) == 0 ? start_process(argv.data(), log.get_number()) : -1;
+  constexpr int kFlags = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
+  const FileDescriptor output(open(output_path.c_str(), kFlags, 0644));
+  const FileDescriptor log(open(log_path_.c_str(), kFlags, 0644));
+  const bool can_start = output.is_open() && log.is_open() && access(argv[0], X_OK) == 0;
+  pid_ = can_start ? start_process(argv.data(), output.get_number(), log.get_number()) : -1;
   if (pid_ < 0) {
     throw fmt::system_error(errno, "cannot start {} with log {}", arguments[0], log_path_.string());
   }

@@ -27,6 +27,7 @@ struct WorkloadEntry {
 };
 
 const std::map<std::string, WorkloadEntry> kWorkloads = {
+    {"night", {create_night_workload, 6}},
     {"fork-join", {create_program_workload}},
     {"stencil", {create_program_workload}},
     {"hot-items", {create_program_workload, 2, {"accumulate", "write-range", "update", "write"}}},
@@ -80,6 +81,8 @@ void add_options(CLI::App& app, Options& options) {
   add_number(app, "--cores", options.core_count, 1, 1e4, "Cores that this host counts for (default: those available)");
 
   app.add_option("--dir", options.directory, "New or empty directory that keeps the sites' logs and counters");
+  app.add_option("--cache-file", options.cache_file, "night: keeps the expected outputs on host 0, for later runs");
+  app.add_flag("--plan-only", options.is_plan_only, "Only compute the expected outputs, for --cache-file");
   app.add_option("--module", options.module_path, "Replaces the benchmark module")->check(CLI::ExistingFile);
   add_number(app, "--sample-ms", options.sample_ms, 1, 1e4, "Interval at which the sites record their counters");
   add_number(app, "--timeout", options.timeout_s, 1, 1e6, "Seconds to wait for a host, a site or a request")

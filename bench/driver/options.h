@@ -42,6 +42,7 @@ struct Options {
   std::optional<uint32_t> sample_ms;
   double timeout_s = 120;
   std::optional<double> run_timeout_s;
+  bool is_plan_only = false;
   bool is_json = false;
 
   /// Sites are dealt to the hosts in turn, so site 0 is on host 0.

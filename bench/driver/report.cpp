@@ -265,6 +265,9 @@ std::string format_value(const Json& value) {
   }
   if (value.is_number_float()) {
     const double number = value;
+    if (!std::isfinite(number)) {
+      return "null";
+    }
     return std::abs(number) >= 1000 ? fmt::format("{:.0f}", number) : fmt::format("{:.4g}", number);
   }
   return value.is_string() ? value.get<std::string>() : value.dump();

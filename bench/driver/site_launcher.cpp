@@ -90,7 +90,8 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
                                         fmt::format("--link-mbit={}", options_.link_mbit),
                                         fmt::format("--link-rtt-ms={}", options_.link_rtt_ms)};
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
-  return std::make_unique<ChildProcess>(std::move(arguments), directory_.get_path() / (name + ".log"));
+  const std::filesystem::path log_path = directory_.get_path() / (name + ".log");
+  return std::make_unique<ChildProcess>(std::move(arguments), log_path, log_path);
 }
 
 }  // namespace neap::bench

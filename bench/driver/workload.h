@@ -55,6 +55,7 @@ struct WorkloadContext {
 std::unique_ptr<Workload> create_program_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_drain_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_items_workload(const WorkloadContext& context);
+std::unique_ptr<Workload> create_night_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_idle_workload(const WorkloadContext& context);
 
 }  // namespace neap::bench

@@ -1,0 +1,82 @@
+#include "driver/night_scenarios.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <random>
+
+namespace neap::bench {
+namespace {
+
+constexpr int kForecastCount = 60;
+constexpr int kCellSizeM = 5;
+constexpr int kRainIntervalCount = 6;
+/// The bed, and four planes for each member.
+constexpr double kStateBytesPerCell = 4 + 16 * kNightMemberCount;
+
+// Measured with `neap-flood run --sequential` on these scenarios. Dry cells are not updated.
+constexpr double kUpdatesPerCpuS = 300e6;
+constexpr double kUpdatesPerCellAndSimulatedS = 0.6;
+/// Of the cells of the tiles that run in a round.
+constexpr double kWetFraction = 0.6;
+constexpr double kMinUpdatesPerCell = 2000;
+
+ForecastScenario generate_forecast(std::string name, const NightSize& size, uint32_t member_count,
+                                   std::mt19937_64& generator) {
+  const auto draw_number = [&](double min, double max) { return std::lerp(min, max, generator() * 0x1p-64); };
+  ForecastScenario scenario{std::move(name), size.cell_count, "", "time_s,rain_mm_per_h\n", size.tile_size};
+  for (int interval = 0; interval < kRainIntervalCount; ++interval) {
+    scenario.rainfall += fmt::format("{},{:.1f}\n", interval * size.simulated_s / kRainIntervalCount, draw_number(60, 140));
+  }
+  const double side = std::sqrt(size.cell_count);
+  const double aspect = draw_number(0.8, 1.25);
+  scenario.settings = fmt::format(
+      "duration_s = {}\nmembers = {}\nseed = {}\nsteps_per_round = {}\n"
+      "terrain.columns = {:.0f}\nterrain.rows = {:.0f}\nterrain.cell_size_m = {}\n"
+      "storms.count = 3\nstorms.radius_m = {:.0f}\nstorms.speed_m_per_s = {:.4f}\n",
+      size.simulated_s, member_count, generator() >> 32, size.steps_per_round, std::ceil(side * aspect),
+      std::ceil(side / aspect), kCellSizeM, std::ceil(side * kCellSizeM / 4),
+      std::min(100.0, side * kCellSizeM / size.simulated_s));
+  return scenario;
+}
+
+}  // namespace
+
+double NightSize::get_state_bytes() const { return cell_count * kStateBytesPerCell; }
+
+NightSize size_night(double work_s, double task_ms, double state_bytes) {
+  NightSize size{.cell_count = std::ceil(state_bytes / kStateBytesPerCell)};
+  const double updates_per_cell = work_s * kUpdatesPerCpuS / kNightMemberCount / size.cell_count;
+  size.simulated_s = std::clamp(updates_per_cell / kUpdatesPerCellAndSimulatedS, 60.0, 1e6);
+  size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp(1.6 * task_ms, 8.0, 64.0)));
+  size.tile_size = std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 2000.0);
+  return size;
+}
+
+double get_max_state_bytes(double work_s) {
+  return work_s * kUpdatesPerCpuS / kNightMemberCount / kMinUpdatesPerCell * kStateBytesPerCell;
+}
+
+std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed) {
+  double harmonic_sum = 0;
+  for (int rank = 1; rank <= kForecastCount; ++rank) {
+    harmonic_sum += 1.0 / rank;
+  }
+  std::mt19937_64 generator(seed);
+  std::vector<ForecastScenario> scenarios;
+  for (int rank = 1; rank <= kForecastCount; ++rank) {
+    NightSize share = size;
+    share.cell_count /= rank * harmonic_sum;
+    scenarios.push_back(generate_forecast(fmt::format("forecast-{:02}", rank), share, kNightMemberCount, generator));
+  }
+  return scenarios;
+}
+
+ForecastScenario generate_sample_forecast() {
+  std::mt19937_64 generator(1);
+  return generate_forecast("sample", {.cell_count = 160'000, .simulated_s = 1200, .steps_per_round = 16, .tile_size = 400},
+ 1, generator);
+}
+
+}  // namespace neap::bench

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace neap::bench {
+
+inline constexpr uint32_t kNightMemberCount = 8;
+
+struct ForecastScenario {
+  std::string name;
+  double cell_count = 0;
+  std::string settings;  ///< TOML lines. With `rainfall`, they determine the output.
+  std::string rainfall;  ///< CSV.
+  int tile_size = 0;     ///< It does not affect the output.
+};
+
+struct NightSize {
+  double cell_count = 0;  ///< Of all catchments.
+  int simulated_s = 0;
+  int steps_per_round = 0;
+  int tile_size = 0;
+
+  double get_state_bytes() const;
+};
+
+/// Sizes a night of about `work_s` CPU seconds in tasks of `task_ms`. It uses nominal speeds, not measured ones, so that
+/// the same options give the same scenarios everywhere.
+NightSize size_night(double work_s, double task_ms, double state_bytes);
+
+/// Returns the largest state for which `work_s` still advances each cell by thousands of steps.
+double get_max_state_bytes(double work_s);
+
+/// Returns 60 forecasts, the largest first. Their areas follow Zipf's law, and three local storms cross each.
+std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed);
+
+/// Returns a forecast of one member that takes a fraction of a second.
+ForecastScenario generate_sample_forecast();
+
+}  // namespace neap::bench
