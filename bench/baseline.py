@@ -2,8 +2,8 @@
 """Submits 60 flood forecasts at once to a local cluster, checks every file, and prints makespan and efficiency.
 
 Makespan runs from the start of neap-flood, which generates the terrain, to its exit after the last output file.
-Efficiency is the sequential driver's CPU time divided by makespan times cores. The driver is timed in the same run, with
-one copy on each of those cores.
+Efficiency is the sequential driver's CPU time divided by makespan times cores. The driver is timed in the same run,
+with one copy on each of those cores.
 """
 
 import argparse
@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="selects the terrain, the storms and the members")
     parser.add_argument("--sites", type=int, default=32, help="one-worker site processes")
     parser.add_argument("--forecasts", type=int, default=60, help="forecasts of 8 members")
-    parser.add_argument("--cells", type=int, default=8_000_000, help="cells of all catchments together")
+    parser.add_argument("--cells", type=int, default=5_000_000, help="cells of all catchments together")
     parser.add_argument("--duration-s", type=int, default=3600, help="simulated time of each forecast")
     parser.add_argument(
         "--build-dir", type=Path, default=Path(__file__).resolve().parents[1] / "build", help="holds bin/neap"

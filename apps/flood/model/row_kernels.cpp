@@ -6,6 +6,13 @@
 #define FLOOD_KERNELS kDefaultKernels
 #endif
 
+// The loops use too many arrays for the compiler to check at run time that they do not overlap.
+#ifdef __clang__
+#define FLOOD_INDEPENDENT_ITERATIONS _Pragma("clang loop vectorize(assume_safety)")
+#else
+#define FLOOD_INDEPENDENT_ITERATIONS _Pragma("GCC ivdep")
+#endif
+
 namespace flood {
 namespace {
 
@@ -44,7 +51,7 @@ void predict_faces(float gravity, const Depth* depth, const float* bed_rise, con
   constexpr auto kNeighbourWeight = static_cast<float>((1 - kTheta) / 2);
   constexpr auto kDry = static_cast<float>(kDryDepth);
   const ptrdiff_t end = round_to_blocks(count);
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < end; ++i) {
     const float before = convert_to_float(depth[i - stride]);
     const float after = convert_to_float(depth[i]);
@@ -66,7 +73,7 @@ void compute_allowances(StepCoefficients step, CellRow cells, float* allowance, 
   const float transfer_x = step.x.transfer * (1 + kMargin);
   const float transfer_y = step.y.transfer * (1 + kMargin);
   const ptrdiff_t end = round_to_blocks(count);
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < end; ++i) {
     const float outward_x = max(cells.discharge_x[i + 1], 0.0F) - min(cells.discharge_x[i], 0.0F);
     const float outward_y = max(cells.discharge_y[i + cells.stride], 0.0F) - min(cells.discharge_y[i], 0.0F);
@@ -98,7 +105,7 @@ void correct_faces(float friction, float transfer, const float* predicted, const
   const float inverse_critical = sqrt(static_cast<float>(kQuantaPerMetre / kGravityMPerS2));
   const float inverse_transfer = 1 / transfer;
   const ptrdiff_t end = round_to_blocks(count);
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < end; ++i) {
     const float transverse = 0.25F * ((before.first_transverse[i] + before.second_transverse[i]) +
                                       (after.first_transverse[i] + after.second_transverse[i]));
@@ -131,7 +138,7 @@ void update_depths(const StepCoefficients& coefficients, const CellRow& row, int
   const auto [x, y, friction, step_count_log2] = coefficients;
   const CellRow cells = row;
   const ptrdiff_t end = round_to_blocks(count);
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < end; ++i) {
     // The sum of floor((rain + step) / step_count) over a round's steps is exactly `rain`.
     Depth depth = cells.depth[i] + ((cells.rain[i] + step) >> step_count_log2);
@@ -148,7 +155,7 @@ void update_depths(const StepCoefficients& coefficients, const CellRow& row, int
 
 /// Beyond an outlet, the bed continues at the slope of the last two cells if that is downhill, and is otherwise level.
 void derive_faces(const float* bed_m, ptrdiff_t stride, float* bed_rise, uint8_t* is_outlet, int count) {
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < count; ++i) {
     const float far_before = bed_m[i - 2 * stride];
     const float before = bed_m[i - stride];
@@ -161,7 +168,7 @@ void derive_faces(const float* bed_m, ptrdiff_t stride, float* bed_rise, uint8_t
     rise = before == kOutsideBed ? backward_rise : rise;
     bed_rise[i] = rise * static_cast<float>(kQuantaPerMetre);
   }
-#pragma GCC ivdep
+  FLOOD_INDEPENDENT_ITERATIONS
   for (ptrdiff_t i = 0; i < count; ++i) {
     is_outlet[i] = static_cast<uint8_t>((bed_m[i - stride] == kOutsideBed) != (bed_m[i] == kOutsideBed));
   }

@@ -15,8 +15,7 @@ namespace flood {
 namespace {
 
 uint64_t sum_outflow(const MemberTotals& member) {
-  return std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), uint64_t{0}) /
-         kOutflowShareCount;
+  return std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), int64_t{0}) / kOutflowShareCount;
 }
 
 double compute_volume_error(const MemberTotals& member) {

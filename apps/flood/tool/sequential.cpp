@@ -44,10 +44,11 @@ std::optional<MemberRun> run_attempt(const Scenario& scenario, const Member& mem
 
 std::map<std::string, const RowKernels*> list_kernel_variants() {
   std::map<std::string, const RowKernels*> variants = {{"x86-64", &kDefaultKernels}};
-  if (__builtin_cpu_supports("x86-64-v3")) {
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2")) {
     variants.insert({"x86-64-v3", &kAvx2Kernels});
   }
-  if (__builtin_cpu_supports("x86-64-v4")) {
+  if (__builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
+      __builtin_cpu_supports("avx512cd")) {
     variants.insert({"x86-64-v4", &kAvx512Kernels});
   }
   return variants;
