@@ -10,6 +10,8 @@ namespace {
 
 /// Larger tiles repeat less halo work, and smaller ones balance better (journal/flood-dataflow.md).
 constexpr int kDefaultTileSize = 384;
+/// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
+constexpr int kSmallTerrainTileCount = 3;
 
 int divide_up(int dividend, int divisor) { return (dividend + divisor - 1) / divisor; }
 
@@ -72,15 +74,15 @@ std::vector<TileIndex> Tiling::list_tiles(const Box& positions) const {
 Tiling make_tiling(const Forecast& forecast, int tile_size) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);
-  if (tile_size == 0) {
-    // A small terrain is still split, so that its members can use more cores than there are members.
-    tile_size = std::min(kDefaultTileSize, divide_up(std::max(model_box.columns.end, model_box.rows.end), 2));
-  }
   const auto divide_evenly = [&](int length) {
-    return std::max(divide_up(length, divide_up(length, tile_size)), halo_width);
+    return std::max(divide_up(length, divide_up(length, tile_size == 0 ? kDefaultTileSize : tile_size)), halo_width);
   };
-  const Tiling tiling{model_box, align_to_blocks({0, divide_evenly(model_box.columns.end)}).end,
-                      divide_evenly(model_box.rows.end), halo_width};
+  Tiling tiling{model_box, align_to_blocks({0, divide_evenly(model_box.columns.end)}).end,
+                divide_evenly(model_box.rows.end), halo_width};
+  if (tile_size == 0 && tiling.get_tile_count() == 1) {
+    // Strips of whole rows have cheaper halos than squares, whose columns are rounded up to blocks.
+    tiling.tile_height = std::max(divide_up(model_box.rows.end, kSmallTerrainTileCount), halo_width);
+  }
   if (tiling.get_tile_count() > kMaxTileCount) {
     throw std::runtime_error("tile_size " + std::to_string(tile_size) + " gives " +
                              std::to_string(tiling.get_tile_count()) + " tiles, but the limit is " +

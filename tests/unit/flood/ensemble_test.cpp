@@ -67,7 +67,7 @@ TEST(TilingTest, IndexRangesAreCompact) {
   EXPECT_EQ(quarter.rows.get_length(), 256);
 }
 
-TEST(TilingTest, SmallTerrainHasSeveralTiles) { EXPECT_EQ(make_tiling({.grid = {76, 55}}, 0).get_tile_count(), 4); }
+TEST(TilingTest, SmallTerrainHasSeveralTiles) { EXPECT_EQ(make_tiling({.grid = {76, 55}}, 0).get_tile_count(), 3); }
 
 }  // namespace
 }  // namespace flood
