@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "memory/record_key.h"
 
@@ -93,6 +94,11 @@ void CatalogShard::handle_report(ShardId sender, AttemptReport& report) {
 template <class Request>
 void CatalogShard::handle_program_request(const Request& request, Responder responder) {
   const auto found = programs_.find(request.program);
+  if (found == programs_.end() && std::is_same_v<Request, catalog::RemoveProgram> &&
+      has_program_ended(request.program)) {
+    responder(catalog::Done{});  // The request is repeated because its reply was lost.
+    return;
+  }
   if (found == programs_.end()) {
     responder(Failure{Failure::Code::kNotFound, fmt::format("no program has the id {}", format_uid(request.program))});
     return;
@@ -116,6 +122,10 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
 }
 
 void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply) {
+  if (const auto* get = std::get_if<catalog::GetItem>(&request);
+      NEAP_HAS_DEFECT("unconfirmed_read") && get != nullptr) {
+    return names_.read_item(*get, std::move(send_reply));
+  }
   Responder responder = [this, send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
     context_.shard.call_when_saved(
         [send_reply = std::move(send_reply), reply = std::move(reply)]() mutable { send_reply(std::move(reply)); });
@@ -167,6 +177,7 @@ catalog::Reply CatalogShard::remove_program(const ProgramUid& program) {
                    fmt::format("program {} has not ended: cancel it first", format_uid(program))};
   }
   coordinator.erase_records();
+  ended_programs_.insert({program});
   programs_.erase(program);
   return catalog::Done{};
 }
