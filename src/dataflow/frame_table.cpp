@@ -1,6 +1,7 @@
 #include "dataflow/frame_table.h"
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "memory/record_key.h"
 
 namespace neap {
@@ -69,7 +70,7 @@ void FrameTable::erase_frame(Frame& frame) {
     changed_frames_[frame.changed_index] = changed_frames_.back();
     changed_frames_.pop_back();
   }
-  if (frame.is_saved) {
+  if (frame.is_saved && !NEAP_HAS_DEFECT("repeated_frame")) {
     erased_ids_.push_back(frame.header.id);
     shard_.mark_changed();
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "memory/record_key.h"
 
 namespace neap {
@@ -42,7 +43,7 @@ void NameTable::write_item(const std::string& name, const catalog::WriteId& writ
                            std::string metadata, Responder responder) {
   auto apply_write = [this, name, write_id, value = std::move(value),
                       metadata = std::move(metadata)](Item& item) -> catalog::Reply {
-    if (auto reply = write_history_.find_reply(name, write_id)) {
+    if (auto reply = write_history_.find_reply(name, write_id); reply && !NEAP_HAS_DEFECT("repeated_write")) {
       return *std::move(reply);
     }
     if (value && item.state.value.is_sealed) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 #include "dataflow/explanation.h"
 #include "dataflow/steal_policy.h"
 #include "memory/record_key.h"
@@ -37,7 +38,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
     detector_.add_participant(shard);
   }
   probe_participants();  // The reports were soft state.
-  if (record_.pending_outcome) {
+  if (record_.pending_outcome && !NEAP_HAS_DEFECT("forgotten_outcome")) {
     confirm_outcome();
   }
 }
@@ -106,7 +107,9 @@ void ProgramCoordinator::handle_view_change() {
     context_.platform.logger.warn("program {} restarts: both replicas of one of its shards are lost",
                                   format_uid(record_.status.program));
     end_attempt();
-    output_.clear();
+    if (!NEAP_HAS_DEFECT("mixed_attempts")) {
+      output_.clear();
+    }
     ++record_.status.attempt_number;
     save_record();
     context_.platform.reach_fault_point("attempt.restarted");

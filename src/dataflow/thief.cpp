@@ -136,6 +136,7 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
     round_trip_ = round_trip_ == Duration() ? sample : std::min(sample, round_trip_ + round_trip_ / 8);
   }
   if (reply.is_work_sent && idle_start_time_) {
+    platform_.reach_fault_point("steal.announced");
     idle_start_time_ = platform_.loop.get_time();
     refusal_count_ = 0;
     cancel_lifelines();

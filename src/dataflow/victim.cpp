@@ -31,6 +31,7 @@ void Victim::handle_request(SiteId thief, const StealRequest& request) {
   }
   if (request.kind == StealRequest::Kind::kLifeline) {
     lifeline_requests_.emplace_back(thief, request);
+    platform_.reach_fault_point("steal.lifeline_registered");
     schedule_push();
   } else {
     send_reply(thief, false);
@@ -102,6 +103,7 @@ void Victim::evacuate_frames() {
       frames.push_back(&queue.pop_frame());
     }
     runner->give_frames(receiver, frames);
+    platform_.reach_fault_point("steal.evacuated");
   }
 }
 

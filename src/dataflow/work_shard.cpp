@@ -1,5 +1,6 @@
 #include "dataflow/work_shard.h"
 
+#include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "memory/record_key.h"
 
@@ -133,7 +134,9 @@ void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
 void WorkShard::end_attempt(const AttemptId& id) {
   ended_attempts_.insert(id);
   if (attempts_.erase(id) > 0) {
-    journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
+    if (!NEAP_HAS_DEFECT("leaked_attempt")) {
+      journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
+    }
     get_shared_items().forget_program(id.program);
     services_.platform.reach_fault_point("attempt.ended");
   }

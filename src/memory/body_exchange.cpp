@@ -142,6 +142,7 @@ void BodyExchange::handle_reply(SiteId sender, const ChunkReply& reply) {
   entry.received_bytes += reply.data.size();
   entry.requested_bytes = std::max(entry.requested_bytes, entry.received_bytes);
   entry.retry_count = 0;
+  platform_.reach_fault_point(entry.is_complete() ? "body.received" : "body.chunk_received");
   publish_progress(entry);
 }
 

@@ -1,5 +1,6 @@
 // How permissions and ownership are granted, revoked and moved.
 #include "base/assert.h"
+#include "base/injected_defect.h"
 #include "memory/item_space.h"
 
 namespace neap {
@@ -66,6 +67,10 @@ void ItemSpace::serve_queue(Item& item) {
   while (!state.queue.empty() && state.awaited_releases.empty() && !item.is_write_pinned) {
     const PermissionRequest request = state.queue.front();
     if (state.shared_permission != request.permission) {
+      if (state.shared_permission == Permission::kRead &&
+          NEAP_HAS_DEFECT(is_shared_item(item.id) ? "skipped_named_invalidation" : "skipped_invalidation")) {
+        state.holders.clear();
+      }
       if (state.shared_permission && !state.holders.empty()) {
         revoke_holders(item, *state.shared_permission, std::exchange(state.holders, {}));
       }
@@ -172,6 +177,9 @@ void ItemSpace::transfer_ownership(Item& item, ShardId receiver) {
   clear_value(item);
   // The channel is FIFO, so whatever this shard sends to `receiver` from now on arrives after the item.
   record_owner(item, receiver, state.move_count + 1);
+  if (NEAP_HAS_DEFECT("retained_ownership")) {
+    state.is_owned = true;
+  }
   for (Message& payload : payloads) {
     send_to_owner(item.id, std::move(payload));
   }
@@ -231,6 +239,7 @@ void ItemSpace::receive(ShardId sender, Revocation& revocation) {
   item.state.revoked_permission = revocation.permission;
   revoke_holders(item, revocation.permission, revocation.subordinates);
   schedule_item(item);
+  services_.platform.reach_fault_point(revocation.subordinates.empty() ? "revocation.received" : "revocation.relayed");
 }
 
 void ItemSpace::serve_holder(Item& item) {
@@ -271,6 +280,7 @@ void ItemSpace::receive(ShardId sender, PermissionRelease& release) {
   }
   table_.mark_changed(*item, ItemTable::kState | ItemTable::kDeltas);
   schedule_item(*item);
+  services_.platform.reach_fault_point("revocation.answered");
 }
 
 }  // namespace neap

@@ -31,6 +31,7 @@ void ItemSpace::route_message(OwnerMessage message) {
   if (item != nullptr && item->state.is_owned) {
     accept_message(*item, message);
   } else if (item == nullptr || !is_directory(id)) {
+    services_.platform.reach_fault_point("directory.consulted");
     host_.send_item_message(id.directory_shard, std::move(message));
   } else if (item->is_freed) {
     reject_message(message);
@@ -47,6 +48,7 @@ void ItemSpace::route_message(OwnerMessage message) {
 
 void ItemSpace::accept_message(Item& item, const OwnerMessage& message) {
   if (const auto* permission = std::get_if<Permission>(&message.content)) {
+    services_.platform.reach_fault_point(*permission == Permission::kWrite ? "ownership.queued" : "permission.queued");
     item.state.queue.push_back({message.origin, *permission});
     table_.mark_changed(item, ItemTable::kState);
     schedule_item(item);
@@ -113,6 +115,7 @@ void ItemSpace::receive(ShardId /*sender*/, FreeNotice& notice) {
 void ItemSpace::mark_freed(Item& item) {
   const ItemState state = std::exchange(item.state, {});
   item.is_freed = true;
+  services_.platform.reach_fault_point("item.freed");
   owner_hints_.erase(item.id);
   table_.mark_changed(item, ItemTable::kAllParts);
   schedule_item(item);

@@ -114,6 +114,8 @@ void ItemSpace::request_permission(Item& item, Permission permission) {
   }
   item.requested_permissions |= get_permission_bit(permission);
   send_routed({.item = item.id, .origin = shard_id_, .content = permission});
+  services_.platform.reach_fault_point(permission == Permission::kWrite ? "ownership.requested"
+                                                                        : "permission.requested");
 }
 
 void ItemSpace::add_waiter(Item& item, const Item::Wait& wait) {

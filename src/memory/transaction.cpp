@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/injected_defect.h"
+
 namespace neap {
 namespace {
 
@@ -239,7 +241,7 @@ bool Transaction::check_depth(const Item& item, const abi::Access& access) {
   if (race) {
     error_ = describe_race(*race, item.id, memory_.microthread_names);
   }
-  return !race;
+  return !race || NEAP_HAS_DEFECT("ignored_depth_rule");
 }
 
 void Transaction::record_access(Item& item, const abi::Access& access) {

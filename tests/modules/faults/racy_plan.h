@@ -2,7 +2,9 @@
 // output of compute_ordered_output().
 #pragma once
 
+#include <numeric>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "random_plan.h"
@@ -26,32 +28,35 @@ inline std::vector<Access> list_accesses(uint64_t seed) {
   return accesses;
 }
 
-/// Returns what each access reads and then the final value, if the accesses take effect in depth order. Returns nothing
-/// if two conflicting accesses have the same depth, so that every run must fail.
-inline std::optional<std::string> compute_ordered_output(uint64_t seed) {
-  const std::vector<Access> accesses = list_accesses(seed);
+/// Returns what each access reads, and then the final value.
+inline std::string compute_output(const std::vector<Access>& accesses, const std::vector<size_t>& order) {
   std::vector<uint64_t> results(accesses.size());
   uint64_t value = 0;
-  for (uint32_t depth = 0; depth <= std::ranges::max(accesses, {}, &Access::delay_depth).delay_depth; ++depth) {
-    std::optional<Mode> previous_mode;
-    for (size_t index = 0; index < accesses.size(); ++index) {
-      const auto [mode, delay_depth, operand] = accesses[index];
-      if (delay_depth != depth) {
-        continue;
-      }
-      if (previous_mode && (previous_mode != mode || mode == Mode::kWrite || mode == Mode::kWriteRange)) {
-        return std::nullopt;
-      }
-      previous_mode = mode;
-      results[index] = mode == Mode::kRead || mode == Mode::kWrite ? value : 0;
-      value = mode == Mode::kRead ? value : operand + (mode == Mode::kAccumulate ? value : 0);
-    }
+  for (const size_t index : order) {
+    const auto [mode, delay_depth, operand] = accesses[index];
+    results[index] = mode == Mode::kRead || mode == Mode::kWrite ? value : 0;
+    value = mode == Mode::kRead ? value : operand + (mode == Mode::kAccumulate ? value : 0);
   }
   std::string output;
   for (const uint64_t result : results) {
     output += std::to_string(result) + ' ';
   }
   return output + std::to_string(value);
+}
+
+/// Returns the output if the accesses take effect in depth order. Returns nothing
+/// if that depends on the order of accesses of equal depth, so that every run must fail.
+inline std::optional<std::string> compute_ordered_output(uint64_t seed) {
+  const std::vector<Access> accesses = list_accesses(seed);
+  std::vector<size_t> order(accesses.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::set<std::string> outputs;
+  do {
+    if (std::ranges::is_sorted(order, {}, [&accesses](size_t index) { return accesses[index].delay_depth; })) {
+      outputs.insert(compute_output(accesses, order));
+    }
+  } while (std::ranges::next_permutation(order).found);
+  return outputs.size() == 1 ? std::optional(*outputs.begin()) : std::nullopt;
 }
 
 }  // namespace racy_plan

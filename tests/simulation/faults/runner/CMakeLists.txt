@@ -8,3 +8,40 @@ target_link_libraries(simulate_faults PRIVATE fault_runner)
 foreach(first_seed RANGE 0 2000 250)
   add_test(NAME FaultSimulation.SeedsFrom${first_seed} COMMAND simulate_faults --first-seed ${first_seed} --seed-count 250)
 endforeach()
+
+# The linker prefers these objects to the layers' archive members of the same sources.
+file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
+add_executable(simulate_defects)
+foreach(source IN LISTS product_sources)
+  file(STRINGS ${source} switches REGEX "NEAP_HAS_DEFECT")
+  if(switches)
+    target_sources(simulate_defects PRIVATE ${source})
+  endif()
+endforeach()
+target_compile_definitions(simulate_defects PRIVATE NEAP_WITH_DEFECTS)
+target_link_libraries(simulate_defects PRIVATE fault_runner)
+
+# Adds a test that passes if `check` fails in some seed while `defect` is injected.
+function(add_defect_test defect check)
+  add_test(NAME InjectedDefect.${defect}
+           COMMAND simulate_defects --seed-count 4000 --max-failures 4000 --repeat-interval 0 --cpu-limit 20
+                   --stop-at "check failed: ${check}")
+  set_tests_properties(InjectedDefect.${defect} PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=${defect}
+                       PASS_REGULAR_EXPRESSION "check failed: ${check}")
+endfunction()
+
+add_defect_test(skipped_invalidation program_result)
+add_defect_test(skipped_named_invalidation linearizability)
+add_defect_test(retained_ownership one_owner)
+add_defect_test(ignored_depth_rule program_result)
+add_defect_test(unconfirmed_read linearizability)
+add_defect_test(repeated_write linearizability)
+add_defect_test(repeated_frame program_result)
+add_defect_test(mixed_attempts program_result)
+add_defect_test(forgotten_outcome progress)
+add_defect_test(leaked_attempt no_leak)
+
+add_test(NAME InjectedDefect.SwitchesAreNotInTheProduct
+         COMMAND grep --count --no-filename NEAP_INJECTED_DEFECT $<TARGET_FILE:simulate_defects> $<TARGET_FILE:neap>
+                 $<TARGET_FILE:Neap::client>)
+set_tests_properties(InjectedDefect.SwitchesAreNotInTheProduct PROPERTIES PASS_REGULAR_EXPRESSION "^[1-9][0-9]*\n0\n0\n")

@@ -20,6 +20,7 @@ struct RunnerOptions {
   size_t job_count = 1;
   uint64_t repeat_interval = 16;
   uint64_t max_failure_count = 20;
+  std::string stop_text;
   uint32_t cpu_limit_s = 300;
   std::filesystem::path module_directory =
       std::filesystem::canonical("/proc/self/exe").parent_path().parent_path() / "modules";
@@ -61,7 +62,8 @@ Json run_seeds(const RunnerOptions& options, const std::string& command) {
   const uint64_t seed_count = options.seeds.empty() ? options.seed_count : options.seeds.size();
   Json total{{"failed_seeds", Json::array()}};
   ProcessPool pool(options.job_count, options.cpu_limit_s, seed_count > 1);
-  for (uint64_t index = 0; index < seed_count && total["failed_seeds"].size() < options.max_failure_count; ++index) {
+  bool is_stopped = false;
+  for (uint64_t index = 0; index < seed_count && !is_stopped; ++index) {
     const uint64_t seed = options.seeds.empty() ? options.first_seed + index : options.seeds[index];
     const bool is_repeated = options.repeat_interval > 0 && seed % options.repeat_interval == 0;
     pool.start_job(
@@ -72,6 +74,8 @@ Json run_seeds(const RunnerOptions& options, const std::string& command) {
             merge_report(total, Json::parse(outcome.text));
           } else {
             total["failed_seeds"].push_back(seed);
+            is_stopped |= total["failed_seeds"].size() >= options.max_failure_count ||
+                          (!options.stop_text.empty() && outcome.text.find(options.stop_text) != std::string::npos);
             fmt::print(stderr, "FAILED: {} --seed {}\n{}", command, seed, outcome.text);
           }
         });
@@ -91,6 +95,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--repeat-interval", options.repeat_interval, "Run the multiples of this number twice; 0 for none");
   app.add_option("--max-failures", options.max_failure_count, "Start no more seeds after this many failures")
       ->check(CLI::PositiveNumber);
+  app.add_option("--stop-at", options.stop_text, "Start no more seeds after a failure with this text");
   app.add_option("--cpu-limit", options.cpu_limit_s, "Fail a seed after this many CPU seconds");
   const auto* directory = app.add_option("--module-dir", options.module_directory, "The directory of the test modules");
   app.add_option("--merge", options.report_paths, "Add up these reports instead of running seeds")
