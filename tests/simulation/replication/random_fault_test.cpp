@@ -275,6 +275,8 @@ auto generate_seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultTest, testing::Values(103683, 103707, 104505),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace neap
