@@ -39,3 +39,5 @@ fail any test in which a site crashed by itself, even if failover hid the crash.
 
 - `neap explain` identified an awaited named item by its hash, so a user could not tell which name to write. The test of
   a detached program found it.
+- The first archive lacked `neap-worker`, which had no install rule. The test that unpacks the archive found it.
+- `./run.sh test` in a minimal Debian root found that the test of an external project needs `make`.
