@@ -9,17 +9,6 @@ constexpr size_t kMaxUnlistedProcesses = 2048;
 
 }  // namespace
 
-struct SiteTransport::Envelope {
-  Uid cluster_id;  ///< Meaningless if `view_number` is 0.
-  uint64_t view_number = 0;
-  ProcessId sender;
-  SiteId receiver = kNoSite;
-  SiteId relay = kNoSite;
-  Service service = Service::kMembership;
-  Priority priority = Priority::kControl;
-  Message payload;
-};
-
 Message encode_membership_message(const MembershipMessage& message) { return encode(message); }
 
 SiteTransport::SiteTransport(Platform& platform, const ProcessId& process, const View& view, Handler handler)

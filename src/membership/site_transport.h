@@ -23,6 +23,18 @@ Message encode_membership_message(const MembershipMessage& message);
 
 class SiteTransport {
  public:
+  /// Every message on Port::kSite.
+  struct Envelope {
+    Uid cluster_id;  ///< Meaningless if `view_number` is 0.
+    uint64_t view_number = 0;
+    ProcessId sender;
+    SiteId receiver = kNoSite;
+    SiteId relay = kNoSite;
+    Service service = Service::kMembership;
+    Priority priority = Priority::kControl;
+    Message payload;
+  };
+
   using Handler = std::function<void(const Origin& origin, Service service, Message payload)>;
 
   /// `view` is the site's current view, and outlives the transport.
@@ -38,8 +50,6 @@ class SiteTransport {
   std::vector<SiteId> find_sites(const Address& address) const;
 
  private:
-  struct Envelope;
-
   void send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service, Priority priority,
                      Message payload);
   void handle_message(const Address& sender, Message message);

@@ -209,6 +209,7 @@ void ViewCoordinator::apply_voter_change(View& draft) {
       draft.voters.push_back(std::exchange(voter_change_.added, kNoSite));
     } else {
       messenger_.probe_peer(voter_change_.added);
+      platform_.reach_fault_point("membership.learner_awaited");
     }
   } else if (voter_change_.removed != site_) {  // The leader is removed by its successor.
     std::erase(draft.voters, voter_change_.removed);

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/injected_defect.h"
+
 namespace neap {
 namespace {
 
@@ -108,6 +110,10 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
 
 void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_view_number) {
   if (!is_proposal_pending(draft, proposal)) {
+    if (const auto* stale = std::get_if<ReconfigureShard>(&proposal);
+        NEAP_HAS_DEFECT("ignored_epoch") && stale != nullptr && draft.shards.contains(stale->shard)) {
+      apply_reconfiguration(draft, *stale, sender_view_number);
+    }
     return;
   }
   if (const auto* abandonment = std::get_if<AbandonReplica>(&proposal)) {

@@ -116,7 +116,9 @@ void ViewReplica::apply_entry(const RaftEntry& entry, ViewAdvance& advance) {
     apply_delta(delta, view_, advance.change);
   }
   ++view_.number;
-  view_.voters = entry.voters;
+  if (std::exchange(view_.voters, entry.voters) != entry.voters) {
+    platform_.reach_fault_point("membership.voters_changed");
+  }
   view_.leader = entry.leader;
   view_.term = entry.term;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/injected_defect.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
@@ -73,8 +74,11 @@ uint64_t Followers::send_batch(std::span<const Change> changes, const LogPositio
 }
 
 uint64_t Followers::get_held_batch() const {
+  if (NEAP_HAS_DEFECT("early_acknowledgement")) {
+    return last_batch_;
+  }
   uint64_t held_batch = backup_ ? backup_->get_held_batch().value_or(0) : 0;
-  if (candidate_state_ != CandidateState::kCatchingUp) {
+  if (candidate_state_ != CandidateState::kCatchingUp && !NEAP_HAS_DEFECT("ignored_candidate")) {
     held_batch = std::min(held_batch, candidate_->get_held_batch().value_or(0));
   }
   return held_batch;
@@ -90,6 +94,7 @@ void Followers::advance_candidate(uint64_t saved_batch) {
     return;
   }
   candidate_state_ = CandidateState::kRequired;
+  context_.get_platform().reach_fault_point("replication.candidate_required");
   if (candidate_->get_held_batch() >= saved_batch) {
     candidate_state_ = CandidateState::kProposed;
     context_.propose_replicas(context_.get_local_process(), candidate_->get_follower(),

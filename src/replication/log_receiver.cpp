@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/codec.h"
+#include "base/injected_defect.h"
 
 namespace neap::replication {
 namespace {
@@ -48,7 +49,8 @@ void LogReceiver::handle_segment(const Segment& segment) noexcept {
       apply_batch_part(decode<LogPart>(entry));
     }
   }
-  pending_receipts_.push_back({store_.get_write_count(), window_.received_count});
+  pending_receipts_.push_back(
+      {NEAP_HAS_DEFECT("unsynced_acknowledgement") ? 0 : store_.get_write_count(), window_.received_count});
   acknowledge_synced_entries();
 }
 
@@ -91,6 +93,8 @@ void LogReceiver::apply_snapshot_part(LogPart part) {
     needs_snapshot_ = false;
     ++context_.get_counters().catch_up_count;
     context_.get_platform().reach_fault_point("replication.snapshot_installed");
+  } else {
+    context_.get_platform().reach_fault_point("replication.snapshot_part_received");
   }
 }
 

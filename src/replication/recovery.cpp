@@ -1,5 +1,6 @@
 #include "replication/recovery.h"
 
+#include "base/injected_defect.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
@@ -27,7 +28,7 @@ bool Recovery::is_recovery_needed() const {
 void Recovery::handle_view_change() {
   bool should_report = false;
   if (is_recovery_needed()) {
-    if (store_.is_closed_by(get_predecessor())) {
+    if (store_.is_closed_by(get_predecessor()) || (NEAP_HAS_DEFECT("trusted_old_disk") && store_.get_position())) {
       context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.closed_copy_proposed");
     } else if (context_.get_config().kind == ShardKind::kRecomputable) {
       context_.propose_abandonment(get_predecessor());

@@ -10,3 +10,4 @@ add_dependencies(fault_modules fibonacci hot_items invalid_programs named_item_p
 add_dependencies(neap_faults fault_modules)
 
 add_subdirectory(runner)
+add_subdirectory(directed)

@@ -31,7 +31,7 @@ void record_reply(Operation& operation, const client_protocol::Reply& reply) {
 
 ItemWorkload::ItemWorkload(SimulatedCluster& cluster, HistoryRecorder& recorder, uint64_t seed, size_t client_count,
                            size_t key_count)
-    : cluster_(cluster), recorder_(recorder), random_(seed), key_count_(key_count) {
+    : cluster_(cluster), recorder_(recorder), random_(seed), key_count_(key_count), total_key_count_(key_count) {
   Simulator& simulator = cluster.get_simulator();
   for (size_t index = 0; index < client_count; ++index) {
     const SessionOptions options{{cluster.get_host(random_.draw_index(cluster.get_site_count())).get_address()},
@@ -71,7 +71,10 @@ void ItemWorkload::run_caller(Caller& caller) {
       random_.draw_duration(caller.max_delay / 100, caller.max_delay), [this, &caller] {
         const Kind kind =
             random_.draw_chance(0.5) ? Kind::kRead : (random_.draw_chance(0.8) ? Kind::kWrite : Kind::kDelete);
-        const size_t key = random_.draw_index(1 + random_.draw_index(key_count_));
+        // The loss of a write to a busy key is soon masked by the next write, so some keys are written only once.
+        const size_t key = kind == Kind::kWrite && random_.draw_chance(0.15)
+                               ? total_key_count_++
+                               : random_.draw_index(1 + random_.draw_index(key_count_));
         start_operation(*caller.client, kind, key, random_.draw_duration(20ms, 30s),
                         [this, &caller](const client_protocol::Error* /*error*/) { run_caller(caller); });
       });
@@ -105,7 +108,7 @@ void ItemWorkload::start_operation(SimulatedClient& client, Kind kind, size_t ke
 
 void ItemWorkload::start_final_operations(Duration timeout) {
   SimulatedClient& client = cluster_.add_client();
-  for (size_t key = 0; key < key_count_; ++key) {
+  for (size_t key = 0; key < total_key_count_; ++key) {
     start_final_operation(client, Kind::kRead, key, timeout);
   }
 }

@@ -46,6 +46,7 @@ class ItemWorkload {
   HistoryRecorder& recorder_;
   RandomSource random_;
   size_t key_count_;
+  size_t total_key_count_;  ///< Includes the keys that are written once.
   std::deque<SimulatedClient> clients_;
   std::vector<Caller> callers_;
   uint64_t write_count_ = 0;

@@ -50,9 +50,17 @@ std::string ProgramResult::format_output() const {
   return text;
 }
 
+ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
+  ProgramResult result{client.run_request<catalog::ProgramStatus>(catalog::GetProgram{program})};
+  if (result.status.phase == ProgramPhase::kSucceeded) {
+    result.output = client.run_request<catalog::OutputPage>(catalog::GetOutput{program}).entries;
+  }
+  return result;
+}
+
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name : {"fibonacci", "hot_items", "invalid_programs", "named_item_programs",
-                                 "named_operations", "racy_accesses", "random_program", "stencil"}) {
+                                 "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "client/request_channel.h"
 #include "faults/history_recorder.h"
 #include "faults/random_source.h"
 
@@ -15,6 +16,9 @@ struct ProgramResult {
   /// Returns the keys and values of the output, concatenated.
   std::string format_output() const;
 };
+
+/// Runs the simulator until `client` has the status and the output, which must fit in one page.
+ProgramResult read_result(RequestChannel& client, const ProgramUid& program);
 
 /// A program to run, and the check of its result.
 struct ProgramCase {

@@ -96,10 +96,7 @@ std::string ProgramWorkload::explain_unfinished_programs() {
 
 void ProgramWorkload::verify_and_remove_programs() {
   for (const auto& [program, first_result] : runs_) {
-    ProgramResult result{client_.run_request<catalog::ProgramStatus>(catalog::GetProgram{program.id})};
-    if (result.status.phase == ProgramPhase::kSucceeded) {
-      result.output = client_.run_request<catalog::OutputPage>(catalog::GetOutput{program.id}).entries;
-    }
+    const ProgramResult result = read_result(client_, program.id);
     if (describe_result(result) != describe_result(*first_result) ||
         result.format_output() != first_result->format_output()) {
       fail_check("stable_result", fmt::format("{} first {}, and later {}", program.description,

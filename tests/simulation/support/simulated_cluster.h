@@ -27,6 +27,8 @@ struct SimulatedClusterOptions {
   std::function<void(size_t index, MembershipOptions& options)> configure_site;
   /// If set, each site uses the executor that it returns, which forwards to `executor`.
   std::function<std::unique_ptr<Executor>(Executor& executor)> wrap_executor;
+  /// If set, each site uses the network that it returns, which forwards to that of `platform`.
+  std::function<std::unique_ptr<Network>(Platform& platform)> wrap_network;
 };
 
 /// Sites are indexed in the order in which they were added. Inject other faults through get_host() and get_simulator().

@@ -21,15 +21,20 @@ endforeach()
 target_compile_definitions(simulate_defects PRIVATE NEAP_WITH_DEFECTS)
 target_link_libraries(simulate_defects PRIVATE fault_runner)
 
-# Adds a test that passes if `check` fails in some seed while `defect` is injected.
+# Adds a test that passes if `check` (a name, or the start of an assertion) fails in some seed while `defect` is injected.
 function(add_defect_test defect check)
   add_test(NAME InjectedDefect.${defect}
-           COMMAND simulate_defects --seed-count 4000 --max-failures 4000 --repeat-interval 0 --cpu-limit 20
-                   --stop-at "check failed: ${check}")
+           COMMAND simulate_defects --seed-count 4000 --max-failures 4000 --repeat-interval 0 --cpu-limit 3
+                   --stop-at "failed: ${check}")
   set_tests_properties(InjectedDefect.${defect} PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=${defect}
-                       PASS_REGULAR_EXPRESSION "check failed: ${check}")
+                       PASS_REGULAR_EXPRESSION "failed: ${check}")
 endfunction()
 
+add_defect_test(ignored_epoch store_.get_position)
+add_defect_test(early_acknowledgement two_holders)
+add_defect_test(unsynced_acknowledgement two_holders)
+add_defect_test(ignored_candidate two_holders)
+add_defect_test(trusted_old_disk client_reply)
 add_defect_test(skipped_invalidation program_result)
 add_defect_test(skipped_named_invalidation linearizability)
 add_defect_test(retained_ownership one_owner)

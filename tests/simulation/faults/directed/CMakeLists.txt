@@ -1,0 +1,2 @@
+neap_add_test(directed_fault_test USES neap_faults)
+target_compile_definitions(directed_fault_test PRIVATE NEAP_MODULE_DIRECTORY="${NEAP_MODULE_OUTPUT_DIRECTORY}")
