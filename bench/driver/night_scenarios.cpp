@@ -50,7 +50,7 @@ NightSize size_night(double work_s, double task_ms, double state_bytes) {
   const double updates_per_cell = work_s * kUpdatesPerCpuS / kNightMemberCount / size.cell_count;
   size.simulated_s = std::clamp(updates_per_cell / kUpdatesPerCellAndSimulatedS, 60.0, 1e6);
   size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp(1.6 * task_ms, 8.0, 64.0)));
-  size.tile_size = std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 2000.0);
+  size.tile_size = std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
   return size;
 }
 

@@ -136,7 +136,7 @@ def test_failed_scenarios_leave_no_summary_and_do_not_stop_others(tmp_path, mode
 
 
 def test_dry_tiles_cost_no_tasks(tmp_path):
-    settings = {"terrain": format_generated_terrain(959, 959), "tile_size": 48, "members": 1}
+    settings = {"terrain": format_generated_terrain(959, 959), "tile_size": 48, "steps_per_round": 16, "members": 1}
     scenarios = [
         write_scenario(tmp_path, "dry", rain_rows="0,0", **settings),
         write_scenario(tmp_path, "storm", storms="{count = 1, radius_m = 100, speed_m_per_s = 0}", **settings),

@@ -37,7 +37,7 @@ struct Forecast {
   double rainfall_spread = 0.5;  ///< A member scales rain by a factor within 1 +/- this.
   double roughness_spread = 0.3;
   StormSettings storms;
-  int steps_per_round = 16;  ///< A power of two.
+  int steps_per_round = 16;  ///< The most steps that a round may have. A power of two.
   double outflow_interval_s = 60;
   std::vector<double> percentiles = {10, 50, 90};
   std::vector<double> warning_depths_m = {0.1, 0.5};

@@ -51,12 +51,28 @@ void* Patch::get_plane_pointer(Plane plane, int column, int row) {
   return (plane == Plane::kDischargeX ? discharge_x_ : discharge_y_).get_pointer(column, row);
 }
 
+void* Patch::prepare_row_load(Plane plane, Interval columns, int row) {
+  get_row(row).wet_columns = enclose(get_row(row).wet_columns, align_to_blocks(columns));
+  return get_plane_pointer(plane, columns.begin, row);
+}
+
+void Patch::unpack_plane(Plane plane, const Box& box, WordUnpacker& unpacker) {
+  for (int row = box.rows.begin; row < box.rows.end; ++row) {
+    unpacker.unpack_words(prepare_row_load(plane, box.columns, row), box.columns.get_length());
+  }
+}
+
+void Patch::pack_plane(Plane plane, const Box& box, WordPacker& packer) {
+  for (int row = box.rows.begin; row < box.rows.end; ++row) {
+    packer.pack_words(get_plane_pointer(plane, box.columns.begin, row), box.columns.get_length());
+  }
+}
+
 void Patch::load_plane(Plane plane, const Box& box, const void* source) {
   const size_t row_bytes = box.columns.get_length() * sizeof(Depth);
   for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    std::memcpy(get_plane_pointer(plane, box.columns.begin, row),
+    std::memcpy(prepare_row_load(plane, box.columns, row),
                 static_cast<const std::byte*>(source) + (row - box.rows.begin) * row_bytes, row_bytes);
-    get_row(row).wet_columns = enclose(get_row(row).wet_columns, align_to_blocks(box.columns));
   }
 }
 
@@ -139,17 +155,19 @@ uint64_t Patch::find_active_columns(int step_count) {
       get_row(reached_row).active_columns = enclose(get_row(reached_row).active_columns, reached.columns);
     }
   }
+  for (Row& row : rows_) {
+    row.wet_columns = align_to_blocks(row.active_columns);
+  }
   return cell_count;
 }
 
 RoundResult Patch::advance_round(const RoundPlan& plan) {
   RoundResult result;
   result.report.rain_volume = apply_rain(plan);
-  result.cell_update_count = find_active_columns(plan.step_count) * plan.step_count;
   run_steps(plan, result);
   for (int row = owned_.rows.begin; row < owned_.rows.end; ++row) {
     Row& state = get_row(row);
-    state.wet_columns = trim_to_wet_blocks(row, align_to_blocks(intersect(state.active_columns, owned_.columns)));
+    state.wet_columns = trim_to_wet_blocks(row, align_to_blocks(intersect(state.wet_columns, owned_.columns)));
     result.report.wet_box = enclose(result.report.wet_box, Box{state.wet_columns, {row, row + 1}});
   }
   return result;

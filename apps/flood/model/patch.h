@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/field.h"
+#include "model/packing.h"
 #include "model/round_plan.h"
 #include "model/row_kernels.h"
 
@@ -43,6 +44,9 @@ class Patch {
   /// Copy a row-major array of `box`, which must be within the owned cells and the halo.
   void load_plane(Plane plane, const Box& box, const void* source);
   void store_plane(Plane plane, const Box& box, void* destination);
+  /// The same, with each row packed separately.
+  void unpack_plane(Plane plane, const Box& box, WordUnpacker& unpacker);
+  void pack_plane(Plane plane, const Box& box, WordPacker& packer);
 
   /// Advances the owned cells, and invalidates the halo. Cells that cannot change are skipped.
   RoundResult advance_round(const RoundPlan& plan);
@@ -56,7 +60,7 @@ class Patch {
   struct Row {
     Interval wet_columns;     ///< Whole blocks that contain the wet cells.
     Interval rain_columns;    ///< Where `rain_` is positive.
-    Interval active_columns;  ///< Contains the cells that may change in this round.
+    Interval active_columns;  ///< Contains the cells that may change in the next steps.
     std::vector<Outlet> outlets;
   };
 
@@ -70,12 +74,15 @@ class Patch {
   Row& get_row(int row) { return rows_[row - window_.rows.begin]; }
   CellRow get_cells(int column, int row);
   void* get_plane_pointer(Plane plane, int column, int row);
+  /// Marks `columns` as possibly wet, and returns a pointer to the first.
+  void* prepare_row_load(Plane plane, Interval columns, int row);
   void derive_faces(int row, const float* bed_m, ptrdiff_t bed_stride, bool is_x_face);
   /// Removes dry blocks from both ends of `columns`.
   Interval trim_to_wet_blocks(int row, Interval columns);
   /// Fills `rain_`, and returns its sum over the owned cells.
   uint64_t apply_rain(const RoundPlan& plan);
-  /// Sets each row's active columns, and returns the number of owned cells that are wet or receive rain.
+  /// Sets each row's active columns for `step_count` steps, and returns the number of owned cells that are wet or
+  /// receive rain.
   uint64_t find_active_columns(int step_count);
 
   // In patch_sweep.cpp.

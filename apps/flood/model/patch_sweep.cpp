@@ -18,18 +18,20 @@ constexpr int kPredictedRingSize = 3;
 constexpr int kScratchRowsPerSweep = kPredictedArrayCount * kPredictedRingSize;
 /// More would overflow the L2 cache on wide patches (journal/flood-kernel.md).
 constexpr int kConcurrentSweepCount = 4;
+/// The active columns are found again after this many steps, so that a long round computes no more dry cells.
+constexpr int kActiveColumnsPeriod = 16;
 
 StepCoefficients compute_coefficients(const RoundPlan& plan) {
   static_assert(kQuantaPerMetre == 0x1p23);
   constexpr double kQuantaPerMetreToFourThirds = 0x1p30 * 1.5874010519681994;
-  const double step_s = plan.window.get_length_s() / plan.step_count;
+  const double step_s = plan.window.get_length_s() / plan.window.step_count;
   const auto compute_axis = [&](double cell_size_m) {
     return AxisCoefficients{static_cast<float>(kGravityMPerS2 * step_s / (cell_size_m * kQuantaPerMetre)),
                             static_cast<float>(step_s / cell_size_m)};
   };
   return {compute_axis(plan.grid.cell_width_m), compute_axis(plan.grid.cell_height_m),
           static_cast<float>(kGravityMPerS2 * step_s * plan.manning_n * plan.manning_n * kQuantaPerMetreToFourThirds),
-          std::countr_zero(static_cast<unsigned>(plan.step_count))};
+          std::countr_zero(static_cast<unsigned>(plan.window.step_count))};
 }
 
 }  // namespace
@@ -81,16 +83,21 @@ inline int64_t Patch::advance_sweep(const StepCoefficients& coefficients, const 
 
 void Patch::run_steps(const RoundPlan& plan, RoundResult& result) {
   const StepCoefficients coefficients = compute_coefficients(plan);
-  const int sweep_count = std::min(plan.step_count, kConcurrentSweepCount);
+  const int sweep_count = std::min(plan.window.step_count, kConcurrentSweepCount);
   predicted_.reset({window_.columns, {0, sweep_count * kScratchRowsPerSweep}});
   column_peaks_.reset({window_.columns, {0, 2}});  // Row 0 is for the owned rows, and row 1 for the halo.
-  result.step_outflows.assign(plan.step_count, 0);
+  result.step_outflows.assign(plan.window.step_count, 0);
 
   std::array<Sweep, kConcurrentSweepCount> sweeps;
-  for (int first_step = 0; first_step < plan.step_count; first_step += sweep_count) {
+  for (int first_step = 0; first_step < plan.window.step_count; first_step += sweep_count) {
+    if (first_step % kActiveColumnsPeriod == 0) {
+      const int step_count = std::min(plan.window.step_count, kActiveColumnsPeriod);
+      result.cell_update_count += find_active_columns(step_count) * step_count;
+    }
     for (int index = 0; index < sweep_count; ++index) {
       const int step = first_step + index;
-      sweeps[index] = {step, intersect(dilate(owned_, plan.step_count - step), window_), index * kScratchRowsPerSweep};
+      sweeps[index] = {step, intersect(dilate(owned_, plan.window.step_count - step), window_),
+                       index * kScratchRowsPerSweep};
       if (sweeps[index].box.rows.begin == 0) {
         // The north edge's faces are wet, and read the outside row before them, which no sweep predicts.
         std::fill_n(get_predicted(sweeps[index], window_.columns.begin, -1).discharge_x,

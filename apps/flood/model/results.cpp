@@ -4,6 +4,14 @@
 #include <cmath>
 
 namespace flood {
+namespace {
+
+float round_to_layer_resolution(double depth_m) {
+  const int32_t multiple = (static_cast<int32_t>(depth_m * (2 / kLayerResolutionM)) + 1) / 2;
+  return static_cast<float>(multiple) * kLayerResolutionM;
+}
+
+}  // namespace
 
 size_t get_layer_count(const Forecast& forecast) {
   return 1 + forecast.percentiles.size() + forecast.warning_depths_m.size();
@@ -19,12 +27,12 @@ std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std:
                            [&](auto peaks) { return peaks.empty() ? 0 : convert_to_metres(peaks[cell]); });
     std::ranges::sort(depths_m);
     auto layer = layers.begin();
-    (*layer++)[cell] = static_cast<float>(depths_m.back());
+    (*layer++)[cell] = round_to_layer_resolution(depths_m.back());
     for (const double percentile : forecast.percentiles) {
       const double rank = percentile * static_cast<double>(last_index) / 100;
       const auto index = static_cast<size_t>(rank);
       const double increment_m = depths_m[std::min(index + 1, last_index)] - depths_m[index];
-      (*layer++)[cell] = static_cast<float>(depths_m[index] + increment_m * (rank - static_cast<double>(index)));
+      (*layer++)[cell] = round_to_layer_resolution(depths_m[index] + increment_m * (rank - static_cast<double>(index)));
     }
     for (const double warning_m : forecast.warning_depths_m) {
       const auto count = std::ranges::count_if(depths_m, [&](double depth_m) { return depth_m > warning_m; });

@@ -20,7 +20,7 @@ struct MemberTotals {
   Depth max_depth = 0;
   uint64_t rain_volume = 0;
   uint64_t stored_volume = 0;  ///< At the end.
-  uint64_t round_count = 0;
+  uint64_t step_count = 0;
   uint64_t restart_count = 0;
   std::vector<int64_t> outflow_volumes;  ///< For each interval of `outflow_interval_s`, times kOutflowShareCount.
 

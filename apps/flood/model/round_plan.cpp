@@ -1,6 +1,7 @@
 #include "model/round_plan.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <stdexcept>
 #include <string>
@@ -11,17 +12,22 @@ namespace {
 // Steps are planned for kDepthFactor * observed depth + kDepthMarginM (journal/flood-time-step.md).
 constexpr double kDepthFactor = 1.5;
 constexpr double kDepthMarginM = 0.2;
-/// Rain is constant within a round, so rounds must stay short on coarse grids too.
 constexpr double kMaxStepS = 5;
+constexpr double kMaxStepGrowth = 1.25;
+/// Rain is constant within a round, and the depth margin must last for two, so their duration is limited.
+constexpr double kMaxRoundS = 80;
 constexpr double kMaxStormTravelRadii = 0.25;
-constexpr double kMaxRoundGrowth = 1.25;
+/// The first round has this many steps, and no round has fewer, unless `steps_per_round` is lower.
+constexpr int kMinStepsPerRound = 16;
+/// Depths grow fastest, relative to their size, at the start. So rounds get more steps only as time elapses.
+constexpr double kMaxElapsedFraction = 0.125;
 
 /// Linear waves are stable if g * h * dt^2 * (1 / dx^2 + 1 / dy^2) <= theta. This keeps 10% below that depth.
-double compute_stable_round_s(const Forecast& forecast, double depth_m) {
+double compute_stable_step_s(const Forecast& forecast, double depth_m) {
   const Grid& grid = forecast.grid;
   const double inverse_area =
       1 / (grid.cell_width_m * grid.cell_width_m) + 1 / (grid.cell_height_m * grid.cell_height_m);
-  return forecast.steps_per_round * std::sqrt(0.9 * kTheta / (kGravityMPerS2 * depth_m * inverse_area));
+  return std::sqrt(0.9 * kTheta / (kGravityMPerS2 * depth_m * inverse_area));
 }
 
 double get_cumulative_rain_m(RainSeries rain, double time_s) {
@@ -45,20 +51,28 @@ double compute_rain_quanta(RainSeries rain, const Member& member, TimeWindow win
 }
 
 TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double depth_m) {
-  double length_s = std::min(compute_stable_round_s(forecast, kDepthFactor * depth_m + kDepthMarginM),
-                             kMaxStepS * forecast.steps_per_round);
-  if (forecast.storms.count > 0 && forecast.storms.speed_m_per_s > 0) {
-    length_s = std::min(length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
+  double step_s = std::min(compute_stable_step_s(forecast, kDepthFactor * depth_m + kDepthMarginM), kMaxStepS);
+  if (previous.step_count > 0) {
+    step_s = std::min(step_s, kMaxStepGrowth * previous.get_length_s() / previous.step_count);
   }
-  if (previous.get_length_s() > 0) {
-    length_s = std::min(length_s, kMaxRoundGrowth * previous.get_length_s());
+  double max_length_s = kMaxRoundS;
+  if (forecast.storms.count > 0 && forecast.storms.speed_m_per_s > 0) {
+    max_length_s =
+        std::min(max_length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
   }
   const double remaining_s = forecast.duration_s - previous.end_s;
+  const double target_length_s = std::min({max_length_s, kMaxElapsedFraction * previous.end_s, remaining_s / 2});
+  int step_count = std::min(kMinStepsPerRound, forecast.steps_per_round);
+  while (step_count < forecast.steps_per_round && step_count <= previous.step_count &&
+         2 * step_count * step_s <= target_length_s) {
+    step_count *= 2;
+  }
+  const double length_s = std::min(step_count * step_s, max_length_s);
   if (remaining_s <= length_s) {
-    return {previous.end_s, forecast.duration_s};
+    return {previous.end_s, forecast.duration_s, step_count};
   }
   // Halving the last two rounds avoids a last step of almost zero.
-  return {previous.end_s, previous.end_s + std::min(length_s, remaining_s / 2)};
+  return {previous.end_s, previous.end_s + std::min(length_s, remaining_s / 2), step_count};
 }
 
 Interval bound_segment(double centre_m, double radius_m, double cell_size_m, int cell_count) {
@@ -67,6 +81,14 @@ Interval bound_segment(double centre_m, double radius_m, double cell_size_m, int
 }
 
 }  // namespace
+
+int select_steps_per_round(const Grid& grid) {
+  constexpr double kSideCellsPerStep = 2.5;
+  constexpr double kLargeSide = 2000;
+  const double side = std::sqrt(static_cast<double>(grid.get_raster_box().get_cell_count()));
+  const auto step_count = static_cast<int>(std::bit_floor(static_cast<unsigned>(side / kSideCellsPerStep)));
+  return std::clamp(step_count, kMinStepsPerRound, side < kLargeSide ? 64 : 128);
+}
 
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors) {
@@ -79,7 +101,6 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
   const TimeWindow window = plan_window(forecast, previous, depth_m);
   RoundPlan plan{.grid = forecast.grid,
                  .window = window,
-                 .step_count = forecast.steps_per_round,
                  .outflow_interval_s = forecast.outflow_interval_s,
                  .manning_n = member.manning_n,
                  .peak_rain = compute_rain_quanta(rain, member, window),
@@ -92,11 +113,11 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
 
 bool is_round_stable(const Forecast& forecast, TimeWindow window, Depth max_depth) {
   const double depth_m = convert_to_metres(std::max(max_depth, kDryDepth));
-  return depth_m <= kMaxDepthM && window.get_length_s() <= compute_stable_round_s(forecast, depth_m);
+  return depth_m <= kMaxDepthM && window.get_length_s() <= window.step_count * compute_stable_step_s(forecast, depth_m);
 }
 
 DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth max_depth) {
-  if (window.get_length_s() <= compute_stable_round_s(forecast, kMaxDepthM)) {
+  if (window.get_length_s() <= window.step_count * compute_stable_step_s(forecast, kMaxDepthM)) {
     throw std::runtime_error("the water depth exceeds the limit of " + std::to_string(static_cast<int>(kMaxDepthM)) +
                              " m at time " + std::to_string(static_cast<int>(window.end_s)) +
                              " s; check the terrain for pits and for an undeclared NODATA value");
@@ -106,8 +127,10 @@ DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth m
 }
 
 double bound_end_of_next_rounds(TimeWindow window) {
-  static_assert(kMaxRoundGrowth + kMaxRoundGrowth * kMaxRoundGrowth < 3);
-  return window.end_s + 3 * window.get_length_s();
+  constexpr double kMaxRoundGrowth = 2 * kMaxStepGrowth;
+  static_assert(kMaxRoundGrowth + kMaxRoundGrowth * kMaxRoundGrowth < 9);
+  // One more step covers the rounding errors.
+  return window.end_s + std::min(9 * window.get_length_s(), 2 * kMaxRoundS + kMaxStepS);
 }
 
 std::vector<Box> bound_rain(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {

@@ -1,4 +1,4 @@
-// Time stepping. A member advances in rounds of `steps_per_round` equal steps.
+// Time stepping. A member advances in rounds of up to `steps_per_round` equal steps.
 //
 // The step of round r is stable for a margin above the largest depth of round r - 2, so round r can be planned while
 // round r - 1 runs. Afterwards the largest depth at any step of the round is checked against the stability limit. If
@@ -18,6 +18,7 @@ namespace flood {
 struct TimeWindow {
   double start_s = 0;
   double end_s = 0;
+  int step_count = 0;  ///< If the window is a round.
 
   [[nodiscard]] double get_length_s() const { return end_s - start_s; }
   [[nodiscard]] double get_midpoint_s() const { return (start_s + end_s) / 2; }
@@ -27,7 +28,6 @@ struct TimeWindow {
 struct RoundPlan {
   Grid grid;
   TimeWindow window;
-  int step_count = 0;
   double outflow_interval_s = 0;
   double manning_n = 0;
   double peak_rain = 0;  ///< Quanta in the round: at the centre of a storm, or everywhere if `storms` is empty.
@@ -40,6 +40,12 @@ struct DepthFloor {
   double start_s = 0;
   double depth_m = 0;
 };
+
+inline constexpr int kMaxStepsPerRound = 256;
+
+/// Returns the default of `steps_per_round`. It grows with the terrain, because a member that spans sites replicates
+/// its state once in each round (journal/flood-night.md).
+int select_steps_per_round(const Grid& grid);
 
 /// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,

@@ -9,7 +9,8 @@ namespace flood {
 namespace {
 
 /// Larger tiles repeat less halo work, and smaller ones balance better (journal/flood-dataflow.md).
-constexpr int kDefaultTileSize = 384;
+constexpr int kMinDefaultTileSize = 384;
+constexpr int kDefaultTileCellsPerStep = 8;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
 
@@ -74,8 +75,10 @@ std::vector<TileIndex> Tiling::list_tiles(const Box& positions) const {
 Tiling make_tiling(const Forecast& forecast, int tile_size) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);
+  const int default_size =
+      std::clamp(kDefaultTileCellsPerStep * forecast.steps_per_round, kMinDefaultTileSize, kMaxTileSize);
   const auto divide_evenly = [&](int length) {
-    return std::max(divide_up(length, divide_up(length, tile_size == 0 ? kDefaultTileSize : tile_size)), halo_width);
+    return std::max(divide_up(length, divide_up(length, tile_size == 0 ? default_size : tile_size)), halo_width);
   };
   Tiling tiling{model_box, align_to_blocks({0, divide_evenly(model_box.columns.end)}).end,
                 divide_evenly(model_box.rows.end), halo_width};

@@ -10,8 +10,10 @@ namespace flood {
 using TileIndex = uint32_t;
 
 inline constexpr int kMinTileSize = 16;
-/// A tile's state of 16 bytes for each cell must fit in one item.
-inline constexpr int kMaxTileSize = 2048;
+/// A tile's state of up to 17 bytes for each cell must fit in one item.
+inline constexpr int kMaxTileSize = 1920;
+/// The default for a forecast that shares the cluster with many others, and so needs little parallelism of its own.
+inline constexpr int kBatchTileSize = 1024;
 inline constexpr TileIndex kMaxTileCount = 1 << 14;
 
 /// A tile's *position* is a Box of one element in the grid of tiles. Tiles are numbered by recursive bisection of that

@@ -14,6 +14,8 @@ inline constexpr double kQuantaPerMetre = 1 << 23;
 inline constexpr double kMaxDepthM = 200;
 /// No water crosses a face whose flow depth is at most this (1 mm).
 inline constexpr Depth kDryDepth = 8389;
+/// The depths of output rasters are multiples of this (15 micrometres). Further digits would only prevent compression.
+inline constexpr float kLayerResolutionM = 0x1p-16F;
 
 inline constexpr double kGravityMPerS2 = 9.80665;
 /// De Almeida's theta: the weight of a face's own discharge against that of its two neighbours.

@@ -15,7 +15,7 @@ void free_item(neap::Context& context, neap::Write<Element> item) {
 
 void restart_member(neap::Context& context, const MemberItems& items, const CoordinatorState& state) {
   for (const TileIndex tile : state.existing_tiles) {
-    context.update<free_item<TileWord>>(items.tiles[tile]);
+    context.update<free_item<TileByte>>(items.tiles[tile]);
   }
   context.update<free_item<int64_t>>(items.outflow_volumes);
   context.spawn<start_member>(context.get_input<std::byte>(kForecastInputKey), state.job);
@@ -55,7 +55,7 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
 }
 
 void record_round(neap::Context& context, const Forecast& forecast, const RoundPlan& plan, CoordinatorState& state) {
-  ++state.totals.round_count;
+  state.totals.step_count += plan.window.step_count;
   std::vector<TileIndex> existing_tiles;
   std::ranges::set_union(state.existing_tiles, state.active_tiles, std::back_inserter(existing_tiles));
   state.existing_tiles = std::move(existing_tiles);
@@ -69,7 +69,7 @@ void record_round(neap::Context& context, const Forecast& forecast, const RoundP
 
 void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, MemberJob job) {
   const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
-  const MemberItems items{tiling, context.create_collection<TileWord>(),
+  const MemberItems items{tiling, context.create_collection<TileByte>(),
                           context.create_item<int64_t>(forecast.get_outflow_interval_count())};
   CoordinatorState state{.job = std::move(job)};
   state.member = draw_member(forecast, state.job.member_index);

@@ -12,15 +12,24 @@ struct TileTotals {
   uint64_t stored_volume = 0;
 };
 
-/// Reduces the tile to its peak depths, a quarter of its size, before it moves to the statistics.
-TileTotals finish_tile(neap::Write<TileWord> state) {
+std::vector<Depth> unpack_depths(const Box& cells, WordUnpacker& unpacker) {
+  std::vector<Depth> depths(cells.get_cell_count());
+  for (size_t offset = 0; offset < depths.size(); offset += cells.columns.get_length()) {
+    unpacker.unpack_words(&depths[offset], cells.columns.get_length());
+  }
+  return depths;
+}
+
+/// Reduces the tile to its peak depths, packed in one call, before it moves to the statistics.
+TileTotals finish_tile(neap::Write<TileByte> state, const Box& cells) {
   static_assert(static_cast<int>(Plane::kPeakDepth) == 0 && static_cast<int>(Plane::kDepth) == 1);
-  const size_t cell_count = state.size() / 4;
-  const std::span<const Depth> depths(state.data() + cell_count, cell_count);
-  const TileTotals totals{*std::max_element(state.begin(), state.begin() + cell_count),
-                          std::accumulate(depths.begin(), depths.end(), uint64_t{0})};
-  state.resize(cell_count);
-  return totals;
+  WordUnpacker unpacker(state);
+  const std::vector<Depth> peaks = unpack_depths(cells, unpacker);
+  const std::vector<Depth> depths = unpack_depths(cells, unpacker);
+  WordPacker packer;
+  packer.pack_words(peaks.data(), peaks.size());
+  assign_state(state, packer.finish_sequence());
+  return {std::ranges::max(peaks), std::accumulate(depths.begin(), depths.end(), uint64_t{0})};
 }
 
 MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberTotals totals, MemberPeaks peaks,
@@ -36,23 +45,28 @@ MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberT
 }
 
 /// `existing_peaks` omits the members in which the tile was never active.
-void compute_statistics(neap::Context& context, const Forecast& forecast, TileIndex tile,
-                        const std::vector<neap::Write<Depth>>& existing_peaks) {
-  std::vector<std::span<const Depth>> member_peaks(existing_peaks.begin(), existing_peaks.end());
-  member_peaks.resize(forecast.member_count);
-  std::vector<Layer> layers = compute_layers(forecast, member_peaks, existing_peaks.front().size());
+void compute_statistics(neap::Context& context, const ForecastInput& input, TileIndex tile,
+                        const std::vector<neap::Write<TileByte>>& existing_peaks) {
+  const size_t cell_count = input.tiling.get_cells(tile).get_cell_count();
+  std::vector<Depth> depths(existing_peaks.size() * cell_count);
+  std::vector<std::span<const Depth>> member_peaks(input.forecast.member_count);
+  for (size_t index = 0; index < existing_peaks.size(); ++index) {
+    WordUnpacker(existing_peaks[index]).unpack_words(&depths[index * cell_count], cell_count);
+    member_peaks[index] = {&depths[index * cell_count], cell_count};
+  }
+  const std::vector<Layer> layers = compute_layers(input.forecast, member_peaks, cell_count);
   for (uint32_t index = 0; index < layers.size(); ++index) {
-    if (std::ranges::any_of(layers[index], [](float value) { return value != 0; })) {
-      context.emit_value({kLayerOutputPrefix, index, tile}, LayerOutput{index, tile, std::move(layers[index])});
+    if (const LayerOutput output{index, tile, pack_raster(layers[index])}; !output.packed_values.empty()) {
+      context.emit_value({kLayerOutputPrefix, index, tile}, output);
     }
   }
-  for (const neap::Write<Depth>& peaks : existing_peaks) {
+  for (const neap::Write<TileByte>& peaks : existing_peaks) {
     context.free(peaks.get_item());
   }
 }
 
 void start_statistics(neap::Context& context, const ForecastInput& input, neap::Tokens<MemberPeaks> members) {
-  std::vector<std::vector<neap::Item<Depth>>> peaks_by_tile(input.tiling.get_tile_count());
+  std::vector<std::vector<neap::Item<TileByte>>> peaks_by_tile(input.tiling.get_tile_count());
   for (const MemberPeaks member : members) {
     for (const TileIndex tile : member.existing_tiles) {
       peaks_by_tile[tile].push_back(member.tiles[tile]);
@@ -60,7 +74,7 @@ void start_statistics(neap::Context& context, const ForecastInput& input, neap::
   }
   for (TileIndex tile = 0; tile < peaks_by_tile.size(); ++tile) {
     if (!peaks_by_tile[tile].empty()) {
-      context.spawn<compute_statistics>(input.forecast, tile, peaks_by_tile[tile]);
+      context.spawn<compute_statistics>(input, tile, peaks_by_tile[tile]);
     }
   }
 }
@@ -72,7 +86,8 @@ void finish_member(neap::Context& context, const MemberItems& items, const Coord
       state.job.result, state.job.member_index, state.totals, MemberPeaks{items.tiles, state.existing_tiles},
       items.outflow_volumes, neap::SlotCount(state.existing_tiles.size()));
   for (size_t index = 0; index < tile_slots.size(); ++index) {
-    context.update<finish_tile>(tile_slots[index], items.tiles[state.existing_tiles[index]]);
+    const TileIndex tile = state.existing_tiles[index];
+    context.update<finish_tile>(tile_slots[index], items.tiles[tile], items.tiling.get_cells(tile));
   }
 }
 

@@ -26,15 +26,16 @@
 
 namespace flood {
 
-/// A tile's item is the four planes of its cells, in the order of Plane. It is absent until the tile is first active.
-using TileWord = uint32_t;
-/// The depth and discharge planes of the sender's cells that are in the receiver's halo.
-using Halo = std::span<const TileWord>;
+/// A tile's item is the four packed planes of its cells, in the order of Plane. It is absent until the tile is first
+/// active, and empty until water reaches it.
+using TileByte = std::byte;
+/// The packed depth and discharge planes of the sender's cells that are in the receiver's halo.
+using Halo = PackedBytes;
 
 /// The items of one attempt at a member.
 struct MemberItems {
   Tiling tiling;
-  neap::Collection<TileWord> tiles;
+  neap::Collection<TileByte> tiles;
   neap::Item<int64_t> outflow_volumes;
 };
 
@@ -47,7 +48,7 @@ struct TileOrder {
 
 /// The peak depths of a finished member.
 struct MemberPeaks {
-  neap::Collection<TileWord> tiles;
+  neap::Collection<TileByte> tiles;
   std::vector<TileIndex> existing_tiles;  ///< Sorted.
 };
 
@@ -82,12 +83,17 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
 
 // tile.cpp
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileWord> state, neap::Read<float> bed_m, neap::Accumulate<int64_t> outflow_volumes,
-                  const TileOrder& order, neap::Tokens<Halo> halos);
+                  neap::Write<TileByte> state, neap::Read<std::byte> packed_bed,
+                  neap::Accumulate<int64_t> outflow_volumes, const TileOrder& order, neap::Tokens<Halo> halos);
 
 // ensemble.cpp
 /// Outputs the member's totals and fills its result slot. No tile may have a pending round.
 void finish_member(neap::Context& context, const MemberItems& items, const CoordinatorState& state);
+
+inline void assign_state(neap::Write<TileByte>& state, PackedBytes bytes) {
+  state.reset(bytes.size());
+  std::ranges::copy(bytes, state.data());
+}
 
 /// Returns the state slot and the report slots of a round's coordinate_round. Its anchor is the element after the last
 /// tile, so that it stays with the tiles: an unanchored frame would be the first that an idle site steals.
@@ -101,7 +107,8 @@ inline auto get_coordinator_slots(neap::Context& context, const MemberItems& ite
 /// Returns the order slot of a tile's round, and a halo slot for each tile of Tiling::list_neighbourhood.
 inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round) {
   return context.get_keyed_frame<advance_tile>(items.tiles[tile], round, items, tile, round, items.tiles[tile],
-                                               context.get_input<float>(get_bed_input_key(tile)), items.outflow_volumes,
+                                               context.get_input<std::byte>(get_bed_input_key(tile)),
+                                               items.outflow_volumes,
                                                neap::SlotCount(items.tiling.list_neighbourhood(tile).size()));
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/packing.h"
 #include "model/results.h"
 #include "model/tiling.h"
 
@@ -18,7 +19,7 @@ struct ForecastInput {
 inline constexpr std::string_view kForecastInputKey = "forecast";
 /// Holds an array of RainSample.
 inline constexpr std::string_view kRainInputKey = "rain";
-/// Returns the key of the bed levels of get_bed_box(cells of `tile`, halo width).
+/// Returns the key of pack_raster of the bed levels of get_bed_box(cells of `tile`, halo width).
 inline std::string get_bed_input_key(TileIndex tile) { return "bed/" + std::to_string(tile); }
 
 /// Starts the key of each member's MemberTotals. The keys sort by member.
@@ -29,7 +30,7 @@ inline constexpr std::string_view kLayerOutputPrefix = "layer";
 struct LayerOutput {
   uint32_t layer_index = 0;
   TileIndex tile = 0;
-  Layer values;
+  std::vector<std::byte> packed_values;  ///< From pack_raster.
 };
 
 }  // namespace flood

@@ -10,16 +10,25 @@ namespace {
 constexpr std::array kStatePlanes = {Plane::kPeakDepth, Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
 constexpr std::array kHaloPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
 
-void load_planes(Patch& patch, std::span<const Plane> planes, const Box& box, const TileWord* words) {
-  for (size_t index = 0; index < planes.size(); ++index) {
-    patch.load_plane(planes[index], box, words + index * box.get_cell_count());
+/// The cells of `box` must still be 0.
+void unpack_planes(Patch& patch, std::span<const Plane> planes, const Box& box, PackedBytes bytes) {
+  if (bytes.empty()) {
+    return;
+  }
+  WordUnpacker unpacker(bytes);
+  for (const Plane plane : planes) {
+    patch.unpack_plane(plane, box, unpacker);
   }
 }
 
-void store_planes(Patch& patch, std::span<const Plane> planes, const Box& box, TileWord* words) {
-  for (size_t index = 0; index < planes.size(); ++index) {
-    patch.store_plane(planes[index], box, words + index * box.get_cell_count());
+/// The result is valid until the next call.
+PackedBytes pack_planes(Patch& patch, std::span<const Plane> planes, const Box& box) {
+  static WordPacker packer;
+  packer.clear();
+  for (const Plane plane : planes) {
+    patch.pack_plane(plane, box, packer);
   }
+  return packer.finish_sequence();
 }
 
 Box get_halo_box(const Tiling& tiling, TileIndex sender, TileIndex receiver) {
@@ -28,12 +37,8 @@ Box get_halo_box(const Tiling& tiling, TileIndex sender, TileIndex receiver) {
 
 void send_halo(neap::Context& context, const MemberItems& items, Patch& patch, TileIndex sender, TileIndex receiver,
                uint64_t receiver_round) {
-  std::vector<TileWord> halo;
-  if (receiver != sender) {
-    const Box box = get_halo_box(items.tiling, sender, receiver);
-    halo.resize(kHaloPlanes.size() * box.get_cell_count());
-    store_planes(patch, kHaloPlanes, box, halo.data());
-  }
+  const Halo halo =
+      receiver == sender ? Halo{} : pack_planes(patch, kHaloPlanes, get_halo_box(items.tiling, sender, receiver));
   const std::vector<TileIndex> senders = items.tiling.list_neighbourhood(receiver);
   const auto [order_slot, halo_slots] = get_tile_slots(context, items, receiver, receiver_round);
   context.send(halo_slots[std::ranges::find(senders, sender) - senders.begin()], halo);
@@ -42,33 +47,30 @@ void send_halo(neap::Context& context, const MemberItems& items, Patch& patch, T
 }  // namespace
 
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileWord> state, neap::Read<float> bed_m, neap::Accumulate<int64_t> outflow_volumes,
-                  const TileOrder& order, neap::Tokens<Halo> halos) {
+                  neap::Write<TileByte> state, neap::Read<std::byte> packed_bed,
+                  neap::Accumulate<int64_t> outflow_volumes, const TileOrder& order, neap::Tokens<Halo> halos) {
   const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + 2, order.report_count);
   if (!order.plan) {
     return context.send(report_slots[order.report_index], RoundReport{});
   }
 
-  // Only the allocation outlives the task, to avoid page faults. Every access is declared, so the task is never
-  // suspended while it uses the patch.
+  // Only the allocations outlive the task, to avoid page faults. Every access is declared, so the task is never
+  // suspended while it uses them.
   static Patch patch(kDefaultKernels);
+  static std::vector<float> bed_m;
   const Box cells = items.tiling.get_cells(tile);
+  bed_m.resize(get_bed_box(cells, items.tiling.halo_width).get_cell_count());
+  unpack_raster(packed_bed, bed_m);
   patch.reset(order.plan->grid, cells, items.tiling.halo_width, bed_m);
-  if (state.exists()) {
-    load_planes(patch, kStatePlanes, cells, state.data());
-  } else {
-    state.reset(kStatePlanes.size() * cells.get_cell_count());
-  }
+  unpack_planes(patch, kStatePlanes, cells, state);
   const std::vector<TileIndex> senders = items.tiling.list_neighbourhood(tile);
   for (size_t index = 0; index < senders.size(); ++index) {
-    if (const Halo halo = halos[index]; !halo.empty()) {
-      load_planes(patch, kHaloPlanes, get_halo_box(items.tiling, senders[index], tile), halo.data());
-    }
+    unpack_planes(patch, kHaloPlanes, get_halo_box(items.tiling, senders[index], tile), halos[index]);
   }
 
   const RoundResult result = patch.advance_round(*order.plan);
 
-  store_planes(patch, kStatePlanes, cells, state.data());
+  assign_state(state, pack_planes(patch, kStatePlanes, cells));
   for (const TileIndex receiver : order.halo_receivers) {
     send_halo(context, items, patch, tile, receiver, round + 1);
   }

@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 
 /// Each has a thread and an open directory.
 constexpr size_t kMaxScenarioCount = 250;
+/// From this many scenarios on, their members supply most of the parallelism.
+constexpr size_t kMinBatchScenarioCount = 16;
 constexpr int kOutcomeUnknownExitCode = 4;
 
 struct Outcome {
@@ -43,7 +45,8 @@ Outcome run_scenario(const BatchOptions& options, const fs::path& path, Backend&
   const fs::path output_path =
       options.scenario_paths.size() == 1 ? options.output_directory : options.output_directory / name;
   try {
-    const Scenario scenario = load_scenario(path);
+    const Scenario scenario =
+        load_scenario(path, options.scenario_paths.size() >= kMinBatchScenarioCount ? kBatchTileSize : 0);
     for (const std::string& warning : scenario.warnings) {
       display.print_line(stderr, fmt::format("neap-flood: {}: warning: {}", name, warning));
     }

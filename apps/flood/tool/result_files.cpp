@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <future>
 #include <numeric>
 
 #include "tool/error.h"
@@ -74,7 +75,7 @@ std::string format_summary(const Forecast& forecast, const ForecastResult& resul
                                   {"stored_volume_m3", convert_to_cubic_metres(grid, totals.stored_volume)},
                                   {"outflow_volume_m3", convert_to_cubic_metres(grid, sum_outflow(totals))},
                                   {"volume_error", compute_volume_error(totals)},
-                                  {"step_count", totals.round_count * forecast.steps_per_round},
+                                  {"step_count", totals.step_count},
                                   {"restart_count", totals.restart_count}});
   }
   return summary.dump(2) + "\n";
@@ -102,8 +103,14 @@ double get_volume_error(const ForecastResult& result) {
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,
                         const ForecastResult& result) {
   const std::vector<std::string> names = list_layer_file_names(scenario.forecast);
+  std::vector<std::future<void>> writes(names.size());
   for (size_t index = 0; index < names.size(); ++index) {
-    write_layer(directory / names[index], scenario.terrain, result.layers[index]);
+    writes[index] = std::async(std::launch::async, [&, index] {
+      write_layer(directory / names[index], scenario.terrain, result.layers[index]);
+    });
+  }
+  for (std::future<void>& write : writes) {
+    write.get();
   }
   write_text(directory / "outflow.csv", format_outflow_csv(scenario.forecast, result));
   write_text(directory / kSummaryFileName, format_summary(scenario.forecast, result));

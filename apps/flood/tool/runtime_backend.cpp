@@ -17,7 +17,9 @@ std::vector<neap::SubmissionInput> list_inputs(const Scenario& scenario) {
       {std::string(kRainInputKey), neap::encode_value(scenario.rain)}};
   for (TileIndex tile = 0; tile < scenario.tiling.get_tile_count(); ++tile) {
     const Box box = get_bed_box(scenario.tiling.get_cells(tile), scenario.tiling.halo_width);
-    const auto encode_bed = [&scenario, box] { return neap::encode_value(extract_bed(scenario.terrain, box)); };
+    const auto encode_bed = [&scenario, box] {
+      return neap::encode_value(pack_raster(extract_bed(scenario.terrain, box)));
+    };
     inputs.push_back({.key = get_bed_input_key(tile), .produce_value = encode_bed});
   }
   return inputs;
@@ -26,9 +28,11 @@ std::vector<neap::SubmissionInput> list_inputs(const Scenario& scenario) {
 void copy_layer_output(const Scenario& scenario, const LayerOutput& output, std::vector<Layer>& layers) {
   const Box raster = scenario.forecast.grid.get_raster_box();
   const Box cells = scenario.tiling.get_cells(output.tile);
+  Layer values(cells.get_cell_count());
+  unpack_raster(output.packed_values, values);
   const auto [columns, rows] = intersect(cells, raster);
   for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
-    std::copy_n(&output.values.at(cells.get_offset(columns.begin, row)), columns.get_length(),
+    std::copy_n(&values.at(cells.get_offset(columns.begin, row)), columns.get_length(),
                 &layers.at(output.layer_index)[raster.get_offset(columns.begin, row)]);
   }
 }

@@ -49,11 +49,16 @@ Forecast read_settings(const TomlReader& reader) {
                      forecast.outflow_interval_s);
   reader.read_numbers("percentiles", 0, 100, kMaxListLength, forecast.percentiles);
   reader.read_numbers("warning_depths_m", 0.001, kMaxDepthM, kMaxListLength, forecast.warning_depths_m);
-  reader.read_number("steps_per_round", 1, 64, forecast.steps_per_round);
-  if (!std::has_single_bit(static_cast<unsigned>(forecast.steps_per_round))) {
+  return forecast;
+}
+
+int read_steps_per_round(const TomlReader& reader, const Grid& grid) {
+  int step_count = select_steps_per_round(grid);
+  reader.read_number("steps_per_round", 1, kMaxStepsPerRound, step_count);
+  if (!std::has_single_bit(static_cast<unsigned>(step_count))) {
     reader.reject_value("steps_per_round", "a power of two");
   }
-  return forecast;
+  return step_count;
 }
 
 std::optional<Unit> read_unit(const TomlReader& reader, std::string_view key, bool allows_degrees) {
@@ -80,7 +85,7 @@ Terrain read_generated_terrain(const toml::table& table, uint64_t seed) {
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path) {
+Scenario load_scenario(const std::filesystem::path& path, int default_tile_size) {
   const toml::table table = parse_toml(path);
   const TomlReader reader(
       table, {"terrain", "rainfall", "duration_s"},
@@ -92,7 +97,7 @@ Scenario load_scenario(const std::filesystem::path& path) {
   } else if (table.contains("storms")) {
     reader.reject_value("storms", "a table");
   }
-  int tile_size = 0;
+  int tile_size = default_tile_size;
   reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tile_size);
   const TerrainUnits units{read_unit(reader, "horizontal_unit", true), read_unit(reader, "vertical_unit", false)};
 
@@ -104,6 +109,7 @@ Scenario load_scenario(const std::filesystem::path& path) {
     scenario.terrain = read_terrain(path.parent_path() / *reader.get_string("terrain"), units);
   }
   scenario.forecast.grid = scenario.terrain.grid;
+  scenario.forecast.steps_per_round = read_steps_per_round(reader, scenario.terrain.grid);
   const double max_rain_m = kMaxRainVolumeM / static_cast<double>(scenario.terrain.bed_m.size());
   if (scenario.rain.back().cumulative_m > max_rain_m) {
     throw_error("{}: the total rain of {:.1f} m exceeds the limit of {:.1f} m for a terrain of this size",

@@ -27,7 +27,7 @@ struct ForecastResult {
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the
-/// line and the cause.
-Scenario load_scenario(const std::filesystem::path& path);
+/// line and the cause. `default_tile_size` is passed to make_tiling if the scenario has no `tile_size`.
+Scenario load_scenario(const std::filesystem::path& path, int default_tile_size = 0);
 
 }  // namespace flood

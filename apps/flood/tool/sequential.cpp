@@ -33,7 +33,7 @@ std::optional<MemberRun> run_attempt(const Scenario& scenario, const Member& mem
       attempt.totals.outflow_volumes[outflow.first_interval + index] += outflow.volumes[index];
     }
     attempt.totals.rain_volume += result.report.rain_volume;
-    ++attempt.totals.round_count;
+    attempt.totals.step_count += window.step_count;
     attempt.cell_update_count += result.cell_update_count;
     on_progress(window.get_length_s() / forecast.duration_s);
   }

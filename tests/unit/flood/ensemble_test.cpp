@@ -8,7 +8,7 @@ namespace flood {
 namespace {
 
 using testing::ElementsAre;
-using testing::FloatEq;
+using testing::FloatNear;
 
 TEST(EnsembleTest, LayersInterpolatePercentilesAndCountExceedances) {
   constexpr auto kMetre = static_cast<Depth>(kQuantaPerMetre);
@@ -19,7 +19,7 @@ TEST(EnsembleTest, LayersInterpolatePercentilesAndCountExceedances) {
        compute_layers({.percentiles = {0, 50, 90, 100}, .warning_depths_m = {0.5, 1}}, members, 1)) {
     values.push_back(layer.at(0));
   }
-  EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatEq(3.4F), 4, 0.75, 0.5));
+  EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatNear(3.4F, kLayerResolutionM / 2), 4, 0.75, 0.5));
 }
 
 TEST(EnsembleTest, MembersAreSeededAndWithinTheirSpread) {

@@ -246,7 +246,7 @@ TEST(PhysicsTest, StormHasItsAnalyticVolumeAndDryAreasAreSkipped) {
   const MemberRun run = run_control(scenario);
   const double expected_m3 = 0.01 * M_PI * 200 * 200 / 3;
   EXPECT_NEAR(convert_to_cubic_metres(scenario, run.totals.rain_volume), expected_m3, 1e-4 * expected_m3);
-  EXPECT_LT(run.cell_update_count, run.totals.round_count * 16 * 500 * 500 / 20);
+  EXPECT_LT(run.cell_update_count, run.totals.step_count * 500 * 500 / 20);
 }
 
 }  // namespace

@@ -1,0 +1,192 @@
+#include "model/packing.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "model/units.h"
+
+namespace flood {
+namespace {
+
+constexpr size_t kWordBytes = sizeof(uint32_t);
+constexpr size_t kGroupLength = 16;
+constexpr size_t kQuadLength = 4;
+
+// A *quad* is four words. One byte of the control word describes it, and one byte shuffle packs or unpacks it.
+using Quad = uint32_t __attribute__((vector_size(16)));
+using QuadBytes = uint8_t __attribute__((vector_size(16)));
+using Group = std::array<uint32_t, kGroupLength>;
+using ByteIndexes = std::array<uint8_t, sizeof(Quad)>;
+constexpr uint8_t kZeroByteIndex = 0x80;
+
+struct QuadLayout {
+  ByteIndexes pack_indexes;
+  ByteIndexes unpack_indexes;
+  uint8_t byte_count;
+};
+
+constexpr unsigned get_width(WordWidths widths, unsigned code) { return static_cast<unsigned>(widths) >> 4 * code & 7; }
+
+template <WordWidths kWidths>
+constexpr auto kQuadLayouts = [] {
+  std::array<QuadLayout, 256> layouts{};
+  for (unsigned control = 0; control < layouts.size(); ++control) {
+    QuadLayout& layout = layouts[control];
+    layout.unpack_indexes.fill(kZeroByteIndex);
+    for (unsigned index = 0; index < sizeof(Quad); ++index) {
+      if (index % kWordBytes < get_width(kWidths, control >> 2 * (index / kWordBytes) & 3)) {
+        layout.unpack_indexes[index] = layout.byte_count;
+        layout.pack_indexes[layout.byte_count++] = index;
+      }
+    }
+  }
+  return layouts;
+}();
+
+/// Reads and writes sizeof(Quad) bytes.
+void shuffle_bytes(const void* source, const ByteIndexes& indexes, void* destination) {
+  QuadBytes input;
+  std::memcpy(&input, source, sizeof(input));
+#ifdef __SSSE3__
+  using Chars = char __attribute__((vector_size(16)));
+  const Chars output = __builtin_ia32_pshufb128(std::bit_cast<Chars>(input), std::bit_cast<Chars>(indexes));
+#else
+  ByteIndexes output;
+  std::ranges::transform(indexes, output.begin(),
+                         [&](int index) { return index == kZeroByteIndex ? 0 : input[index]; });
+#endif
+  std::memcpy(destination, &output, sizeof(output));
+}
+
+template <WordWidths kWidths>
+uint32_t compute_control(const std::byte* words) {
+  uint32_t control = 0;
+#pragma GCC unroll 1  // A fully unrolled loop is not vectorized.
+  for (uint32_t index = 0; index < kGroupLength; ++index) {
+    uint32_t word = 0;
+    std::memcpy(&word, words + index * kWordBytes, kWordBytes);
+    const auto exceeds_width = [&](unsigned code) { return word >> 8 * get_width(kWidths, code) != 0 ? 1U : 0U; };
+    control |= (exceeds_width(0) + exceeds_width(1) + exceeds_width(2)) << 2 * index;
+  }
+  return control;
+}
+
+/// Returns the multiple of kLayerResolutionM at or below `value`, or 0 if `value` cannot be a depth.
+uint32_t convert_to_multiple(float value) {
+  return static_cast<int32_t>((value > 0 && value <= kMaxDepthM ? value : 0) / kLayerResolutionM);
+}
+
+float convert_from_multiple(uint32_t multiple) {
+  return static_cast<float>(static_cast<int32_t>(multiple)) * kLayerResolutionM;
+}
+
+}  // namespace
+
+template <WordWidths kWidths>
+void WordPacker::pack_words(const void* words, size_t count) {
+  const size_t max_byte_count = byte_count_ + (count + count / kGroupLength + 1) * kWordBytes + sizeof(Quad);
+  buffer_.resize(std::max(buffer_.size(), max_byte_count));
+  std::byte* position = buffer_.data() + byte_count_;
+  Group last_group{};
+  for (size_t first = 0; first < count; first += kGroupLength) {
+    const std::byte* group = static_cast<const std::byte*>(words) + first * kWordBytes;
+    if (count - first < kGroupLength) {
+      group = static_cast<std::byte*>(std::memcpy(last_group.data(), group, (count - first) * kWordBytes));
+    }
+    const uint32_t control = compute_control<kWidths>(group);
+    std::memcpy(position, &control, kWordBytes);
+    position += kWordBytes;
+    if (control == 0) {
+      continue;
+    }
+    has_nonzero_word_ = true;
+    for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
+      const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
+      shuffle_bytes(group + quad * sizeof(Quad), layout.pack_indexes, position);
+      position += layout.byte_count;
+    }
+  }
+  byte_count_ = position - buffer_.data();
+}
+
+PackedBytes WordPacker::finish_sequence() {
+  if (!has_nonzero_word_) {
+    return {};
+  }
+  // The padding lets the last quad be read whole.
+  std::memset(&buffer_[byte_count_], 0, sizeof(Quad));
+  return {buffer_.data(), byte_count_ + sizeof(Quad)};
+}
+
+template <WordWidths kWidths>
+void WordUnpacker::unpack_words(void* words, size_t count) {
+  const std::byte* position = position_;
+  if (position == nullptr) {
+    std::memset(words, 0, count * kWordBytes);
+    return;
+  }
+  const auto unpack_group = [&](void* group) {
+    uint32_t control = 0;
+    std::memcpy(&control, position, kWordBytes);
+    position += kWordBytes;
+    if (control == 0) {
+      std::memset(group, 0, sizeof(Group));
+      return;
+    }
+    for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
+      const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
+      shuffle_bytes(position, layout.unpack_indexes, static_cast<std::byte*>(group) + quad * sizeof(Quad));
+      position += layout.byte_count;
+    }
+  };
+  auto* group = static_cast<std::byte*>(words);
+  for (; count >= kGroupLength; count -= kGroupLength, group += sizeof(Group)) {
+    unpack_group(group);
+  }
+  if (count > 0) {
+    Group last_group;
+    unpack_group(last_group.data());
+    std::memcpy(group, last_group.data(), count * kWordBytes);
+  }
+  position_ = position;
+}
+
+template void WordPacker::pack_words<WordWidths::kValues>(const void*, size_t);
+template void WordUnpacker::unpack_words<WordWidths::kValues>(void*, size_t);
+
+std::vector<std::byte> pack_raster(std::span<const float> values) {
+  const auto stores_bits = static_cast<uint32_t>(std::ranges::any_of(values, [](float value) {
+    return std::bit_cast<uint32_t>(convert_from_multiple(convert_to_multiple(value))) != std::bit_cast<uint32_t>(value);
+  }));
+  std::vector<uint32_t> differences(values.size());
+  uint32_t previous = 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint32_t word =
+        stores_bits != 0 ? std::bit_cast<uint32_t>(values[index]) : convert_to_multiple(values[index]);
+    const uint32_t difference = word - std::exchange(previous, word);
+    differences[index] = difference << 1 ^ -(difference >> 31);  // Zigzag encoding.
+  }
+  WordPacker packer;
+  packer.pack_words(&stores_bits, 1);
+  packer.pack_words<WordWidths::kDifferences>(differences.data(), differences.size());
+  const PackedBytes bytes = packer.finish_sequence();
+  return {bytes.begin(), bytes.end()};
+}
+
+void unpack_raster(PackedBytes bytes, std::span<float> values) {
+  WordUnpacker unpacker(bytes);
+  uint32_t stores_bits = 0;
+  unpacker.unpack_words(&stores_bits, 1);
+  unpacker.unpack_words<WordWidths::kDifferences>(values.data(), values.size());
+  uint32_t word = 0;
+  for (float& value : values) {
+    const auto difference = std::bit_cast<uint32_t>(value);
+    word += difference >> 1 ^ -(difference & 1);
+    value = stores_bits != 0 ? std::bit_cast<float>(word) : convert_from_multiple(word);
+  }
+}
+
+}  // namespace flood

@@ -1,0 +1,59 @@
+#include "model/packing.h"
+
+#include <bit>
+#include <limits>
+#include <random>
+
+#include "fixtures.h"
+#include "model/units.h"
+
+namespace flood {
+namespace {
+
+/// Returns the packed size.
+size_t expect_exact_round_trip(const std::vector<float>& values) {
+  const std::vector<std::byte> bytes = pack_raster(values);
+  std::vector<float> unpacked(values.size(), 7);
+  unpack_raster(bytes, unpacked);
+  for (size_t index = 0; index < values.size(); ++index) {
+    EXPECT_EQ(std::bit_cast<uint32_t>(unpacked[index]), std::bit_cast<uint32_t>(values[index])) << index;
+  }
+  return bytes.size();
+}
+
+TEST(PackingTest, RowsOfEveryLengthAndWidthRoundTrip) {
+  std::mt19937 generator(GTEST_FLAG_GET(random_seed));
+  std::vector<std::vector<uint32_t>> rows(70);
+  WordPacker packer;
+  for (size_t length = 0; length < rows.size(); ++length) {
+    for (size_t index = 0; index < length; ++index) {
+      rows[length].push_back(uint64_t{generator()} >> (length % 2 == 0 ? generator() % 40 : length % 3 * 16));
+    }
+    packer.pack_words(rows[length].data(), length);
+  }
+  const PackedBytes packed = packer.finish_sequence();
+  const std::vector<std::byte> bytes(packed.begin(), packed.end());
+  WordUnpacker unpacker(bytes);
+  for (std::vector<uint32_t>& expected : rows) {
+    constexpr uint32_t kSentinel = 0xabcdef;
+    expected.push_back(kSentinel);
+    std::vector<uint32_t> row(expected.size(), kSentinel);
+    unpacker.unpack_words(row.data(), row.size() - 1);
+    EXPECT_EQ(row, expected);
+  }
+}
+
+TEST(PackingTest, RastersRoundTripAndShrink) {
+  EXPECT_EQ(expect_exact_round_trip(std::vector<float>(100)), 0);
+  expect_exact_round_trip({0, -0.0F});
+  expect_exact_round_trip({200, 0, 200, kLayerResolutionM});
+  expect_exact_round_trip({kOutsideBed, 1.0F / 3, kWallBed, std::numeric_limits<float>::quiet_NaN(), 1e-40F});
+  std::vector<float> depths_m(1000);
+  for (size_t index = 0; index < depths_m.size(); ++index) {
+    depths_m[index] = static_cast<float>(5000 + index % 50) * kLayerResolutionM;
+  }
+  EXPECT_LT(expect_exact_round_trip(depths_m), 1300);
+}
+
+}  // namespace
+}  // namespace flood
