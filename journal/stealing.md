@@ -47,3 +47,18 @@ the bottom of the stack, not half of the stack, which would be nearly all the wo
 A message releases only when its batch is saved, and a batch used to hold every change in the shard. So one token of one
 program shipped the tiles of all the others. An attempt that has neither sent nor consumed a message is now left out of
 the batch until its own checkpoint is due (`src/dataflow/checkpoint_timer.h`).
+
+## Sharing, deadlines and slow links
+
+`tests/simulation/scale/sharing_test.cpp` showed three faults of the design above. Figures are simulated.
+
+| Fault | Before | Change | After |
+|---|---|---|---|
+| 60 equal programs on 420 sites: smallest and largest share of the mean | 0.07, 9.0 | A program's share is its measured core count, not its number of shards; it also weights each site's time slices; the ratio that justifies a steal fell from 2 to 1.25 | 0.71, 1.8 |
+| A program with a deadline, 4.6 s of work, on a full pool of 64 | 11.7 s | Probe at once on falling back to a less urgent program | 15.7 s: a wrong guess |
+| | | Gossip names the site with the earliest deadline in its backlog | 6.9 s |
+| One link of 32 drops to 5 Mbit/s under a stencil; busy fraction | | Tiles count as slower while their batches are overdue | **0.01** |
+| | | A stalled site keeps counting its tiles as load | 0.95 |
+
+The collapse to 0.01 came from a rule meant for frames that never fire: after 0.5 s of idleness, a thief reported no load.
+In any stall, every site of a stencil then took half of its neighbour's tiles, the site with the slow link included.

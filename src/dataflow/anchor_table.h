@@ -59,6 +59,7 @@ class AnchorTable {
   std::vector<Load> list_loads() const;
   /// Returns the sum over list_loads(), in constant time.
   Duration get_total_run_time() const { return measured_run_time_ + get_default_run_time() * unmeasured_count_; }
+  bool has_measured_anchor() const { return measured_run_time_ > Duration(); }
   size_t get_live_count() const { return live_anchors_.size(); }
 
   void collect_changes(std::vector<Mutation>& mutations);

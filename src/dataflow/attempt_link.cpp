@@ -31,6 +31,7 @@ AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard
   if (const auto record = records.find(state_key_); record != records.end()) {
     state_ = decode<State>(record->second);
     counts_ = decode<Counts>(records.at(counts_key_));
+    share_sample_ns_ = counts_.totals.run_time_ns;
   }
 }
 
@@ -39,7 +40,7 @@ std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
 }
 
 Urgency AttemptLink::get_urgency() const {
-  return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.active_shard_count,
+  return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.core_share,
           id_.program.low};
 }
 
@@ -93,7 +94,8 @@ void AttemptLink::mark_counts_changed() {
     shard_.mark_changed();
   }
   if (!progress_timer_.is_pending()) {
-    const Duration interval = kProgressIntervalPerSite * std::ssize(membership_.get_view().sites);
+    const Duration interval =
+        std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), loop_.get_time() - start_time_);
     progress_timer_.start(std::max(interval, kMinProgressInterval), [this] { send_report(0); });
   }
 }
@@ -118,7 +120,14 @@ void AttemptLink::send_report(uint64_t probe_id) {
   inspector_(report);
   report.activity.sent_count = counts_.sent_count;
   report.activity.received_count = counts_.received_count;
-  report.active_shard_count = state_.info.active_shard_count;
+  report.core_share = state_.info.core_share;
+  const TimePoint now = loop_.get_time();
+  const uint64_t run_time_ns = counts_.totals.run_time_ns;
+  if (now - share_sample_time_ >= kMinProgressInterval / 2) {
+    local_core_share_ = static_cast<float>(run_time_ns - std::exchange(share_sample_ns_, run_time_ns)) /
+                        static_cast<float>((now - std::exchange(share_sample_time_, now)).count());
+  }
+  report.local_core_share = report.activity.is_passive ? 0 : local_core_share_;
   report.totals = counts_.totals;
   report.new_peers = std::exchange(state_.unreported_peers, {});
   is_state_changed_ |= !report.new_peers.empty();

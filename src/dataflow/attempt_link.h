@@ -30,7 +30,7 @@ class AttemptLink {
   std::string get_microthread_name(uint32_t microthread) const;
 
   Urgency get_urgency() const;
-  void set_active_shard_count(uint32_t count) { state_.info.active_shard_count = count; }
+  void set_core_share(float core_share) { state_.info.core_share = core_share; }
 
   void send_to_peer(ShardId receiver, AttemptMessage message);
   void count_received(std::optional<AttemptInfo> info);
@@ -79,6 +79,9 @@ class AttemptLink {
   bool is_exposed_ = false;
   bool has_failed_ = false;
   TimePoint start_time_;
+  TimePoint share_sample_time_ = start_time_;
+  uint64_t share_sample_ns_ = 0;
+  float local_core_share_ = 0;
   Timer passive_timer_;
   Timer progress_timer_;
 };

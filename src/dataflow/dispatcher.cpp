@@ -13,7 +13,22 @@ constexpr Duration kTimeSlice = 50ms;
 constexpr Duration kTaskOverhead = 2us;
 /// Delaying a stencil that spans sites idles all of them, so it gets a larger share. The other programs here make up
 /// for that by spreading to more sites.
-constexpr int kCoupledWeight = 8;
+constexpr float kCoupledChargeRate = 0.125F;
+constexpr float kMaxChargeRate = 16;
+
+/// Returns the weight of a runner's run time. A program that has more cores in the pool gets less of this site.
+float get_charge_rate(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
+  if (runner.get_graph().is_coupled()) {
+    return kCoupledChargeRate;
+  }
+  float ratio = 1;
+  for (const FrameRunner* other : runners) {
+    if (other != &runner && other->get_backlog_count() > 0) {
+      ratio = std::max(ratio, runner.get_link().get_info().core_share / other->get_link().get_info().core_share);
+    }
+  }
+  return std::min(ratio * ratio, kMaxChargeRate);
+}
 
 }  // namespace
 
@@ -126,7 +141,7 @@ void Dispatcher::handle_task_result(TaskResult result) {
   Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
   run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice);
   run_time_floor_ = std::max(run_time_floor_, run_time);
-  run_time += (task_time + kTaskOverhead) / (runner.get_graph().is_coupled() ? kCoupledWeight : 1);
+  run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * get_charge_rate(runner, runners_));
   total_run_time_ += task_time;
   runner.handle_task_result(std::move(result));
 }

@@ -72,7 +72,9 @@ void FrameGraph::erase_frame(Frame& frame) {
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   if (frame.header.kind == FrameKind::kKeyed) {
     ++frames_since_remote_token_;
-    anchors_.record_run_time(frame.header.anchor, Duration(result.run_time_ns));
+    anchors_.record_run_time(
+        frame.header.anchor,
+        congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()));
   }
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
@@ -198,7 +200,7 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
 }
 
 void FrameGraph::mark_ready(Frame& frame) {
-  frame.ready_time = platform_.loop.get_time();
+  frame.ready_time = last_ready_time_ = platform_.loop.get_time();
   ready_queue_.push_frame(frame);
   on_ready_();
 }

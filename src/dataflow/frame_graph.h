@@ -4,6 +4,7 @@
 
 #include "dataflow/anchor_table.h"
 #include "dataflow/attempt_link.h"
+#include "dataflow/congestion_meter.h"
 #include "dataflow/frame_table.h"
 #include "dataflow/ready_queue.h"
 #include "memory/item_space.h"
@@ -36,6 +37,7 @@ class FrameGraph : private ItemSpaceHost {
   const AnchorTable& get_anchors() const { return anchors_; }
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
+  TimePoint get_last_ready_time() const { return last_ready_time_; }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -68,6 +70,8 @@ class FrameGraph : private ItemSpaceHost {
   AnchorTable anchors_;
   ReadyQueue ready_queue_;
   ItemSpace items_;
+  CongestionMeter congestion_;
+  TimePoint last_ready_time_ = platform_.loop.get_time();
   uint64_t frames_since_remote_token_ = UINT32_MAX;
 };
 

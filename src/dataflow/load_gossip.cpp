@@ -23,7 +23,8 @@ LoadHint LoadGossip::get_hint() const {
   if (hint_.site == kNoSite) {
     return {};
   }
-  const LoadHint aged{hint_.site, hint_.load_ns, hint_.age_ns + (loop_.get_time() - receive_time_).count()};
+  LoadHint aged = hint_;
+  aged.age_ns += (loop_.get_time() - receive_time_).count();
   return get_weight(aged) > 0 ? aged : LoadHint{};
 }
 
@@ -36,7 +37,9 @@ void LoadGossip::merge_hint(const LoadHint& hint) {
     return;
   }
   const LoadHint current = get_hint();
-  if (hint.site == current.site || get_weight(hint) > get_weight(current)) {
+  if (hint.site == current.site ||
+      (get_weight(hint) > 0 && std::pair(hint.deadline_unix_ms, -get_weight(hint)) <
+                                   std::pair(current.deadline_unix_ms, -get_weight(current)))) {
     measurement_times_[hint.site] = measurement_time;
     hint_ = hint;
     receive_time_ = now;

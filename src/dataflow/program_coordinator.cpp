@@ -16,6 +16,7 @@ using catalog::ProgramPhase;
 
 constexpr FrameId kEntryFrameId{1, 1};
 constexpr uint32_t kMaxAttemptCount = 100;
+constexpr float kShareTolerance = 0.1F;
 constexpr Duration kExplanationTimeout = 1s;
 constexpr size_t kMaxDeadlockDetailCount = 4;
 
@@ -133,12 +134,11 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
       answer_request(request);
     }
   }
-  const uint32_t estimated_count = report.frame_count == 0 ? 0 : report.active_shard_count;
+  const float estimated_share = report.frame_count == 0 ? 0 : report.core_share;
   detector_.add_report(sender, std::move(report));
-  const uint32_t active_count = detector_.get_occupied_count();
-  if (estimated_count > 0 &&
-      4 * std::max(active_count, estimated_count) > 5 * std::min(active_count, estimated_count)) {
-    context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), active_count}));
+  const auto core_share = static_cast<float>(std::max(detector_.get_core_share(), 1.0));
+  if (estimated_share > 0 && std::abs(core_share - estimated_share) > kShareTolerance * core_share) {
+    context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), core_share}));
   }
   if (record_.participants.size() > participant_count) {
     save_record();

@@ -1,6 +1,7 @@
 // The messages on the channels between shards.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
 #include <variant>
@@ -25,13 +26,13 @@ struct AttemptInfo {
   int64_t deadline_unix_ms = 0;
   bool is_durable = false;
   std::vector<std::string> microthread_names;
-  uint32_t active_shard_count = 1;  ///< An estimate; see AttemptShare.
+  float core_share = 1;  ///< An estimate; see AttemptShare.
 };
 
 /// A program's claim on the pool: an earlier deadline comes first, then a smaller share.
 struct Urgency {
   int64_t deadline_unix_ms = INT64_MAX;
-  uint32_t active_shard_count = UINT32_MAX;
+  float core_share = std::numeric_limits<float>::infinity();
   uint64_t program_tag = 0;
 
   auto operator<=>(const Urgency&) const = default;
@@ -93,7 +94,8 @@ struct AttemptReport {
   Activity activity;
   std::vector<ShardId> new_peers;  ///< Shards first sent to since the last report.
   uint64_t frame_count = 0;
-  uint32_t active_shard_count = 0;  ///< The sender's estimate.
+  float core_share = 0;        ///< The sender's estimate.
+  float local_core_share = 0;  ///< The part of it in the sender's shard.
   AttemptTotals totals;
   std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
 };
@@ -123,10 +125,10 @@ struct AttemptProbe {
   uint64_t probe_id = 0;
 };
 
-/// The number of shards that hold frames of the attempt. It is sent when it has changed by a large factor.
+/// The number of cores that the attempt has recently kept busy. It answers a report whose estimate is far off.
 struct AttemptShare {
   AttemptId attempt;
-  uint32_t active_shard_count = 0;
+  float core_share = 0;
 };
 
 struct AttemptEnd {

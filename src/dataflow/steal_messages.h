@@ -21,7 +21,8 @@ namespace neap {
 
 struct LoadHint {
   SiteId site = kNoSite;
-  int64_t load_ns = 0;  ///< SiteLoad::surplus_time for each worker.
+  int64_t load_ns = 0;                   ///< SiteLoad::surplus_time for each worker.
+  int64_t deadline_unix_ms = INT64_MAX;  ///< Of its most urgent backlog. An earlier one outweighs any load.
   int64_t age_ns = 0;
 };
 
@@ -44,7 +45,7 @@ struct StealRequest {
 
 struct StealReply {
   bool is_work_sent = false;
-  int64_t surplus_load_ns = 0;  ///< Of the victim, after any steal.
+  LoadHint victim_load;  ///< After any steal.
   LoadHint hint;
 };
 

@@ -10,12 +10,15 @@ using Kind = StealRequest::Kind;
 constexpr Duration kMinBacklogTime = 1ms;
 /// A token to another shard takes two round trips, and about this much processing.
 constexpr Duration kTokenProcessingTime = 200us;
+/// Longer than any failover: in a stall, the sites of a stencil must not take each other for empty.
+constexpr Duration kDormantTime = 30s;
+constexpr Duration kNewAnchorDormantTime = 500ms;
 constexpr Duration kFreshHintAge = 100ms;
 constexpr int kBetterVictimRatio = 8;
-/// A program takes over busy sites from one that has this many times as many.
-constexpr uint32_t kUnfairShareRatio = 2;
+/// A program takes over busy sites from one that has this many times as many cores.
+constexpr float kUnfairShareRatio = 1.25F;
 /// Cutting a collection costs throughput, so that needs a larger ratio.
-constexpr uint32_t kStarvedShareRatio = 16;
+constexpr float kStarvedShareRatio = 16;
 
 /// The anchors of one collection that have a frame.
 struct AnchorGroup {
@@ -36,11 +39,18 @@ Duration estimate_run_time(const FrameRunner& runner, size_t frame_count) {
   return runner.get_mean_run_time().value_or(kMinBacklogTime) * static_cast<int64_t>(frame_count);
 }
 
+/// Returns whether the frames of `runner` wait for something other than their next round, and so are no load.
+bool is_dormant(const FrameRunner& runner, TimePoint now) {
+  const FrameGraph& graph = runner.get_graph();
+  const Duration limit = graph.get_anchors().has_measured_anchor() ? kDormantTime : kNewAnchorDormantTime;
+  return runner.get_backlog_count() + runner.get_run_count() == 0 && now - graph.get_last_ready_time() > limit;
+}
+
 /// Returns whether the program of `runner` should displace the one that a busy thief runs.
-bool has_precedence(const FrameRunner& runner, const StealRequest& request, uint32_t share_ratio) {
+bool has_precedence(const FrameRunner& runner, const StealRequest& request, float share_ratio) {
   const Urgency urgency = runner.get_link().get_urgency();
   return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
-         Urgency{urgency.deadline_unix_ms, urgency.active_shard_count * share_ratio, UINT64_MAX} < request.urgency;
+         Urgency{urgency.deadline_unix_ms, urgency.core_share * share_ratio, UINT64_MAX} < request.urgency;
 }
 
 bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
@@ -132,13 +142,13 @@ bool share_independent_group(std::vector<FrameRunner*> runners, const StealReque
 
 }  // namespace
 
-SiteLoad measure_load(std::span<FrameRunner* const> runners) {
+SiteLoad measure_load(std::span<FrameRunner* const> runners, TimePoint now) {
   SiteLoad load;
   Duration frame_time{};
   for (const FrameRunner* runner : runners) {
     const AnchorTable& anchors = runner->get_graph().get_anchors();
     const size_t frame_count = runner->get_graph().get_ready_queue().get_continuation_count();
-    const Duration anchor_time = anchors.get_total_run_time();
+    const Duration anchor_time = is_dormant(*runner, now) ? Duration() : anchors.get_total_run_time();
     const Duration time = std::max(anchor_time, estimate_run_time(*runner, runner->get_fetching_count())) +
                           estimate_run_time(*runner, frame_count);
     load.time += time;
@@ -148,6 +158,17 @@ SiteLoad measure_load(std::span<FrameRunner* const> runners) {
   }
   load.surplus_time = std::max(load.time - frame_time * 3 / 2, Duration());
   return load;
+}
+
+LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now) {
+  const Duration surplus_time = measure_load(dispatcher.get_runners(), now).surplus_time;
+  LoadHint hint{local_site, surplus_time.count() / std::max(dispatcher.get_worker_count(), 1U)};
+  for (const FrameRunner* runner : dispatcher.get_runners()) {
+    if (runner->get_backlog_count() > 0) {
+      hint.deadline_unix_ms = std::min(hint.deadline_unix_ms, runner->get_link().get_urgency().deadline_unix_ms);
+    }
+  }
+  return hint;
 }
 
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners) {
@@ -168,13 +189,14 @@ Duration get_min_victim_load(const StealRequest& request) {
 bool share_frames(std::span<FrameRunner* const> runners, const StealRequest& request, TimePoint now,
                   uint32_t worker_count) {
   std::vector<FrameRunner*> candidates;
-  std::ranges::copy_if(runners, std::back_inserter(candidates), [&request](const FrameRunner* runner) {
+  std::ranges::copy_if(runners, std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
+           !is_dormant(*runner, now) &&
            (request.kind != Kind::kBusy ||
             runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
   });
   std::ranges::stable_sort(candidates, {}, [](const FrameRunner* runner) { return runner->get_link().get_urgency(); });
-  const SiteLoad load = measure_load(runners);
+  const SiteLoad load = measure_load(runners, now);
   const bool is_overloaded = load.surplus_time / worker_count > get_min_victim_load(request);
   for (FrameRunner* runner : candidates) {
     const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);

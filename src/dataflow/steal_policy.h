@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "dataflow/dispatcher.h"
 #include "dataflow/frame_runner.h"
 #include "dataflow/steal_messages.h"
 
@@ -16,7 +17,8 @@ struct SiteLoad {
   Duration surplus_time{};
 };
 
-SiteLoad measure_load(std::span<FrameRunner* const> runners);
+SiteLoad measure_load(std::span<FrameRunner* const> runners, TimePoint now);
+LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now);
 
 /// Returns the claim of the most urgent program that is running or ready in `runners`.
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners);

@@ -20,8 +20,7 @@ void TerminationDetector::add_report(ShardId sender, AttemptReport report) {
   }
   active_count_ += report.activity.is_passive ? 0 : 1;
   active_count_ -= previous.activity.is_passive ? 0 : 1;
-  occupied_count_ += report.frame_count > 0 ? 1 : 0;
-  occupied_count_ -= previous.frame_count > 0 ? 1 : 0;
+  core_share_ += static_cast<double>(report.local_core_share) - previous.local_core_share;
   in_flight_count_ += report.activity.sent_count - report.activity.received_count;
   in_flight_count_ -= previous.activity.sent_count - previous.activity.received_count;
   previous = std::move(report);

@@ -27,15 +27,14 @@ class TerminationDetector {
 
   const std::map<ShardId, AttemptReport>& get_reports() const { return reports_; }
   AttemptTotals sum_totals() const;
-  /// Returns the number of participants that hold frames.
-  uint32_t get_occupied_count() const { return occupied_count_; }
+  double get_core_share() const { return core_share_; }
 
  private:
   bool is_balanced() const { return active_count_ == 0 && in_flight_count_ == 0; }
 
   std::map<ShardId, AttemptReport> reports_;
   size_t active_count_ = 0;
-  uint32_t occupied_count_ = 0;
+  double core_share_ = 0;
   /// Sent minus received, modulo 2^64. The message with the entry frame is the one that no participant sent.
   uint64_t in_flight_count_ = 1;
   uint64_t probe_id_ = 0;

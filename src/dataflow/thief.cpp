@@ -19,8 +19,6 @@ constexpr Duration kDeliveryTimeout = 250ms;
 /// A site that waits for tokens or items usually gets them within a few round trips.
 constexpr int kTransientIdleRoundTripCount = 2;
 constexpr Duration kMinTransientIdleTime = 1ms;
-/// Frames that have not become ready in this time, or in a round if that is longer, no longer count as load.
-constexpr Duration kMinStalledIdleTime = 500ms;
 constexpr Duration kLifelineRefreshDelay = 20ms;
 
 }  // namespace
@@ -37,18 +35,25 @@ Thief::Thief(Platform& platform, const Membership& membership, Messenger& messen
       lifeline_timer_(platform.loop) {}
 
 void Thief::update_search() {
+  // A site that falls back to a less urgent program looks for more of the one that it ran.
+  const Urgency previous_urgency = std::exchange(urgency_, find_highest_urgency(dispatcher_.get_runners()));
   if (dispatcher_.has_idle_worker() == idle_start_time_.has_value()) {
+    if (!idle_start_time_ && previous_urgency < urgency_ && previous_urgency.program_tag != urgency_.program_tag) {
+      refusal_count_ = 0;
+      schedule_probe(kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_);
+    }
     return;
   }
   refusal_count_ = 0;
   if (idle_start_time_) {
     idle_start_time_.reset();
     cancel_lifelines();
+    refusal_count_ = kImmediateProbeCount;
     schedule_probe(kBusyProbeInterval);
     return;
   }
   idle_start_time_ = platform_.loop.get_time();
-  const bool is_work_expected = measure_load(dispatcher_.get_runners()).time > Duration();
+  const bool is_work_expected = measure_load(dispatcher_.get_runners(), *idle_start_time_).time > Duration();
   schedule_probe(is_work_expected ? kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_ : Duration());
 }
 
@@ -59,12 +64,10 @@ void Thief::schedule_probe(Duration delay) {
 
 StealRequest Thief::make_request(Kind kind) const {
   StealRequest request{kind, select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable)};
-  const Duration load = measure_load(dispatcher_.get_runners()).time / std::max(dispatcher_.get_worker_count(), 1U);
-  if (!idle_start_time_ || platform_.loop.get_time() - *idle_start_time_ < std::max(load, kMinStalledIdleTime)) {
-    request.load_ns = load.count();
-  }
+  request.load_ns = measure_load(dispatcher_.get_runners(), platform_.loop.get_time()).time.count() /
+                    std::max(dispatcher_.get_worker_count(), 1U);
   request.round_trip_ns = round_trip_.count();
-  request.urgency = find_highest_urgency(dispatcher_.get_runners());
+  request.urgency = urgency_;
   request.hint = gossip_.get_hint();
   return request;
 }
@@ -98,7 +101,7 @@ SiteId Thief::choose_victim(const StealRequest& request) {
   const bool is_refused =
       hint.site == refused_hint_.site && hint.load_ns <= refused_hint_.load_ns && refusal_count_ > 0;
   if (hint.site != kNoSite && hint.site != membership_.get_local_process().site && !is_refused &&
-      Duration(hint.load_ns) > get_min_victim_load(request)) {
+      (Duration(hint.load_ns) > get_min_victim_load(request) || hint.deadline_unix_ms < urgency_.deadline_unix_ms)) {
     refused_hint_ = hint;
     return hint.site;
   }
@@ -116,6 +119,7 @@ void Thief::send_probe() {
     schedule_probe(kDeliveryTimeout);
     return;
   }
+  gossip_.merge_hint(make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time()));
   const StealRequest request = make_request(idle_start_time_ ? Kind::kIdle : Kind::kBusy);
   probed_site_ = choose_victim(request);
   probe_time_ = platform_.loop.get_time();
@@ -128,7 +132,7 @@ void Thief::send_probe() {
 }
 
 void Thief::handle_reply(SiteId victim, const StealReply& reply) {
-  gossip_.merge_hint({victim, reply.surplus_load_ns});
+  gossip_.merge_hint(reply.victim_load);
   gossip_.merge_hint(reply.hint);
   if (victim == probed_site_) {
     // A slow sample says more about the victim's queue or a new connection than about the link.
@@ -142,17 +146,18 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
     cancel_lifelines();
     schedule_probe(kDeliveryTimeout);
   } else if (victim == probed_site_) {
+    refusal_count_ += reply.is_work_sent ? kImmediateProbeCount : 0;
     handle_refusal();
   }
 }
 
 void Thief::handle_refusal() {
-  if (!idle_start_time_) {
-    schedule_probe(kBusyProbeInterval);
-    return;
-  }
   if (++refusal_count_ < kImmediateProbeCount) {
     send_probe();
+    return;
+  }
+  if (!idle_start_time_) {
+    schedule_probe(kBusyProbeInterval);
     return;
   }
   const Duration load(make_request(Kind::kLifeline).load_ns);

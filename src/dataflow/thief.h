@@ -46,6 +46,7 @@ class Thief {
   ShardSelector select_shard_;
   std::optional<std::vector<ProcessId>> neighbours_;
   std::optional<TimePoint> idle_start_time_;
+  Urgency urgency_;
   uint32_t refusal_count_ = 0;
   SiteId probed_site_ = kNoSite;
   TimePoint probe_time_;

@@ -60,11 +60,10 @@ bool Victim::serve_request(SiteId thief, const StealRequest& request) {
 }
 
 void Victim::send_reply(SiteId thief, bool is_work_sent) {
-  const Duration surplus_time =
-      measure_load(dispatcher_.get_runners()).surplus_time / std::max(dispatcher_.get_worker_count(), 1U);
-  gossip_.merge_hint({membership_.get_local_process().site, surplus_time.count()});
+  const LoadHint load = make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time());
+  gossip_.merge_hint(load);
   messenger_.send_message(thief, Service::kScheduler, Priority::kControl,
-                          encode(StealMessage(StealReply{is_work_sent, surplus_time.count(), gossip_.get_hint()})));
+                          encode(StealMessage(StealReply{is_work_sent, load, gossip_.get_hint()})));
 }
 
 void Victim::schedule_push() {

@@ -76,7 +76,7 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
                         [&](AttemptShare& share) {
                           if (const auto found = attempts_.find(share.attempt); found != attempts_.end()) {
-                            found->second.link.set_active_shard_count(share.active_shard_count);
+                            found->second.link.set_core_share(share.core_share);
                           }
                         },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },

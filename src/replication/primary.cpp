@@ -101,7 +101,9 @@ void Primary::release_saved_batches() {
     saved_batch_ = batch.number;
     saved_position_ = batch.position;
     ++context_.get_counters().saved_batch_count;
-    scheduler_.record_save_duration(context_.get_platform().loop.get_time() - batch.cut_time);
+    const TimePoint now = context_.get_platform().loop.get_time();
+    scheduler_.record_save_duration(now - batch.cut_time);
+    congested_time_ += now - std::clamp(batch.cut_time + kBatchDueTime, std::exchange(last_save_time_, now), now);
     outbox_.release_packets(std::move(batch.packets));
     inbox_.acknowledge_counts(batch.received_counts);
     if (!is_stopped()) {

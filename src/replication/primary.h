@@ -25,6 +25,7 @@ class Primary final : public Shard {
   void mark_changed() override { scheduler_.request_lazy_cut(); }
   void send_message(ShardId receiver, Message message) override;
   void call_when_saved(Callback on_saved) override;
+  Duration get_congested_time() const override { return congested_time_; }
 
   /// Puts the last changes into the store and destroys the state machine, if it still runs.
   void stop_state_machine();
@@ -40,6 +41,8 @@ class Primary final : public Shard {
   void advance_pipeline();
 
  private:
+  static constexpr Duration kBatchDueTime = std::chrono::milliseconds(25);
+
   struct UnsavedBatch {
     uint64_t number = 0;
     LogPosition position;
@@ -65,6 +68,8 @@ class Primary final : public Shard {
   uint64_t next_version_;
   uint64_t initial_write_count_;
   uint64_t saved_batch_ = 0;
+  TimePoint last_save_time_ = TimePoint::min();
+  Duration congested_time_{};
   std::optional<LogPosition> saved_position_;
   std::vector<Callback> next_batch_callbacks_;
   std::deque<UnsavedBatch> unsaved_batches_;

@@ -47,6 +47,9 @@ class Shard {
   /// Calls `on_saved` once a batch cut after this call is saved, even an empty one: this also proves that the site was
   /// still the primary at the time of the call. Callbacks run in order, and never after the StateMachine is destroyed.
   virtual void call_when_saved(Callback on_saved) = 0;
+  /// Returns the total time for which batches have been overdue: a measure of what the link has cost beyond its
+  /// latency.
+  virtual Duration get_congested_time() const { return {}; }
 };
 
 /// The contents of one shard. It exists only on the primary, and is destroyed when the site loses that role.

@@ -46,6 +46,8 @@ class SimulatedCluster {
 
   /// Starts a site with an empty disk on a new host, and returns its index.
   size_t add_site();
+  /// Applies to the sites that start from now on.
+  void set_executor_options(const InProcessExecutorOptions& options) { options_.executor = options; }
   /// Kills the site if it is running, and starts it on its current disk.
   void restart_site(size_t index);
   void kill_site(size_t index) { get_host(index).crash_process(); }
