@@ -23,7 +23,11 @@ SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSe
 
 void SiteDeparture::begin_leave(Callback on_left) {
   on_finished_ = std::move(on_left);
-  sender_.announce_state(SiteState::kLeaving);
+  // A join that is under way cannot be recalled, and may bring a vote or a replica, so it completes first.
+  is_join_pending_ = view_.number > 0 && !replica_.was_admitted() && !view_.sites.contains(replica_.get_process().site);
+  if (!is_join_pending_) {
+    sender_.announce_state(SiteState::kLeaving);
+  }
   release_timer_.start(Duration::zero(), [this] { check_release(); });
   quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
   platform_.reach_fault_point("membership.leave_begun");
@@ -31,6 +35,7 @@ void SiteDeparture::begin_leave(Callback on_left) {
 
 void SiteDeparture::exit_as_offline(Callback on_finished) {
   on_finished_ = std::move(on_finished);
+  is_join_pending_ = false;
   sender_.announce_state(SiteState::kOffline);
   release_timer_.start(Duration::zero(), [this] { check_release(); });
   exit_timer_.start(kExitTimeout, [this] { finish_departure(); });
@@ -64,6 +69,9 @@ size_t SiteDeparture::count_replicas() const {
 }
 
 void SiteDeparture::handle_view() {
+  if (replica_.was_admitted() && std::exchange(is_join_pending_, false)) {
+    sender_.announce_state(SiteState::kLeaving);
+  }
   unanswered_check_count_ = 0;
   check_release();
 }
@@ -74,7 +82,7 @@ bool SiteDeparture::is_released() const {
 }
 
 void SiteDeparture::check_release() {
-  if (!is_departing() || !is_released()) {
+  if (!is_departing() || is_join_pending_ || !is_released()) {
     return;
   }
   const bool is_vote_needed =

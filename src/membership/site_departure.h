@@ -43,6 +43,7 @@ class SiteDeparture {
   const View& view_;
   RequestSender& sender_;
   Callback on_finished_;
+  bool is_join_pending_ = false;
   bool is_finishing_ = false;
   bool is_read_pending_ = false;
   uint32_t check_count_ = 0;

@@ -28,6 +28,20 @@ TEST(Regression, ACopyThatIsGrantedAfterACancellationIsEvicted) {
   }
 }
 
+TEST(Regression, ASiteThatLeavesDuringItsJoinTakesNoVoteAway) {
+  for (Duration delay{}; delay < 20ms; delay += 500us) {
+    SCOPED_TRACE(delay.count());
+    MonitoredCluster cluster(make_cluster_options(3, 1ms));
+    const size_t index = cluster.add_site();
+    cluster.run_for(delay);
+    cluster.stop_site(index);
+    ASSERT_TRUE(cluster.wait_until_exited(index));
+    for (const SiteId voter : cluster.get_view().voters) {
+      EXPECT_NE(cluster.get_view().sites.at(voter).address, cluster.get_host(index).get_address());
+    }
+  }
+}
+
 TEST(Regression, ARemovalThatIsRepeatedAfterAFailoverSucceeds) {
   MonitoredCluster cluster(make_cluster_options(4, 1ms));
   const ProgramCase program = cluster.start_program("fibonacci", {"3"});
