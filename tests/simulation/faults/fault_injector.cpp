@@ -17,8 +17,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monito
       healthy_options_(cluster.get_host(0).get_options()),
       max_site_count_(cluster.get_site_count() + 4),
       max_fault_duration_(random_.draw_value<Duration>({100ms, 3s, 8s, 8s, 25s})),
-      aim_probability_(random_.draw_value({0.0, 0.03, 0.08, 0.2})),
-      remaining_aimed_count_(random_.draw_count(2, 16)) {
+      aim_probability_(random_.draw_value({0.0, 0.04, 0.15, 0.4})),
+      max_aimed_count_(random_.draw_value({1, 1, 2, 6})) {
   const std::span<const FaultKind> kinds = list_fault_kinds();
   for (size_t count = random_.draw_count(1, 8); count > 0; --count) {
     kinds_.push_back(kinds[random_.draw_index(kinds.size())]);
@@ -29,13 +29,14 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monito
   if (random_.draw_chance(0.03)) {
     // Longer than the grace periods after which a shard is lost, and a site is removed.
     max_fault_duration_ = random_.draw_value<Duration>({4min, 4min, 11min});
+    is_shard_loss_permitted_ = true;
   }
 }
 
 void FaultInjector::inject_random_fault() { inject_fault(draw_site()); }
 
 void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_view name) {
-  if (is_healed_ || remaining_aimed_count_ == 0) {
+  if (is_healed_) {
     return;
   }
   // Each fault point is as likely a target as any other, however often it is reached.
@@ -46,11 +47,11 @@ void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_vi
   if (entry == countdowns_.end()) {
     entry = countdowns_.emplace(name, draw_countdown(aim_probability_)).first;
   }
-  if (entry->second == 0 || --entry->second > 0) {
+  if (entry->second == 0 || --entry->second > 0 ||
+      ++aimed_counts_by_group_[std::string(name.substr(0, name.find('.')))] > max_aimed_count_) {
     return;
   }
   entry->second = draw_countdown(0.5);
-  --remaining_aimed_count_;
   ++aimed_counts_[std::string(name)];
   const size_t site_index = monitor_.get_site_index(host);
   cluster_.get_host(site_index).get_logger().info("fault: aimed at {}", name);
@@ -65,7 +66,8 @@ void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_vi
 
 void FaultInjector::inject_fault(size_t index) {
   const FaultKind& kind = kinds_[random_.draw_index(kinds_.size())];
-  if (!is_healed_ && (!kind.ends_process || supervisor_.can_end_process())) {
+  if (!is_healed_ && (kind.effect == ProcessEffect::kNone || supervisor_.can_end_process())) {
+    is_shard_loss_permitted_ |= kind.effect == ProcessEffect::kCrash;
     cluster_.get_host(index).get_logger().info("fault: injecting {}", kind.name);
     ++counters_[fmt::format("fault.{}", kind.name)];
     (this->*kind.inject)(index);

@@ -16,13 +16,18 @@ class FaultInjector {
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Returns when the last fault so far will be undone.
   TimePoint get_last_undo_time() const { return last_undo_time_; }
+  /// Returns false if the faults so far must not cost a recomputable shard: none was a crash, or seemed to last
+  /// minutes.
+  bool is_shard_loss_permitted() const { return is_shard_loss_permitted_; }
   /// Undoes all faults, apart from lost disks, and injects no more.
   void heal_cluster();
 
  private:
+  enum class ProcessEffect : uint8_t { kNone, kGracefulExit, kCrash };
+
   struct FaultKind {
     std::string_view name;
-    bool ends_process = false;
+    ProcessEffect effect = ProcessEffect::kNone;
     void (FaultInjector::*inject)(size_t index) = nullptr;
   };
 
@@ -46,6 +51,7 @@ class FaultInjector {
   void cut_all_power(size_t index);
   void crash_other_sites(size_t index);
   void stop_site(size_t index);
+  void stop_other_sites(size_t index);
   void stop_some_sites(size_t index);
   void stop_all_sites(size_t index);
   void add_sites(size_t index);
@@ -63,6 +69,7 @@ class FaultInjector {
   void corrupt_disk(size_t index);
   void restore_old_disk(size_t index);
   void lose_disk(size_t index);
+  void swap_addresses(size_t index);
 
   SimulatedCluster& cluster_;
   Simulator& simulator_;
@@ -78,7 +85,10 @@ class FaultInjector {
   std::vector<FaultKind> kinds_;
   /// For each fault point, how often it has yet to be reached until a fault; 0 if none is aimed at it.
   absl::flat_hash_map<std::string, uint32_t> countdowns_;
-  size_t remaining_aimed_count_;
+  uint32_t max_aimed_count_;
+  /// By the first part of a fault point's name, so that the layers with many fault points do not get all the faults.
+  Counters aimed_counts_by_group_;
+  bool is_shard_loss_permitted_ = false;
   TimePoint last_undo_time_;
   bool is_healed_ = false;
 };

@@ -6,30 +6,33 @@ using namespace std::chrono_literals;
 
 std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
   using Self = FaultInjector;
+  using enum ProcessEffect;
   static constexpr FaultKind kKinds[] = {
-      {"crash", true, &Self::crash_site},
-      {"power_loss", true, &Self::cut_power},
-      {"replica_pair_crash", true, &Self::crash_replica_pair},
-      {"total_power_loss", true, &Self::cut_all_power},
-      {"one_live_site", true, &Self::crash_other_sites},
-      {"leave", true, &Self::stop_site},
-      {"overlapping_leaves", true, &Self::stop_some_sites},
-      {"total_leave", true, &Self::stop_all_sites},
-      {"joins", false, &Self::add_sites},
-      {"pause", false, &Self::pause_site},
-      {"isolation", false, &Self::isolate_site},
-      {"replica_pair_isolation", false, &Self::isolate_replica_pair},
-      {"two_way_partition", false, &Self::split_network},
-      {"one_way_partition", false, &Self::block_one_direction},
-      {"partial_partition", false, &Self::block_some_links},
-      {"connection_reset", false, &Self::reset_connections},
-      {"slow_link", false, &Self::slow_link},
-      {"clock_skew", false, &Self::skew_clock},
-      {"slow_disk", false, &Self::slow_disk},
-      {"full_disk", true, &Self::fill_disk},
-      {"corrupt_disk", true, &Self::corrupt_disk},
-      {"old_disk", true, &Self::restore_old_disk},
-      {"disk_loss", true, &Self::lose_disk},
+      {"crash", kCrash, &Self::crash_site},
+      {"power_loss", kCrash, &Self::cut_power},
+      {"replica_pair_crash", kCrash, &Self::crash_replica_pair},
+      {"total_power_loss", kCrash, &Self::cut_all_power},
+      {"all_but_one_crash", kCrash, &Self::crash_other_sites},
+      {"all_but_one_leave", kGracefulExit, &Self::stop_other_sites},
+      {"leave", kGracefulExit, &Self::stop_site},
+      {"overlapping_leaves", kGracefulExit, &Self::stop_some_sites},
+      {"total_leave", kGracefulExit, &Self::stop_all_sites},
+      {"joins", kNone, &Self::add_sites},
+      {"pause", kNone, &Self::pause_site},
+      {"isolation", kNone, &Self::isolate_site},
+      {"replica_pair_isolation", kNone, &Self::isolate_replica_pair},
+      {"two_way_partition", kNone, &Self::split_network},
+      {"one_way_partition", kNone, &Self::block_one_direction},
+      {"partial_partition", kNone, &Self::block_some_links},
+      {"connection_reset", kNone, &Self::reset_connections},
+      {"slow_link", kNone, &Self::slow_link},
+      {"clock_skew", kNone, &Self::skew_clock},
+      {"slow_disk", kNone, &Self::slow_disk},
+      {"full_disk", kCrash, &Self::fill_disk},
+      {"corrupt_disk", kCrash, &Self::corrupt_disk},
+      {"old_disk", kCrash, &Self::restore_old_disk},
+      {"disk_loss", kCrash, &Self::lose_disk},
+      {"address_swap", kCrash, &Self::swap_addresses},
   };
   return kKinds;
 }
@@ -60,9 +63,9 @@ void FaultInjector::crash_replica_pair(size_t index) {
 
 void FaultInjector::cut_all_power(size_t /*index*/) { inject_on_sites(&FaultInjector::cut_power, 1); }
 
-void FaultInjector::crash_other_sites(size_t index) {
-  inject_on_sites(random_.draw_value({&FaultInjector::crash_site, &FaultInjector::stop_site}), 1, index);
-}
+void FaultInjector::crash_other_sites(size_t index) { inject_on_sites(&FaultInjector::crash_site, 1, index); }
+
+void FaultInjector::stop_other_sites(size_t index) { inject_on_sites(&FaultInjector::stop_site, 1, index); }
 
 void FaultInjector::stop_site(size_t index) {
   if (cluster_.is_running(index)) {
@@ -184,6 +187,7 @@ void FaultInjector::slow_link(size_t index) {
 void FaultInjector::skew_clock(size_t index) {
   HostOptions options = cluster_.get_host(index).get_options();
   options.clock_rate = random_.draw_value({0.05, 0.5, 0.99, 1.01, 2.0, 20.0});
+  is_shard_loss_permitted_ |= options.clock_rate > 2;
   options.clock_offset = random_.draw_duration(1ms, 24h);
   options.clock_offset *= random_.draw_value({-1, 1});
   degrade_host(index, options);
@@ -212,6 +216,13 @@ void FaultInjector::restore_old_disk(size_t index) {
   // An old disk is most dangerous when no live process knows better.
   (this->*random_.draw_value(
               {&FaultInjector::crash_site, &FaultInjector::crash_replica_pair, &FaultInjector::cut_all_power}))(index);
+}
+
+void FaultInjector::swap_addresses(size_t index) {
+  const size_t other_index = draw_partner(index);
+  supervisor_.swap_disks(index, other_index);
+  crash_site(index);
+  crash_site(other_index);
 }
 
 void FaultInjector::lose_disk(size_t index) {

@@ -55,6 +55,8 @@ void InvariantMonitor::record_view(size_t site_index) {
   }
   site_indexes_[site.get_report().process] = site_index;
   if (view.number > view_.number) {
+    has_lost_shard_ |= std::ranges::any_of(
+        view_.shards, [&view](const auto& entry) { return entry.second.epoch > 0 && view.is_shard_lost(entry.first); });
     view_ = view;
   } else if (view.number == view_.number && view != view_) {
     fail_check("agreed_views",

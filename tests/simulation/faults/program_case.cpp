@@ -87,12 +87,16 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
       durable_probability_(random_.draw_value({0.1, 0.5, 0.9})),
       cancel_probability_(random_.draw_value({0.0, 0.0, 0.2, 0.6})) {
   using Self = ProgramGenerator;
+  if (site_count > 9) {
+    // Only these clusters can have enough holders for a revocation tree of two levels.
+    generators_.assign(2, &Self::draw_hot_items);
+  }
   for (size_t count = random_.draw_count(1, 4); count > 0; --count) {
-    generators_.push_back(
-        random_.draw_value({&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses,
-                            &Self::draw_hot_items, &Self::draw_hot_items, &Self::draw_named_operations,
-                            &Self::draw_named_operations, &Self::draw_named_operations, &Self::draw_fork_join,
-                            &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program}));
+    generators_.push_back(random_.draw_value(
+        {&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_hot_items,
+         &Self::draw_hot_items, &Self::draw_named_operations, &Self::draw_named_operations,
+         &Self::draw_named_operations, &Self::draw_shared_array, &Self::draw_shared_array, &Self::draw_fork_join,
+         &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program}));
   }
 }
 
@@ -102,6 +106,7 @@ ProgramCase ProgramGenerator::draw_program() {
   if (random_.draw_chance(cancel_probability_)) {
     program.late_request = catalog::CancelProgram{program.id};
   }
+  program.is_delay_from_creation = random_.draw_chance(0.2);
   program.late_request_delay = random_.draw_duration(100us, 2s);
   return program;
 }
@@ -124,7 +129,7 @@ ProgramCase ProgramGenerator::draw_hot_items() {
   const auto draw_element_count = [this] {
     return random_.draw_value({64, 64, 64, 1000, 1000, 40'000, 40'000, 170'000});
   };
-  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 6), 3 * site_count_};
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 6), std::min(4 * site_count_, 64U)};
   ProgramCase program = make_case("hot_items", plan.seed, plan.round_count, plan.task_count, draw_element_count());
   if (random_.draw_chance(0.7)) {
     std::vector<uint64_t> table(draw_element_count());
@@ -134,6 +139,14 @@ ProgramCase ProgramGenerator::draw_hot_items() {
         catalog::PutInput{program.id, "table", Buffer::copy_from(std::as_bytes(std::span(table)))});
   }
   return compare_with_single_machine(std::move(program));
+}
+
+ProgramCase ProgramGenerator::draw_shared_array() {
+  is_durable_ = true;
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(3, 10), random_.draw_count(2, 8)};
+  const uint32_t element_count = site_count_ % 2 == 0 ? 8 : 200;
+  return compare_with_single_machine(make_case("hot_items", plan.seed, plan.round_count, plan.task_count, element_count,
+                                               kSharedArrayName, shared_array_part_count_++));
 }
 
 ProgramCase ProgramGenerator::draw_fork_join() {

@@ -9,6 +9,9 @@
 
 namespace neap::faults {
 
+/// The named item of which some programs each change a part.
+inline constexpr const char* kSharedArrayName = "shared_array";
+
 struct ProgramResult {
   catalog::ProgramStatus status;
   std::vector<catalog::OutputEntry> output;
@@ -29,6 +32,8 @@ struct ProgramCase {
   /// Sent `late_request_delay` after the start: a cancellation, or the item that the program awaits.
   std::optional<catalog::Request> late_request;
   Duration late_request_delay{};
+  /// The delay then starts when the program is created, so the request races with the uploads.
+  bool is_delay_from_creation = false;
   /// Returns what was expected instead, or an empty string. It is not called after a cancellation has taken effect.
   std::function<std::string(const ProgramResult& result)> check_result;
 };
@@ -62,6 +67,7 @@ class ProgramGenerator {
 
   ProgramCase draw_random_accesses();
   ProgramCase draw_hot_items();
+  ProgramCase draw_shared_array();
   ProgramCase draw_fork_join();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();
@@ -77,6 +83,7 @@ class ProgramGenerator {
   double durable_probability_;
   double cancel_probability_;
   std::vector<Generator> generators_;
+  uint32_t shared_array_part_count_ = 0;
   bool is_durable_ = false;  ///< Of the program that is being drawn.
 };
 

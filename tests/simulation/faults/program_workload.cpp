@@ -42,17 +42,18 @@ void ProgramWorkload::send_request(const Run& run, const catalog::Request& reque
 }
 
 void ProgramWorkload::continue_submission(Run& run, size_t step) {
-  if (step < run.program.submission.size()) {
-    send_request(run, run.program.submission[step],
-                 [this, &run, step](const catalog::Reply& /*reply*/) { continue_submission(run, step + 1); });
-    return;
-  }
-  poll_status(run);
-  if (run.program.late_request) {
+  const size_t step_count = run.program.submission.size();
+  if (run.program.late_request && step == (run.program.is_delay_from_creation ? 1 : step_count)) {
     ++open_count_;
     simulator_.schedule_timer(run.program.late_request_delay, [this, &run] {
       send_request(run, *run.program.late_request, [this](const catalog::Reply& /*reply*/) { --open_count_; });
     });
+  }
+  if (step == step_count) {
+    poll_status(run);
+  } else {
+    send_request(run, run.program.submission[step],
+                 [this, &run, step](const catalog::Reply& /*reply*/) { continue_submission(run, step + 1); });
   }
 }
 
@@ -107,6 +108,7 @@ void ProgramWorkload::verify_and_remove_programs() {
       delete_item(client_, put->name);
     }
   }
+  delete_item(client_, kSharedArrayName);
 }
 
 }  // namespace neap::faults

@@ -19,7 +19,11 @@ constexpr Duration kObservationPeriod = 10s;
 
 SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder) {
   SimulatedClusterOptions options{.seed = random.draw_bits(),
-                                  .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 12})};
+                                  .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 13})};
+  if (random.draw_chance(0.005)) {
+    options.site_count = 32;
+  }
+  options.host.connection_timeout = random.draw_value({1s, 10s, 10s});
   options.host.latency = random.draw_duration(20us, 3ms);
   options.host.jitter = random.draw_duration(10us, 5ms);
   options.host.link_mbit = random.draw_value({100, 1000, 1000});
@@ -29,7 +33,6 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
                                                                                              MembershipOptions& site) {
     if (!is_uniform) {
       RandomSource site_random(seed + index);
-      // Site 0 and each site that replaces a destroyed one have workers.
       site.worker_count = site_random.draw_count(index == 1 ? 0 : 1, 3);
       site.is_always_on = site_random.draw_chance(0.4);
       site.zone = site_random.draw_value({"east", "west"});
@@ -103,6 +106,9 @@ class Scenario {
       finish_item_operations(kObservationPeriod);
       ++report_.counters[cluster_.is_stable() ? "scenario.uncovered_and_recovered" : "scenario.uncovered_and_stalled"];
     }
+    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted()) {
+      fail_check("no_lost_frames", "a shard was lost although no site crashed or was away for minutes");
+    }
     check_history();
     report_.trace_hash = simulator_.get_trace_hash();
     report_.reached_counts = simulator_.get_fault_point_counts();
@@ -130,6 +136,11 @@ class Scenario {
       for (size_t count = random_.draw_count(1, 3); count > 0; --count) {
         items_.add_operations(5);
         simulator_.run_for(random_.draw_duration(5ms, 1s));
+        injector_.inject_random_fault();
+      }
+      // A burst, whose faults hit the recovery from the previous ones.
+      for (size_t count = random_.draw_chance(0.05) ? random_.draw_count(5, 25) : 0; count > 0; --count) {
+        simulator_.run_for(random_.draw_duration(1ms, 300ms));
         injector_.inject_random_fault();
       }
       items_.add_operations(5);

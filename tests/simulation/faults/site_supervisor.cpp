@@ -26,6 +26,7 @@ SiteSupervisor::SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& moni
 void SiteSupervisor::poll_sites() {
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
     restart_if_due(index);
+    sites_[index].was_admitted |= cluster_.is_running(index) && cluster_.get_site(index).is_member();
     std::optional<SimulatedDisk>& old_disk = sites_[index].old_disk;
     if (cluster_.is_running(index) && cluster_.get_site(index).get_view().voters.size() > 1 &&
         !cluster_.get_host(index).get_disk().records.empty() && random_.draw_chance(old_disk ? 0.002 : 0.3)) {
@@ -57,6 +58,7 @@ void SiteSupervisor::restart_if_due(size_t index) {
     site.old_disk = SimulatedDisk{disk.records};  // After a leave, it has the marks of gracefully closed replicas.
   }
   site.exit_time.reset();
+  site.was_admitted = false;
   try {
     cluster_.restart_site(index);
     site.downtime = {};
@@ -70,8 +72,32 @@ void SiteSupervisor::restart_if_due(size_t index) {
 void SiteSupervisor::restart_all_sites() {
   pending_loss_index_.reset();
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    // The first sites stay, because they are all that some clients know.
+    if (index >= 3 && damaged_index_ != index && is_released(index) && random_.draw_chance(0.5)) {
+      sites_[index].is_destroyed = true;
+    }
     set_downtime(index, {});
   }
+}
+
+bool SiteSupervisor::is_released(size_t index) {
+  return !cluster_.is_running(index) && sites_[index].was_admitted &&
+         std::ranges::all_of(monitor_.get_newest_view().sites, [&](const auto& member) {
+           return monitor_.find_site_index(member.first).value_or(index) != index;
+         });
+}
+
+void SiteSupervisor::swap_disks(size_t first_index, size_t second_index) {
+  if (first_index == second_index || damaged_index_ || sites_[first_index].is_destroyed ||
+      sites_[second_index].is_destroyed) {
+    return;
+  }
+  for (const size_t index : {first_index, second_index}) {
+    cluster_.kill_site(index);
+    monitor_.handle_disk_replacement(index);
+  }
+  std::swap(cluster_.get_host(first_index).get_disk().records, cluster_.get_host(second_index).get_disk().records);
+  std::swap(sites_[first_index].old_disk, sites_[second_index].old_disk);
 }
 
 void SiteSupervisor::restore_old_disk(size_t index) {

@@ -27,7 +27,11 @@ class SiteSupervisor {
   /// Empties the site's disk or replaces its machine, as soon as that is covered.
   void lose_disk(size_t index);
 
-  /// Restarts every site now, and from now on as soon as it exits.
+  /// Ends both processes. Each site then restarts at the other's address.
+  void swap_disks(size_t first_index, size_t second_index);
+
+  /// Restarts the sites now, and from now on as soon as they exit. Some of those that the cluster has released stay
+  /// away.
   void restart_all_sites();
 
  private:
@@ -35,6 +39,7 @@ class SiteSupervisor {
     Duration downtime{};
     std::optional<TimePoint> exit_time;
     std::optional<SimulatedDisk> old_disk;
+    bool was_admitted = false;  ///< Of the last process.
     bool is_destroyed = false;
   };
 
@@ -42,6 +47,8 @@ class SiteSupervisor {
   void restart_if_due(size_t index);
   void update_damage();
   bool is_loss_covered();
+  /// Returns whether the site is down, and certainly no member of the newest view.
+  bool is_released(size_t index);
   void destroy_disk(size_t index);
 
   SimulatedCluster& cluster_;
