@@ -62,13 +62,20 @@ uint64_t sum_activity(SimulatedCluster& cluster) {
 
 }  // namespace
 
-void check_reclamation(SimulatedCluster& cluster) {
+bool wait_for_reclamation(SimulatedCluster& cluster) {
   for (Duration elapsed{}; elapsed < kReclamationTimeout; elapsed += kQuietPeriod) {
     const uint64_t activity = sum_activity(cluster);
     cluster.get_simulator().run_for(kQuietPeriod);
     if (sum_activity(cluster) == activity && find_leak(cluster).empty()) {
-      return;
+      return true;
     }
+  }
+  return false;
+}
+
+void check_reclamation(SimulatedCluster& cluster) {
+  if (wait_for_reclamation(cluster)) {
+    return;
   }
   if (const std::string leak = find_leak(cluster); !leak.empty()) {
     fail_check("no_leak", leak);

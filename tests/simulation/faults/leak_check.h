@@ -9,4 +9,7 @@ namespace neap::faults {
 /// saving batches and changing views.
 void check_reclamation(SimulatedCluster& cluster);
 
+/// As check_reclamation(), but returns false instead of failing.
+bool wait_for_reclamation(SimulatedCluster& cluster);
+
 }  // namespace neap::faults

@@ -175,6 +175,14 @@ class Scenario {
     if (!items_.get_final_error().empty()) {
       fail_progress(items_.get_final_error());
     }
+    if (wait_for_reclamation(cluster_)) {
+      return;
+    }
+    // A write of unknown outcome may take effect after the final delete. The history must then explain the item's
+    // value.
+    if (!list_items(cluster_.add_client()).empty()) {
+      finish_item_operations(1min);
+    }
     check_reclamation(cluster_);
   } catch (const ClientError& error) {
     fail_progress(error.what());

@@ -1,0 +1,56 @@
+# Fault simulation of whole clusters
+
+## Problem
+
+Each layer had its own random test, but nothing combined programs, clients and overlapping faults on whole sites. The
+dataflow test injected one fault at a time and waited for a stable cluster in between.
+
+## Decisions
+
+- **A process for each seed.** Assertions abort, and some injected defects loop for ever. A fork isolates both, and gives
+  the CPU time of each seed. The first version took 80 ms a seed; fault bursts and larger clusters raised that to about
+  95 ms. No optimization of the product was needed.
+- **Checks read replicas and simulated disks**, not the layers' own counters. `two_holders` compares the acknowledged
+  position with the copies that the newest view names, which also catches a proposed backup that is ignored.
+- **Task operations in the history.** A frame may run several times, and only the committed run may count. A wrapper around
+  the executor adds an output with the run's number, so the program's published output names the committed runs.
+- **Defect switches.** Options: a run-time flag (it would ship); a second build of every layer (doubles the build); text
+  patches applied by CMake (any nearby edit breaks them); a macro, with only its sources recompiled and linked ahead of the
+  archives. The last was chosen.
+- **Aiming at fault points.** A probability for each event would hit little but `batch_saved`. Each name is selected with
+  equal probability and gets a countdown. With one budget for all names, `revocation.relayed` got 7 faults in 20,000 seeds.
+  A budget for each name prefix, higher probabilities and more hot items in large clusters together gave 15 in 6,000.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Depth marks on a named item outlived their program if they were in flight, or at an owner that took no part. They grew with each durable program. | `no_leak`, 17 of the first 300 seeds | Drop the marks of ended programs on arrival, and tell the owners of named items of each end |
+| A copy that was granted after a cancellation stayed cached | `no_leak`, 15 of 3,000 seeds | Evict it if the shard has no attempt left |
+| A removal whose reply was lost was repeated, and failed with "no program has the id" | `progress`, 6 of 20,000 seeds | Answer from the tombstone |
+| A site that was stopped during its join reported a completed leave, and then became a voter. If it stayed away, the next cold start waited for it for ever. | `progress`, 2 of 18,000 seeds, once sites that had left were allowed to stay away | Complete the join, then leave |
+
+The first fix for the last bug made the leaver ignore all messages. The directed test still failed: the leader picks its
+learner from the draft of the admitting view, so the site had qualified as a voter before it was stopped.
+
+## Where the test was wrong
+
+- **An old disk of the sole voter** made two different views with one number in 3 of 20,000 seeds (one was traced). Nothing
+  can outvote a sole voter, and docs/membership.md excludes such a disk. Snapshots are now taken only with two voters.
+- **Two range writes of equal depth** were expected to fail in every run, but passed in 3 of 20,000 seeds. A deeper write
+  had replaced one before the two were merged, and the output was the same in either order, as promised. The oracle now
+  tries every order of equal depths, and demands a failure if their outputs differ.
+- **A write of unknown outcome** arrived after the final delete, and looked like a leaked item. It is now read into the
+  history and deleted again.
+
+## Weak spots that injected defects showed
+
+Recovery from one old disk was never caught by `linearizability` in 600 seeds: a lost write to a busy key is masked by the
+next write. After keys that are written once were added, 2 of 1,000 seeds caught it that way, and 15 failed otherwise.
+
+## The linearizability checker
+
+A comparison with exhaustive search on 30,000 small histories found two false alarms in its pruning. Both came from hiding
+an unread write just before another write: a later delete can make that write necessary again. The search also did not
+finish a history with 12 concurrent operations, because it alternated writes and deletes of unknown outcome without using
+them. It now applies one only together with the operation that needs it, and takes about 1 ms an operation there.
