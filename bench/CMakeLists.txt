@@ -15,11 +15,17 @@ add_executable(neap-bench ${driver_sources})
 target_include_directories(neap-bench PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(neap-bench PRIVATE BENCH_MODULE_PATH="${module_directory}/bench.so")
 # The sequential programs have the module's arithmetic and optimization level in every build type.
-set_source_files_properties(driver/sequential.cpp PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-sanitize=all")
+set_source_files_properties(driver/sequential.cpp peers/kernels.cpp
+                            PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-sanitize=all")
 target_link_libraries(neap-bench PRIVATE neap_cli neap_daemon Neap::sdk absl::strings CLI11::CLI11 neap_warnings)
 add_dependencies(neap-bench bench_module)
 add_dependencies(neap neap-bench)
 set_target_properties(neap-bench PROPERTIES INSTALL_RPATH $ORIGIN/../lib)
+
+# The task bodies that the drivers in peers/ load.
+add_library(peer_kernels MODULE peers/kernels.cpp driver/sequential.cpp driver/timing.cpp)
+target_include_directories(peer_kernels PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(peer_kernels PRIVATE neap_cli neap_warnings)
 
 install(TARGETS neap-bench)
 install(TARGETS bench_module LIBRARY DESTINATION ${module_directory})

@@ -16,6 +16,7 @@ namespace neap::bench {
 namespace {
 
 constexpr auto kStatusTimeout = std::chrono::seconds(3);
+constexpr size_t kMaxSeedCount = 4;
 constexpr size_t kMaxWaitReasonLength = 300;
 /// Without --run-timeout, a run is abandoned at this efficiency, plus --timeout.
 constexpr double kMinEfficiency = 0.1;
@@ -45,7 +46,13 @@ std::vector<double> average_costs(const std::vector<Host>& hosts, std::vector<do
 
 ConnectOptions get_connect_options(const Options& options, const RunDirectory& directory,
                                    const SiteLauncher& launcher) {
-  return {{launcher.get_join_address()},
+  std::vector<std::string> addresses = {launcher.get_join_address()};
+  for (const auto& [site, address] : launcher.get_addresses()) {
+    if (site != 0 && addresses.size() < kMaxSeedCount) {
+      addresses.push_back(address);
+    }
+  }
+  return {addresses,
           directory.get_key_file(),
           std::chrono::milliseconds(std::llround(options.timeout_s * 1e3))};
 }
@@ -63,7 +70,7 @@ class Benchmark {
 supervisor_(launcher_, options.is_plan_only && options.host_count == 1 ? 0 : schedule_.get_initial_site_count()),
         connection_(get_connect_options(options, directory_, launcher_)),
         client_(Client::connect(connection_)),
-        hosts_(options, connection_) {}
+        hosts_(options, connection_, [this] { supervisor_.check_sites(); }) {}
 
   std::optional<Json> run_phases() {
     try {

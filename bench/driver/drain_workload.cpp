@@ -39,6 +39,7 @@ class DrainWorkload final : public ProgramWorkload {
     held_run_.emplace(ProgramSpec{.held_state = spec_}, MeshSpec(), get_context().options.module_path);
     held_run_->submit_program(cluster.client);
     held_run_->wait_for_progress(cluster.client, get_time_s() + get_context().options.timeout_s);
+    sleep_interruptibly(4e-3 * *get_context().options.sample_ms);  // The counter files show the state too.
     std::vector<SiteStatus> sites = cluster.client.get_status().sites;
     std::vector<uint32_t> holders;
     for (const char* counter : {"private_item_count", "frame_count"}) {

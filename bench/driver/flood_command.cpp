@@ -59,9 +59,8 @@ std::string hash_forecast_output(const cli::Json& forecast) {
   return hash_text(listing);
 }
 
-std::string get_reference_key(const ForecastScenario& scenario) {
-  static const std::string module_digest = hash_file(get_installed_path("lib/neap/flood.so"));
-  return hash_text(module_digest + scenario.settings + scenario.rainfall);
+std::string get_reference_key(const ForecastScenario& scenario, const std::string& sample_digest) {
+  return hash_text(sample_digest + scenario.settings + scenario.rainfall);
 }
 
 }  // namespace neap::bench

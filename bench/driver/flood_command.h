@@ -25,7 +25,7 @@ cli::Json run_flood_sequentially(const std::filesystem::path& directory, const F
 /// Hashes the names and contents of the output files of `forecast`, an element of FloodResult::forecasts.
 std::string hash_forecast_output(const cli::Json& forecast);
 
-/// Identifies the expected output of `scenario`. It covers the flood module, since a changed model changes the output.
-std::string get_reference_key(const ForecastScenario& scenario);
+/// Identifies the expected output of `scenario`. `sample_digest`, the output of the sample forecast, identifies the model.
+std::string get_reference_key(const ForecastScenario& scenario, const std::string& sample_digest);
 
 }  // namespace neap::bench

@@ -24,9 +24,10 @@ std::string get_contribution_name(uint32_t gather_index, uint32_t host) {
 
 }  // namespace
 
-HostGroup::HostGroup(const Options& options, const ConnectOptions& connection)
+HostGroup::HostGroup(const Options& options, const ConnectOptions& connection, std::function<void()> check_sites)
     : options_(options),
       client_(Client::connect({connection.addresses, connection.key_file, kRequestTimeout})),
+      check_sites_(std::move(check_sites)),
       last_heartbeat_s_(get_time_s()) {
   if (is_leader() && options.host_count > 1) {
     publisher_ = std::jthread([this](const std::stop_token& stop_token) { publish_control(stop_token); });
@@ -87,6 +88,7 @@ std::vector<std::string> HostGroup::gather_bytes(const std::string& bytes, doubl
 }
 
 double HostGroup::synchronize_start() {
+  check_sites_ = [] {};
   if (options_.host_count == 1) {
     return get_time_s();
   }
@@ -167,6 +169,7 @@ HostGroup::Control HostGroup::read_control() {
 
 void HostGroup::put_item(const std::string& name, const std::string& value, double timeout_s) {
   for (const double deadline_s = get_time_s() + timeout_s;; sleep_interruptibly(kRetryIntervalS)) {
+    check_sites_();
     try {
       return client_.put_item(name, value);
     } catch (const ClientError& error) {
@@ -179,6 +182,7 @@ void HostGroup::put_item(const std::string& name, const std::string& value, doub
 
 std::optional<std::string> HostGroup::wait_for_item(const std::string& name, double deadline_s) {
   for (;; sleep_interruptibly(kRetryIntervalS)) {
+    check_sites_();
     try {
       return client_.get_item(name);
     } catch (const ClientError&) {

@@ -22,7 +22,8 @@ namespace neap::bench {
 
 class HostGroup {
  public:
-  HostGroup(const Options& options, const ConnectOptions& connection);
+  /// Until the timed run, every wait calls `check_sites`, which throws if a local site has failed.
+  HostGroup(const Options& options, const ConnectOptions& connection, std::function<void()> check_sites);
 
   bool is_leader() const { return options_.host_index == 0; }
 
@@ -74,6 +75,7 @@ class HostGroup {
 
   const Options& options_;
   Client client_;
+  std::function<void()> check_sites_;
   uint32_t gather_count_ = 0;
   bool is_run_timed_ = false;
   double clock_offset_s_ = INFINITY;

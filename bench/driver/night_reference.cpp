@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "driver/flood_command.h"
 #include "driver/timing.h"
@@ -15,11 +16,12 @@ class ReferenceCache {
  public:
   explicit ReferenceCache(const std::filesystem::path& path) {
     std::ifstream input(path);
-    for (ForecastReference entry; input >> entry.key >> entry.output_digest >> entry.cell_update_count >> entry.work_amount;) {
+    for (std::string line; std::getline(input, line);) {
+      ForecastReference entry;
+      if (!(std::istringstream(line) >> entry.key >> entry.output_digest >> entry.cell_update_count >> entry.work_amount)) {
+        throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", path.string()));
+      }
       references_[entry.key] = entry;
-    }
-    if (input.is_open() && !input.eof()) {
-      throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", path.string()));
     }
     file_.open(path, std::ios::app);
     if (!path.empty() && !file_) {
@@ -61,13 +63,13 @@ std::vector<uint32_t> select_local_share(const Options& options, const std::vect
 }  // namespace
 
 std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
-                                                 const std::vector<ForecastScenario>& scenarios, double sample_cost_s,
+                                                 const std::vector<ForecastScenario>& scenarios, const ForecastSample& sample,
                                                  double timeout_s) {
   const Options& options = context.options;
   ReferenceCache cache(hosts.is_leader() ? options.cache_file : "");
   std::vector<uint32_t> missing_indexes;
   for (uint32_t index = 0; index < scenarios.size(); ++index) {
-    if (!cache.get_references().contains(get_reference_key(scenarios[index]))) {
+    if (!cache.get_references().contains(get_reference_key(scenarios[index], sample.output_digest))) {
       missing_indexes.push_back(index);
     }
   }
@@ -81,8 +83,8 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
     const ForecastScenario& scenario = scenarios[local_indexes[job]];
     const std::filesystem::path directory = context.directory.get_data_path() / scenario.name;
     const Json forecast = run_flood_sequentially(directory, scenario, std::min(options.core_count, kNightMemberCount));
-    local_references[job] = {get_reference_key(scenario), hash_forecast_output(forecast), forecast.at("cell_update_count"),
-                             forecast.at("cpu_s").get<double>() / sample_cost_s};
+    local_references[job] = {get_reference_key(scenario, sample.output_digest), hash_forecast_output(forecast), forecast.at("cell_update_count"),
+                             forecast.at("cpu_s").get<double>() / sample.update_cost_s};
     cache.add_reference(local_references[job]);
     std::filesystem::remove_all(directory);
   });
@@ -93,9 +95,9 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
   }
   std::vector<ForecastReference> references;
   for (size_t index = 0; hosts.is_leader() && index < scenarios.size(); ++index) {
-    const auto entry = cache.get_references().find(get_reference_key(scenarios[index]));
+    const auto entry = cache.get_references().find(get_reference_key(scenarios[index], sample.output_digest));
     if (entry == cache.get_references().end()) {
-      throw std::runtime_error("the hosts have different flood modules or options");
+      throw std::runtime_error("the hosts have different flood models or options");
     }
     references.push_back(entry->second);
   }

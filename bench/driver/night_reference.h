@@ -14,11 +14,16 @@ struct ForecastReference {
   double work_amount = 0;
 };
 
+/// This host's run of the sample forecast.
+struct ForecastSample {
+  double update_cost_s = 0;
+  std::string output_digest;
+};
+
 /// On host 0, returns the reference of each of `scenarios`, which are sorted by decreasing size. Those that host 0's
-/// --cache-file lacks are divided among all hosts, and then added to it. `sample_cost_s` is this host's CPU time for a
-/// cell update of the sample forecast.
+/// --cache-file lacks are divided among all hosts, and then added to it.
 std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
-                                                 const std::vector<ForecastScenario>& scenarios, double sample_cost_s,
+                                                 const std::vector<ForecastScenario>& scenarios, const ForecastSample& sample,
                                                  double timeout_s);
 
 }  // namespace neap::bench

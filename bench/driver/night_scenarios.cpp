@@ -11,15 +11,19 @@ namespace {
 
 constexpr int kForecastCount = 60;
 constexpr int kCellSizeM = 5;
+constexpr int kMaxStepsPerRound = 64;
 constexpr int kRainIntervalCount = 6;
 /// The bed, and four planes for each member.
 constexpr double kStateBytesPerCell = 4 + 16 * kNightMemberCount;
 
 // Measured with `neap-flood run --sequential` on these scenarios. Dry cells are not updated.
 constexpr double kUpdatesPerCpuS = 300e6;
-constexpr double kUpdatesPerCellAndSimulatedS = 0.6;
-/// Of the cells of the tiles that run in a round.
-constexpr double kWetFraction = 0.6;
+// Updates for each cell grow faster than the simulated time, because deeper water needs shorter steps.
+constexpr double kReferenceSimulatedS = 1800;
+constexpr double kReferenceUpdatesPerCell = 1000;
+constexpr double kUpdateGrowthExponent = 1.41;
+/// The mean task's share of the updates of a whole tile.
+constexpr double kWetFraction = 0.45;
 constexpr double kMinUpdatesPerCell = 2000;
 
 ForecastScenario generate_forecast(std::string name, const NightSize& size, uint32_t member_count,
@@ -48,9 +52,15 @@ double NightSize::get_state_bytes() const { return cell_count * kStateBytesPerCe
 NightSize size_night(double work_s, double task_ms, double state_bytes) {
   NightSize size{.cell_count = std::ceil(state_bytes / kStateBytesPerCell)};
   const double updates_per_cell = work_s * kUpdatesPerCpuS / kNightMemberCount / size.cell_count;
-  size.simulated_s = std::clamp(updates_per_cell / kUpdatesPerCellAndSimulatedS, 60.0, 1e6);
-  size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp(1.6 * task_ms, 8.0, 64.0)));
+  const double time_ratio = std::pow(updates_per_cell / kReferenceUpdatesPerCell, 1 / kUpdateGrowthExponent);
+  size.simulated_s = std::clamp(kReferenceSimulatedS * time_ratio, 60.0, 1e6);
+  size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp<double>(1.6 * task_ms, 8, kMaxStepsPerRound)));
   size.tile_size = std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
+  // The catchments of a small night are smaller than a tile, so only longer rounds bring its tasks nearer to `task_ms`.
+  for (double cell_count = 2 * size.cell_count / kForecastCount;
+       cell_count < size.tile_size * size.tile_size && size.steps_per_round < kMaxStepsPerRound; cell_count *= 2) {
+    size.steps_per_round *= 2;
+  }
   return size;
 }
 

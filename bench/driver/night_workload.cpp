@@ -24,9 +24,12 @@ class NightWorkload final : public Workload {
       const Json sample = run_flood_sequentially(context_.directory.get_data_path() / fmt::format("sample-{}", copy),
                                                  generate_sample_forecast(), 1);
       mean_cost_s += sample.at("cpu_s").get<double>() / sample.at("cell_update_count").get<double>() / core_count;
+      if (copy == 0) {
+        sample_.output_digest = hash_forecast_output(sample);
+      }
     });
-    sample_cost_s_ = mean_cost_s;
-    return {sample_cost_s_};
+    sample_.update_cost_s = mean_cost_s;
+    return {sample_.update_cost_s};
   }
 
   std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) override {
@@ -37,7 +40,7 @@ class NightWorkload final : public Workload {
     const double default_bytes = std::min({kFullStateBytes, site_bytes * options.site_count, get_max_state_bytes(work_s)});
     size_ = size_night(work_s, options.task_ms, options.data_mib ? *options.data_mib * kMebibyte : std::max(default_bytes, kMebibyte));
     scenarios_ = generate_night(size_, options.seed);
-    references_ = obtain_references(context_, hosts, scenarios_, sample_cost_s_, options.timeout_s + work_s);
+    references_ = obtain_references(context_, hosts, scenarios_, sample_, options.timeout_s + work_s);
     double work_amount = 0;
     for (const ForecastReference& reference : references_) {
       work_amount += reference.work_amount;
@@ -87,7 +90,7 @@ class NightWorkload final : public Workload {
 
  private:
   WorkloadContext context_;
-  double sample_cost_s_ = 0;
+  ForecastSample sample_;
   NightSize size_;
   std::vector<ForecastScenario> scenarios_;
   std::vector<ForecastReference> references_;

@@ -23,6 +23,7 @@ struct Options {
   uint32_t round_task_count = 32;
   bool is_all_at_once = false;
   std::optional<double> crash_interval_s;
+  uint32_t max_crash_count = 1000;
 
   double link_mbit = 0;
   double link_rtt_ms = 0;

@@ -108,10 +108,11 @@ std::vector<Event> Schedule::generate_events(double time_scale, const std::vecto
     add_transitions(Action::kJoin, *profile_.storm, joiners, generator, events);
   }
   if (profile_.drain) {
-    // Site 0 stays, since its address is the one that all hosts know.
+    // Site 0 leaves only if it is preferred, since a storm joins through it.
     std::vector<uint32_t> leavers(options_.site_count - 1);
     std::iota(leavers.begin(), leavers.end(), 1);
     std::ranges::shuffle(leavers, generator);
+    leavers.push_back(0);
     std::stable_partition(leavers.begin(), leavers.end(),
                           [&](uint32_t site) { return std::ranges::count(preferred_leavers, site) > 0; });
     leavers.resize(leaver_count_);
@@ -130,7 +131,6 @@ std::vector<Event> Schedule::generate_events(double time_scale, const std::vecto
 
 void Schedule::add_crashes(double time_scale, const std::vector<uint32_t>& voters, std::mt19937_64& generator,
                            std::vector<Event>& events) const {
-  const double duration_s = profile_.duration_s * time_scale;
   const double interval_s = options_.crash_interval_s.value_or(profile_.crash_interval_s * std::min(time_scale, 1.0));
   std::vector<Window> lifetimes(options_.site_count, {-kMinRecoveryS, INFINITY});
   for (const Event& event : events) {
@@ -140,8 +140,9 @@ void Schedule::add_crashes(double time_scale, const std::vector<uint32_t>& voter
   std::vector<uint32_t> victims(profile_.storm ? 0 : 1, 0);
   std::ranges::copy_if(voters, std::back_inserter(victims),
                        [&](uint32_t site) { return site != 0 && victims.size() < 3; });
-  size_t crash_count = 0;
-  for (double time_s = interval_s; time_s <= duration_s - interval_s / 2; ++crash_count) {
+  // Crashes go on for as long as the run lasts.
+  double time_s = interval_s;
+  for (size_t crash_count = 0; crash_count < options_.max_crash_count; ++crash_count) {
     const bool is_kill = options_.variant == "kill" || (options_.variant != "freeze" && crash_count % 2 == 0);
     const double return_s = time_s + (is_kill ? kRestartDelayS : kFreezeDurationS);
     std::vector<uint32_t> candidates;

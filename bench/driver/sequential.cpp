@@ -7,9 +7,6 @@
 #include "driver/timing.h"
 #include "model/padding.h"
 
-// Gives a kernel the instruction sets of a module.
-#define NEAP_KERNEL_VARIANTS __attribute__((target_clones("avx512f", "avx2", "default")))
-
 namespace neap::bench {
 namespace {
 
@@ -116,9 +113,7 @@ uint64_t compute_stencil_answer(const StencilSpec& spec, uint64_t seed) {
 }
 
 NEAP_KERNEL_VARIANTS void add_delta(const HotArray& source, uint64_t addend, HotArray& target) {
-  for (size_t index = 0; index < kHotArrayLength; ++index) {
-    target[index] += compute_delta_word(source.data(), index, addend);
-  }
+  apply_update(source, addend, target);
 }
 
 /// Additions with the same source and target are combined.
@@ -158,7 +153,7 @@ uint64_t compute_hot_items_answer(const HotItemsSpec& spec) {
   uint64_t digest = 0;
   for (uint64_t round = 0;; ++round) {
     for (const HotArray& array : arrays) {
-      digest = mix_words(digest, hash_words(std::as_bytes(std::span(array))));
+      digest = absorb_array(digest, array);
     }
     if (round == spec.round_count) {
       return digest;

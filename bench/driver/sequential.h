@@ -6,6 +6,9 @@
 
 #include "model/program_spec.h"
 
+// Gives a kernel the instruction sets of a module.
+#define NEAP_KERNEL_VARIANTS __attribute__((target_clones("avx512f", "avx2", "default")))
+
 namespace neap::bench {
 
 /// Indexes of the vectors of work amounts and of costs.

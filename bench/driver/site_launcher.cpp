@@ -50,7 +50,10 @@ RunDirectory::~RunDirectory() {
 SiteLauncher::SiteLauncher(const Options& options, const RunDirectory& directory)
     : options_(options), directory_(directory), join_address_(options.join_address) {
   const HostPort first_site = parse_address(join_address_.empty() ? "127.0.0.1:0" : join_address_);
-  const std::string host = options.listen_host.empty() ? find_local_host(first_site) : options.listen_host;
+  std::string host = options.listen_host;
+  if (host.empty()) {
+    host = options.host_index == 0 ? first_site.host : find_local_host(first_site);
+  }
   const uint32_t base_port = options.base_port != 0 ? options.base_port : first_site.port;
   if (base_port + options.site_count > UINT16_MAX) {
     throw std::runtime_error(fmt::format("{} ports from {} exceed 65535", options.site_count, base_port));

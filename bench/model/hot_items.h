@@ -40,6 +40,16 @@ inline uint64_t compute_delta_word(const uint64_t* source, size_t index, uint64_
   return (source[index] ^ source[index] >> 29) + index + addend;
 }
 
+[[gnu::always_inline]] inline void apply_update(const HotArray& source, uint64_t addend, HotArray& target) {
+  for (size_t index = 0; index < kHotArrayLength; ++index) {
+    target[index] += compute_delta_word(source.data(), index, addend);
+  }
+}
+
+inline uint64_t absorb_array(uint64_t digest, std::span<const uint64_t> array) {
+  return mix_words(digest, hash_words(std::as_bytes(array)));
+}
+
 /// Fills `range` with the bytes that an update writes from `byte_offset`.
 inline void compute_range(const uint64_t* source, size_t byte_offset, uint64_t addend, std::span<uint8_t> range) {
   for (uint8_t& byte : range) {

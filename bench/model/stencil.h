@@ -20,6 +20,12 @@ enum Side : uint8_t { kNorth, kSouth, kWest, kEast, kSideCount };
 
 using Edge = std::array<float, kRowLength>;
 
+/// What a tile sends to a neighbour after each step.
+struct Halo {
+  uint64_t checksum;
+  Edge values;
+};
+
 struct StencilSpec {
   uint32_t block_row_count = 1;
   uint32_t block_column_count = 1;

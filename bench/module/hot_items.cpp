@@ -80,7 +80,7 @@ void spawn_updates(Context& context, Answer count, const Round& round, uint32_t 
 
 uint64_t hash_arrays(const std::vector<Read<uint64_t>>& arrays, uint64_t digest) {
   for (const std::span<const uint64_t> array : arrays) {
-    digest = mix_words(digest, hash_words(std::as_bytes(array)));
+    digest = absorb_array(digest, array);
   }
   return digest;
 }

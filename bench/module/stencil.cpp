@@ -11,11 +11,6 @@ struct Grid {
   Collection<float> tiles;
 };
 
-struct Halo {
-  uint64_t checksum;
-  Edge values;
-};
-
 /// The token from a tile's previous step.
 struct TileState {
   Answer answer;

@@ -1,0 +1,69 @@
+"""What the peers' drivers share: calibration, verification and the timing of a kill."""
+
+import time
+from abc import abstractmethod
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import numpy as np
+
+from measurements import System, Timing
+from task_bodies import TILE_COUNT, UPDATES_PER_ROUND, WORKER_COUNT, Array, Tile, call_kernel, sum_tile_hashes
+
+RESTART_DELAY_S = 3
+
+
+def check_answer(answer: int, expected_answer: int) -> None:
+    if answer != expected_answer:
+        raise RuntimeError(f"the answer is {answer}, expected {expected_answer}")
+
+
+class Peer(System):
+    @abstractmethod
+    def advance_tiles(
+        self, padding_steps: int, step_count: int, on_start: Callable[[], None]
+    ) -> tuple[float, list[Tile]]:
+        """Returns the wall time and the final tiles. Creating and collecting the tiles is not timed."""
+
+    @abstractmethod
+    def advance_rounds(self, round_count: int) -> int:
+        """Returns the digest of all rounds."""
+
+    def kill_worker(self) -> None:
+        raise NotImplementedError
+
+    def restart_worker(self) -> None:
+        raise NotImplementedError
+
+    def measure_costs_s(self) -> Array:
+        """Returns the CPU seconds of a padding step and of a tile sweep."""
+        costs_s = np.zeros(4)
+        call_kernel("measure_costs", WORKER_COUNT, costs_s)
+        return costs_s[[0, 2]]
+
+    def interrupt_worker(self, kill_after_s: float | None) -> None:
+        if kill_after_s is not None:
+            time.sleep(kill_after_s)
+            self.kill_worker()
+            time.sleep(RESTART_DELAY_S)
+            self.restart_worker()
+
+    def run_stencil(self, task_ms: float, step_count: int, kill_after_s: float | None = None) -> Timing:
+        initial_costs_s = self.measure_costs_s()
+        padding_steps = int(max(0, task_ms / 1e3 - initial_costs_s[1]) / initial_costs_s[0])
+        faults: list[Future[None]] = []
+        with ThreadPoolExecutor() as executor:
+            wall_s, tiles = self.advance_tiles(
+                padding_steps, step_count, lambda: faults.append(executor.submit(self.interrupt_worker, kill_after_s))
+            )
+        faults[0].result()
+        check_answer(sum_tile_hashes(tiles), call_kernel("get_stencil_answer", step_count, padding_steps))
+        step_s, sweep_s = (initial_costs_s + self.measure_costs_s()) / 2
+        return Timing(wall_s, TILE_COUNT * step_count * (padding_steps * step_s + sweep_s))
+
+    def run_hot_rounds(self, round_count: int) -> Timing:
+        start_s = time.perf_counter()
+        digest = self.advance_rounds(round_count)
+        wall_s = time.perf_counter() - start_s
+        check_answer(digest, call_kernel("get_hot_items_answer", round_count, UPDATES_PER_ROUND))
+        return Timing(wall_s)

@@ -1,0 +1,215 @@
+"""`neap bench` verifies its answers, measures by its definitions, and leaves nothing behind."""
+
+import csv
+import json
+import os
+import secrets
+import signal
+import socket
+import sys
+from pathlib import Path
+from xml.etree import ElementTree
+
+import pytest
+
+from commands import NEAP, SOURCE_DIRECTORY, finish_command, get_module_path, run_command, start_command, wait_until
+
+ENDLESS_RUN = ("stencil", "--sites=3", "--task-ms=100", "--duration=500")
+
+
+def run_bench(*arguments, expected_exit_code=0):
+    result = run_command(NEAP, "bench", *arguments, "--json", expected_exit_code=expected_exit_code)
+    report = json.loads(result.stdout)
+    assert report["correct"] == (expected_exit_code == 0)
+    return report
+
+
+def find_site_pids(directory):
+    """Returns the site processes whose data is below `directory`."""
+    pids = []
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if f"--data-dir={directory}/".encode() in (path / "cmdline").read_bytes():
+                pids.append(int(path.name))
+        except (FileNotFoundError, ProcessLookupError):
+            pass
+    return pids
+
+
+def wait_until_tasks_run(directory):
+    def has_committed(path):
+        return any(int(row["committed_frame_count"] or 0) for row in csv.DictReader(path.read_text().splitlines()))
+
+    wait_until(lambda: any(map(has_committed, directory.glob("*.csv"))), "a site commits a task")
+
+
+def read_plot_text(plot, reports, directory):
+    paths = [directory / f"run-{index}.json" for index in range(len(reports))]
+    for path, report in zip(paths, reports):
+        path.write_text(json.dumps(report))
+    run_command(sys.executable, SOURCE_DIRECTORY / "bench/plot.py", plot, *paths, "--output", directory / "plot.svg")
+    return " ".join(ElementTree.parse(directory / "plot.svg").getroot().itertext())
+
+
+@pytest.fixture
+def start_hosts(tmp_path):
+    """Returns a function that starts `neap bench` as the given hosts out of three, on a loopback address of its own."""
+    (tmp_path / "key").write_text(secrets.token_hex(32))
+    (tmp_path / "key").chmod(0o600)
+    host = socket.inet_ntoa((0x7F400000 + os.getpid()).to_bytes(4, "big"))
+    options = ("--host-count=3", f"--join={host}:9100", f"--host={host}", "--key-file", tmp_path / "key", "--dir", tmp_path, "--json")
+    processes = []
+
+    def start(*arguments, indexes=(0, 1, 2)):
+        processes.extend(start_command(NEAP, "bench", *arguments, *options, "--host-index", index) for index in indexes)
+        return processes
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+    wait_until(lambda: not find_site_pids(tmp_path), "no site is left")
+
+
+@pytest.mark.parametrize("task_count", [1, 2, 3, 20_000])
+def test_fork_join_runs_the_requested_tasks(task_count):
+    report = run_bench("fork-join", "--sites=3", "--task-ms=0", "--tasks", task_count)
+    assert report["task_count"] == task_count + 2  # The root and the output.
+    assert report["tasks_per_s"] == pytest.approx(report["task_count"] / report["makespan_s"])
+
+
+@pytest.mark.parametrize("core_count, expected_core_count", [(1, 1), (64, 6)])
+def test_efficiency_counts_a_host_for_at_most_its_cores(core_count, expected_core_count):
+    report = run_bench("stencil", "--sites=6", "--task-ms=1", "--tasks=960", "--cores", core_count)
+    assert (report["sizes"]["tile_count"], report["sizes"]["step_count"]) == (96, 10)
+    assert report["online_core_s"] == pytest.approx(expected_core_count * report["makespan_s"])
+    assert report["efficiency"] == pytest.approx(report["sequential_cpu_s"] / report["online_core_s"])
+    # The padding is calibrated with the costs from before the run, and the report averages in those from after it.
+    assert report["sequential_cpu_s"] == pytest.approx(0.96 * (1 + report["sequential_drift"] / 2), rel=0.01)
+    assert set(report["timeline"]["online_sites"]) == {6}
+    assert report["daemon_cpu_s"] > 0 and report["per_site"]["peak_resident_mib"]["min"] > 1
+
+
+def test_wrong_answer_is_not_correct():
+    module = get_module_path("wrong_bench_answer")
+    assert run_bench("stencil", "--sites=2", "--tasks=32", "--module", module, expected_exit_code=1)["errors"] == []
+
+
+def test_hot_items_variants(tmp_path):
+    variants = ("accumulate", "write-range", "update", "write")
+    reports = [
+        run_bench("hot-items", "--sites=3", "--task-ms=0.5", "--tasks=480", "--variant", name) for name in variants
+    ]
+    text = read_plot_text("throughput", reports, tmp_path)
+    for variant, report in zip(variants, reports):
+        assert report["updates_per_s"] == pytest.approx(480 / report["makespan_s"])
+        assert f"{variant}, 0.5 ms, one host" in text
+
+
+def test_drain_makes_the_holder_of_the_items_leave():
+    report = run_bench("drain", "--sites=7", "--tasks=500", "--data-mib=40", "--all-at-once", "--time-scale=0.001")
+    assert report["leaver_count"] == 3
+    assert report["leave_p95_s"] == max(leave["duration_s"] for leave in report["leaves"])
+    assert max(leave["held_bytes"] for leave in report["leaves"]) >= 40 << 20
+
+
+@pytest.mark.parametrize("action", ["kill", "freeze"])
+def test_crash_hits_the_submitter(action):
+    report = run_bench("crash", "--sites=4", "--tasks=600", "--max-crashes=1", "--variant", action)
+    assert [(fault["site"], fault["action"]) for fault in report["faults"]] == [(0, action)]
+    assert report["stall_max_s"] == report[f"{action}_stall_max_s"] > 0
+    assert min(report["timeline"]["online_sites"]) == (3 if action == "kill" else 4)
+
+
+def test_sealed_input():
+    report = run_bench("sealed-input", "--sites=3", "--tasks=100", "--data-mib=2", "--link-mbit=1000")
+    assert report["one_transfer_s"] == pytest.approx((2 << 20) * 8 / 1e9)
+
+
+def test_item_latency_includes_the_round_trip():
+    report = run_bench("items", "--sites=3", "--tasks=48", "--data-mib=1", "--link-rtt-ms=4")
+    assert min(report["get_latency_ms"]["min"], report["put_latency_ms"]["min"]) >= 4
+    assert [item["byte_count"] for item in report["large_items"]] == [1 << 14, 1 << 17, 1 << 20]
+
+
+def test_idle_sites_run_no_tasks():
+    report = run_bench("idle", "--sites=3", "--duration=2")
+    assert report["task_count"] == 0 and report["sent_bytes"] > 0
+
+
+def test_night_compares_every_output_with_the_cached_reference(tmp_path):
+    cache_file = tmp_path / "cache"
+    arguments = ("night", "--sites=6", "--tasks=100", "--max-crashes=1", "--cache-file", cache_file)
+    run_command(NEAP, "bench", *arguments, "--plan-only")
+    entries = [line.split() for line in cache_file.read_text().splitlines()]
+    assert len(entries) == 60
+    cache_file.write_text(cache_file.read_text().replace(entries[-1][1], "0" * 64))
+    report = run_bench(*arguments, expected_exit_code=1)
+    assert (report["wrong_forecast_count"], report["errors"]) == (1, [])
+    assert report["sizes"]["useful_cell_update_count"] == sum(int(entry[2]) for entry in entries)
+
+
+@pytest.mark.parametrize("arguments", [("join-storm", "--tasks=600", "--data-mib=4"), ("night", "--tasks=100")])
+def test_hosts_merge_their_measurements(start_hosts, tmp_path, arguments):
+    outputs = [finish_command(host).stdout for host in start_hosts(*arguments, "--sites=7", "--max-crashes=1")]
+    assert outputs[1:] == [b"", b""]
+    report = json.loads(outputs[0])
+    assert report["correct"] and report["newcomer_count"] == 4 and report["first_commit_p95_s"] > 0
+    assert sorted(path.name for path in tmp_path.glob("host-1/*.log")) == ["site-1.log", "site-4.log"]
+    assert "7 sites" in read_plot_text("timeline", [report], tmp_path)
+
+
+def test_hosts_exit_if_one_never_starts(start_hosts):
+    hosts = start_hosts("stencil", "--sites=6", "--timeout=10", indexes=(0, 1))
+    assert "no answer" in finish_command(hosts[0], expected_exit_code=1).stderr
+    finish_command(hosts[1], expected_exit_code=1)
+
+
+def test_hosts_exit_if_host_0_is_killed(start_hosts, tmp_path):
+    hosts = start_hosts(*ENDLESS_RUN, "--timeout=20")
+    wait_until_tasks_run(tmp_path / "host-1")
+    hosts[0].kill()
+    for host in hosts[1:]:
+        assert "no heartbeat from host 0" in finish_command(host, expected_exit_code=1).stderr
+
+
+def test_interrupt_removes_sites_and_data(tmp_path):
+    process = start_command(NEAP, "bench", *ENDLESS_RUN, "--dir", tmp_path)
+    wait_until_tasks_run(tmp_path)
+    assert len(find_site_pids(tmp_path)) >= 3
+    process.send_signal(signal.SIGINT)
+    finish_command(process, expected_exit_code=130)
+    assert not find_site_pids(tmp_path) and not (tmp_path / "data").exists()
+
+
+def test_run_that_times_out_still_reports_its_measurements():
+    report = run_bench(*ENDLESS_RUN, "--run-timeout=1", expected_exit_code=1)
+    assert "timed out" in report["errors"][0]
+    assert report["efficiency"] is None and report["daemon_cpu_s"] > 0
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "unknown --sites=3",
+        "stencil",
+        "crash --sites=2",
+        "stencil --sites=3 --task-ms=nan",
+        "stencil --sites=3 --variant=update",
+        "stencil --sites=3 --host-index=1",
+        "stencil --sites=3 --host-count=2",
+        "hot-items --sites=3 --variant=write-range --round-tasks=20000",
+    ],
+)
+def test_bad_usage_is_refused(arguments):
+    assert "see --help" in run_bench(*arguments.split(), expected_exit_code=2)["error"]
+
+
+def test_existing_files_are_kept(tmp_path):
+    (tmp_path / "data").write_text("kept")
+    assert "is not empty" in run_bench("stencil", "--sites=3", "--dir", tmp_path, expected_exit_code=1)["error"]
+    assert (
+        "not a cache"
+        in run_bench("night", "--sites=6", "--cache-file", tmp_path / "data", expected_exit_code=1)["error"]
+    )
+    assert (tmp_path / "data").read_text() == "kept"
