@@ -52,9 +52,7 @@ ConnectOptions get_connect_options(const Options& options, const RunDirectory& d
       addresses.push_back(address);
     }
   }
-  return {addresses,
-          directory.get_key_file(),
-          std::chrono::milliseconds(std::llround(options.timeout_s * 1e3))};
+  return {addresses, directory.get_key_file(), std::chrono::milliseconds(std::llround(options.timeout_s * 1e3))};
 }
 
 class Benchmark {
@@ -67,7 +65,8 @@ class Benchmark {
         workload_(create_workload({options, schedule_, directory_})),
         initial_costs_s_(workload_->measure_costs()),
         // Several hosts need the cluster even to plan, since they communicate through it.
-supervisor_(launcher_, options.is_plan_only && options.host_count == 1 ? 0 : schedule_.get_initial_site_count()),
+        supervisor_(launcher_,
+                    options.is_plan_only && options.host_count == 1 ? 0 : schedule_.get_initial_site_count()),
         connection_(get_connect_options(options, directory_, launcher_)),
         client_(Client::connect(connection_)),
         hosts_(options, connection_, [this] { supervisor_.check_sites(); }) {}

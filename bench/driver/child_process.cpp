@@ -35,7 +35,8 @@ double to_seconds(const timeval& time) { return time.tv_sec + time.tv_usec / 1e6
 
 }  // namespace
 
-ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path, std::filesystem::path log_path)
+ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path,
+                           std::filesystem::path log_path)
     : log_path_(std::move(log_path)) {
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });

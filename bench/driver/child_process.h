@@ -17,8 +17,10 @@ class ChildProcess {
     double cpu_s = 0;
   };
 
-  /// Starts `arguments` in a process group of its own, appending its stdout to `output_path` and its stderr to `log_path`.
-  ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path, std::filesystem::path log_path);
+  /// Starts `arguments` in a process group of its own, appending its stdout to `output_path` and its stderr to
+  /// `log_path`.
+  ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path,
+               std::filesystem::path log_path);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();

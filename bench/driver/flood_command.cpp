@@ -26,11 +26,12 @@ std::string hash_file(const std::filesystem::path& path) {
 FloodResult run_flood(const std::filesystem::path& directory, std::span<const ForecastScenario> scenarios,
                       std::vector<std::string> arguments, double deadline_s) {
   std::filesystem::create_directories(directory);
-  arguments.insert(arguments.begin(), {get_installed_path("bin/neap-flood"), "run", "--json", "--output-dir", directory / "output"});
+  arguments.insert(arguments.begin(),
+                   {get_installed_path("bin/neap-flood"), "run", "--json", "--output-dir", directory / "output"});
   for (const ForecastScenario& scenario : scenarios) {
     std::ofstream(directory / (scenario.name + ".csv")) << scenario.rainfall;
-    std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml")))
-        << fmt::format("rainfall = \"{}.csv\"\ntile_size = {}\n{}", scenario.name, scenario.tile_size, scenario.settings);
+    std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml"))) << fmt::format(
+        "rainfall = \"{}.csv\"\ntile_size = {}\n{}", scenario.name, scenario.tile_size, scenario.settings);
   }
   const std::filesystem::path report_path = directory / "report.json";
   std::filesystem::remove(report_path);
@@ -46,8 +47,10 @@ FloodResult run_flood(const std::filesystem::path& directory, std::span<const Fo
   return {cli::Json::parse(cli::read_file(report_path)).at("forecasts"), process.poll_exit()->cpu_s};
 }
 
-cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario, uint32_t job_count) {
-  return run_flood(directory, {&scenario, 1}, {"--sequential", fmt::format("--jobs={}", job_count)}, INFINITY).forecasts.at(0);
+cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario,
+                                 uint32_t job_count) {
+  return run_flood(directory, {&scenario, 1}, {"--sequential", fmt::format("--jobs={}", job_count)}, INFINITY)
+      .forecasts.at(0);
 }
 
 std::string hash_forecast_output(const cli::Json& forecast) {

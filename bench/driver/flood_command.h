@@ -20,12 +20,14 @@ FloodResult run_flood(const std::filesystem::path& directory, std::span<const Fo
                       std::vector<std::string> arguments, double deadline_s);
 
 /// Runs `scenario` with the sequential program, `job_count` members at once, and returns its report.
-cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario, uint32_t job_count);
+cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario,
+                                 uint32_t job_count);
 
 /// Hashes the names and contents of the output files of `forecast`, an element of FloodResult::forecasts.
 std::string hash_forecast_output(const cli::Json& forecast);
 
-/// Identifies the expected output of `scenario`. `sample_digest`, the output of the sample forecast, identifies the model.
+/// Identifies the expected output of `scenario`. `sample_digest`, the output of the sample forecast, identifies the
+/// model.
 std::string get_reference_key(const ForecastScenario& scenario, const std::string& sample_digest);
 
 }  // namespace neap::bench

@@ -67,7 +67,8 @@ void add_options(CLI::App& app, Options& options) {
   add_number(app, "--time-scale", options.time_scale, 1e-3, 100, "Multiplies the times of the churn schedule");
   app.add_flag("--all-at-once", options.is_all_at_once, "The sites of a storm or a drain move at the same moment");
   add_number(app, "--crash-interval", options.crash_interval_s, 0, 1e5, "Seconds between crashes; 0 means none");
-  add_number(app, "--max-crashes", options.max_crash_count, 0, 1e5, "Crashes end after this many")->capture_default_str();
+  add_number(app, "--max-crashes", options.max_crash_count, 0, 1e5, "Crashes end after this many")
+      ->capture_default_str();
   add_number(app, "--link-mbit", options.link_mbit, 0, 1e6, "Emulated bandwidth of each site in Mbit/s");
   add_number(app, "--link-rtt-ms", options.link_rtt_ms, 0, 1e4, "Emulated round trip");
   app.add_option("--site-option", options.site_arguments, "An argument for every site: --site-option=--log-level=debug")

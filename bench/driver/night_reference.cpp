@@ -18,7 +18,8 @@ class ReferenceCache {
     std::ifstream input(path);
     for (std::string line; std::getline(input, line);) {
       ForecastReference entry;
-      if (!(std::istringstream(line) >> entry.key >> entry.output_digest >> entry.cell_update_count >> entry.work_amount)) {
+      if (!(std::istringstream(line) >> entry.key >> entry.output_digest >> entry.cell_update_count >>
+            entry.work_amount)) {
         throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", path.string()));
       }
       references_[entry.key] = entry;
@@ -34,7 +35,8 @@ class ReferenceCache {
   void add_reference(const ForecastReference& entry) {
     const std::lock_guard lock(mutex_);
     if (references_.emplace(entry.key, entry).second) {
-      file_ << fmt::format("{} {} {:.0f} {:.0f}", entry.key, entry.output_digest, entry.cell_update_count, entry.work_amount)
+      file_ << fmt::format("{} {} {:.0f} {:.0f}", entry.key, entry.output_digest, entry.cell_update_count,
+                           entry.work_amount)
             << std::endl;
     }
   }
@@ -63,8 +65,8 @@ std::vector<uint32_t> select_local_share(const Options& options, const std::vect
 }  // namespace
 
 std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
-                                                 const std::vector<ForecastScenario>& scenarios, const ForecastSample& sample,
-                                                 double timeout_s) {
+                                                 const std::vector<ForecastScenario>& scenarios,
+                                                 const ForecastSample& sample, double timeout_s) {
   const Options& options = context.options;
   ReferenceCache cache(hosts.is_leader() ? options.cache_file : "");
   std::vector<uint32_t> missing_indexes;
@@ -75,7 +77,8 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
   }
   missing_indexes = hosts.broadcast_value(missing_indexes);
   const std::vector<uint32_t> local_indexes = select_local_share(options, scenarios, missing_indexes);
-  print_progress(fmt::format("computing {} expected outputs, {} of them on this host", missing_indexes.size(), local_indexes.size()));
+  print_progress(fmt::format("computing {} expected outputs, {} of them on this host", missing_indexes.size(),
+                             local_indexes.size()));
 
   std::vector<ForecastReference> local_references(local_indexes.size());
   // One process more than the cores hold fills them while another's last members run.
@@ -83,7 +86,8 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
     const ForecastScenario& scenario = scenarios[local_indexes[job]];
     const std::filesystem::path directory = context.directory.get_data_path() / scenario.name;
     const Json forecast = run_flood_sequentially(directory, scenario, std::min(options.core_count, kNightMemberCount));
-    local_references[job] = {get_reference_key(scenario, sample.output_digest), hash_forecast_output(forecast), forecast.at("cell_update_count"),
+    local_references[job] = {get_reference_key(scenario, sample.output_digest), hash_forecast_output(forecast),
+                             forecast.at("cell_update_count"),
                              forecast.at("cpu_s").get<double>() / sample.update_cost_s};
     cache.add_reference(local_references[job]);
     std::filesystem::remove_all(directory);

@@ -23,7 +23,7 @@ struct ForecastSample {
 /// On host 0, returns the reference of each of `scenarios`, which are sorted by decreasing size. Those that host 0's
 /// --cache-file lacks are divided among all hosts, and then added to it.
 std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
-                                                 const std::vector<ForecastScenario>& scenarios, const ForecastSample& sample,
-                                                 double timeout_s);
+                                                 const std::vector<ForecastScenario>& scenarios,
+                                                 const ForecastSample& sample, double timeout_s);
 
 }  // namespace neap::bench

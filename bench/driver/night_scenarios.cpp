@@ -31,7 +31,8 @@ ForecastScenario generate_forecast(std::string name, const NightSize& size, uint
   const auto draw_number = [&](double min, double max) { return std::lerp(min, max, generator() * 0x1p-64); };
   ForecastScenario scenario{std::move(name), size.cell_count, "", "time_s,rain_mm_per_h\n", size.tile_size};
   for (int interval = 0; interval < kRainIntervalCount; ++interval) {
-    scenario.rainfall += fmt::format("{},{:.1f}\n", interval * size.simulated_s / kRainIntervalCount, draw_number(60, 140));
+    scenario.rainfall +=
+        fmt::format("{},{:.1f}\n", interval * size.simulated_s / kRainIntervalCount, draw_number(60, 140));
   }
   const double side = std::sqrt(size.cell_count);
   const double aspect = draw_number(0.8, 1.25);
@@ -55,7 +56,8 @@ NightSize size_night(double work_s, double task_ms, double state_bytes) {
   const double time_ratio = std::pow(updates_per_cell / kReferenceUpdatesPerCell, 1 / kUpdateGrowthExponent);
   size.simulated_s = std::clamp(kReferenceSimulatedS * time_ratio, 60.0, 1e6);
   size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp<double>(1.6 * task_ms, 8, kMaxStepsPerRound)));
-  size.tile_size = std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
+  size.tile_size =
+      std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
   // The catchments of a small night are smaller than a tile, so only longer rounds bring its tasks nearer to `task_ms`.
   for (double cell_count = 2 * size.cell_count / kForecastCount;
        cell_count < size.tile_size * size.tile_size && size.steps_per_round < kMaxStepsPerRound; cell_count *= 2) {
@@ -85,8 +87,8 @@ std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t see
 
 ForecastScenario generate_sample_forecast() {
   std::mt19937_64 generator(1);
-  return generate_forecast("sample", {.cell_count = 160'000, .simulated_s = 1200, .steps_per_round = 16, .tile_size = 400},
- 1, generator);
+  return generate_forecast(
+      "sample", {.cell_count = 160'000, .simulated_s = 1200, .steps_per_round = 16, .tile_size = 400}, 1, generator);
 }
 
 }  // namespace neap::bench

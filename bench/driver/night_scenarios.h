@@ -24,8 +24,8 @@ struct NightSize {
   double get_state_bytes() const;
 };
 
-/// Sizes a night of about `work_s` CPU seconds in tasks of `task_ms`. It uses nominal speeds, not measured ones, so that
-/// the same options give the same scenarios everywhere.
+/// Sizes a night of about `work_s` CPU seconds in tasks of `task_ms`. It uses nominal speeds, not measured ones, so
+/// that the same options give the same scenarios everywhere.
 NightSize size_night(double work_s, double task_ms, double state_bytes);
 
 /// Returns the largest state for which `work_s` still advances each cell by thousands of steps.

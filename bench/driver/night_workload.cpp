@@ -37,8 +37,10 @@ class NightWorkload final : public Workload {
     const double work_s = options.task_count ? *options.task_count * options.task_ms / 1e3
                                              : context_.schedule.get_default_work_s(resources.core_count);
     const double site_bytes = std::min(kStateBytesPerSite, resources.memory_bytes_per_site / kMemoryPerStateByte);
-    const double default_bytes = std::min({kFullStateBytes, site_bytes * options.site_count, get_max_state_bytes(work_s)});
-    size_ = size_night(work_s, options.task_ms, options.data_mib ? *options.data_mib * kMebibyte : std::max(default_bytes, kMebibyte));
+    const double default_bytes =
+        std::min({kFullStateBytes, site_bytes * options.site_count, get_max_state_bytes(work_s)});
+    size_ = size_night(work_s, options.task_ms,
+                       options.data_mib ? *options.data_mib * kMebibyte : std::max(default_bytes, kMebibyte));
     scenarios_ = generate_night(size_, options.seed);
     references_ = obtain_references(context_, hosts, scenarios_, sample_, options.timeout_s + work_s);
     double work_amount = 0;
@@ -51,11 +53,11 @@ class NightWorkload final : public Workload {
 
   void run_workload(const ReadyCluster& cluster, double deadline_s) override {
     const auto initial_addresses = std::span(cluster.addresses).first(context_.schedule.get_initial_site_count());
-    result_ = run_flood(context_.directory.get_data_path() / "night", scenarios_,
-                        {fmt::format("--connect={}", fmt::join(initial_addresses, ",")),
-                         "--key-file=" + cluster.connection.key_file.string(),
-                         fmt::format("--timeout={}", context_.options.timeout_s)},
-                        deadline_s);
+    result_ = run_flood(
+        context_.directory.get_data_path() / "night", scenarios_,
+        {fmt::format("--connect={}", fmt::join(initial_addresses, ",")),
+         "--key-file=" + cluster.connection.key_file.string(), fmt::format("--timeout={}", context_.options.timeout_s)},
+        deadline_s);
   }
 
   bool verify_answers(const ReadyCluster& /*cluster*/) override {

@@ -98,7 +98,7 @@ class ReportBuilder {
                  {"link_mbit", options_.link_mbit},
                  {"link_rtt_ms", options_.link_rtt_ms},
                  {"site_options", options_.site_arguments},
-{"sample_ms", *options_.sample_ms}}}};
+                 {"sample_ms", *options_.sample_ms}}}};
     if (!result_.events.empty()) {
       report_["sizes"].update(Json{{"time_scale", result_.time_scale}, {"all_at_once", options_.is_all_at_once}});
     }

@@ -1,8 +1,8 @@
 #include "driver/schedule.h"
 
 #include <algorithm>
-#include <utility>
 #include <numeric>
+#include <utility>
 
 namespace neap::bench {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <utility>
 #include <csignal>
+#include <utility>
 
 #include "driver/process_table.h"
 #include "driver/timing.h"

@@ -1,5 +1,5 @@
-// The task bodies and expected answers of the workloads as C functions, for the peers' drivers. A tile's `edges` are the
-// four halos that it sends.
+// The task bodies and expected answers of the workloads as C functions, for the peers' drivers. A tile's `edges` are
+// the four halos that it sends.
 #include <algorithm>
 
 #include "driver/sequential.h"
@@ -22,9 +22,13 @@ void fill_edges(const float* cells, uint64_t checksum, Halo* edges) {
 
 extern "C" {
 
-void measure_costs(uint64_t copy_count, double* costs_s) { std::ranges::copy(measure_kernel_costs(copy_count), costs_s); }
+void measure_costs(uint64_t copy_count, double* costs_s) {
+  std::ranges::copy(measure_kernel_costs(copy_count), costs_s);
+}
 
-uint64_t get_neighbour(uint64_t tile, uint64_t side) { return get_neighbours({kBlocksPerAxis, kBlocksPerAxis}, tile).at(side); }
+uint64_t get_neighbour(uint64_t tile, uint64_t side) {
+  return get_neighbours({kBlocksPerAxis, kBlocksPerAxis}, tile).at(side);
+}
 
 void create_tile(uint64_t tile, float* cells, Halo* edges) {
   initialize_cells(kSeed, tile, cells);

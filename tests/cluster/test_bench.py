@@ -57,7 +57,16 @@ def start_hosts(tmp_path):
     (tmp_path / "key").write_text(secrets.token_hex(32))
     (tmp_path / "key").chmod(0o600)
     host = socket.inet_ntoa((0x7F400000 + os.getpid()).to_bytes(4, "big"))
-    options = ("--host-count=3", f"--join={host}:9100", f"--host={host}", "--key-file", tmp_path / "key", "--dir", tmp_path, "--json")
+    options = (
+        "--host-count=3",
+        f"--join={host}:9100",
+        f"--host={host}",
+        "--key-file",
+        tmp_path / "key",
+        "--dir",
+        tmp_path,
+        "--json",
+    )
     processes = []
 
     def start(*arguments, indexes=(0, 1, 2)):
