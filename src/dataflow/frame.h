@@ -11,7 +11,7 @@ namespace neap {
 enum class FrameKind : uint8_t {
   kContinuation,  ///< Waits in the shard that created it.
   kKeyed,         ///< Waits at the owner of its anchor.
-  kUpdate,        ///< Runs at the owner of its anchor.
+  kUpdate,        ///< Runs at the owner of its anchor, and goes there once its slots are filled.
 };
 
 /// The part of a frame that is fixed when it is created.

@@ -83,10 +83,15 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth};
     // Catalog shards run no frames, so a named item comes to its update like to any other writer.
-    if (created->is_update && !is_shared_item(header.spec.accesses.front().item)) {
-      const ItemId anchor = header.anchor = header.spec.accesses.front().item;
+    const std::optional<ItemId> anchor = created->is_update && !is_shared_item(header.spec.accesses.front().item)
+                                             ? header.spec.accesses.front().item
+                                             : find_commutative_target(header.spec);
+    if (anchor) {
       header.kind = FrameKind::kUpdate;
-      send_to_anchor(anchor, ReadyFrame{std::move(header)});
+      header.anchor = *anchor;
+    }
+    if (anchor && header.spec.slot_count == 0) {
+      send_to_anchor(*anchor, ReadyFrame{std::move(header)});
     } else {
       add_frame(std::move(header), {});
     }
@@ -216,6 +221,23 @@ bool FrameGraph::forward_update(Frame& frame) {
   return true;
 }
 
+void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
+  ReadyFrame update{frame.header, std::move(frame.slots)};
+  erase_frame(frame);
+  update.header.kind = FrameKind::kUpdate;
+  update.header.anchor = write.item;
+  update.header.spec.accesses.push_back(write);
+  send_to_anchor(write.item, std::move(update));
+  platform_.reach_fault_point("update.converted");
+}
+
+std::vector<Frame*> FrameGraph::take_update_share() {
+  return ready_queue_.get_updates().take_share([this](const ItemId& id) {
+    const Item* item = items_.find_item(id);
+    return items_.is_owned(id) && (item == nullptr || (!item->is_write_pinned && item->waits.empty()));
+  });
+}
+
 void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
   std::vector<ReadyFrame> batch;
   size_t byte_count = 0;
@@ -227,13 +249,13 @@ void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
     byte_count += estimate_message_bytes(*frame);
     FrameHeader& header = batch.emplace_back(ReadyFrame{frame->header, std::move(frame->slots)}).header;
     erase_frame(*frame);
-    if (header.kind == FrameKind::kUpdate) {
-      header.kind = FrameKind::kContinuation;  // An update would come straight back if its item cannot move yet.
-    }
     for (const abi::Access& access : header.spec.accesses) {
       if (is_write(access.mode) && !is_shared_item(access.item)) {
         items_.offer_ownership(access.item, receiver);
       }
+    }
+    if (header.kind == FrameKind::kUpdate && items_.is_owned(header.anchor)) {
+      header.kind = FrameKind::kContinuation;  // Its item cannot move yet, so an update would come straight back.
     }
   }
   link_.send_to_peer(receiver, std::move(batch));

@@ -17,16 +17,26 @@ constexpr size_t kMinFetchCountPerWorker = 2;
 constexpr size_t kMaxFetchCountPerWorker = 512;
 constexpr size_t kMaxDescribedRunCount = 3;
 
+Accessor get_accessor(const Frame& frame) {
+  return {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread};
+}
+
+std::vector<Buffer> list_slot_values(const Frame& frame) {
+  std::vector<Buffer> values;
+  values.reserve(frame.slots.size());
+  for (const SlotValue& slot : frame.slots) {
+    values.push_back(slot.value);
+  }
+  return values;
+}
+
 }  // namespace
 
 FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
-    : frame(ready_frame),
-      id(task_id),
-      transaction(runner.memory_, {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread},
-                  [this, &runner](Status status) {
-                    runner.dispatcher_.request_dispatch();
-                    runner.advance_run(*this, status);
-                  }) {}
+    : frame(ready_frame), id(task_id), transaction(runner.memory_, get_accessor(frame), [this, &runner](Status status) {
+        runner.dispatcher_.request_dispatch();
+        runner.advance_run(*this, status);
+      }) {}
 
 FrameRunner::FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
                          std::function<void()> on_frame_removed)
@@ -97,6 +107,9 @@ bool FrameRunner::submit_next_task() {
       on_frame_removed_();
       continue;
     }
+    if (is_batchable(frame.header)) {
+      ready_queue.get_updates().block_group(frame);
+    }
     const TaskId id = dispatcher_.allocate_task_id();
     Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
     advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
@@ -110,11 +123,16 @@ void FrameRunner::submit_task(Run& run) {
   const FrameHeader& header = run.frame.header;
   Task task{
       run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
-  task.slots.reserve(run.frame.slots.size());
-  for (const SlotValue& slot : run.frame.slots) {
-    task.slots.push_back(slot.value);
-  }
+  task.slots = list_slot_values(run.frame);
   task.items = run.transaction.take_snapshots();
+  if (is_batchable(header)) {
+    run.followers = graph_.get_ready_queue().get_updates().take_followers(
+        run.frame, batch_sizer_.get_frame_limit(task.microthread) - 1);
+    task.followers.reserve(run.followers.size());
+    for (const Frame* follower : run.followers) {
+      task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
+    }
+  }
   run.stage = Stage::kRunning;
   dispatcher_.submit_task(*this, std::move(task));
 }
@@ -122,21 +140,73 @@ void FrameRunner::submit_task(Run& run) {
 void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
   Run& run = runs_.at(task);
   run.stage = Stage::kSuspended;
-  advance_run(run, run.transaction.acquire_undeclared(access));
+  run.has_requested_access = true;
+  if (should_move_to_owner(run, access)) {
+    move_to_owner(run, access);
+  } else {
+    advance_run(run, run.transaction.acquire_undeclared(access));
+  }
+}
+
+bool FrameRunner::should_move_to_owner(const Run& run, const abi::Access& access) const {
+  const FrameHeader& header = run.frame.header;
+  // After reading a named item, another run of the frame might write a different item.
+  if (access.mode != AccessMode::kCommutativeWrite || is_shared_item(access.item) ||
+      header.kind != FrameKind::kContinuation || run.transaction.has_read_named_item() ||
+      std::ranges::any_of(header.spec.accesses, abi::is_write, &abi::Access::mode) ||
+      !batch_sizer_.is_cheap_to_repeat(header.spec.microthread)) {
+    return false;
+  }
+  const Item* item = graph_.get_items().find_item(access.item);
+  return !graph_.get_items().is_owned(access.item) || (item != nullptr && item->is_write_pinned);
+}
+
+void FrameRunner::move_to_owner(Run& run, abi::Access access) {
+  Frame& frame = run.frame;
+  discard_run(run);
+  graph_.convert_to_update(frame, access);
+  on_frame_removed_();
+}
+
+void FrameRunner::move_suspended_runs() {
+  for (const TaskId id : list_run_ids()) {
+    Run& run = runs_.at(id);
+    const abi::Access* access = run.stage == Stage::kSuspended ? run.transaction.get_awaited_access() : nullptr;
+    if (access != nullptr && should_move_to_owner(run, *access)) {
+      move_to_owner(run, *access);
+    }
+  }
 }
 
 void FrameRunner::handle_task_result(TaskResult result) {
   Run& run = runs_.at(result.id);
   run.stage = Stage::kCommitting;
   if (!result.error.empty() || link_.has_failed()) {
-    link_.fail_program(std::move(result.error));
+    if (run.followers.empty()) {
+      link_.fail_program(std::move(result.error));
+    }
+    batch_sizer_.record_failure(run.frame.header.spec.microthread);
     cancel_run(run);
     return;
   }
-  const Duration run_time(result.run_time_ns);
-  mean_run_time_ = (mean_run_time_.value_or(run_time) * 7 + run_time) / 8;
   run.result = std::move(result);
+  record_run_time(run);
   advance_run(run, run.transaction.commit_result(run.result));
+}
+
+void FrameRunner::record_run_time(const Run& run) {
+  const TaskResult& result = run.result;
+  const Duration frame_time(result.run_time_ns / (1 + run.followers.size()));
+  mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
+      result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
+    const uint32_t microthread = run.frame.header.spec.microthread;
+    const bool was_cheap = batch_sizer_.is_cheap_to_repeat(microthread);
+    batch_sizer_.record_success(microthread, 1 + run.followers.size(), Duration(result.run_time_ns));
+    if (!was_cheap && batch_sizer_.is_cheap_to_repeat(microthread)) {
+      move_suspended_runs();  // Each of them would otherwise fetch the item once more.
+    }
+  }
 }
 
 void FrameRunner::advance_run(Run& run, Status status) {
@@ -163,19 +233,58 @@ void FrameRunner::advance_run(Run& run, Status status) {
 }
 
 void FrameRunner::commit_run(Run& run) {
-  link_.record_result(run.frame, run.result, run.transaction.has_read_named_item());
-  graph_.complete_frame(run.frame, run.result);
-  dispatcher_.count_commit();
+  if (is_batchable(run.frame.header)) {
+    graph_.get_ready_queue().get_updates().unblock_group(run.frame);
+  }
+  commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
+  for (size_t index = 0; index < run.followers.size(); ++index) {
+    commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
+  }
   runs_.erase(runs_.find(run.id));
   on_frame_removed_();
 }
 
+void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
+  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
+  TaskResult result{.frames = std::move(effects.frames),
+                    .tokens = std::move(effects.tokens),
+                    .keyed_tokens = std::move(effects.keyed_tokens),
+                    .writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}},
+                    .outputs = std::move(effects.outputs)};
+  Transaction transaction(memory_, get_accessor(frame), nullptr);
+  const Status status = transaction.commit_result(result);
+  NEAP_ASSERT(status == Status::kDone || status == Status::kFailed);
+  if (status == Status::kDone) {
+    commit_frame(frame, result, false);
+  } else {
+    link_.fail_program(transaction.get_error());
+    graph_.get_ready_queue().push_frame(frame);
+  }
+}
+
+void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
+  link_.record_result(frame, result, has_read_named_item);
+  graph_.complete_frame(frame, result);
+  dispatcher_.count_commit();
+}
+
 void FrameRunner::cancel_run(Run& run) {
+  graph_.get_ready_queue().push_frame(run.frame);
+  discard_run(run);
+}
+
+void FrameRunner::discard_run(Run& run) {
   if (run.stage == Stage::kRunning || run.stage == Stage::kSuspended) {
     dispatcher_.cancel_task(run.id);
   }
   fetching_count_ -= run.is_fetching ? 1 : 0;
-  graph_.get_ready_queue().push_frame(run.frame);
+  if (is_batchable(run.frame.header)) {
+    UpdateQueue& updates = graph_.get_ready_queue().get_updates();
+    for (Frame* follower : run.followers) {
+      updates.push_frame(*follower);
+    }
+    updates.unblock_group(run.frame);
+  }
   runs_.erase(runs_.find(run.id));
 }
 

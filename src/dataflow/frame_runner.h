@@ -61,6 +61,8 @@ class FrameRunner {
     TaskId id;
     Stage stage = Stage::kAcquiring;
     bool is_fetching = false;
+    bool has_requested_access = false;
+    std::vector<Frame*> followers;  ///< See update_queue.h.
     TaskResult result;
     Transaction transaction;
   };
@@ -70,7 +72,15 @@ class FrameRunner {
   size_t get_fetch_limit() const;
   void submit_task(Run& run);
   void advance_run(Run& run, Transaction::Status status);
+  bool should_move_to_owner(const Run& run, const abi::Access& access) const;
+  void move_to_owner(Run& run, abi::Access access);
+  void move_suspended_runs();
+  void record_run_time(const Run& run);
   void commit_run(Run& run);
+  void commit_follower(Frame& frame, FollowerResult effects);
+  void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
+  /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
+  void discard_run(Run& run);
   void cancel_run(Run& run);
   std::vector<TaskId> list_run_ids() const;
 
@@ -85,6 +95,7 @@ class FrameRunner {
   std::deque<Run*> runnable_runs_;
   size_t fetching_count_ = 0;
   std::optional<Duration> mean_run_time_;
+  BatchSizer batch_sizer_;
 };
 
 }  // namespace neap

@@ -18,7 +18,7 @@ void ReadyQueue::push_frame(Frame& frame) {
     keyed_[{anchor.low, frame.depth, anchor.index, frame.header.id}] = &frame;
     collection_turns_.push_back(anchor.low);
   } else if (frame.header.kind == FrameKind::kUpdate) {
-    updates_.push_back(&frame);
+    updates_.push_frame(frame);
   } else {
     (frame.slots.empty() ? spawned_ : joins_).push_back(&frame);
   }
@@ -26,9 +26,11 @@ void ReadyQueue::push_frame(Frame& frame) {
 
 Frame& ReadyQueue::pop_frame() {
   Frame* frame = nullptr;
-  if (auto& urgent = updates_.empty() ? joins_ : updates_; !urgent.empty()) {
-    frame = urgent.front();
-    urgent.pop_front();
+  if (updates_.size() > 0) {
+    frame = &updates_.pop_frame();
+  } else if (!joins_.empty()) {
+    frame = joins_.front();
+    joins_.pop_front();
   } else if (!keyed_.empty()) {
     for (; frame == nullptr; collection_turns_.pop_front()) {
       if (const auto first = find_keyed_frame(collection_turns_.front()); first != keyed_.end()) {

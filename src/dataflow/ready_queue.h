@@ -6,7 +6,7 @@
 #include <tuple>
 #include <vector>
 
-#include "dataflow/frame.h"
+#include "dataflow/update_queue.h"
 
 namespace neap {
 
@@ -21,6 +21,8 @@ class ReadyQueue {
   Frame& pop_frame();
   size_t size() const { return updates_.size() + joins_.size() + keyed_.size() + spawned_.size(); }
   bool empty() const { return size() == 0; }
+
+  UpdateQueue& get_updates() { return updates_; }
 
   /// Returns the continuation frame that a thief would get first, or null.
   const Frame* get_oldest_continuation() const;
@@ -39,7 +41,7 @@ class ReadyQueue {
 
   KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
 
-  std::deque<Frame*> updates_;
+  UpdateQueue updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;
   /// One entry for each keyed frame pushed, so a collection's share of the turns is its share of the frames.

@@ -68,6 +68,19 @@ bool share_continuations(FrameRunner& runner, const StealRequest& request, TimeP
   return true;
 }
 
+/// Gives items away together with the updates that wait for them.
+bool share_updates(FrameRunner& runner, const StealRequest& request, uint32_t worker_count) {
+  FrameGraph& graph = runner.get_graph();
+  if (estimate_run_time(runner, graph.get_ready_queue().get_updates().size()) < kMinBacklogTime * worker_count) {
+    return false;
+  }
+  const std::vector<Frame*> share = graph.take_update_share();
+  if (!share.empty()) {
+    runner.give_frames(get_receiver(runner, request), share);
+  }
+  return !share.empty();
+}
+
 /// Returns the groups in `runners`, largest first.
 std::vector<AnchorGroup> list_groups(std::span<FrameRunner* const> runners) {
   std::vector<AnchorGroup> groups;
@@ -201,7 +214,7 @@ bool share_frames(std::span<FrameRunner* const> runners, const StealRequest& req
   for (FrameRunner* runner : candidates) {
     const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);
     if ((request.kind != Kind::kBusy || is_overloaded || is_entitled) &&
-        share_continuations(*runner, request, now, worker_count)) {
+        (share_continuations(*runner, request, now, worker_count) || share_updates(*runner, request, worker_count))) {
       return true;
     }
     if (is_entitled && share_groups(std::span(&runner, 1), runner->get_graph().get_anchors().get_total_run_time() / 2,

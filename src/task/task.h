@@ -22,6 +22,13 @@ struct ItemSnapshot {
   Buffer body;  ///< The whole item.
 };
 
+/// A further frame of a batch.
+struct FollowerCall {
+  FrameId frame;
+  Buffer arguments;
+  std::vector<Buffer> slots;
+};
+
 struct Task {
   TaskId id = 0;
   ProgramUid program;
@@ -34,6 +41,9 @@ struct Task {
   /// mode and range. Reads of a named item are never covered, except by the task's own write: each is requested, so
   /// that it returns the latest write.
   std::vector<ItemSnapshot> items;
+  /// If not empty, the task is a batch: `items` is one commutative write, and the microthread is called again for each
+  /// follower, on the same copy of the body. The batch fails if a call fails or makes any other use of an item.
+  std::vector<FollowerCall> followers;
 };
 
 struct FrameSpec {
@@ -86,6 +96,14 @@ struct TaskOutput {
   Buffer value;
 };
 
+/// The effects of a FollowerCall. Its write, progress and names are part of the batch's TaskResult.
+struct FollowerResult {
+  std::vector<NewFrame> frames;
+  std::vector<Token> tokens;
+  std::vector<KeyedToken> keyed_tokens;
+  std::vector<TaskOutput> outputs;
+};
+
 /// The executor guarantees the following even if the module overwrote its worker's memory: enumerators are valid; the
 /// limits of neap/abi.h hold; microthread indexes and keyed slot indexes are in range; anchors are private items;
 /// inputs are only read; an item is in `writes` at most once and then not in `deltas`; the deltas of one item have one
@@ -105,6 +123,7 @@ struct TaskResult {
   uint64_t completed_units = 0;
   uint64_t total_units = 0;
   uint64_t run_time_ns = 0;
+  std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
 };
 
 }  // namespace neap

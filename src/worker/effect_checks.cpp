@@ -140,18 +140,22 @@ void check_keyed_token(const KeyedToken& token, size_t microthread_count) {
 }
 
 void check_task_result(const TaskResult& result, size_t microthread_count) {
-  for (const NewFrame& frame : result.frames) {
-    check_new_frame(frame, microthread_count);
-  }
-  std::ranges::for_each(result.tokens, check_token);
-  for (const KeyedToken& token : result.keyed_tokens) {
-    check_keyed_token(token, microthread_count);
-  }
+  const auto check_call_effects = [microthread_count](const auto& effects) {
+    for (const NewFrame& frame : effects.frames) {
+      check_new_frame(frame, microthread_count);
+    }
+    std::ranges::for_each(effects.tokens, check_token);
+    for (const KeyedToken& token : effects.keyed_tokens) {
+      check_keyed_token(token, microthread_count);
+    }
+    for (const TaskOutput& output : effects.outputs) {
+      check_limit("output key size", output.key.size(), abi::kMaxNameBytes);
+      check_limit("output size", output.value.size(), abi::kMaxValueBytes);
+    }
+  };
+  check_call_effects(result);
+  std::ranges::for_each(result.followers, check_call_effects);
   check_item_changes(result);
-  for (const TaskOutput& output : result.outputs) {
-    check_limit("output key size", output.key.size(), abi::kMaxNameBytes);
-    check_limit("output size", output.value.size(), abi::kMaxValueBytes);
-  }
   std::ranges::for_each(result.resolved_names, check_item_name);
 }
 

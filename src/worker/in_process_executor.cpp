@@ -152,7 +152,8 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     for (; running_count_ < options_.worker_count && !queued_tasks_.empty(); ++running_count_) {
       const TaskId task = queued_tasks_.front();
       queued_tasks_.pop_front();
-      const Duration duration = draw_duration();
+      const auto* start = std::get_if<Task>(&tasks_.at(task).input);
+      const Duration duration = draw_duration() * (start != nullptr ? 1 + std::ssize(start->followers) : 1);
       tasks_.at(task).run_timer.start(duration, [this, task, duration] { finish_run(task, duration); });
     }
   }

@@ -10,7 +10,7 @@ namespace neap {
 
 struct InProcessExecutorOptions {
   uint32_t worker_count = 1;
-  /// Each start or resumption of a task occupies a worker for a duration drawn uniformly from this closed range.
+  /// Each call or resumption of a microthread occupies a worker for a duration drawn uniformly from this closed range.
   Duration min_task_duration{0};
   Duration max_task_duration{0};
   uint64_t seed = 0;

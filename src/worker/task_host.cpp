@@ -22,8 +22,13 @@ void reset_floating_point_state() {
 /// The state behind an abi::Task. Its functions are those of abi::Host, and throw to end the task.
 class TaskHost {
  public:
-  TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot)
-      : module_(module), task_(task), request_snapshot_(request_snapshot), items_(task.items, budget_) {}
+  TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
+           EffectBudget& budget, bool are_bodies_private)
+      : module_(module),
+        task_(task),
+        request_snapshot_(request_snapshot),
+        budget_(budget),
+        items_(task.items, budget, are_bodies_private) {}
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
     *view = items_.access_item(*access, request_snapshot_);
@@ -135,7 +140,7 @@ class TaskHost {
   const abi::Module& module_;
   const Task& task_;
   TaskItems::RequestFunction request_snapshot_;
-  EffectBudget budget_;
+  EffectBudget& budget_;
   TaskItems items_;
   absl::flat_hash_set<ItemId> resolved_items_;
   uint64_t created_count_ = 0;
@@ -176,13 +181,9 @@ constexpr abi::Host kHost{
     .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
 };
 
-}  // namespace
-
-TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot) {
-  if (task.microthread >= module.microthread_count) {
-    return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
-  }
-  TaskHost host(module, task, request_snapshot);
+TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
+                    EffectBudget& budget, bool are_bodies_private) {
+  TaskHost host(module, task, request_snapshot, budget, are_bodies_private);
   absl::InlinedVector<abi::Bytes, 16> slots;
   for (const Buffer& slot : task.slots) {
     slots.push_back(as_abi_bytes(slot));
@@ -198,6 +199,66 @@ TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItem
     host.record_error("uncaught exception that is not a std::exception");
   }
   return host.take_result();
+}
+
+/// Runs one call of a batch, and moves the body that it wrote from the result into the snapshot of `call`.
+TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget) {
+  static constexpr std::string_view kError = "a call in a batch may only write the batch's item commutatively";
+  TaskResult result = run_call(
+      module, call, [](const abi::Access& /*access*/) -> ItemSnapshot { throw TaskError("{}", kError); }, budget, true);
+  ItemSnapshot& snapshot = call.items.front();
+  const auto is_batch_write = [&snapshot](const ItemWrite& write) {
+    return write.item == snapshot.access.item && write.mode == AccessMode::kCommutativeWrite;
+  };
+  if (!result.deltas.empty() || !std::ranges::all_of(result.writes, is_batch_write)) {
+    return make_failed_result(call, get_microthread_names(module), kError);
+  }
+  if (!result.writes.empty() && result.writes.front().body) {
+    snapshot.exists = true;
+    snapshot.body = std::move(*result.writes.front().body);
+    budget.remove_effect(snapshot.body.size());
+  }
+  return result;
+}
+
+TaskResult run_batch(const abi::Module& module, const Task& task) {
+  Task call{task.id, task.program, task.frame, task.shard, task.microthread, task.arguments, task.slots, task.items};
+  ItemSnapshot& snapshot = call.items.at(0);
+  snapshot.body = Buffer::copy_from(snapshot.body.as_span());
+  EffectBudget budget;
+  TaskResult batch = run_batched_call(module, call, budget);
+  if (!batch.error.empty()) {
+    return batch;
+  }
+  batch.followers.reserve(task.followers.size());
+  for (const FollowerCall& follower : task.followers) {
+    call.frame = follower.frame;
+    call.arguments = follower.arguments;
+    call.slots = follower.slots;
+    TaskResult result = run_batched_call(module, call, budget);
+    if (!result.error.empty()) {
+      return result;
+    }
+    batch.followers.push_back({std::move(result.frames), std::move(result.tokens), std::move(result.keyed_tokens),
+                               std::move(result.outputs)});
+    std::ranges::move(result.resolved_names, std::back_inserter(batch.resolved_names));
+    batch.completed_units += result.completed_units;
+    batch.total_units += result.total_units;
+  }
+  batch.writes = {{.item = snapshot.access.item,
+                   .mode = AccessMode::kCommutativeWrite,
+                   .body = snapshot.exists ? std::optional(snapshot.body) : std::nullopt}};
+  return batch;
+}
+
+}  // namespace
+
+TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot) {
+  if (task.microthread >= module.microthread_count) {
+    return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
+  }
+  EffectBudget budget;
+  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, false) : run_batch(module, task);
 }
 
 std::vector<std::string> get_microthread_names(const abi::Module& module) {

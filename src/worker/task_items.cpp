@@ -36,7 +36,8 @@ void check_not_sealed(const ItemWrite& write) {
 
 }  // namespace
 
-TaskItems::TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget) : budget_(budget) {
+TaskItems::TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget, bool are_bodies_private)
+    : budget_(budget), are_bodies_private_(are_bodies_private) {
   items_.reserve(declared_snapshots.size());
   item_indexes_.reserve(declared_snapshots.size());
   for (const ItemSnapshot& snapshot : declared_snapshots) {
@@ -101,7 +102,8 @@ abi::ItemView TaskItems::access_item(const abi::Access& access, RequestFunction 
     check_not_sealed(record_write(item, access.mode));
     if (!item.has_own_value) {
       const ItemSnapshot& snapshot = get_snapshot(item, access, request_snapshot);
-      set_value(item, snapshot.exists ? std::optional(Buffer::copy_from(snapshot.body.as_span())) : std::nullopt);
+      Buffer body = are_bodies_private_ ? snapshot.body : Buffer::copy_from(snapshot.body.as_span());
+      set_value(item, snapshot.exists ? std::optional(std::move(body)) : std::nullopt);
     }
   }
   if (item.has_own_value) {

@@ -5,7 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include "worker/delta_set.h"
+#include "worker/task_deltas.h"
 
 namespace neap {
 
@@ -19,7 +19,8 @@ class TaskItems {
  public:
   using RequestFunction = absl::FunctionRef<ItemSnapshot(const abi::Access&)>;
 
-  TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget);
+  /// With `are_bodies_private`, nothing else uses the bodies of the snapshots, so a write does not copy them.
+  TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget, bool are_bodies_private = false);
 
   /// Calls `request_snapshot` if nothing that the task holds covers `access`.
   abi::ItemView access_item(const abi::Access& access, RequestFunction request_snapshot);
@@ -39,7 +40,7 @@ class TaskItems {
     std::optional<ItemWrite> write;
     /// Whether `write` holds the item's value. With no body, the item is absent.
     bool has_own_value = false;
-    std::optional<DeltaSet> deltas;
+    std::optional<TaskDeltas> deltas;
   };
 
   Item& get_item(const ItemId& id);
@@ -48,6 +49,7 @@ class TaskItems {
   ItemSnapshot& get_snapshot(Item& item, const abi::Access& access, RequestFunction request_snapshot);
 
   EffectBudget& budget_;
+  bool are_bodies_private_;
   std::vector<Item> items_;
   absl::flat_hash_map<ItemId, size_t> item_indexes_;
   absl::flat_hash_set<Uid> created_collections_;

@@ -22,6 +22,13 @@ void validate_result(TaskResult& result, const Task& task, const Program& progra
     return;
   }
   check_task_result(result, program.microthread_names.size());
+  if (result.followers.size() != task.followers.size()) {
+    throw TaskError("it reported {} follower results for {} calls", result.followers.size(), task.followers.size());
+  }
+  if (!task.followers.empty() &&
+      (!result.deltas.empty() || result.writes.size() != 1 || result.writes[0].item != task.items[0].access.item)) {
+    throw TaskError("it reported a batch that changes other items than its own");
+  }
   result.microthread_names.clear();
   if (task.microthread == abi::kEntryMicrothread) {
     result.microthread_names = program.microthread_names;
@@ -64,9 +71,11 @@ void ReportCollector::accept_outcome(Worker& worker, RunOutcome outcome) {
   TaskState& task = *worker.runs.front().task;
   if (result != nullptr) {
     validate_result(*result, task.start.task, worker.program);
-    worker.program.estimator.record_run_time(task.start.task.microthread, result->run_time_ns);
+    worker.program.estimator.record_run_time(task.start.task.microthread,
+                                             result->run_time_ns / (1 + task.start.task.followers.size()));
   } else {
     check_direct_access(request->access);
+    check_limit("the follower count of a task that requests an access", task.start.task.followers.size(), 0);
     task.pending_request = request->access;
     task.run_time_ns = request->run_time_ns;
     task.suspending_worker = worker.weak_from_this();

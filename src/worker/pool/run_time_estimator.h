@@ -26,12 +26,12 @@ class RunTimeEstimator {
 
   /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
   /// otherwise its estimated run time, but at most half, so that one task can wait behind another.
-  uint32_t get_weight_ns(uint32_t microthread) const {
+  uint32_t get_weight_ns(uint32_t microthread, size_t call_count = 1) const {
     const auto estimate = estimates_ns_.find(microthread);
     if (estimate == estimates_ns_.end() || estimate->second >= kLongTaskNs) {
       return kWorkerCapacityNs;
     }
-    return std::clamp<uint64_t>(estimate->second, kMinCommandNs, kWorkerCapacityNs / 2);
+    return std::clamp<uint64_t>(estimate->second * call_count, kMinCommandNs, kWorkerCapacityNs / 2);
   }
 
  private:

@@ -59,8 +59,9 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name : {"fibonacci", "hot_items", "invalid_programs", "named_item_programs",
-                                 "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+  for (const std::string name :
+       {"contended_writers", "fibonacci", "hot_items", "invalid_programs", "named_item_programs", "named_operations",
+        "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -92,11 +93,12 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
     generators_.assign(2, &Self::draw_hot_items);
   }
   for (size_t count = random_.draw_count(1, 4); count > 0; --count) {
-    generators_.push_back(random_.draw_value(
-        {&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_hot_items,
-         &Self::draw_hot_items, &Self::draw_named_operations, &Self::draw_named_operations,
-         &Self::draw_named_operations, &Self::draw_shared_array, &Self::draw_shared_array, &Self::draw_fork_join,
-         &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program}));
+    generators_.push_back(
+        random_.draw_value({&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses,
+                            &Self::draw_hot_items, &Self::draw_hot_items, &Self::draw_named_operations,
+                            &Self::draw_named_operations, &Self::draw_named_operations, &Self::draw_shared_array,
+                            &Self::draw_shared_array, &Self::draw_fork_join, &Self::draw_stencil, &Self::draw_await,
+                            &Self::draw_race, &Self::draw_invalid_program, &Self::draw_contended_writers}));
   }
 }
 
@@ -147,6 +149,14 @@ ProgramCase ProgramGenerator::draw_shared_array() {
   const uint32_t element_count = site_count_ % 2 == 0 ? 8 : 200;
   return compare_with_single_machine(make_case("hot_items", plan.seed, plan.round_count, plan.task_count, element_count,
                                                kSharedArrayName, shared_array_part_count_++));
+}
+
+ProgramCase ProgramGenerator::draw_contended_writers() {
+  const std::string method = random_.draw_value({"update", "declared", "joined", "undeclared", "migrate", "mixed"});
+  const size_t round_count = random_.draw_count(1, 6);
+  const size_t item_count = random_.draw_value({1, 1, 3, 12});
+  return compare_with_single_machine(
+      make_case("contended_writers", method, 6 * site_count_, round_count, item_count, 600));
 }
 
 ProgramCase ProgramGenerator::draw_fork_join() {

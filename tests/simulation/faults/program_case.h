@@ -68,6 +68,7 @@ class ProgramGenerator {
   ProgramCase draw_random_accesses();
   ProgramCase draw_hot_items();
   ProgramCase draw_shared_array();
+  ProgramCase draw_contended_writers();
   ProgramCase draw_fork_join();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();

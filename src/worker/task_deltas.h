@@ -9,9 +9,9 @@ namespace neap {
 
 /// The merged deltas of one task to one item, in one mode. However often the task repeats a delta, the set holds each
 /// byte of the item at most once. Gaps are never filled, because the depth rule compares exact ranges.
-class DeltaSet {
+class TaskDeltas {
  public:
-  explicit DeltaSet(AccessMode mode) : mode_(mode) {}
+  explicit TaskDeltas(AccessMode mode) : mode_(mode) {}
 
   AccessMode get_mode() const { return mode_; }
   /// The delta has passed check_delta(). Only the bytes that are new to the set count against `budget`.

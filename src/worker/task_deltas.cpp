@@ -1,4 +1,4 @@
-#include "worker/delta_set.h"
+#include "worker/task_deltas.h"
 
 #include <algorithm>
 
@@ -11,7 +11,7 @@ size_t get_segment_end(const auto& segment) { return segment->first + segment->s
 
 }  // namespace
 
-void DeltaSet::add_delta(size_t offset, std::span<const std::byte> data, EffectBudget& budget) {
+void TaskDeltas::add_delta(size_t offset, std::span<const std::byte> data, EffectBudget& budget) {
   while (!data.empty()) {
     const auto next = segments_.upper_bound(offset);
     const auto previous = next == segments_.begin() ? segments_.end() : std::prev(next);
@@ -36,12 +36,12 @@ void DeltaSet::add_delta(size_t offset, std::span<const std::byte> data, EffectB
   }
 }
 
-bool DeltaSet::overlaps_range(size_t begin, size_t end) const {
+bool TaskDeltas::overlaps_range(size_t begin, size_t end) const {
   const auto next = segments_.lower_bound(end);
   return begin < end && next != segments_.begin() && get_segment_end(std::prev(next)) > begin;
 }
 
-void DeltaSet::append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas) const {
+void TaskDeltas::append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas) const {
   for (auto segment = segments_.begin(); segment != segments_.end();) {
     const size_t begin = segment->first;
     size_t end = begin;
