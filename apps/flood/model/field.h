@@ -33,9 +33,10 @@ class Field {
 
   [[nodiscard]] ptrdiff_t get_stride() const { return storage_box_.columns.get_length(); }
 
-  Value* get_pointer(int column, int row) {
-    return reinterpret_cast<Value*>(blocks_.data()) + storage_box_.get_offset(column, row);
-  }
+  /// Fields that cover the same box have the same offsets.
+  [[nodiscard]] size_t get_offset(int column, int row) const { return storage_box_.get_offset(column, row); }
+  Value* get_pointer(size_t offset) { return reinterpret_cast<Value*>(blocks_.data()) + offset; }
+  Value* get_pointer(int column, int row) { return get_pointer(get_offset(column, row)); }
 
  private:
   struct alignas(sizeof(Value) * kBlockWidth) Block {

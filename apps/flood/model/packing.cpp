@@ -1,5 +1,7 @@
 #include "model/packing.h"
 
+#include <immintrin.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -51,8 +53,7 @@ void shuffle_bytes(const void* source, const ByteIndexes& indexes, void* destina
   QuadBytes input;
   std::memcpy(&input, source, sizeof(input));
 #ifdef __SSSE3__
-  using Chars = char __attribute__((vector_size(16)));
-  const Chars output = __builtin_ia32_pshufb128(std::bit_cast<Chars>(input), std::bit_cast<Chars>(indexes));
+  const __m128i output = _mm_shuffle_epi8(std::bit_cast<__m128i>(input), std::bit_cast<__m128i>(indexes));
 #else
   ByteIndexes output;
   std::ranges::transform(indexes, output.begin(),
@@ -64,12 +65,18 @@ void shuffle_bytes(const void* source, const ByteIndexes& indexes, void* destina
 template <WordWidths kWidths>
 uint32_t compute_control(const std::byte* words) {
   uint32_t control = 0;
-#pragma GCC unroll 1  // A fully unrolled loop is not vectorized.
-  for (uint32_t index = 0; index < kGroupLength; ++index) {
-    uint32_t word = 0;
-    std::memcpy(&word, words + index * kWordBytes, kWordBytes);
-    const auto exceeds_width = [&](unsigned code) { return word >> 8 * get_width(kWidths, code) != 0 ? 1U : 0U; };
-    control |= (exceeds_width(0) + exceeds_width(1) + exceeds_width(2)) << 2 * index;
+  for (size_t quad = 0; quad < kGroupLength / kQuadLength; quad += 2) {
+    std::array<Quad, 2> pair;
+    std::memcpy(pair.data(), words + quad * sizeof(Quad), sizeof(pair));
+    // Returns two equal bits for each of the eight words.
+    const auto find_wider_words = [&](unsigned code) -> uint32_t {
+      const unsigned shift = 8 * get_width(kWidths, code);
+      return 0xffff ^ _mm_movemask_epi8(_mm_packs_epi32(std::bit_cast<__m128i>(pair[0] >> shift == 0),
+                                                        std::bit_cast<__m128i>(pair[1] >> shift == 0)));
+    };
+    constexpr uint32_t kLowBits = 0x5555;
+    control |= ((find_wider_words(0) & kLowBits) + (find_wider_words(1) & kLowBits) + (find_wider_words(2) & kLowBits))
+               << 8 * quad;
   }
   return control;
 }

@@ -72,7 +72,13 @@ class Patch {
   };
 
   Row& get_row(int row) { return rows_[row - window_.rows.begin]; }
-  CellRow get_cells(int column, int row);
+  CellRow get_cells(int column, int row) {
+    const size_t offset = depth_.get_offset(column, row);
+    return {depth_.get_pointer(offset),       peak_depth_.get_pointer(offset),
+            discharge_x_.get_pointer(offset), discharge_y_.get_pointer(offset),
+            bed_rise_x_.get_pointer(offset),  bed_rise_y_.get_pointer(offset),
+            rain_.get_pointer(offset),        depth_.get_stride()};
+  }
   void* get_plane_pointer(Plane plane, int column, int row);
   /// Marks `columns` as possibly wet, and returns a pointer to the first.
   void* prepare_row_load(Plane plane, Interval columns, int row);

@@ -36,13 +36,6 @@ StepCoefficients compute_coefficients(const RoundPlan& plan) {
 
 }  // namespace
 
-CellRow Patch::get_cells(int column, int row) {
-  return {depth_.get_pointer(column, row),       peak_depth_.get_pointer(column, row),
-          discharge_x_.get_pointer(column, row), discharge_y_.get_pointer(column, row),
-          bed_rise_x_.get_pointer(column, row),  bed_rise_y_.get_pointer(column, row),
-          rain_.get_pointer(column, row),        depth_.get_stride()};
-}
-
 inline Interval Patch::get_sweep_columns(const Sweep& sweep, int row) {
   if (!sweep.box.rows.contains(row)) {
     return {};

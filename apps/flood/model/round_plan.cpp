@@ -15,12 +15,12 @@ constexpr double kDepthMarginM = 0.2;
 constexpr double kMaxStepS = 5;
 constexpr double kMaxStepGrowth = 1.25;
 /// Rain is constant within a round, and the depth margin must last for two, so their duration is limited.
-constexpr double kMaxRoundS = 80;
+constexpr double kMaxRoundS = 120;
 constexpr double kMaxStormTravelRadii = 0.25;
 /// The first round has this many steps, and no round has fewer, unless `steps_per_round` is lower.
 constexpr int kMinStepsPerRound = 16;
 /// Depths grow fastest, relative to their size, at the start. So rounds get more steps only as time elapses.
-constexpr double kMaxElapsedFraction = 0.125;
+constexpr double kMaxElapsedFraction = 0.2;
 
 /// Linear waves are stable if g * h * dt^2 * (1 / dx^2 + 1 / dy^2) <= theta. This keeps 10% below that depth.
 double compute_stable_step_s(const Forecast& forecast, double depth_m) {

@@ -45,16 +45,23 @@ void add_noise_octave(const Grid& grid, int period, double amplitude_m, RandomSt
   std::vector<double> lattice(lattice_box.get_cell_count());
   std::ranges::generate(lattice, [&] { return amplitude_m * (2 * random.draw_uniform() - 1); });
   std::vector<double> lattice_row(lattice_box.columns.end);
+  std::vector<double> weights(period);
+  for (int offset = 0; offset < period; ++offset) {
+    weights[offset] = apply_smoothstep(static_cast<double>(offset) / period);
+  }
   auto elevation_m = elevations_m.begin();
   for (int row = 0; row < grid.row_count; ++row) {
-    const double row_weight = apply_smoothstep(static_cast<double>(row % period) / period);
+    const double row_weight = weights[row % period];
     for (int index = 0; index < lattice_box.columns.end; ++index) {
       lattice_row[index] = std::lerp(lattice[lattice_box.get_offset(index, row / period)],
                                      lattice[lattice_box.get_offset(index, row / period + 1)], row_weight);
     }
-    for (int column = 0; column < grid.column_count; ++column) {
-      const double weight = apply_smoothstep(static_cast<double>(column % period) / period);
-      *elevation_m++ += std::abs(std::lerp(lattice_row[column / period], lattice_row[column / period + 1], weight));
+    for (int column = 0; column < grid.column_count; column += period) {
+      const double start_m = lattice_row[column / period];
+      const double rise_m = lattice_row[column / period + 1] - start_m;
+      for (const double weight : std::span(weights).first(std::min(period, grid.column_count - column))) {
+        *elevation_m++ += std::abs(start_m + rise_m * weight);
+      }
     }
   }
 }
