@@ -12,20 +12,21 @@ struct ForecastScenario {
   double cell_count = 0;
   std::string settings;  ///< TOML lines. With `rainfall`, they determine the output.
   std::string rainfall;  ///< CSV.
-  int tile_size = 0;     ///< It does not affect the output.
+  int tile_size = 0;     ///< It does not affect the output. 0 selects the default.
 };
 
 struct NightSize {
   double cell_count = 0;  ///< Of all catchments.
   int simulated_s = 0;
+  /// These two are for the catchments whose members fit on one site. 0 selects the defaults of neap-flood.
   int steps_per_round = 0;
   int tile_size = 0;
 
   double get_state_bytes() const;
 };
 
-/// Sizes a night of about `work_s` CPU seconds in tasks of `task_ms`. It uses nominal speeds, not measured ones, so
-/// that the same options give the same scenarios everywhere.
+/// Sizes a night of about `work_s` CPU seconds in tasks of a mean of `task_ms`. It uses nominal speeds, not measured
+/// ones, so that the same options give the same scenarios everywhere.
 NightSize size_night(double work_s, double task_ms, double state_bytes);
 
 /// Returns the largest state for which `work_s` still advances each cell by thousands of steps.

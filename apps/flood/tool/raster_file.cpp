@@ -69,6 +69,29 @@ float select_nodata(std::optional<double> terrain_nodata) {
   return is_usable ? static_cast<float>(value) : kDefaultNodata;
 }
 
+/// Bypasses GDAL's block cache. All threads share it, so the order in which it writes a file's blocks can vary.
+void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& values, float nodata) {
+  const Box raster = terrain.grid.get_raster_box();
+  int width = 0;
+  int height = 0;
+  band.GetBlockSize(&width, &height);
+  Layer block;
+  for (int first_row = 0; first_row < raster.rows.end; first_row += height) {
+    for (int first_column = 0; first_column < raster.columns.end; first_column += width) {
+      const Box box{{first_column, first_column + width}, {first_row, first_row + height}};
+      block.assign(box.get_cell_count(), nodata);
+      const auto [columns, rows] = intersect(box, raster);
+      for (int row = rows.begin; row < rows.end; ++row) {
+        for (int column = columns.begin; column < columns.end; ++column) {
+          const size_t offset = raster.get_offset(column, row);
+          block[box.get_offset(column, row)] = is_domain_bed(terrain.bed_m[offset]) ? values[offset] : nodata;
+        }
+      }
+      check_gdal(band.WriteBlock(first_column / width, first_row / height, block.data()) == CE_None);
+    }
+  }
+}
+
 }  // namespace
 
 Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units) try {
@@ -100,12 +123,9 @@ Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& unit
   throw_error("terrain {}: {}", path.string(), error.what());
 }
 
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, Layer values) try {
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values) try {
   initialize_gdal();
   const float nodata = select_nodata(terrain.georeference.nodata_value);
-  for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = is_domain_bed(terrain.bed_m[index]) ? values[index] : nodata;
-  }
   const int width = terrain.grid.column_count;
   const int height = terrain.grid.row_count;
   const std::array<const char*, 5> options = {"COMPRESS=DEFLATE", "ZLEVEL=1", "PREDICTOR=3", "TILED=YES", nullptr};
@@ -117,8 +137,8 @@ void write_layer(const std::filesystem::path& path, const Terrain& terrain, Laye
   check_gdal(dataset->SetProjection(terrain.georeference.projection_wkt.c_str()) == CE_None);
   GDALRasterBand& band = *dataset->GetRasterBand(1);
   check_gdal(band.SetNoDataValue(nodata) == CE_None);
-  check_gdal(band.RasterIO(GF_Write, 0, 0, width, height, values.data(), width, height, GDT_Float32, 0, 0) == CE_None);
-  // Closing writes the cached blocks, and reports a failure only through the error state.
+  write_blocks(band, terrain, values, nodata);
+  // Closing writes the directory, and reports a failure only through the error state.
   dataset.reset();
   check_gdal(CPLGetLastErrorType() < CE_Failure);
 } catch (const std::runtime_error& error) {

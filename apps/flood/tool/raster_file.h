@@ -15,6 +15,6 @@ Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& unit
 
 /// Writes a float32 GeoTIFF with the georeferencing and the NODATA cells of `terrain`. It keeps the terrain's NODATA
 /// value, unless that could be a depth or a probability or is not a float32; then it uses -9999.
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, Layer values);
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values);
 
 }  // namespace flood

@@ -25,6 +25,14 @@ std::vector<neap::SubmissionInput> list_inputs(const Scenario& scenario) {
   return inputs;
 }
 
+/// Does nothing if `result` already has its layers.
+void allocate_layers(const Forecast& forecast, ForecastResult& result) {
+  result.layers.resize(get_layer_count(forecast));
+  for (Layer& layer : result.layers) {
+    layer.resize(forecast.grid.get_raster_box().get_cell_count());
+  }
+}
+
 void copy_layer_output(const Scenario& scenario, const LayerOutput& output, std::vector<Layer>& layers) {
   const Box raster = scenario.forecast.grid.get_raster_box();
   const Box cells = scenario.tiling.get_cells(output.tile);
@@ -47,9 +55,20 @@ class RuntimeBackend : public Backend {
     const std::string program_id =
         client_.submit_program({.module_path = module_path_, .name = name, .inputs = list_inputs(scenario)});
     try {
-      const neap::ProgramInfo program = wait_for_success(program_id, on_progress);
-      ForecastRun run{read_result(program_id, scenario), static_cast<double>(program.run_time_ns) / 1e9,
-                      program.task_count};
+      // The page faults of a large result take seconds, so they overlap the end of the computation.
+      constexpr double kAllocationFraction = 0.9;
+      ForecastRun run;
+      double completed_fraction = 0;
+      const neap::ProgramInfo program = wait_for_success(program_id, [&](double fraction) {
+        on_progress(fraction);
+        completed_fraction += fraction;
+        if (completed_fraction > kAllocationFraction) {
+          allocate_layers(scenario.forecast, run.result);
+        }
+      });
+      read_result(program_id, scenario, run.result);
+      run.cpu_s = static_cast<double>(program.run_time_ns) / 1e9;
+      run.task_count = program.task_count;
       discard_program(program_id);
       return run;
     } catch (...) {
@@ -73,10 +92,9 @@ class RuntimeBackend : public Backend {
     return program;
   }
 
-  ForecastResult read_result(const std::string& program_id, const Scenario& scenario) {
+  void read_result(const std::string& program_id, const Scenario& scenario, ForecastResult& result) {
     const Forecast& forecast = scenario.forecast;
-    ForecastResult result;
-    result.layers.resize(get_layer_count(forecast), Layer(forecast.grid.get_raster_box().get_cell_count()));
+    allocate_layers(forecast, result);
     client_.read_output(program_id, [&](std::string_view key, std::string_view value) {
       if (key.starts_with(kMemberOutputPrefix)) {
         result.members.push_back(neap::decode_value<MemberTotals>(value));
@@ -88,7 +106,6 @@ class RuntimeBackend : public Backend {
       throw_error("program {} returned {} members, expected {}", program_id, result.members.size(),
                   forecast.member_count);
     }
-    return result;
   }
 
   /// A failure here must not discard a result, or hide an earlier error.
