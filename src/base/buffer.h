@@ -18,6 +18,10 @@ class Buffer {
   static Buffer allocate(size_t size);
   static Buffer copy_from(std::span<const std::byte> bytes);
   static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
+  /// Returns a buffer that does not keep `bytes` alive.
+  static Buffer borrow_from(std::span<const std::byte> bytes) {
+    return {{std::shared_ptr<void>(), const_cast<std::byte*>(bytes.data())}, bytes.size()};
+  }
 
   const std::byte* data() const { return data_.get(); }
   size_t size() const { return data_ ? size_ : 0; }

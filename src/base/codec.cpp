@@ -2,9 +2,13 @@
 
 namespace neap {
 
-void Encoder::write_bytes(const void* data, size_t size) {
-  const auto* bytes = static_cast<const std::byte*>(data);
-  header_.insert(header_.end(), bytes, bytes + size);
+void Encoder::grow_header(size_t added_size) {
+  const size_t capacity = 2 * (next_ - begin_) + added_size;
+  auto storage = std::make_shared_for_overwrite<std::byte[]>(capacity);
+  next_ = std::copy(begin_, next_, storage.get());
+  begin_ = storage.get();
+  end_ = begin_ + capacity;
+  heap_storage_ = std::move(storage);
 }
 
 void Encoder::write_buffer(const Buffer& buffer) {
@@ -16,16 +20,10 @@ void Encoder::write_buffer(const Buffer& buffer) {
   }
 }
 
-Message Encoder::take_message() { return {Buffer::copy_from(header_), std::move(attachments_)}; }
+Message Encoder::take_message() { return {Buffer::copy_from(std::span(begin_, next_)), std::move(attachments_)}; }
+Message Encoder::borrow_message() { return {Buffer::borrow_from(std::span(begin_, next_)), std::move(attachments_)}; }
 
-uint32_t Decoder::read_count() {
-  uint32_t count = 0;
-  (*this)(count);
-  if (count > header_.size()) {
-    throw DecodeError("element count exceeds the message size");
-  }
-  return count;
-}
+void Decoder::throw_error(const char* reason) { throw DecodeError(reason); }
 
 Buffer Decoder::read_buffer() {
   uint32_t size = 0;

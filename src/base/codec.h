@@ -18,6 +18,7 @@
 
 #include <algorithm>
 #include <concepts>
+#include <utility>
 
 #include "base/message.h"
 
@@ -33,12 +34,25 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
  public:
   Encoder() : OutputArchive(this) {}
 
-  void write_bytes(const void* data, size_t size);
+  void write_bytes(const void* data, size_t size) {
+    if (size > static_cast<size_t>(end_ - next_)) [[unlikely]] {
+      grow_header(size);
+    }
+    std::copy_n(static_cast<const std::byte*>(data), size, std::exchange(next_, next_ + size));
+  }
   void write_buffer(const Buffer& buffer);
   Message take_message();
+  /// As take_message(), but the header is not copied, and is valid only as long as the encoder.
+  Message borrow_message();
 
  private:
-  absl::InlinedVector<std::byte, 512> header_;
+  void grow_header(size_t added_size);
+
+  std::array<std::byte, 1024> inline_storage_;
+  std::shared_ptr<std::byte[]> heap_storage_;
+  std::byte* begin_ = inline_storage_.data();
+  std::byte* next_ = begin_;
+  std::byte* end_ = begin_ + inline_storage_.size();
   std::vector<Buffer> attachments_;
 };
 
@@ -47,16 +61,26 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   explicit Decoder(const Message& message)
       : InputArchive(this), header_(message.header.as_span()), attachments_(message.attachments) {}
 
-  void read_bytes(void* data, size_t size) { std::ranges::copy(take_bytes(size), static_cast<std::byte*>(data)); }
+  void read_bytes(void* data, size_t size) { std::copy_n(take_bytes(size).data(), size, static_cast<std::byte*>(data)); }
   /// Reads a container's element count, and refuses one that the remaining bytes cannot hold.
-  uint32_t read_count();
+  uint32_t read_count() {
+    uint32_t count = 0;
+    read_bytes(&count, sizeof count);
+    if (count > header_.size()) {
+      throw_error("element count exceeds the message size");
+    }
+    return count;
+  }
   Buffer read_buffer();
   void expect_end() const;
 
  private:
+  /// Not inline, so that the functions that read a field are small enough to be.
+  [[noreturn]] static void throw_error(const char* reason);
+
   std::span<const std::byte> take_bytes(size_t size) {
     if (size > header_.size()) {
-      throw DecodeError("message is truncated");
+      throw_error("message is truncated");
     }
     const auto bytes = header_.first(size);
     header_ = header_.subspan(size);

@@ -112,6 +112,7 @@ const Message* WorkerConnection::receive_report() {
 }
 
 void WorkerConnection::wake_worker(WaitState satisfied_wait) {
+  // On x86-64 this is a full barrier even if it fails, so the worker sees the preceding change of the ring.
   if (shared_state_.wait_state.compare_exchange_strong(satisfied_wait, WaitState::kRunning)) {
     ::syscall(SYS_futex, &shared_state_.wait_state, FUTEX_WAKE, 1);
   }

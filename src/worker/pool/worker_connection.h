@@ -24,7 +24,7 @@ class WorkerConnection {
   void queue_command(const CommandHeader& header, const Command& command) {
     Encoder encoder;
     encoder(header, command);
-    channel_.queue_message(encoder.take_message());
+    channel_.queue_message(encoder.borrow_message());
   }
 
   /// Publishes the queued commands that fit. The worker's next report event is the time to publish more.

@@ -84,7 +84,9 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
   const auto tick_count = std::max<int64_t>(static_cast<int64_t>(__rdtsc() - begin_ticks), 0);
   const auto duration_ns = static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);
   runner.add_run_time(outcome, duration_ns);
-  send_report(encode(outcome));
+  Encoder encoder;
+  encoder(outcome);
+  send_report(encoder.borrow_message());
   report_delay_ns_ += std::max<uint64_t>(duration_ns, kMinCommandNs);
   return true;
 }

@@ -51,10 +51,6 @@ std::array<std::span<std::byte>, 2> get_ring_pieces(SharedRing& ring, uint64_t p
   return {std::span(ring.bytes).subspan(offset, first_size), std::span(ring.bytes).first(size - first_size)};
 }
 
-Buffer borrow_bytes(std::span<const std::byte> bytes) {
-  return {{std::shared_ptr<void>(), const_cast<std::byte*>(bytes.data())}, bytes.size()};
-}
-
 }  // namespace
 
 void RingChannel::ByteQueue::append_bytes(std::span<const std::byte> bytes) {
@@ -104,7 +100,7 @@ bool RingChannel::flush_messages() {
     std::memcpy(piece.data(), unsent_.get_bytes().data(), piece.size());
     unsent_.remove_bytes(piece.size());
   }
-  output_.write_position.store(write_position_ += size);
+  output_.write_position.store(write_position_ += size, std::memory_order_release);
   return size > 0;
 }
 
@@ -151,7 +147,7 @@ void RingChannel::parse_record(std::span<const std::byte> record) {
     }
     const bool may_borrow = is_inline ? is_header : peer_.is_trusted;
     Buffer& buffer = is_header ? received_message_.header : received_message_.attachments.emplace_back();
-    buffer = may_borrow ? borrow_bytes(bytes) : Buffer::copy_from(bytes);
+    buffer = may_borrow ? Buffer::borrow_from(bytes) : Buffer::copy_from(bytes);
   }
 }
 
