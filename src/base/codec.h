@@ -61,7 +61,9 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   explicit Decoder(const Message& message)
       : InputArchive(this), header_(message.header.as_span()), attachments_(message.attachments) {}
 
-  void read_bytes(void* data, size_t size) { std::copy_n(take_bytes(size).data(), size, static_cast<std::byte*>(data)); }
+  void read_bytes(void* data, size_t size) {
+    std::copy_n(take_bytes(size).data(), size, static_cast<std::byte*>(data));
+  }
   /// Reads a container's element count, and refuses one that the remaining bytes cannot hold.
   uint32_t read_count() {
     uint32_t count = 0;

@@ -7,6 +7,8 @@ namespace {
 
 /// Up to this weight, runs share one worker, because waking another would take longer than running them.
 constexpr uint64_t kMinBatchNs = 50'000;
+/// The site spends about this long on each task, so a second worker does not speed up shorter ones.
+constexpr uint64_t kSiteTaskCostNs = 4'000;
 /// A move costs its task's run time and at least kMinReplayNs. The limit keeps a task with many requests linear.
 constexpr uint64_t kMinReplayNs = 200'000;
 constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
@@ -38,12 +40,14 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
           : program.estimator.get_weight_ns(task->start.task.microthread, 1 + task->start.task.followers.size());
   program.waiting_runs.push_back({std::move(task), weight_ns});
   waiting_weight_ns_ += weight_ns;
+  ++run_count_;
 }
 
 Run RunDispatcher::take_first_run(Program& program) {
   Run run = std::move(program.waiting_runs.front());
   program.waiting_runs.pop_front();
   waiting_weight_ns_ -= run.weight_ns;
+  --run_count_;
   return run;
 }
 
@@ -119,16 +123,17 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
   if (last_worker != nullptr && last_worker->weight_ns + run.weight_ns <= kMinBatchNs) {
     return last_worker;
   }
-  if (may_wake_worker) {
-    return workers_.acquire_idle_worker(*task.program);
-  }
   Worker* least_loaded = nullptr;
   for (Worker* worker : task.program->workers) {
     if (!worker->runs.empty() && (least_loaded == nullptr || worker->weight_ns < least_loaded->weight_ns)) {
       least_loaded = worker;
     }
   }
-  return least_loaded != nullptr && can_hold_run(*least_loaded, run) ? least_loaded : nullptr;
+  const bool can_share = least_loaded != nullptr && can_hold_run(*least_loaded, run);
+  if (may_wake_worker && !(can_share && run.weight_ns <= kSiteTaskCostNs)) {
+    return workers_.acquire_idle_worker(*task.program);
+  }
+  return can_share ? least_loaded : nullptr;
 }
 
 void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
@@ -143,12 +148,14 @@ void RunDispatcher::append_run(Worker& worker, Run run) {
     busy_workers_.push_back(&worker);
   }
   set_weight(worker, worker.weight_ns + run.weight_ns);
+  run_count_ += run.is_cancellation ? 0 : 1;
   worker.runs.push_back(std::move(run));
 }
 
 Run RunDispatcher::finish_run(Worker& worker) {
   Run run = std::move(worker.runs.front());
   worker.runs.pop_front();
+  run_count_ -= run.is_cancellation ? 0 : 1;
   set_weight(worker, worker.weight_ns - run.weight_ns);
   if (worker.runs.empty()) {
     std::erase(busy_workers_, &worker);

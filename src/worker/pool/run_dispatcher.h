@@ -21,7 +21,8 @@ class RunDispatcher {
       : loop_(loop), workers_(workers), worker_count_(worker_count), on_failure_(std::move(on_failure)) {}
 
   bool has_capacity() const {
-    return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs;
+    return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs &&
+           run_count_ < kSharedRunCount + kRunCountPerWorker * worker_count_;
   }
   const std::vector<Worker*>& get_busy_workers() const { return busy_workers_; }
   /// Whether progress may be possible with no event: a worker may be delaying reports, or a process failed to start.
@@ -39,6 +40,11 @@ class RunDispatcher {
   void remove_program(Program& program);
 
  private:
+  /// The site's thread limits the rate of tasks so short that more of them would fit. A deeper queue only widens the
+  /// program's set of live frames until it falls out of the CPU's caches (journal/task-cost.md).
+  static constexpr size_t kSharedRunCount = 384;
+  static constexpr size_t kRunCountPerWorker = 8;
+
   bool dispatch_first_run(Program& program, Worker*& last_worker);
   Worker* select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker);
   void append_run(Worker& worker, Run run);
@@ -52,6 +58,7 @@ class RunDispatcher {
   /// Exactly the programs that have waiting runs.
   std::deque<Program*> waiting_programs_;
   std::vector<Worker*> busy_workers_;
+  size_t run_count_ = 0;  ///< Waiting or sent, except sent cancellations.
   uint64_t waiting_weight_ns_ = 0;
   /// Each worker counts for at most its capacity, so that an overloaded one does not keep others idle.
   uint64_t sent_weight_ns_ = 0;
