@@ -12,7 +12,10 @@ class ExecutorListener {
   virtual void handle_task_result(TaskResult result) = 0;
   /// The task is suspended until resume_task() or cancel_task(), and uses no capacity meanwhile.
   virtual void handle_access_request(TaskId task, const abi::Access& access) = 0;
-  /// has_capacity() may have become true. It follows each batch of the other two events.
+  /// Offers back a task that was queued behind an unexpectedly long one, and has not started. If this returns true, no
+  /// more events arrive for it; otherwise it waits for the next free worker.
+  virtual bool take_back_task(TaskId /*task*/) { return false; }
+  /// has_capacity() may have become true. It follows each batch of the other events.
   virtual void handle_capacity_change() = 0;
 };
 

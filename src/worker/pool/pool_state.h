@@ -32,7 +32,8 @@ struct TaskState {
 struct Run {
   std::shared_ptr<TaskState> task;
   uint32_t weight_ns = 0;
-  bool is_cancellation = false;
+  bool is_cancellation = false;  ///< Its answer is ignored. A recalled start becomes a cancellation.
+  bool is_start = false;
 };
 
 struct Program {
@@ -58,6 +59,8 @@ struct Worker : std::enable_shared_from_this<Worker> {
   uint64_t weight_ns = 0;
   size_t suspended_task_count = 0;
   TimePoint idle_start_time;
+  /// The time of the first check for stranded tasks since the worker's last answer.
+  std::optional<TimePoint> silence_start_time;
 };
 
 }  // namespace neap::pool

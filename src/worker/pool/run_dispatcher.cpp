@@ -1,5 +1,7 @@
 #include "worker/pool/run_dispatcher.h"
 
+#include <ranges>
+
 #include "base/assert.h"
 
 namespace neap::pool {
@@ -22,7 +24,11 @@ bool may_delay_reports(const Worker* worker) {
   return runs.size() > 2 || (runs.size() == 2 && runs.back().weight_ns < kMaxReportDelayNs);
 }
 
+bool ends_with_queued_start(const Worker* worker) { return worker->runs.size() > 1 && worker->runs.back().is_start; }
+
 }  // namespace
+
+bool RunDispatcher::has_queued_start() const { return std::ranges::any_of(busy_workers_, ends_with_queued_start); }
 
 bool RunDispatcher::needs_polling() const {
   return (!waiting_programs_.empty() && busy_workers_.size() < worker_count_) ||
@@ -103,6 +109,7 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
                                      ResumeTask{id, task.start.answers.back().snapshot});
   } else {
     worker->connection.queue_command({CommandKind::kStartTask, run.weight_ns}, task.start);
+    run.is_start = true;
   }
   append_run(*worker, std::move(run));
   return true;
@@ -162,6 +169,31 @@ Run RunDispatcher::finish_run(Worker& worker) {
     worker.idle_start_time = loop_.get_time();
   }
   return run;
+}
+
+std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Worker& worker) {
+  const TimePoint now = loop_.get_time();
+  worker.silence_start_time = worker.silence_start_time.value_or(now);
+  const Duration silence = now - *worker.silence_start_time;
+  if (!worker.has_loaded_module || silence < Duration(kLongTaskNs) || !ends_with_queued_start(&worker)) {
+    return {};
+  }
+  // If the worker has not begun its first command either, it waits for a core, and the next task would fare no better.
+  if (!worker.connection.recall_commands(worker.runs.size() - 1)) {
+    return {};
+  }
+  std::vector<std::shared_ptr<TaskState>> tasks;
+  for (Run& run : worker.runs | std::views::drop(1)) {
+    if (std::exchange(run.is_start, false)) {
+      run.is_cancellation = true;
+      --run_count_;
+      tasks.push_back(run.task);
+    }
+  }
+  Run& long_run = worker.runs.front();
+  worker.program.estimator.record_run_time(long_run.task->start.task.microthread, silence.count());
+  set_weight(worker, worker.weight_ns + kWorkerCapacityNs - std::exchange(long_run.weight_ns, kWorkerCapacityNs));
+  return tasks;
 }
 
 void RunDispatcher::remove_worker(Worker& worker) {

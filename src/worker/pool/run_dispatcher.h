@@ -27,6 +27,8 @@ class RunDispatcher {
   const std::vector<Worker*>& get_busy_workers() const { return busy_workers_; }
   /// Whether progress may be possible with no event: a worker may be delaying reports, or a process failed to start.
   bool needs_polling() const;
+  /// Whether a task waits in a worker behind another run, and so could be stranded.
+  bool has_queued_start() const;
 
   /// Queues the next run of `task`, whose state determines the command.
   void queue_run(std::shared_ptr<TaskState> task);
@@ -34,6 +36,9 @@ class RunDispatcher {
   void dispatch_runs();
   /// Removes and returns the oldest run of a busy `worker`.
   Run finish_run(Worker& worker);
+  /// If a busy `worker` has answered nothing for kLongTaskNs, returns the tasks that were to start in it next. The
+  /// caller queues them again or drops them.
+  std::vector<std::shared_ptr<TaskState>> recall_stranded_tasks(Worker& worker);
   /// Destroys `worker`, and queues its runs again.
   void remove_worker(Worker& worker);
   /// Destroys the workers of `program` and drops its runs.

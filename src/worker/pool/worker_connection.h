@@ -25,12 +25,18 @@ class WorkerConnection {
     Encoder encoder;
     encoder(header, command);
     channel_.queue_message(encoder.borrow_message());
+    ++command_count_;
   }
 
   /// Publishes the queued commands that fit. The worker's next report event is the time to publish more.
   void flush_commands();
   /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
   const Message* receive_report();
+  /// Claims the newest `count` commands and returns true, if exactly those are the ones that the worker has not begun.
+  bool recall_commands(uint64_t count) {
+    uint64_t begun_count = command_count_ - count;
+    return shared_state_.claimed_command_count.compare_exchange_strong(begun_count, command_count_);
+  }
 
   /// Only after `on_exit`.
   WorkerExit classify_exit() { return classify_worker_exit(process_->wait_for_exit(), shared_state_.fault); }
@@ -47,6 +53,7 @@ class WorkerConnection {
   MemoryMapping arena_mapping_;
   SharedWorkerState& shared_state_;
   RingChannel channel_;
+  uint64_t command_count_ = 0;
   Descriptor report_event_;
   std::unique_ptr<ChildProcess> process_;
   RealEventLoop::Watch report_watch_;

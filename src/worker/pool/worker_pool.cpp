@@ -26,6 +26,7 @@ class WorkerPool final : public Executor {
         collector_(dispatcher_),
         dispatch_timer_(loop),
         poll_timer_(loop),
+        recall_timer_(loop),
         cleanup_timer_(loop) {
     release_unused_resources();
   }
@@ -107,6 +108,23 @@ class WorkerPool final : public Executor {
     deliver_and_dispatch();
   }
 
+  void recall_stranded_tasks() {
+    std::vector<std::shared_ptr<pool::TaskState>> recalled_tasks;
+    for (pool::Worker* worker : dispatcher_.get_busy_workers()) {
+      std::ranges::move(dispatcher_.recall_stranded_tasks(*worker), std::back_inserter(recalled_tasks));
+    }
+    for (auto& task : recalled_tasks) {
+      if (task->is_cancelled) {
+        continue;
+      }
+      if (const TaskId id = task->start.task.id; listener_ != nullptr && listener_->take_back_task(id)) {
+        tasks_.erase(id);
+      } else {
+        dispatcher_.queue_run(std::move(task));
+      }
+    }
+  }
+
   void collect_reports(pool::Worker& worker) {
     if (collector_.collect_reports(worker, kMaxReportBatchSize)) {
       poll_timer_.start(Duration::zero(), [this] { poll_workers(); });
@@ -129,6 +147,12 @@ class WorkerPool final : public Executor {
     }
     if (!poll_timer_.is_pending() && dispatcher_.needs_polling()) {
       poll_timer_.start(kPollInterval, [this] { poll_workers(); });
+    }
+    if (!recall_timer_.is_pending() && dispatcher_.has_queued_start()) {
+      recall_timer_.start(Duration(kLongTaskNs), [this] {
+        recall_stranded_tasks();
+        deliver_and_dispatch();
+      });
     }
   }
 
@@ -175,6 +199,7 @@ class WorkerPool final : public Executor {
   bool had_capacity_ = false;
   Timer dispatch_timer_;
   Timer poll_timer_;
+  Timer recall_timer_;
   Timer cleanup_timer_;
 };
 

@@ -21,10 +21,13 @@ Value read_value(Decoder& decoder) {
   return value;
 }
 
-RunOutcome run_command(TaskRunner& runner, CommandKind kind, Decoder& decoder) {
+RunOutcome run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder) {
   switch (kind) {
     case CommandKind::kStartTask: {
       auto command = read_value<StartTask>(decoder);
+      if (is_recalled) {
+        return TaskResult{.id = command.task.id};
+      }
       return runner.start_task(std::move(command.task), std::move(command.answers));
     }
     case CommandKind::kResumeTask: {
@@ -79,7 +82,9 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
     wake_site();
     begin_ticks = __rdtsc();  // The site may have taken this core meanwhile.
   }
-  RunOutcome outcome = run_command(runner, header.kind, decoder);
+  uint64_t command_index = command_count_++;
+  const bool is_recalled = !shared_state_.claimed_command_count.compare_exchange_strong(command_index, command_count_);
+  RunOutcome outcome = run_command(runner, header.kind, is_recalled, decoder);
   // The counter can step back when the machine resumes from sleep.
   const auto tick_count = std::max<int64_t>(static_cast<int64_t>(__rdtsc() - begin_ticks), 0);
   const auto duration_ns = static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);

@@ -27,6 +27,7 @@ class CommandLoop {
   double timestamp_tick_ns_;
   /// The duration of the commands answered since the site was last woken.
   uint64_t report_delay_ns_ = 0;
+  uint64_t command_count_ = 0;
   bool has_released_memory_ = false;
 };
 

@@ -7,6 +7,9 @@
 // The site wakes a worker through the futex `wait_state`, and only if it sleeps. A worker wakes the site through an
 // eventfd before it sleeps, and before a command that would delay published outcomes by kMaxReportDelayNs. A command
 // can run longer than expected, so the site also polls a worker that has short commands queued.
+//
+// If a command runs very long, the site recalls the tasks behind it. Each command is claimed once, by raising
+// `claimed_command_count` past it. The worker answers a StartTask that the site has claimed with an empty TaskResult.
 #pragma once
 
 #include "worker/ring/ring_channel.h"
@@ -87,6 +90,7 @@ struct SharedWorkerState {
   /// Set by the site. A worker has no clock, and measures run time with the CPU's time-stamp counter.
   double timestamp_tick_ns;
   FaultReport fault;
+  alignas(kCacheLineBytes) std::atomic<uint64_t> claimed_command_count;
   SharedRing commands;
   SharedRing reports;
 };

@@ -50,6 +50,7 @@ class ExecutorFixture : public testing::Test, public ExecutorListener {
 
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
+  bool take_back_task(TaskId task) override { return on_recall && on_recall(task); }
   void handle_capacity_change() override { ++capacity_change_count; }
 
   RealEventLoop loop;
@@ -61,6 +62,7 @@ class ExecutorFixture : public testing::Test, public ExecutorListener {
   std::map<TaskId, abi::Access> requests;
   size_t capacity_change_count = 0;
   std::function<void()> on_result;
+  std::function<bool(TaskId)> on_recall;
 
  private:
   uint64_t next_id_ = 1;

@@ -262,6 +262,39 @@ TEST_F(WorkerPoolTest, BrieflyRunTaskResumesElsewhereIfItsWorkerIsOccupied) {
   EXPECT_THAT(get_outputs(results.begin()->second), ElementsAre("a"));
 }
 
+TEST_F(WorkerPoolTest, OffersBackTheTasksBehindAnUnexpectedlyLongOne) {
+  start_pool();
+  for (int index = 0; index < 100; ++index) {
+    run_script({});
+  }
+  submit_script({kSpinForever});
+  const TaskId stranded_task = submit_script({});
+  std::vector<TaskId> recalled_tasks;
+  on_recall = [&](TaskId task) {
+    recalled_tasks.push_back(task);
+    return true;
+  };
+  wait_until([&] { return !recalled_tasks.empty(); });
+  EXPECT_THAT(recalled_tasks, ElementsAre(stranded_task));
+  EXPECT_FALSE(executor->has_capacity());
+}
+
+TEST_F(WorkerPoolTest, RunsARecalledTaskThatTheListenerDeclines) {
+  start_pool();
+  for (int index = 0; index < 100; ++index) {
+    run_script({});
+  }
+  size_t recall_count = 0;
+  on_recall = [&](TaskId /*task*/) {
+    ++recall_count;
+    return false;
+  };
+  submit_script({{Operation::kSpin, {}, 0, 3'000'000'000}});
+  EXPECT_THAT(get_outputs(run_script({{Operation::kRead, {kItem}}}, {make_snapshot({kItem}, "body")})),
+              ElementsAre("body"));
+  EXPECT_EQ(recall_count, 1);
+}
+
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
   start_pool({.worker_count = 0});
   EXPECT_FALSE(executor->has_capacity());
