@@ -10,9 +10,10 @@ foreach(first_seed RANGE 0 2000 250)
 endforeach()
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
-add_test(NAME FaultSimulation.SeedsThatOnceFailed
-         COMMAND simulate_faults --seed 19 368 1035 2654 2713 3088 12743 13105 13432 14313 17570 18116 18460 20921 23116
-                 24236 25259 29248 106322)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
+file(READ failed_seeds.txt failed_seeds)
+string(REGEX MATCHALL "[0-9]+" failed_seeds ${failed_seeds})
+add_test(NAME FaultSimulation.SeedsThatOnceFailed COMMAND simulate_faults --seed ${failed_seeds})
 
 # The linker prefers these objects to the layers' archive members of the same sources.
 file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
