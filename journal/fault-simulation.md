@@ -33,6 +33,9 @@ dataflow test injected one fault at a time and waited for a stable cluster in be
 The first fix for the last bug made the leaver ignore all messages. The directed test still failed: the leader picks its
 learner from the draft of the admitting view, so the site had qualified as a voter before it was stopped.
 
+Each directed regression test was run with its fix undone. Two of the four passed at first: the marks leak needs items that
+move while a program ends, and the join race needs a round trip longer than a process's exit. All four now fail.
+
 ## Where the test was wrong
 
 - **An old disk of the sole voter** made two different views with one number in 3 of 20,000 seeds (one was traced). Nothing

@@ -8,9 +8,14 @@ using namespace std::chrono_literals;
 
 TEST(Regression, DepthMarksOnNamedItemsEndWithTheirProgram) {
   MonitoredCluster cluster(make_cluster_options(4, 5ms));
-  for (int plan = 0; plan < 12; ++plan) {
-    cluster.wait_for_result(
-        cluster.start_program("named_operations", {std::to_string(plan), "1", "2", "3", "1"}, true));
+  // The items keep moving between the longer programs while the shorter ones end.
+  std::vector<ProgramCase> programs;
+  for (int round_count = 1; round_count <= 12; ++round_count) {
+    const std::string number = std::to_string(round_count);
+    programs.push_back(cluster.start_program("named_operations", {number, number, "1", "3", "1"}, true));
+  }
+  for (const ProgramCase& program : programs) {
+    cluster.wait_for_result(program);
   }
   for (const char* name : {"key0", "key1", "key2"}) {
     delete_item(cluster.get_client(), name);
@@ -29,16 +34,21 @@ TEST(Regression, ACopyThatIsGrantedAfterACancellationIsEvicted) {
 }
 
 TEST(Regression, ASiteThatLeavesDuringItsJoinTakesNoVoteAway) {
-  for (Duration delay{}; delay < 20ms; delay += 500us) {
+  for (Duration delay{}; delay < 400ms; delay += 10ms) {
     SCOPED_TRACE(delay.count());
-    MonitoredCluster cluster(make_cluster_options(3, 1ms));
+    // A round trip then takes longer than the exit of a process.
+    SimulatedClusterOptions options = make_cluster_options(3, 1ms);
+    options.host.latency = 10ms;
+    MonitoredCluster cluster(options);
     const size_t index = cluster.add_site();
     cluster.run_for(delay);
     cluster.stop_site(index);
     ASSERT_TRUE(cluster.wait_until_exited(index));
-    for (const SiteId voter : cluster.get_view().voters) {
-      EXPECT_NE(cluster.get_view().sites.at(voter).address, cluster.get_host(index).get_address());
-    }
+    const auto is_leaver = [&](SiteId site) {
+      return cluster.get_view().sites.at(site).address == cluster.get_host(index).get_address();
+    };
+    EXPECT_FALSE(cluster.get_simulator().run_until(
+        [&] { return std::ranges::any_of(cluster.get_view().voters, is_leaver); }, 1s));
   }
 }
 
