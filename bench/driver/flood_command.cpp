@@ -30,8 +30,9 @@ FloodResult run_flood(const std::filesystem::path& directory, std::span<const Fo
                    {get_installed_path("bin/neap-flood"), "run", "--json", "--output-dir", directory / "output"});
   for (const ForecastScenario& scenario : scenarios) {
     std::ofstream(directory / (scenario.name + ".csv")) << scenario.rainfall;
-    std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml"))) << fmt::format(
-        "rainfall = \"{}.csv\"\ntile_size = {}\n{}", scenario.name, scenario.tile_size, scenario.settings);
+    std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml")))
+        << fmt::format("rainfall = \"{}.csv\"\n{}", scenario.name, scenario.settings)
+        << (scenario.tile_size == 0 ? "" : fmt::format("tile_size = {}\n", scenario.tile_size));
   }
   const std::filesystem::path report_path = directory / "report.json";
   std::filesystem::remove(report_path);

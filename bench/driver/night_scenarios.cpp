@@ -25,6 +25,21 @@ constexpr double kUpdateGrowthExponent = 1.41;
 /// The mean task's share of the updates of a whole tile.
 constexpr double kWetFraction = 0.45;
 constexpr double kMinUpdatesPerCell = 2000;
+/// The members of a catchment this large span sites. Short rounds would replicate more than a link carries, so it
+/// always has the default settings, and the smaller catchments get shorter tasks to make up the mean.
+constexpr double kLargeCellCount = 5e6;
+constexpr double kLargeCatchmentTaskMs = 250;
+/// Of the other catchments, with the default settings.
+constexpr double kDefaultTaskMs = 140;
+
+/// Returns the fraction of all cells that the catchment of `rank`, from 1, has.
+double compute_zipf_share(int rank) {
+  double harmonic_sum = 0;
+  for (int other = 1; other <= kForecastCount; ++other) {
+    harmonic_sum += 1.0 / other;
+  }
+  return 1 / (rank * harmonic_sum);
+}
 
 ForecastScenario generate_forecast(std::string name, const NightSize& size, uint32_t member_count,
                                    std::mt19937_64& generator) {
@@ -37,12 +52,14 @@ ForecastScenario generate_forecast(std::string name, const NightSize& size, uint
   const double side = std::sqrt(size.cell_count);
   const double aspect = draw_number(0.8, 1.25);
   scenario.settings = fmt::format(
-      "duration_s = {}\nmembers = {}\nseed = {}\nsteps_per_round = {}\n"
+      "duration_s = {}\nmembers = {}\nseed = {}\n"
       "terrain.columns = {:.0f}\nterrain.rows = {:.0f}\nterrain.cell_size_m = {}\n"
       "storms.count = 3\nstorms.radius_m = {:.0f}\nstorms.speed_m_per_s = {:.4f}\n",
-      size.simulated_s, member_count, generator() >> 32, size.steps_per_round, std::ceil(side * aspect),
-      std::ceil(side / aspect), kCellSizeM, std::ceil(side * kCellSizeM / 4),
-      std::min(100.0, side * kCellSizeM / size.simulated_s));
+      size.simulated_s, member_count, generator() >> 32, std::ceil(side * aspect), std::ceil(side / aspect), kCellSizeM,
+      std::ceil(side * kCellSizeM / 4), std::min(100.0, side * kCellSizeM / size.simulated_s));
+  if (size.steps_per_round != 0) {
+    scenario.settings += fmt::format("steps_per_round = {}\n", size.steps_per_round);
+  }
   return scenario;
 }
 
@@ -55,9 +72,19 @@ NightSize size_night(double work_s, double task_ms, double state_bytes) {
   const double updates_per_cell = work_s * kUpdatesPerCpuS / kNightMemberCount / size.cell_count;
   const double time_ratio = std::pow(updates_per_cell / kReferenceUpdatesPerCell, 1 / kUpdateGrowthExponent);
   size.simulated_s = std::clamp(kReferenceSimulatedS * time_ratio, 60.0, 1e6);
-  size.steps_per_round = std::bit_floor(static_cast<unsigned>(std::clamp<double>(1.6 * task_ms, 8, kMaxStepsPerRound)));
+  double large_share = 0;
+  for (int rank = 1; rank < kForecastCount && size.cell_count * compute_zipf_share(rank) >= kLargeCellCount; ++rank) {
+    large_share += compute_zipf_share(rank);
+  }
+  const double small_task_share = 1 - large_share * task_ms / kLargeCatchmentTaskMs;
+  if (task_ms * (1 - large_share) >= kDefaultTaskMs * small_task_share) {
+    return size;
+  }
+  const double small_task_ms = task_ms * (1 - large_share) / small_task_share;
+  size.steps_per_round =
+      std::bit_floor(static_cast<unsigned>(std::clamp<double>(12 * std::sqrt(small_task_ms), 16, kMaxStepsPerRound)));
   size.tile_size =
-      std::clamp(std::sqrt(task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
+      std::clamp(std::sqrt(small_task_ms / 1e3 * kUpdatesPerCpuS / size.steps_per_round / kWetFraction), 128.0, 1920.0);
   // The catchments of a small night are smaller than a tile, so only longer rounds bring its tasks nearer to `task_ms`.
   for (double cell_count = 2 * size.cell_count / kForecastCount;
        cell_count < size.tile_size * size.tile_size && size.steps_per_round < kMaxStepsPerRound; cell_count *= 2) {
@@ -71,15 +98,15 @@ double get_max_state_bytes(double work_s) {
 }
 
 std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed) {
-  double harmonic_sum = 0;
-  for (int rank = 1; rank <= kForecastCount; ++rank) {
-    harmonic_sum += 1.0 / rank;
-  }
   std::mt19937_64 generator(seed);
   std::vector<ForecastScenario> scenarios;
   for (int rank = 1; rank <= kForecastCount; ++rank) {
     NightSize share = size;
-    share.cell_count /= rank * harmonic_sum;
+    share.cell_count *= compute_zipf_share(rank);
+    if (share.cell_count >= kLargeCellCount) {
+      share.steps_per_round = 0;
+      share.tile_size = 0;
+    }
     scenarios.push_back(generate_forecast(fmt::format("forecast-{:02}", rank), share, kNightMemberCount, generator));
   }
   return scenarios;
