@@ -123,7 +123,9 @@ class Benchmark {
   std::vector<uint32_t> wait_until_ready() {
     Client client = Client::connect({connection_.addresses, connection_.key_file, kStatusTimeout});
     cli::ClusterReadiness readiness({addresses_.begin(), addresses_.begin() + schedule_.get_initial_site_count()});
-    for (const double deadline_s = get_time_s() + options_.timeout_s;; sleep_interruptibly(0.05)) {
+    // Each status visits every site, so a large cluster is asked less often.
+    const double interval_s = 0.05 + 2e-3 * schedule_.get_initial_site_count();
+    for (const double deadline_s = get_time_s() + options_.timeout_s;; sleep_interruptibly(interval_s)) {
       supervisor_.check_sites();
       ClusterStatus status;
       std::string wait_reason;
@@ -141,6 +143,13 @@ class Benchmark {
           }
         }
         return voters;
+      }
+      if (interval_s > 0.5) {
+        const auto has_reported = [](const SiteStatus& site) { return !site.counters.empty(); };
+        print_progress(fmt::format("{} sites are active, {} have reported, and {} shards are under-replicated",
+                                   std::ranges::count(status.sites, SiteStatus::State::kActive, &SiteStatus::state),
+                                   std::ranges::count_if(status.sites, has_reported),
+                                   status.under_replicated_shard_count));
       }
       if (get_time_s() > deadline_s) {
         throw std::runtime_error(fmt::format("the cluster is not ready after {} s: {}", options_.timeout_s,

@@ -69,13 +69,19 @@ ProcessReport summarize_process(const ProcessHistory& history, const CounterSeri
           .peak_resident_bytes = static_cast<double>(history.peak_resident_bytes)};
 }
 
-void add_to_timeline(const CounterSeries& series, Window lifetime, double bin_s, std::vector<TimelineBin>& timeline) {
-  for (size_t index = 0; index < timeline.size(); ++index) {
+void add_to_timeline(const CounterSeries& series, Window lifetime, uint32_t worker_count, double bin_s,
+                     std::vector<TimelineBin>& timeline) {
+  // A task's run time is counted when it commits, so what exceeds a bin's capacity belongs to the bins before it.
+  double unassigned_busy_s = 0;
+  for (size_t index = timeline.size(); index-- > 0;) {
     const double begin_s = index * bin_s;
     const double end_s = begin_s + bin_s;
-    timeline[index].online_site_s +=
-        std::max(0.0, std::min(end_s, lifetime.end_s) - std::max(begin_s, lifetime.begin_s));
-    timeline[index].busy_s += series.get_increase(&CounterSample::busy_s, begin_s, end_s);
+    const double online_s = std::max(0.0, std::min(end_s, lifetime.end_s) - std::max(begin_s, lifetime.begin_s));
+    unassigned_busy_s += series.get_increase(&CounterSample::busy_s, begin_s, end_s);
+    const double busy_s = std::min(unassigned_busy_s, online_s * worker_count);
+    unassigned_busy_s -= busy_s;
+    timeline[index].online_site_s += online_s;
+    timeline[index].busy_s += busy_s;
     timeline[index].task_count += series.get_increase(&CounterSample::task_count, begin_s, end_s);
   }
 }
@@ -99,7 +105,8 @@ HostReport build_host_report(const Options& options, const std::vector<ProcessHi
     }
     const CounterSeries series(history.counter_file, start_s);
     report.processes.push_back(summarize_process(history, series, start_s, makespan_s));
-    add_to_timeline(series, {history.start_s - start_s, history.exit_s - start_s}, bin_s, report.timeline);
+    add_to_timeline(series, {history.start_s - start_s, history.exit_s - start_s}, options.worker_count, bin_s,
+                    report.timeline);
     if (const double leave_s = history.leave_s - start_s; leave_s < makespan_s) {
       report.leaves.push_back({history.site, leave_s, history.last_worker_run_s - history.leave_s,
                                history.exit_s - history.leave_s,

@@ -1,9 +1,10 @@
 """What the peers' drivers share: calibration, verification and the timing of a kill."""
 
+import threading
 import time
 from abc import abstractmethod
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -41,22 +42,28 @@ class Peer(System):
         call_kernel("measure_costs", WORKER_COUNT, costs_s)
         return costs_s[[0, 2]]
 
-    def interrupt_worker(self, kill_after_s: float | None) -> None:
-        if kill_after_s is not None:
+    def advance_tiles_with_kill(
+        self, padding_steps: int, step_count: int, kill_after_s: float
+    ) -> tuple[float, list[Tile]]:
+        """The run takes a thread of its own, because Ray starts a node only from the main thread."""
+        has_started = threading.Event()
+        with ThreadPoolExecutor() as executor:
+            run = executor.submit(self.advance_tiles, padding_steps, step_count, has_started.set)
+            run.add_done_callback(lambda _: has_started.set())
+            has_started.wait()
             time.sleep(kill_after_s)
             self.kill_worker()
             time.sleep(RESTART_DELAY_S)
             self.restart_worker()
+            return run.result()
 
     def run_stencil(self, task_ms: float, step_count: int, kill_after_s: float | None = None) -> Timing:
         initial_costs_s = self.measure_costs_s()
         padding_steps = int(max(0, task_ms / 1e3 - initial_costs_s[1]) / initial_costs_s[0])
-        faults: list[Future[None]] = []
-        with ThreadPoolExecutor() as executor:
-            wall_s, tiles = self.advance_tiles(
-                padding_steps, step_count, lambda: faults.append(executor.submit(self.interrupt_worker, kill_after_s))
-            )
-        faults[0].result()
+        if kill_after_s is None:
+            wall_s, tiles = self.advance_tiles(padding_steps, step_count, lambda: None)
+        else:
+            wall_s, tiles = self.advance_tiles_with_kill(padding_steps, step_count, kill_after_s)
         check_answer(sum_tile_hashes(tiles), call_kernel("get_stencil_answer", step_count, padding_steps))
         step_s, sweep_s = (initial_costs_s + self.measure_costs_s()) / 2
         return Timing(wall_s, TILE_COUNT * step_count * (padding_steps * step_s + sweep_s))
