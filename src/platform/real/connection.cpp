@@ -22,7 +22,7 @@ Connection::Connection(ConnectionContext& context, Address peer_name)
       peer_name_(std::move(peer_name)),
       socket_(context.loop.get_io_context()),
       reader_(context.ingress),
-      writer_(context.egress) {}
+      writer_(context.egress, context.options.compresses_bulk) {}
 
 void Connection::start_outbound() {
   is_outbound_ = true;
@@ -118,7 +118,7 @@ void Connection::expire_handshake() {
 }
 
 void Connection::send_hello() {
-  Hello hello = context_.observer.create_hello(*this);
+  ConnectionHello hello = context_.observer.create_hello(*this);
   hello.link_rtt_ns = get_link_rtt(context_.options).count();
   // A writer of its own puts the hello ahead of the messages that are already queued.
   LinkShaper unlimited_link;
@@ -129,7 +129,7 @@ void Connection::send_hello() {
 }
 
 void Connection::receive_hello(const Message& message) {
-  peer_hello_ = decode<Hello>(message);
+  peer_hello_ = decode<ConnectionHello>(message);
   emulated_latency_ = std::max(get_link_rtt(context_.options), Duration(peer_hello_->link_rtt_ns)) / 2;
   state_ = State::kEstablished;
   handshake_timer_.cancel();
@@ -144,7 +144,7 @@ void Connection::read_input() {
   if (state_ == State::kAuthenticating) {
     if (tls_->continue_handshake()) {
       state_ = State::kAwaitingVersion;
-      tls_->write_bytes(FrameHeader(FrameKind::kVersion, context_.options.wire_protocol_version).as_span());
+      tls_->write_bytes(WireFrameHeader(WireFrameKind::kVersion, context_.options.wire_protocol_version).as_span());
       if (is_outbound_) {
         send_hello();
       }
@@ -158,7 +158,7 @@ void Connection::read_input() {
     last_activity_time_ = now;
     if (auto* received = std::get_if<ReceivedMessage>(&event)) {
       receive_message(std::move(*received), now);
-    } else if (const auto* frame = std::get_if<FrameHeader>(&event)) {
+    } else if (const auto* frame = std::get_if<WireFrameHeader>(&event)) {
       receive_signal(*frame);
     } else {
       break;
@@ -177,19 +177,19 @@ void Connection::read_input() {
   }
 }
 
-void Connection::receive_signal(FrameHeader frame) {
-  const FrameKind kind = frame.get_kind();
-  if (kind == FrameKind::kVersion && state_ == State::kAwaitingVersion) {
+void Connection::receive_signal(WireFrameHeader frame) {
+  const WireFrameKind kind = frame.get_kind();
+  if (kind == WireFrameKind::kVersion && state_ == State::kAwaitingVersion) {
     if (frame.get_value() != context_.options.wire_protocol_version) {
       throw ConnectionError(DisconnectReason::kRejected,
                             fmt::format("the peer has wire protocol version {}, but this build has version {}",
                                         frame.get_value(), context_.options.wire_protocol_version));
     }
     state_ = State::kAwaitingHello;
-  } else if (kind == FrameKind::kClose && state_ == State::kEstablished) {
+  } else if (kind == WireFrameKind::kClose && state_ == State::kEstablished) {
     has_received_close_ = true;
     start_closing();
-  } else if (kind == FrameKind::kCloseAck && has_sent_close_) {
+  } else if (kind == WireFrameKind::kCloseAck && has_sent_close_) {
     has_received_close_ack_ = true;
     write_output();  // The close must complete before the end of file is read.
   } else {
@@ -269,10 +269,10 @@ void Connection::encrypt_frames() {
 
 void Connection::write_close_frames() {
   if (is_closing_ && writer_.get_pending_byte_count() == 0 && !std::exchange(has_sent_close_, true)) {
-    tls_->write_bytes(FrameHeader(FrameKind::kClose).as_span());
+    tls_->write_bytes(WireFrameHeader(WireFrameKind::kClose).as_span());
   }
   if (has_received_close_ && delayed_.is_empty() && !std::exchange(has_sent_close_ack_, true)) {
-    tls_->write_bytes(FrameHeader(FrameKind::kCloseAck).as_span());
+    tls_->write_bytes(WireFrameHeader(WireFrameKind::kCloseAck).as_span());
   }
 }
 

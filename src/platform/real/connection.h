@@ -1,7 +1,7 @@
 // One TCP connection: kConnecting, kAuthenticating (TLS), kAwaitingVersion, kAwaitingHello, kEstablished, kClosed.
 //
-// After TLS, both ends send kVersion. The dialer sends its Hello, the acceptor answers with its own, and an end sends
-// messages once it has the other's Hello.
+// After TLS, both ends send kVersion. The dialer sends its ConnectionHello, the acceptor answers with its own, and an
+// end sends messages once it has the other's ConnectionHello.
 //
 // To close without loss, an end stops taking messages, sends those it has, and sends kClose. An end that receives
 // kClose does the same, and sends kCloseAck when it has handled all received messages. An end that has both sent and
@@ -22,7 +22,7 @@ class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
 
-  virtual Hello create_hello(const Connection& connection) = 0;
+  virtual ConnectionHello create_hello(const Connection& connection) = 0;
   virtual void handle_established(Connection& connection) = 0;
   virtual void handle_message(Connection& connection, PortMessage content) = 0;
   /// `error` is null after a close without loss. This is the last call for `connection`.
@@ -50,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Address& get_peer_name() const { return peer_name_; }
   void set_peer_name(Address peer_name) { peer_name_ = std::move(peer_name); }
   /// Present once the connection has been established.
-  const std::optional<Hello>& get_peer_hello() const { return peer_hello_; }
+  const std::optional<ConnectionHello>& get_peer_hello() const { return peer_hello_; }
   bool is_outbound() const { return is_outbound_; }
   bool is_closing() const { return is_closing_; }
   TimePoint get_last_activity_time() const { return last_activity_time_; }
@@ -79,7 +79,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void receive_hello(const Message& message);
 
   void read_input();
-  void receive_signal(FrameHeader frame);
+  void receive_signal(WireFrameHeader frame);
   void receive_message(ReceivedMessage received, TimePoint now);
   void deliver_due_messages();
   void deliver_messages_until(TimePoint time);
@@ -94,7 +94,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Address peer_name_;
   State state_ = State::kConnecting;
   bool is_outbound_ = false;
-  std::optional<Hello> peer_hello_;
+  std::optional<ConnectionHello> peer_hello_;
   Duration emulated_latency_{};
   TimePoint last_activity_time_;
 

@@ -10,21 +10,22 @@
 
 namespace neap {
 
-enum class FrameKind : uint8_t {
+enum class WireFrameKind : uint8_t {
   kControlData = static_cast<uint8_t>(Priority::kControl),  ///< The value is the size of the payload that follows.
   kBulkData = static_cast<uint8_t>(Priority::kBulk),
-  kVersion,   ///< The first frame in every protocol version. The value is kWireProtocolVersion.
-  kClose,     ///< No data frame follows.
-  kCloseAck,  ///< All messages before the peer's kClose were handled.
+  kVersion,             ///< The first frame in every protocol version. The value is kWireProtocolVersion.
+  kClose,               ///< No data frame follows.
+  kCloseAck,            ///< All messages before the peer's kClose were handled.
+  kCompressedBulkData,  ///< As kBulkData; see frame_compression.h.
 };
 
-class FrameHeader {
+class WireFrameHeader {
  public:
-  FrameHeader() = default;
-  explicit FrameHeader(FrameKind kind, size_t value = 0)
+  WireFrameHeader() = default;
+  explicit WireFrameHeader(WireFrameKind kind, size_t value = 0)
       : word_(static_cast<uint32_t>(value << kKindBits) | static_cast<uint8_t>(kind)) {}
 
-  FrameKind get_kind() const { return static_cast<FrameKind>(static_cast<uint8_t>(word_)); }
+  WireFrameKind get_kind() const { return static_cast<WireFrameKind>(static_cast<uint8_t>(word_)); }
   uint32_t get_value() const { return word_ >> kKindBits; }
   std::span<std::byte> as_span() { return std::as_writable_bytes(std::span(&word_, 1)); }
 
@@ -36,7 +37,7 @@ class FrameHeader {
 inline constexpr size_t kMaxFrameBytes = 16384;
 
 /// The first control message in each direction.
-struct Hello {
+struct ConnectionHello {
   Address advertised_address;  ///< Empty for a client.
   Address receiver_name;       ///< The sender's name for the receiver, which may have several.
   uint64_t instance_id = 0;    ///< Random; it changes when the sender restarts.

@@ -20,7 +20,7 @@ struct ReceivedMessage {
 class FrameReader {
  public:
   /// Nothing, a message, or a frame that carries no data.
-  using Event = std::variant<std::monostate, ReceivedMessage, FrameHeader>;
+  using Event = std::variant<std::monostate, ReceivedMessage, WireFrameHeader>;
 
   explicit FrameReader(LinkShaper& ingress) : ingress_(ingress) {}
 
@@ -31,14 +31,22 @@ class FrameReader {
  private:
   Event commit_header_bytes(size_t byte_count, TimePoint now);
   Event commit_payload_bytes(size_t byte_count);
-  Priority get_priority() const { return static_cast<Priority>(header_.get_kind()); }
+  Event take_decompressed_bytes();
+  Event commit_stream_bytes(size_t byte_count);
+  bool is_compressed() const { return header_.get_kind() == WireFrameKind::kCompressedBulkData; }
+  Priority get_priority() const {
+    return is_compressed() ? Priority::kBulk : static_cast<Priority>(header_.get_kind());
+  }
   MessageStreamReader& get_stream() { return streams_.at(static_cast<size_t>(get_priority())); }
 
   LinkShaper& ingress_;
   std::array<MessageStreamReader, 2> streams_;
-  FrameHeader header_;
+  WireFrameHeader header_;
   size_t header_offset_ = 0;
   size_t remaining_payload_bytes_ = 0;
+  /// The payload of a compressed frame: as it arrives, and then decompressed.
+  std::vector<std::byte> payload_;
+  std::span<const std::byte> decompressed_bytes_;  ///< The part of `payload_` that the stream has yet to take.
   TimePoint frame_arrival_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "platform/real/frame.h"
+#include "platform/real/frame_compression.h"
 
 namespace neap {
 
@@ -17,14 +18,19 @@ size_t FrameWriter::get_pending_byte_count() const {
 bool FrameWriter::write_frame(TlsStream& tls, TimePoint now) {
   for (Stream& stream : streams_) {
     const size_t payload_size =
-        std::min(stream.messages.get_pending_byte_count(), kMaxFrameBytes - sizeof(FrameHeader));
+        std::min(stream.messages.get_pending_byte_count(), kMaxFrameBytes - sizeof(WireFrameHeader));
     if (payload_size == 0 || stream.next_write_time > now) {
       continue;
     }
     std::array<std::byte, kMaxFrameBytes> storage;
-    const auto frame = std::span(storage).first(sizeof(FrameHeader) + payload_size);
-    std::ranges::copy(FrameHeader(static_cast<FrameKind>(stream.priority), payload_size).as_span(), frame.begin());
-    stream.messages.take_bytes(frame.last(payload_size));
+    const auto payload = std::span(storage).subspan(sizeof(WireFrameHeader), payload_size);
+    stream.messages.take_bytes(payload);
+    const size_t sent_size =
+        compresses_bulk_ && stream.priority == Priority::kBulk ? compress_payload(payload) : payload_size;
+    const auto kind =
+        sent_size < payload_size ? WireFrameKind::kCompressedBulkData : static_cast<WireFrameKind>(stream.priority);
+    const auto frame = std::span(storage).first(sizeof(WireFrameHeader) + sent_size);
+    std::ranges::copy(WireFrameHeader(kind, sent_size).as_span(), frame.begin());
     tls.write_bytes(frame);
     stream.next_write_time = egress_.reserve_transmission(now, stream.priority, frame.size()) - LinkShaper::kLookahead;
     return true;

@@ -11,7 +11,8 @@ namespace neap {
 /// A connection's send queue. It cuts messages into data frames, control before bulk, at the pace of the site's link.
 class FrameWriter {
  public:
-  explicit FrameWriter(LinkShaper& egress) : egress_(egress) {}
+  explicit FrameWriter(LinkShaper& egress, bool compresses_bulk = false)
+      : egress_(egress), compresses_bulk_(compresses_bulk) {}
 
   void append_message(Port port, Priority priority, Message message);
   size_t get_pending_byte_count() const;
@@ -28,6 +29,7 @@ class FrameWriter {
   };
 
   LinkShaper& egress_;
+  bool compresses_bulk_;
   std::array<Stream, 2> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk}};
 };
 

@@ -90,12 +90,12 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
     listener_->set_accepting(count < context_.options.max_unauthenticated_count);
   }
 
-  Hello create_hello(const Connection& connection) override {
+  ConnectionHello create_hello(const Connection& connection) override {
     return {local_address_, connection.get_peer_name(), instance_id_, ++last_serial_number_};
   }
 
   void handle_established(Connection& connection) override {
-    const Hello& hello = *connection.get_peer_hello();
+    const ConnectionHello& hello = *connection.get_peer_hello();
     if (!connection.is_outbound()) {
       set_unauthenticated_count(unauthenticated_count_ - 1);
       connection.set_peer_name(hello.advertised_address.empty()
@@ -119,7 +119,7 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   }
 
   void handle_message(Connection& connection, PortMessage content) override {
-    const Hello& hello = *connection.get_peer_hello();
+    const ConnectionHello& hello = *connection.get_peer_hello();
     uint64_t& serial_number = peers_.at(connection.get_peer_name()).serial_numbers[hello.receiver_name];
     if (hello.serial_number < serial_number) {
       connection.fail_connection({DisconnectReason::kReset, "the peer has reconnected"});

@@ -31,8 +31,8 @@ class MockPeer {
       is_authenticated = is_authenticated || tls_->continue_handshake();
       return tls_->flush_output() && is_authenticated;
     }));
-    tls_->write_bytes(FrameHeader(FrameKind::kVersion, kWireProtocolVersion).as_span());
-    send_message(encode(Hello{"mock:1", "site", 1, serial_number}));
+    tls_->write_bytes(WireFrameHeader(WireFrameKind::kVersion, kWireProtocolVersion).as_span());
+    send_message(encode(ConnectionHello{"mock:1", "site", 1, serial_number}));
   }
 
   void send_message(Message message) {
@@ -43,8 +43,8 @@ class MockPeer {
     tls_->flush_output();
   }
 
-  void send_frame(FrameKind kind, const std::vector<uint32_t>& words) {
-    tls_->write_bytes(FrameHeader(kind, words.size() * sizeof(uint32_t)).as_span());
+  void send_frame(WireFrameKind kind, const std::vector<uint32_t>& words) {
+    tls_->write_bytes(WireFrameHeader(kind, words.size() * sizeof(uint32_t)).as_span());
     tls_->write_bytes(std::as_bytes(std::span(words)));
     tls_->flush_output();
   }
@@ -69,13 +69,13 @@ struct WireInputTest : testing::Test, RealEnvironment {
 
 TEST_F(WireInputTest, MalformedFramesCloseOnlyTheirConnection) {
   auto& site = start_site();
-  const std::vector<std::tuple<FrameKind, std::vector<uint32_t>, std::string>> cases = {
-      {FrameKind::kBulkData, {0, kMaxMessageBytes + 1, 0}, "exceeds the limit"},
-      {FrameKind::kBulkData, {0, 2, 2, UINT32_MAX, UINT32_MAX}, "exceeds the limit"},
-      {FrameKind::kControlData, {0, 0, UINT32_MAX}, "attachment count (4294967295)"},
-      {FrameKind::kControlData, {7, 0, 0}, "port (7)"},
-      {FrameKind::kCloseAck, {0}, "unexpected frame"},
-      {FrameKind{200}, {0}, "unexpected frame"}};
+  const std::vector<std::tuple<WireFrameKind, std::vector<uint32_t>, std::string>> cases = {
+      {WireFrameKind::kBulkData, {0, kMaxMessageBytes + 1, 0}, "exceeds the limit"},
+      {WireFrameKind::kBulkData, {0, 2, 2, UINT32_MAX, UINT32_MAX}, "exceeds the limit"},
+      {WireFrameKind::kControlData, {0, 0, UINT32_MAX}, "attachment count (4294967295)"},
+      {WireFrameKind::kControlData, {7, 0, 0}, "port (7)"},
+      {WireFrameKind::kCloseAck, {0}, "unexpected frame"},
+      {WireFrameKind{200}, {0}, "unexpected frame"}};
   for (const auto& [kind, words, detail] : cases) {
     MockPeer peer(*this, site);
     peer.complete_handshake();
@@ -90,7 +90,7 @@ TEST_F(WireInputTest, TruncatedMessageIsNotDelivered) {
   auto& site = start_site();
   MockPeer peer(*this, site);
   peer.complete_handshake();
-  peer.send_frame(FrameKind::kControlData, {0, 8, 0, 1});
+  peer.send_frame(WireFrameKind::kControlData, {0, 8, 0, 1});
   peer.get_socket().shutdown(TcpSocket::shutdown_send);
   expect_disconnect(*this, site, kReset, "closed by peer");
   EXPECT_THAT(site.texts, testing::IsEmpty());
