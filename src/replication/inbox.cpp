@@ -9,10 +9,14 @@ namespace {
 /// Followed by the sender. The value is the count of packets delivered.
 constexpr std::string_view kReceivedCountPrefix = "\xffr";
 static_assert(kReceivedCountPrefix.starts_with(kReservedKeyByte));
+/// A receipt only frees the sender's memory, so one serves for all the small packets of this period.
+constexpr Duration kReceiptDelay = std::chrono::milliseconds(40);
+constexpr size_t kMaxDelayedBytes = size_t{64} << 10U;
 
 }  // namespace
 
-Inbox::Inbox(const ShardContext& context, const ReplicaStore& store) : context_(context) {
+Inbox::Inbox(const ShardContext& context, const ReplicaStore& store)
+    : context_(context), receipt_timer_(context.get_platform().loop) {
   store.scan_prefix(kReceivedCountPrefix, [this](std::string_view key, const Message& value) {
     const auto sender = parse_key_number<ShardId>(key);
     channels_[sender].window.received_count = decode<uint64_t>(value);
@@ -35,6 +39,7 @@ void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateM
   }
   for (const Message& packet : packets) {
     uncollected_bytes_ += packet.get_byte_count();
+    channel.bytes_since_receipt += packet.get_byte_count();
     for (const Message& message : decode<std::vector<Message>>(packet)) {
       ++context_.get_counters().delivered_message_count;
       state_machine.handle_message(segment.sender, message);
@@ -70,6 +75,23 @@ void Inbox::acknowledge_counts(const std::vector<ReceivedCount>& counts) {
     if (const auto entry = channels_.find(sender); entry != channels_.end()) {
       Channel& channel = entry->second;
       channel.window.acknowledged_count = packet_count;
+      delayed_senders_.insert(sender);
+      if (channel.bytes_since_receipt > kMaxDelayedBytes) {
+        send_delayed_receipts();
+      } else if (!receipt_timer_.is_pending()) {
+        receipt_timer_.start(kReceiptDelay, [this] { send_delayed_receipts(); });
+      }
+    }
+  }
+}
+
+void Inbox::send_delayed_receipts() {
+  for (const ShardId sender : std::exchange(delayed_senders_, {})) {
+    if (const auto entry = channels_.find(sender); entry != channels_.end()) {
+      Channel& channel = entry->second;
+      if (channel.window.acknowledged_count == channel.window.received_count) {
+        channel.bytes_since_receipt = 0;
+      }
       send_receipt(channel.source, sender, channel.window.make_receipt());
     }
   }

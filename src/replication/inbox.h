@@ -36,14 +36,18 @@ class Inbox {
     /// The site that last sent a segment, which gets the receipts.
     SiteId source = kNoSite;
     ReceiveWindow window;
+    size_t bytes_since_receipt = 0;
   };
 
   void send_receipt(SiteId source, ShardId sender, const Receipt& receipt) const;
+  void send_delayed_receipts();
 
   const ShardContext& context_;
   absl::btree_map<ShardId, Channel> channels_;
   absl::btree_set<ShardId> changed_senders_;
   size_t uncollected_bytes_ = 0;
+  absl::btree_set<ShardId> delayed_senders_;
+  Timer receipt_timer_;
 };
 
 }  // namespace neap::replication
