@@ -34,6 +34,7 @@ class NEAP_CLIENT_API ClientError : public std::runtime_error {
     kInvalid,         ///< A bad argument, file or module, or an exceeded limit.
     kUnavailable,     ///< There was no answer before the timeout. what() gives the reason.
     kRejected,        ///< The sites have another cluster key or protocol version.
+    kLost,            ///< The item or program, if it existed, was lost in a recovery.
   };
 
   ClientError(Code code, const std::string& message) : std::runtime_error(message), code_(code) {}
@@ -141,6 +142,19 @@ struct ClusterStatus {
   std::vector<SiteStatus> sites;  ///< One entry for each address, in address order.
 };
 
+/// What it takes to continue without the sites that do not answer. See docs/recovery.md.
+struct RecoveryPlan {
+  std::vector<std::string> excluded_addresses = {};  ///< These sites can never rejoin with their data directories.
+  bool replaces_voters = false;
+  uint32_t single_copy_shard_count = 0;  ///< Durable shards that continue from one replica.
+  // Durable shards with no replica left. If there is any, all unfinished programs fail.
+  uint32_t lost_catalog_shard_count = 0;
+  uint32_t lost_work_shard_count = 0;
+
+  bool operator==(const RecoveryPlan&) const = default;
+  bool is_empty() const { return *this == RecoveryPlan{}; }
+};
+
 /// Returns the lowercase name of `state`, such as "succeeded" or "active".
 NEAP_CLIENT_API std::string_view get_state_name(ProgramInfo::State state);
 NEAP_CLIENT_API std::string_view get_state_name(SiteStatus::State state);
@@ -201,6 +215,10 @@ class NEAP_CLIENT_API Client {
   ClusterStatus get_status();
   /// Asks the site that advertises `address` to leave gracefully. Returns once it has begun to.
   void request_leave(std::string_view address);
+  /// Changes nothing. The plan is empty if the cluster waits for no absent site.
+  RecoveryPlan plan_recovery();
+  /// Executes a result of plan_recovery(), which is irreversible. Throws kInvalid if another plan is needed by now.
+  void recover_cluster(const RecoveryPlan& confirmed_plan);
 
  private:
   class Implementation;

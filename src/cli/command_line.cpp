@@ -8,6 +8,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/item_commands.h"
 #include "cli/program_commands.h"
+#include "cli/recover_command.h"
 #include "cli/site_config.h"
 #include "cli/status_commands.h"
 #include "cli/submission_options.h"
@@ -243,6 +244,9 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   ClientOptions& client = invocation.client;
   add_client_command(app, client, "status", "Show the sites and the health of the shards",
                      [&] { print_status(client); });
+  add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
+    recover_cluster(client, invocation.operand);
+  }).add_option("--confirm", invocation.operand, "Execute the plan with this code; without it, only print the plan");
   add_client_command(app, client, "leave", "Ask a site to leave gracefully",
                      [&] { request_leave(client, invocation.operand); })
       .add_option("ADDRESS", invocation.operand, "The site's address, as `neap status` shows it")

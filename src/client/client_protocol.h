@@ -33,14 +33,19 @@ struct LeaveCluster {  // -> catalog::Done
   Address address;
 };
 
+/// Plans a recovery, and starts it if the plan equals `confirmed_plan`.
+struct RecoverCluster {  // -> RecoveryPlan
+  RecoveryPlan confirmed_plan;
+};
+
 struct Error {
   ClientError::Code code = ClientError::Code::kInvalid;
   std::string message;
 };
 
-using Request = std::variant<catalog::Request, GetStatus, LeaveCluster>;
+using Request = std::variant<catalog::Request, GetStatus, LeaveCluster, RecoverCluster>;
 /// A catalog::Failure travels as an Error.
-using Reply = std::variant<catalog::Reply, ClusterStatus, Error>;
+using Reply = std::variant<catalog::Reply, ClusterStatus, Error, RecoveryPlan>;
 
 /// A client prefers the site with the highest value.
 enum class Readiness : uint8_t {

@@ -102,7 +102,7 @@ struct Done {};
 
 /// Except for kOutcomeUnknown, the request changed nothing.
 struct Failure {
-  enum class Code : uint8_t { kNotFound, kInvalidRequest, kOutcomeUnknown };
+  enum class Code : uint8_t { kNotFound, kInvalidRequest, kOutcomeUnknown, kLost };
 
   Code code = Code::kInvalidRequest;
   std::string message;

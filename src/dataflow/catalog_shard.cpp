@@ -6,6 +6,7 @@
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "memory/record_key.h"
+#include "replication/shard_reset.h"
 
 namespace neap {
 namespace {
@@ -21,12 +22,30 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
       context_{services.platform, membership, shard, journal_},
       ended_programs_(journal_, records),
       shared_items_(services, shard, ended_programs_, records),
-      names_(shared_items_.get_space(), journal_, records) {
+      names_(shared_items_.get_space(), journal_, records),
+      salvage_barrier_(journal_, records) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
                           records);
   }
+  if (records.contains(kResetMarkerKey)) {
+    begin_salvage();
+  }
   handle_view_change();
+}
+
+void CatalogShard::begin_salvage() {
+  journal_.erase_record(kResetMarkerKey);
+  get_shared_items().reset_coherence();
+  for (auto& [program, coordinator] : programs_) {
+    if (!coordinator.has_ended()) {
+      coordinator.fail_program("a recovery lost durable shards before the program ended");
+    }
+  }
+  salvage_barrier_.await_shards(context_.membership.get_view());
+  if (salvage_barrier_.is_complete()) {
+    get_shared_items().handle_message(kNoShard, SalvageEnd{});
+  }
 }
 
 void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
@@ -74,6 +93,12 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
 }
 
 void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {
+  if (std::holds_alternative<SalvageEnd>(message)) {
+    salvage_barrier_.remove_shard(sender);
+    if (!salvage_barrier_.is_complete()) {
+      return;
+    }
+  }
   // A straggler of a cancelled program must not conclude that an input is absent, and act on that.
   const auto* request = std::get_if<OwnerMessage>(&message);
   if (request == nullptr || request->item.kind != ItemKind::kInput ||
@@ -97,6 +122,12 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
   if (found == programs_.end() && std::is_same_v<Request, catalog::RemoveProgram> &&
       has_program_ended(request.program)) {
     responder(catalog::Done{});  // The request is repeated because its reply was lost.
+    return;
+  }
+  if (found == programs_.end() && !has_program_ended(request.program) &&
+      context_.membership.get_view().recovery.emptied_catalog_shards.contains(context_.shard.get_id())) {
+    responder(Failure{Failure::Code::kLost,
+                      fmt::format("program {} was lost in a recovery, if it existed", format_uid(request.program))});
     return;
   }
   if (found == programs_.end()) {

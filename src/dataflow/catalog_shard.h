@@ -4,6 +4,7 @@
 
 #include "dataflow/name_table.h"
 #include "dataflow/program_coordinator.h"
+#include "dataflow/salvage.h"
 #include "dataflow/shared_items.h"
 #include "dataflow/tombstone_set.h"
 
@@ -24,6 +25,7 @@ class CatalogShard : public StateMachine {
 
  private:
   bool has_program_ended(const ProgramUid& program) const { return ended_programs_.contains({program}); }
+  void begin_salvage();
   ProgramCoordinator* find_coordinator(const AttemptId& attempt);
   void handle_item_message(ShardId sender, ItemMessage& message);
   void handle_report(ShardId sender, AttemptReport& report);
@@ -38,6 +40,7 @@ class CatalogShard : public StateMachine {
   TombstoneSet ended_programs_;
   SharedItems shared_items_;
   NameTable names_;
+  SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;
 };
 

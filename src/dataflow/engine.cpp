@@ -4,9 +4,11 @@
 #include "base/overloaded.h"
 #include "dataflow/catalog_shard.h"
 #include "dataflow/gateway.h"
+#include "dataflow/salvage.h"
 #include "dataflow/thief.h"
 #include "dataflow/victim.h"
 #include "dataflow/work_shard.h"
+#include "replication/shard_reset.h"
 
 namespace neap {
 namespace {
@@ -18,7 +20,14 @@ class HostedMachine final : public Machine {
   using Machine::Machine;
   ~HostedMachine() override { on_destroyed(); }
 
+  void collect_changes(std::vector<Mutation>& mutations) override {
+    std::ranges::move(std::exchange(initial_mutations, {}), std::back_inserter(mutations));
+    Machine::collect_changes(mutations);
+  }
+
   Callback on_destroyed;
+  /// They turn the shard's records into those from which the machine was restored.
+  std::vector<Mutation> initial_mutations;
 };
 
 class SiteEngine final : public Engine {
@@ -57,6 +66,12 @@ class SiteEngine final : public Engine {
     if (shard.get_kind() == ShardKind::kCatalog) {
       return host_machine(catalog_shards_, shard.get_id(), memory_, membership_, shard, records);
     }
+    if (records.contains(kResetMarkerKey)) {
+      const RecordMap no_records;
+      auto machine = host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, no_records);
+      machine->initial_mutations = salvage_work_shard(memory_, shard, records);
+      return machine;
+    }
     return host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, records);
   }
 
@@ -78,8 +93,8 @@ class SiteEngine final : public Engine {
 
  private:
   template <class Machine, class... Arguments>
-  std::unique_ptr<StateMachine> host_machine(std::map<ShardId, Machine*>& machines, ShardId id,
-                                             Arguments&... arguments) {
+  std::unique_ptr<HostedMachine<Machine>> host_machine(std::map<ShardId, Machine*>& machines, ShardId id,
+                                                       Arguments&... arguments) {
     auto machine = std::make_unique<HostedMachine<Machine>>(arguments...);
     machine->get_shared_items().forget_lost_shards();
     machine->on_destroyed = [this, &machines, id] {

@@ -67,6 +67,10 @@ void NameTable::read_item(const catalog::GetItem& request, Responder responder) 
         if (item.state.value.exists) {
           responder(catalog::ItemReply{item.body.size(), request.is_value_omitted ? Buffer() : item.body,
                                        get_metadata(request.name, item)});
+        } else if (item.state.value.is_lost) {
+          responder(
+              Failure{Failure::Code::kLost,
+                      fmt::format("item '{}' was lost in a recovery, if it existed: put or delete it", request.name)});
         } else {
           responder(Failure{Failure::Code::kNotFound, fmt::format("no item is named '{}'", request.name)});
         }

@@ -46,6 +46,8 @@ class ProgramCoordinator {
 
   void start_program();
   void cancel_program();
+  /// The program must not have ended.
+  void fail_program(std::string error) { publish_outcome(catalog::ProgramPhase::kFailed, std::move(error)); }
   /// Erases the records of a program that has ended.
   void erase_records();
   catalog::Reply read_output(const std::string& cursor);

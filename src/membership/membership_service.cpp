@@ -83,6 +83,24 @@ class MembershipService::Components final : public Membership {
   Messenger& get_messenger() { return messenger_; }
   SiteDeparture& get_departure() { return departure_; }
 
+  void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
+    if (view_without_quorum && view_.number <= order.view_number) {
+      platform_.logger.warn("a recovery replaces the voters of view {} with this site", order.view_number);
+      replica_.apply_update({.snapshot = force_recovery_order(*view_without_quorum, order)});
+      replica_.persist_state([] {});
+    } else if (!view_without_quorum && coordinator_) {
+      coordinator_->handle_recovery_order(order);
+    }
+  }
+
+  View build_last_logged_view() const { return replica_.build_last_logged_view(); }
+  bool is_excluded() const { return view_.recovery.excluded_sites.contains(get_local_process().site); }
+
+  void set_exclusion_handler(Callback on_excluded) {
+    on_excluded_ = std::move(on_excluded);
+    report_exclusion();
+  }
+
   std::string describe_wait() const {
     if (view_.number == 0) {
       return fmt::format("waiting for a member of the cluster: {}", dialer_.describe_seeds());
@@ -104,6 +122,12 @@ class MembershipService::Components final : public Membership {
   }
 
  private:
+  void report_exclusion() {
+    if (is_excluded() && on_excluded_) {
+      std::exchange(on_excluded_, nullptr)();
+    }
+  }
+
   void send_raft_message(SiteId receiver, RaftMessage message) {
     if (std::holds_alternative<VoteRequest>(message.body)) {
       messenger_.probe_peer(receiver);  // Followers do not watch each other, so the path is untested.
@@ -112,6 +136,12 @@ class MembershipService::Components final : public Membership {
   }
 
   void handle_envelope(const Origin& origin, Service service, Message payload) {
+    if (is_excluded() || view_.recovery.excluded_sites.contains(origin.process.site)) {
+      if (!is_excluded()) {
+        transport_.send_reply(origin, replica_.build_update(origin.view_number));
+      }
+      return;
+    }
     if (service != Service::kMembership) {
       messenger_.observe_origin(origin);
       disseminator_.observe_origin(origin, false);
@@ -179,6 +209,10 @@ class MembershipService::Components final : public Membership {
   }
 
   void handle_view(const ViewAdvance& advance) {
+    if (is_excluded()) {
+      report_exclusion();
+      return;
+    }
     disseminator_.push_view(advance);
     if (is_view_published_) {
       publish_view(advance.change);
@@ -224,6 +258,7 @@ class MembershipService::Components final : public Membership {
   SiteDeparture departure_;
   std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
 
+  Callback on_excluded_;
   View empty_view_;
   bool is_view_published_ = false;
   std::deque<ViewHandler> view_handlers_;
@@ -267,6 +302,18 @@ bool MembershipService::is_leave_blocked() const { return components_->get_depar
 
 void MembershipService::exit_as_offline(Callback on_finished) {
   components_->get_departure().exit_as_offline(std::move(on_finished));
+}
+
+View MembershipService::build_last_logged_view() const { return components_->build_last_logged_view(); }
+
+void MembershipService::execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
+  components_->execute_recovery(order, view_without_quorum);
+}
+
+bool MembershipService::is_excluded() const { return components_->is_excluded(); }
+
+void MembershipService::set_exclusion_handler(Callback on_excluded) {
+  components_->set_exclusion_handler(std::move(on_excluded));
 }
 
 std::string MembershipService::describe_wait() const { return components_->describe_wait(); }

@@ -9,11 +9,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "membership/membership.h"
 #include "membership/messenger.h"
+#include "membership/recovery_order.h"
 #include "platform/platform.h"
 
 namespace neap {
@@ -63,6 +65,16 @@ class MembershipService {
 
   /// Returns what a join or a leave waits for, as a sentence for the operator, or an empty string.
   std::string describe_wait() const;
+
+  /// For a recovery: get_last_known_view() after the entries of the local log that are not known to be committed.
+  View build_last_logged_view() const;
+  /// Proposes `order` if this site is the leader. With `view_without_quorum`, for which the order was planned, this
+  /// site replaces the voters instead. Does nothing if the view has advanced since.
+  void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum);
+  /// Returns whether this site has learned that a recovery excluded it. It then ignores all messages.
+  bool is_excluded() const;
+  /// `on_excluded` runs once is_excluded() holds, which may be inside this call.
+  void set_exclusion_handler(Callback on_excluded);
 
  private:
   class Components;

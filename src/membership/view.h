@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,7 +37,7 @@ struct SiteInfo {
   uint32_t worker_count = 0;
   uint64_t join_view_number = 0;   ///< The view that admitted this incarnation; lower means longer-lived.
   uint64_t state_view_number = 0;  ///< The view that last set `state`.
-  bool is_replaced = false;        ///< A new site took the address of this suspect one, so its process is dead.
+  bool is_replaced = false;        ///< This suspect site is excluded or a new one took its address, so it is dead.
 
   /// Returns whether the process is believed to run.
   bool is_live() const { return state == SiteState::kActive || state == SiteState::kLeaving; }
@@ -62,8 +63,19 @@ struct ShardConfig {
   SiteId target_backup = kNoSite;
   bool is_primary_abandoned = false;  ///< See AbandonReplica.
   bool is_backup_abandoned = false;
+  uint64_t reset_epoch = 0;  ///< A copy from an earlier epoch must be reset: see replication/shard_reset.h.
 
   bool operator==(const ShardConfig&) const = default;
+};
+
+/// The lasting effects of `neap recover`: see recovery_order.h.
+struct RecoveryHistory {
+  std::set<SiteId> excluded_sites;
+  /// They were lost and started again with no records, so a name that they do not know may have existed.
+  std::set<ShardId> emptied_catalog_shards;
+  uint64_t reset_view_number = 0;  ///< The view that last reset the shards.
+
+  bool operator==(const RecoveryHistory&) const = default;
 };
 
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
@@ -76,6 +88,7 @@ struct View {
   ShardId next_shard_id = 1;
   SiteId leader = kNoSite;  ///< The voter that proposed this view.
   uint64_t term = 0;        ///< The Raft term in which it did.
+  RecoveryHistory recovery;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

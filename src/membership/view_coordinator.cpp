@@ -60,6 +60,11 @@ void ViewCoordinator::handle_verified_failure(const ProcessId& process) {
   request_plan();
 }
 
+void ViewCoordinator::handle_recovery_order(RecoveryOrder order) {
+  recovery_order_ = std::move(order);
+  request_plan();
+}
+
 void ViewCoordinator::schedule_step() {
   if (!step_timer_.is_pending()) {
     step_timer_.start(Duration::zero(), [this] { run_step(); });
@@ -161,6 +166,9 @@ void ViewCoordinator::propose_view() {
 }
 
 void ViewCoordinator::apply_requests(View& draft) {
+  if (const auto order = std::exchange(recovery_order_, {}); order && order->view_number + 1 == draft.number) {
+    apply_recovery_order(draft, *order);
+  }
   for (const ProcessId& process : std::exchange(failures_, {})) {
     apply_failure(draft, process);
   }

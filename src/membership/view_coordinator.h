@@ -8,6 +8,7 @@
 #include <set>
 
 #include "membership/failure_detector.h"
+#include "membership/recovery_order.h"
 #include "membership/view_replica.h"
 #include "membership/voter_selection.h"
 
@@ -26,6 +27,7 @@ class ViewCoordinator {
   void handle_change_request(uint64_t sender_view_number, ChangeRequest request);
   void handle_read_request(SiteId sender, const ReadRequest& request);
   void handle_verified_failure(const ProcessId& process);
+  void handle_recovery_order(RecoveryOrder order);
   /// Continues with whatever waited for the Raft node.
   void schedule_step();
 
@@ -60,6 +62,7 @@ class ViewCoordinator {
 
   std::vector<QueuedRequest> requests_;
   std::set<ProcessId> failures_;
+  std::optional<RecoveryOrder> recovery_order_;
   /// A refusal is believed once for each process: one that outlives it is behind a firewall, and must not flap.
   std::set<ProcessId> refused_processes_;
   std::map<SiteId, Suspicion> suspicions_;

@@ -48,13 +48,17 @@ void apply_edits(const std::map<Key, std::optional<Value>>& edits, std::map<Key,
 ViewDelta compute_delta(const View& previous, const View& next) {
   return {.sites = compute_edits(previous.sites, next.sites),
           .shards = compute_edits(previous.shards, next.shards),
-          .next_shard_id = next.next_shard_id};
+          .next_shard_id = next.next_shard_id,
+          .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery)};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(delta.sites, view.sites, change.sites);
   apply_edits(delta.shards, view.shards, change.shards);
   view.next_shard_id = delta.next_shard_id;
+  if (delta.recovery) {
+    view.recovery = *delta.recovery;
+  }
 }
 
 }  // namespace neap

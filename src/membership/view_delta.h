@@ -12,8 +12,9 @@ struct ViewDelta {
   std::map<SiteId, std::optional<SiteInfo>> sites;
   std::map<ShardId, std::optional<ShardConfig>> shards;
   ShardId next_shard_id = 1;
+  std::optional<RecoveryHistory> recovery;  ///< Set if it changed.
 
-  bool is_empty() const { return sites.empty() && shards.empty(); }
+  bool is_empty() const { return sites.empty() && shards.empty() && !recovery; }
 };
 
 ViewDelta compute_delta(const View& previous, const View& next);

@@ -69,6 +69,9 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
 }  // namespace
 
 void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
+  if (draft.recovery.excluded_sites.contains(announcement.process.site)) {
+    return;
+  }
   if (!draft.has_process(announcement.process)) {
     admit_process(draft, announcement, sender_view_number);
     return;

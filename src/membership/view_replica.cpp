@@ -22,6 +22,22 @@ SiteRecord read_or_create_record(Platform& platform) {
   return {.site = std::max<SiteId>(platform.loop.generate_random(), 1)};
 }
 
+void advance_view(View& view, const RaftEntry& entry, ViewAdvance& advance) {
+  if (!entry.payload.header.empty()) {
+    const auto delta = decode<ViewDelta>(entry.payload);
+    for (const auto& [site, info] : delta.sites) {
+      if (!(info && info->is_live()) && view.is_site_live(site)) {
+        advance.departed_sites.push_back(view.sites.at(site));
+      }
+    }
+    apply_delta(delta, view, advance.change);
+  }
+  ++view.number;
+  view.voters = entry.voters;
+  view.leader = entry.leader;
+  view.term = entry.term;
+}
+
 }  // namespace
 
 ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers handlers)
@@ -47,6 +63,15 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
 }
 
 void ViewReplica::process_raft_output() { finish_step(std::nullopt); }
+
+View ViewReplica::build_last_logged_view() const {
+  View view = view_;
+  ViewAdvance advance;
+  for (const RaftEntry& entry : raft_.get_state().log.tail) {
+    advance_view(view, entry, advance);
+  }
+  return view;
+}
 
 ViewUpdate ViewReplica::build_update(uint64_t known_number) const {
   if (known_number >= view_.number) {
@@ -106,22 +131,10 @@ void ViewReplica::persist_state(Callback on_synced) {
 }
 
 void ViewReplica::apply_entry(const RaftEntry& entry, ViewAdvance& advance) {
-  if (!entry.payload.header.empty()) {
-    const auto delta = decode<ViewDelta>(entry.payload);
-    for (const auto& [site, info] : delta.sites) {
-      if (!(info && info->is_live()) && view_.is_site_live(site)) {
-        advance.departed_sites.push_back(view_.sites.at(site));
-      }
-    }
-    apply_delta(delta, view_, advance.change);
-  }
-  ++view_.number;
-  if (std::exchange(view_.voters, entry.voters) != entry.voters) {
+  if (view_.voters != entry.voters) {
     platform_.reach_fault_point("membership.voters_changed");
   }
-  view_.leader = entry.leader;
-  view_.term = entry.term;
-
+  advance_view(view_, entry, advance);
   history_.push_back(entry);
   history_bytes_ += entry.payload.get_byte_count();
   while (history_.size() > kMaxHistoryEntries || (history_.size() > 1 && history_bytes_ > kMaxHistoryBytes)) {

@@ -34,6 +34,8 @@ class ViewReplica {
   const View& get_view() const { return view_; }
   /// A site must not join before its id is on the disk: a crash would leave a member, or a voter, that never returns.
   bool is_id_synced() const { return is_id_synced_; }
+  /// Returns the view after the entries of the log that are not known to be committed.
+  View build_last_logged_view() const;
   /// Returns whether any view so far has held this incarnation.
   bool was_admitted() const { return was_admitted_; }
 

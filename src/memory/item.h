@@ -56,6 +56,8 @@ struct Item {
 
   /// Whether another shard may still use the shared permission.
   bool has_remote_holders() const { return !state.holders.empty() || !state.awaited_releases.empty(); }
+  /// At the directory: whether a shard reset has left the item without a known owner.
+  bool awaits_salvage() const { return !state.is_owned && state.registered_owner == kNoShard; }
 
   ItemId id;
   ItemState state;

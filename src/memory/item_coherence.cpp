@@ -57,7 +57,8 @@ bool ItemSpace::is_redundant(const Item& item) const {
   }
   if (is_directory(item.id)) {
     return item.id.kind != ItemKind::kSingle && state.move_count == 0 && !state.value.exists &&
-           !state.value.is_sealed && state.marks.empty() && state.queue.empty() && !item.has_remote_holders();
+           state.value.is_lost == is_lost_by_default(item.id) && !state.value.is_sealed && state.marks.empty() &&
+           state.queue.empty() && !item.has_remote_holders();
   }
   return !state.is_owned && !state.shared_permission && state.revoker == kNoShard && item.requested_permissions == 0;
 }

@@ -21,6 +21,8 @@ struct ValueHeader {
   bool is_sealed = false;
   /// A client has stored the real value, which exceeds the item size limit, in chunks. Tasks must not see this one.
   bool is_manifest = false;
+  /// The item is absent because of a recovery, and may have had a value. It must not be reported as nonexistent.
+  bool is_lost = false;
 };
 
 struct PermissionRequest {
@@ -85,7 +87,17 @@ struct EvictionRequest {
   ItemId item;
 };
 
+/// After a shard reset: from the owner of a named item to its directory, which becomes the owner.
+struct SalvagedItem {
+  ItemId item;
+  ValueHeader value;
+  Buffer body;
+};
+
+/// No further SalvagedItem follows.
+struct SalvageEnd {};
+
 using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
-                                 PermissionRelease, EvictionRequest>;
+                                 PermissionRelease, EvictionRequest, SalvagedItem, SalvageEnd>;
 
 }  // namespace neap

@@ -35,7 +35,7 @@ void ItemSpace::route_message(OwnerMessage message) {
     host_.send_item_message(id.directory_shard, std::move(message));
   } else if (item->is_freed) {
     reject_message(message);
-  } else if (message.min_move_count > item->state.move_count) {
+  } else if (message.min_move_count > item->state.move_count || item->awaits_salvage()) {
     services_.platform.reach_fault_point("directory.parked");
     item->state.parked_messages.push_back(std::move(message));
     table_.mark_changed(*item, ItemTable::kState);

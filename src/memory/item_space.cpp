@@ -28,6 +28,7 @@ Item& ItemSpace::get_item(const ItemId& id) {
   if (is_directory(id)) {
     item.is_freed = id.kind == ItemKind::kSingle;
     item.state.is_owned = !item.is_freed;
+    item.state.value.is_lost = is_lost_by_default(id);
   }
   schedule_item(item);  // Erases the entry again unless the caller gives it some state.
   return item;

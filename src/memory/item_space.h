@@ -115,6 +115,12 @@ class ItemSpace {
   /// Returns the other shards that own an item whose directory is this shard.
   std::set<ShardId> list_registered_owners();
 
+  // Recovery of shared items (item_salvage.cpp).
+
+  /// After a shard reset, and before any other call: voids all permissions and requests, and sends the owned items to
+  /// their directories. A directory holds back requests for the others until a SalvagedItem or SalvageEnd arrives.
+  void reset_coherence();
+
   size_t get_item_count() const { return table_.size(); }
   void collect_changes(std::vector<Mutation>& mutations) { table_.collect_changes(mutations); }
 
@@ -135,6 +141,9 @@ class ItemSpace {
   void record_owner(Item& item, ShardId owner, uint64_t move_count);
   void set_hint(const ItemId& id, ShardId owner);
   void mark_freed(Item& item);
+  void mark_lost(Item& item);
+  /// At the directory: returns ValueHeader::is_lost for an item with no entry.
+  bool is_lost_by_default(const ItemId& id) const;
 
   void serve_item(Item& item);
   void serve_queue(Item& item);
@@ -157,6 +166,8 @@ class ItemSpace {
   void receive(ShardId sender, Revocation& revocation);
   void receive(ShardId sender, PermissionRelease& release);
   void receive(ShardId sender, EvictionRequest& request);
+  void receive(ShardId sender, SalvagedItem& salvaged);
+  void receive(ShardId sender, SalvageEnd& end);
 
   MemoryServices& services_;
   ShardId shard_id_;

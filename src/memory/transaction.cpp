@@ -163,6 +163,9 @@ bool Transaction::perform_step(Item* item) {
   if (phase_ == Phase::kCommit) {
     return true;
   }
+  if (item->state.value.is_lost) {
+    return fail_access(access.item, "accesses", "which was lost in a recovery, if it existed: put or delete it");
+  }
   if (item->state.value.is_manifest) {
     return fail_access(access.item, "accesses", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
   }

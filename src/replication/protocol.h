@@ -96,6 +96,8 @@ struct Envelope {
   /// The shard whose replica on the receiving site handles the payload.
   ShardId shard = kNoShard;
   Payload payload;
+  /// From the sender's view. Channels connect only shards that have had the same resets.
+  uint64_t reset_view_number = 0;
 };
 
 }  // namespace neap::replication

@@ -1,11 +1,12 @@
 #include "replication/recovery.h"
 
 #include "base/injected_defect.h"
+#include "membership/recovery_order.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
 
-Recovery::Recovery(ShardContext& context, const ReplicaStore& store)
+Recovery::Recovery(ShardContext& context, ReplicaStore& store)
     : context_(context), store_(store), report_timer_(context.get_platform().loop, [this] { send_disk_report(); }) {}
 
 bool Recovery::was_primary() const { return context_.get_config().primary.site == context_.get_local_process().site; }
@@ -28,10 +29,17 @@ bool Recovery::is_recovery_needed() const {
 void Recovery::handle_view_change() {
   bool should_report = false;
   if (is_recovery_needed()) {
-    if (store_.is_closed_by(get_predecessor()) || (NEAP_HAS_DEFECT("trusted_old_disk") && store_.get_position())) {
+    if (get_predecessor().incarnation == kEmptyCopyIncarnation) {
+      // The position precedes the reset epoch, so the empty copy is reset like any other.
+      store_.install_snapshot({}, {});
+      handle_disk_synced();
+    } else if (store_.is_closed_by(get_predecessor()) ||
+               (NEAP_HAS_DEFECT("trusted_old_disk") && store_.get_position())) {
       context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.closed_copy_proposed");
     } else if (context_.get_config().kind == ShardKind::kRecomputable) {
       context_.propose_abandonment(get_predecessor());
+    } else if (store_.get_position() && context_.get_view().recovery.excluded_sites.contains(get_partner().site)) {
+      context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.only_disk_proposed");
     } else {
       should_report = find_live_process(context_.get_view(), get_partner().site).has_value();
     }
@@ -41,6 +49,13 @@ void Recovery::handle_view_change() {
   } else if (!report_timer_.is_waiting()) {
     report_timer_.start();
     send_disk_report();
+  }
+}
+
+void Recovery::handle_disk_synced() {
+  if (is_recovery_needed() && get_predecessor().incarnation == kEmptyCopyIncarnation &&
+      store_.get_synced_count() == store_.get_write_count()) {
+    context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.empty_copy_proposed");
   }
 }
 

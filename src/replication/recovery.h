@@ -6,6 +6,7 @@
 //   - Else a recomputable copy is gone, and the site abandons it.
 //   - Else a durable copy may be old. The site waits until the partner's site has restarted too, and they exchange
 //     DiskReports. The site with the greater position proposes itself. That is complete if either disk is current.
+//   - After `neap recover`, it does not wait for an excluded partner, and it starts a lost catalog shard empty.
 // The proposal keeps the partner's old process as backup, so nothing is saved until a second site has caught up.
 #pragma once
 
@@ -17,9 +18,10 @@ namespace neap::replication {
 
 class Recovery {
  public:
-  Recovery(ShardContext& context, const ReplicaStore& store);
+  Recovery(ShardContext& context, ReplicaStore& store);
 
   void handle_view_change();
+  void handle_disk_synced();
   void handle_disk_report(const ProcessId& sender, const DiskReport& report);
 
  private:
@@ -31,7 +33,7 @@ class Recovery {
   void send_disk_report() const;
 
   ShardContext& context_;
-  const ReplicaStore& store_;
+  ReplicaStore& store_;
   RetryTimer report_timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "replication/shard_health.h"
+#include "replication/shard_reset.h"
 
 namespace neap::replication {
 
@@ -38,6 +39,9 @@ void Replica::handle_view_change(const ViewChange& change) {
   if (config.primary.site == local.site || config.backup.site == local.site) {
     promised_epoch_ = config.epoch;
   }
+  if (std::exchange(reset_view_number_, view.recovery.reset_view_number) != view.recovery.reset_view_number) {
+    primary_.reset();
+  }
   update_primary_role(change, is_new_epoch);
 
   if (config.backup == local && !is_process_live(view, config.primary) && is_process_live(view, local)) {
@@ -54,9 +58,20 @@ void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
     return;
   }
   if (!primary_ || (is_new_epoch && primary_->is_stopped())) {
+    if (store_.get_position() < LogPosition{context_.get_config().reset_epoch}) {
+      reset_copy();
+    }
     primary_ = std::make_unique<Primary>(context_, store_, factory_);
   }
   primary_->handle_view_change(change);
+}
+
+void Replica::reset_copy() {
+  const uint64_t version = context_.get_platform().loop.generate_random();
+  const uint64_t sequence = store_.get_position().value_or(LogPosition{}).sequence;
+  store_.apply_batch({{{Mutation::Kind::kErasePrefix, std::string(1, kReservedKeyByte)}},
+                      {{Mutation::Kind::kPut, kResetMarkerKey}, version}},
+                     {context_.get_config().epoch, sequence + 1});
 }
 
 bool Replica::is_surplus() const {
@@ -105,6 +120,8 @@ void Replica::handle_disk_synced() {
     receiver_->acknowledge_synced_entries();
   } else if (primary_) {
     primary_->advance_pipeline();
+  } else {
+    recovery_.handle_disk_synced();
   }
 }
 

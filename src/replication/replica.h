@@ -36,6 +36,8 @@ class Replica {
   void close();
 
  private:
+  /// Applies the batch of shard_reset.h to the copy.
+  void reset_copy();
   void update_primary_role(const ViewChange& change, bool is_new_epoch);
   /// Returns whether other live sites hold both replicas, and this site is no target.
   bool is_surplus() const;
@@ -49,6 +51,7 @@ class Replica {
   Recovery recovery_;
   /// The last epoch in which a proposal may have named this process.
   std::optional<uint64_t> promised_epoch_;
+  uint64_t reset_view_number_ = 0;
   std::unique_ptr<LogReceiver> receiver_;
   std::unique_ptr<Primary> primary_;
 };

@@ -143,9 +143,15 @@ class ReplicaManager::Implementation {
     Replica* replica = entry != replicas_.end() ? &entry->second : nullptr;
     if (state_ == State::kAwaitingAdmission || needs_newer_view(message.envelope, replica)) {
       defer_message(std::move(message));
-    } else if (replica != nullptr) {
+    } else if (replica != nullptr && !crosses_reset(message.envelope)) {
       replica->handle_payload(message.sender, message.envelope.payload);
     }
+  }
+
+  bool crosses_reset(const Envelope& envelope) const {
+    return envelope.reset_view_number != site_.membership.get_view().recovery.reset_view_number &&
+           (std::holds_alternative<ChannelSegment>(envelope.payload) ||
+            std::holds_alternative<replication::ChannelReceipt>(envelope.payload));
   }
 
   /// Established streams and channels never wait for a view, so views that spread unevenly do not delay commits.

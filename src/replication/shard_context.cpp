@@ -5,8 +5,9 @@
 namespace neap::replication {
 
 void ShardContext::send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
-  site_.messenger.send_message(receiver, Service::kReplication, priority,
-                               encode(Envelope{get_view().number, shard, std::move(payload)}));
+  site_.messenger.send_message(
+      receiver, Service::kReplication, priority,
+      encode(Envelope{get_view().number, shard, std::move(payload), get_view().recovery.reset_view_number}));
 }
 
 void ShardContext::propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point) {

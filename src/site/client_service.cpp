@@ -36,6 +36,8 @@ Reply convert_reply(catalog::Reply reply) {
       return client_protocol::Error{ClientError::Code::kNotFound, failure->message};
     case catalog::Failure::Code::kInvalidRequest:
       return client_protocol::Error{ClientError::Code::kInvalid, failure->message};
+    case catalog::Failure::Code::kLost:
+      return client_protocol::Error{ClientError::Code::kLost, failure->message};
     case catalog::Failure::Code::kOutcomeUnknown:
       break;
   }
@@ -118,7 +120,21 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
   const auto request_leave = [&](const client_protocol::LeaveCluster& request) {
     answer_call(client, id, leave_cluster(request));
   };
-  std::visit(Overloaded{submit_to_engine, request_status, request_leave}, call.request);
+  const auto request_recovery = [&](const client_protocol::RecoverCluster& request) {
+    if (RecoveryService* service = life_cycle_.get_recovery_service(); service == nullptr) {
+      answer_call(client, id, RecoveryPlan{});
+    } else if (service->is_busy()) {
+      answer_call(client, id,
+                  client_protocol::Error{ClientError::Code::kUnavailable, "another recovery is being planned"});
+    } else {
+      service->handle_request(request, [this, client, id](Reply reply) {
+        if (find_call(client, id) != nullptr) {
+          answer_call(client, id, std::move(reply));
+        }
+      });
+    }
+  };
+  std::visit(Overloaded{submit_to_engine, request_status, request_leave, request_recovery}, call.request);
 }
 
 void ClientService::handle_release(const Address& client, CallId id) {

@@ -3,6 +3,7 @@
 
 #include "client/client_protocol.h"
 #include "dataflow/engine.h"
+#include "site/recovery_service.h"
 #include "site/status_service.h"
 
 namespace neap {
@@ -18,6 +19,8 @@ class SiteLifeCycle {
   virtual std::string describe_wait() const = 0;
   /// Starts a graceful leave, unless one has begun.
   virtual void begin_leave() = 0;
+  /// Returns null if the site belongs to no cluster.
+  virtual RecoveryService* get_recovery_service() { return nullptr; }
 };
 
 class ClientService {

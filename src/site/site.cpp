@@ -20,9 +20,11 @@ Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Ca
       status_service_(platform.loop, membership_service_.get_membership(), membership_service_.get_last_known_view(),
                       membership_service_.get_messenger(), platform.network.get_local_address(),
                       [this] { return get_report(); }),
+      recovery_service_(platform.loop, membership_service_, replica_manager_),
       client_service_(platform, *engine_, status_service_, *this),
       leave_timer_(platform.loop),
       wait_log_timer_(platform.loop) {
+  membership_service_.set_exclusion_handler([this] { finish_leave("excluded from the cluster"); });
   schedule_wait_log();
 }
 

@@ -21,6 +21,9 @@ class Site final : public SiteLifeCycle {
   bool is_leaving() const override { return phase_ != Phase::kRunning; }
   std::string describe_wait() const override { return membership_service_.describe_wait(); }
   void begin_leave() override;
+  RecoveryService* get_recovery_service() override { return &recovery_service_; }
+  /// Returns whether a recovery has excluded this site. `on_exit` then runs without a leave.
+  bool is_excluded() const { return membership_service_.is_excluded(); }
   /// Ends a leave that has begun without waiting for successors: the site stays an offline member.
   void close_replicas();
 
@@ -43,6 +46,7 @@ class Site final : public SiteLifeCycle {
   std::unique_ptr<Engine> engine_;
   ReplicaManager replica_manager_;
   StatusService status_service_;
+  RecoveryService recovery_service_;
   ClientService client_service_;
   Phase phase_ = Phase::kRunning;
   Timer leave_timer_;

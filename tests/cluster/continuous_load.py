@@ -43,6 +43,9 @@ class ContinuousLoad:
     def finish_and_verify(self, may_restart=False):
         self.wait_for_progress()
         self._cluster.put_item("stop", b"1")
+        self.verify_output(may_restart)
+
+    def verify_output(self, may_restart=False):
         result = self._cluster.run_json("result", self._program_id)
         [entry] = result["output"]
         assert entry["value"] == compute_expected_output(result["completed_units"])

@@ -8,6 +8,7 @@
 #include "client/library/local_site.h"
 #include "client/library/session_thread.h"
 #include "client/program_operations.h"
+#include "client/recovery_operations.h"
 #include "platform/real/tcp_socket.h"
 #include "platform/real/tls_network.h"
 #include "site/daemon/core_count.h"
@@ -172,6 +173,12 @@ std::vector<std::string> Client::explain_program(std::string_view program_id) {
 }
 
 ClusterStatus Client::get_status() { return implementation_->channel.get_status(); }
+
+RecoveryPlan Client::plan_recovery() { return neap::plan_recovery(implementation_->channel); }
+
+void Client::recover_cluster(const RecoveryPlan& confirmed_plan) {
+  neap::recover_cluster(implementation_->channel, confirmed_plan);
+}
 
 void Client::request_leave(std::string_view address) {
   if (implementation_->is_local) {

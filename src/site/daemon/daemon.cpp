@@ -118,6 +118,11 @@ void run_site(const DaemonOptions& options) {
   }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   loop.run_loop();
+  if (site.is_excluded()) {
+    throw std::runtime_error(
+        fmt::format("`neap recover` has excluded this site: to join as a new site, move its data directory {} away",
+                    options.data_directory.string()));
+  }
 }
 
 }  // namespace neap

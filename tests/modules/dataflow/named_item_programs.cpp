@@ -7,7 +7,7 @@ void print_item(neap::Context& context, neap::Await<char> text) {
   context.print(std::string(text.begin(), text.end()));
 }
 
-void increment_counter(neap::CommutativeWrite<uint64_t> counter) { ++counter[0]; }
+void increment_counter(neap::CommutativeWrite<uint64_t> counter) { ++counter.at(0); }
 
 void loop_forever(neap::Context& context) { context.spawn<loop_forever>(); }
 

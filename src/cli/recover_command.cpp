@@ -1,0 +1,80 @@
+#include "cli/recover_command.h"
+
+#include <fmt/format.h>
+
+#include "base/shard_id.h"
+#include "cli/exit_code.h"
+#include "cli/json_output.h"
+
+namespace neap::cli {
+namespace {
+
+void print_plan(const RecoveryPlan& plan) {
+  if (plan.is_empty()) {
+    fmt::print("Nothing to recover: the cluster waits for no absent site.\n");
+  }
+  if (!plan.excluded_addresses.empty()) {
+    fmt::print("Excluded permanently, with their data directories: {}\n", fmt::join(plan.excluded_addresses, ", "));
+  }
+  if (plan.replaces_voters) {
+    fmt::print(
+        "The voters have no quorum and are replaced. Changes that only the excluded sites know are lost. Make sure "
+        "that those sites are stopped, and not merely unreachable.\n");
+  }
+  if (plan.single_copy_shard_count > 0) {
+    fmt::print(
+        "{} durable shards continue from one copy. They lose nothing, unless that disk was restored from a backup.\n",
+        plan.single_copy_shard_count);
+  }
+  if (plan.lost_catalog_shard_count > 0) {
+    fmt::print("LOST: {} of the {} catalog shards, with all their named items, programs and results.\n",
+               plan.lost_catalog_shard_count, kCatalogShardCount);
+  }
+  if (plan.lost_work_shard_count > 0) {
+    fmt::print("LOST: {} durable work shards, with the named items that a program last wrote there.\n",
+               plan.lost_work_shard_count);
+  }
+  if (plan.lost_catalog_shard_count + plan.lost_work_shard_count > 0) {
+    fmt::print("LOST: every unfinished program, and possibly the named items that were being written.\n");
+  }
+}
+
+}  // namespace
+
+void recover_cluster(const ClientOptions& options, const std::string& confirmation_code) {
+  Client client = Client::connect(options.connection);
+  const RecoveryPlan plan = client.plan_recovery();
+  Json result{{"excluded_addresses", plan.excluded_addresses},
+              {"replaces_voters", plan.replaces_voters},
+              {"single_copy_shard_count", plan.single_copy_shard_count},
+              {"lost_catalog_shard_count", plan.lost_catalog_shard_count},
+              {"lost_work_shard_count", plan.lost_work_shard_count}};
+  const std::string expected_code = format_uid(hash_text(result.dump())).substr(0, 8);
+  const bool is_confirmed = !confirmation_code.empty();
+  if (is_confirmed && !plan.is_empty()) {
+    if (confirmation_code != expected_code) {
+      throw CommandError(ExitCode::kFailure,
+                         fmt::format("code {} does not match the current plan, so nothing was changed: "
+                                     "run `neap recover` again",
+                                     confirmation_code));
+    }
+    client.recover_cluster(plan);
+  }
+  if (options.is_json) {
+    result["confirmation_code"] = expected_code;
+    result["needs_confirmation"] = !is_confirmed && !plan.is_empty();
+    print_json(result);
+    return;
+  }
+  print_plan(plan);
+  if (plan.is_empty()) {
+    return;
+  }
+  if (is_confirmed) {
+    fmt::print("The recovery is applied.\n");
+  } else {
+    fmt::print("Nothing was changed. To proceed, run: neap recover --confirm {}\n", expected_code);
+  }
+}
+
+}  // namespace neap::cli

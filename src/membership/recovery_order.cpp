@@ -1,0 +1,54 @@
+#include "membership/recovery_order.h"
+
+namespace neap {
+namespace {
+
+constexpr uint64_t kForcedViewIncrement = uint64_t{1} << 32U;
+
+void reset_shards(View& draft, const RecoveryOrder& order) {
+  // No program survives a reset, so a work shard is kept only for the named items that it may own.
+  std::erase_if(draft.shards, [&](const auto& entry) {
+    const auto& [shard, config] = entry;
+    return config.kind == ShardKind::kRecomputable ||
+           (config.kind == ShardKind::kDurable && (config.epoch == 0 || order.lost_shards.contains(shard)));
+  });
+  draft.recovery.reset_view_number = draft.number;
+  for (auto& [shard, config] : draft.shards) {
+    if (config.epoch > 0) {
+      config.reset_epoch = ++config.epoch;
+    }
+    if (order.lost_shards.contains(shard)) {
+      draft.recovery.emptied_catalog_shards.insert(shard);
+      if (config.backup.site == order.successor) {
+        config.backup = config.primary;
+      }
+      config.primary = {order.successor, kEmptyCopyIncarnation};
+    }
+  }
+}
+
+}  // namespace
+
+void apply_recovery_order(View& draft, const RecoveryOrder& order) {
+  for (const SiteId site : order.excluded_sites) {
+    draft.recovery.excluded_sites.insert(site);
+    SiteInfo& info = draft.sites.at(site);
+    info.state = SiteState::kSuspect;
+    info.state_view_number = draft.number;
+    info.is_replaced = true;
+  }
+  if (!order.lost_shards.empty()) {
+    reset_shards(draft, order);
+  }
+}
+
+View force_recovery_order(View view, const RecoveryOrder& order) {
+  view.number += kForcedViewIncrement;
+  view.term += kForcedViewIncrement;
+  view.voters = {order.successor};
+  view.leader = order.successor;
+  apply_recovery_order(view, order);
+  return view;
+}
+
+}  // namespace neap

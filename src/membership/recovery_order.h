@@ -1,0 +1,28 @@
+// How `neap recover` changes the view. It is the only change that can lose saved data.
+//
+// Excluded sites never take part again, so a shard with one remaining disk resumes from it. If a durable shard has no
+// disk, the other shards' channels and items refer to state that is gone, so all shards are reset: see
+// replication/shard_reset.h.
+#pragma once
+
+#include "membership/view.h"
+
+namespace neap {
+
+/// The incarnation of a configured primary that never ran. Its site starts the shard with no records.
+inline constexpr uint64_t kEmptyCopyIncarnation = 0;
+
+struct RecoveryOrder {
+  uint64_t view_number = 0;  ///< The view for which it was planned. It applies to no other.
+  std::set<SiteId> excluded_sites;
+  std::set<ShardId> lost_shards;  ///< Durable shards of which no remaining site has a replica.
+  SiteId successor = kNoSite;     ///< A remaining member. It takes the lost catalog shards, and the vote if needed.
+};
+
+void apply_recovery_order(View& draft, const RecoveryOrder& order);
+
+/// Returns the view that follows `view` without the agreement of its voters, with the successor as the only voter. Its
+/// number and term exceed any that the old voters can reach, so they adopt it, and nobody adopts theirs.
+View force_recovery_order(View view, const RecoveryOrder& order);
+
+}  // namespace neap

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <neap/client.h>
+
+#include "membership/recovery_order.h"
+
+namespace neap {
+
+/// For each shard of which a site has a copy, the epoch of the copy's last batch.
+using CopyEpochs = std::map<ShardId, uint64_t>;
+
+struct RecoverySurvey {
+  View view;  ///< The newest that any site knows, even if it is not known to be committed.
+  bool has_quorum = false;
+  std::map<SiteId, CopyEpochs> copies;  ///< Has an entry for each site that answered.
+
+  bool is_cluster_available() const;
+};
+
+struct PlannedRecovery {
+  RecoveryPlan plan;
+  RecoveryOrder order;
+};
+
+/// Gives up the sites that did not answer, if the cluster waits for any. Throws ClientError if `survey` shows that its
+/// own view cannot be relied on.
+PlannedRecovery plan_recovery(const RecoverySurvey& survey);
+
+}  // namespace neap
