@@ -51,6 +51,7 @@ std::string explain_shard(const View& view, ShardId shard) {
                        shard);
   }
   std::vector<std::string> addresses;
+  addresses.reserve(health.awaited_sites.size());
   for (const SiteId site : health.awaited_sites) {
     addresses.push_back(describe_site(view, site));
   }

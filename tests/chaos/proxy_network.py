@@ -1,23 +1,34 @@
 """TCP proxies that partition the sites of one host without privileges.
 
-Each site advertises its proxy's address. A proxy finds the process that opened each connection in /proc, and holds back
+Each site advertises its proxy's address. A proxy finds the process that opened each connection, and holds back
 the bytes of a blocked direction, as TCP does while its packets are lost. Clients are never blocked.
 """
 
 import contextlib
 import os
 import socket
+import struct
 import threading
 from pathlib import Path
 
 HOST = "127.0.0.1"
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
+INET_DIAG_NOCOOKIE = -1
+ALL_TCP_STATES = -1
 
 
 def find_peer_inode(connection):
     """Returns the socket inode of the other end of a loopback `connection`, or None if it has closed."""
-    endpoints = f"0100007F:{connection.getpeername()[1]:04X} 0100007F:{connection.getsockname()[1]:04X}"
-    with open("/proc/net/tcp") as lines:
-        return next((line.split()[9] for line in lines if endpoints in line), None)
+    # An exact sock_diag(7) query. A scan of /proc/net/tcp takes longer with every socket on the host.
+    ports = struct.pack("!HH", connection.getpeername()[1], connection.getsockname()[1])
+    socket_id = ports + 2 * socket.inet_aton(HOST).ljust(16, b"\0") + struct.pack("=Iq", 0, INET_DIAG_NOCOOKIE)
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, ALL_TCP_STATES) + socket_id
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(struct.pack("=IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST) + request)
+        reply_type, inode = struct.unpack_from("=4xH78xI", netlink.recv(4096))
+    return inode if reply_type == SOCK_DIAG_BY_FAMILY else None
 
 
 def has_socket(pid, inode):

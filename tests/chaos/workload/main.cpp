@@ -12,7 +12,7 @@
 namespace neap::chaos {
 namespace {
 
-using std::chrono_literals::operator""ms;
+using namespace std::chrono_literals;
 
 /// Longer than any outage in a fault schedule, so a request that exceeds it violates P6.
 constexpr std::chrono::minutes kLongTimeout{5};

@@ -5,7 +5,7 @@
 namespace neap {
 namespace {
 
-using std::chrono_literals::operator""s;
+using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 constexpr int kItemCount = 64;
