@@ -47,7 +47,7 @@ def repeat_increment(programs):
 
 
 def change_output(programs):
-    find_entry(programs, kind="plan")["output"] += "0"
+    find_entry(programs, kind="plan", is_retained=False)["output"] += "0"
 
 
 def lose_result(programs):
