@@ -7,8 +7,19 @@
 namespace neap {
 namespace {
 
-/// A longer queue is a backlog of similar frames, not the stack of a recursion.
+/// A longer queue may be a backlog of similar frames instead of the stack of a recursion.
 constexpr size_t kMaxRecursionStackSize = 64;
+
+/// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
+/// its oldest quarter would be nearly all of the work.
+std::vector<Frame*> take_alternate_frames(std::deque<Frame*>& frames, size_t count) {
+  std::vector<Frame*> share(count);
+  for (size_t index = 0; index < count; ++index) {
+    share[index] = std::exchange(frames[2 * index], nullptr);
+  }
+  std::erase(frames, nullptr);
+  return share;
+}
 
 }  // namespace
 
@@ -73,9 +84,9 @@ std::vector<Frame*> ReadyQueue::take_continuation_share() {
   auto& frames = spawned_.empty() ? joins_ : spawned_;
   // In a recursion, the siblings at the bottom of the stack are as much work as all that is above them.
   const auto is_sibling = [&frames](const Frame* frame) { return frame->depth == frames.front()->depth; };
-  ptrdiff_t count = (std::ranges::find_if_not(frames, is_sibling) - frames.begin() + 1) / 2;
-  if (frames.size() > kMaxRecursionStackSize) {
-    count = std::max(count, std::ssize(frames) / 4);
+  const ptrdiff_t count = (std::ranges::find_if_not(frames, is_sibling) - frames.begin() + 1) / 2;
+  if (frames.size() > kMaxRecursionStackSize && count < std::ssize(frames) / 4) {
+    return take_alternate_frames(frames, frames.size() / 4);
   }
   std::vector<Frame*> share(frames.begin(), frames.begin() + count);
   frames.erase(frames.begin(), frames.begin() + count);
