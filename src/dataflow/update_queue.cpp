@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kBatchTime = 4ms;
 constexpr size_t kMaxBatchFrameCount = 1024;
 constexpr size_t kMaxBatchBytes = size_t{16} << 20U;
-/// Moving an item takes several replicated messages, each of at least this latency.
-constexpr Duration kMaxRepeatedRunTime = 200us;
+/// Moving a contended item takes about 4 ms on an office link.
+constexpr Duration kMaxRepeatedRunTime = 1ms;
 
 }  // namespace
 
