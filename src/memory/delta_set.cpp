@@ -21,8 +21,12 @@ void DeltaSet::add_delta(const ItemDelta& delta, const Accessor& accessor) {
 }
 
 void DeltaSet::accumulate_bytes(AccessMode mode, uint32_t offset, std::span<const std::byte> operand) {
-  while (!operand.empty()) {
-    const auto [entry, is_new] = chunks_.try_emplace(offset - offset % kChunkBytes, kChunkBytes);
+  for (auto entry = chunks_.lower_bound(offset - offset % kChunkBytes); !operand.empty(); ++entry) {
+    const uint32_t chunk_offset = offset - offset % kChunkBytes;
+    const bool is_new = entry == chunks_.end() || entry->first != chunk_offset;
+    if (is_new) {
+      entry = chunks_.try_emplace(entry, chunk_offset, kChunkBytes);
+    }
     const auto chunk = std::as_writable_bytes(std::span(entry->second));
     if (is_new) {
       fill_identity(mode, chunk);
