@@ -27,4 +27,7 @@ class CheckpointTimer {
   Timer timer_;
 };
 
+/// Returns the delay after a checkpoint of `mutations` that keeps such checkpoints to about a fifth of a site's time.
+Duration compute_checkpoint_delay(std::span<const Mutation> mutations);
+
 }  // namespace neap

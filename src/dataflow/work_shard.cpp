@@ -8,6 +8,7 @@ namespace neap {
 namespace {
 
 constexpr const char* kAttemptKeyPrefix = "a";
+constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -19,6 +20,11 @@ WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordM
             [&owner] { owner.dispatcher_.request_dispatch(); }),
       runner(owner.dispatcher_, link, graph, owner.get_shared_items(), [this] { link.schedule_report(is_passive()); }),
       checkpoint_timer(owner.services_.platform.loop, owner.shard_) {}
+
+bool WorkShard::Attempt::has_short_task_backlog() {
+  return graph.get_ready_queue().get_continuation_count() > 0 && !graph.is_coupled() &&
+         runner.get_mean_run_time().value_or(kShortTaskTime) < kShortTaskTime;
+}
 
 void WorkShard::Attempt::inspect_state(AttemptReport& report) {
   // A passive shard must send nothing more unless it receives something.
@@ -58,6 +64,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   const auto config = shards.find(shard_.get_id());
   const bool may_defer = shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
                          config != shards.end() && config->second.target_primary == config->second.primary.site;
+  batch_delay_ = {};
   for (auto& [id, attempt] : attempts_) {
     if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
       continue;
@@ -65,7 +72,13 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     const size_t first_index = mutations.size();
     attempt.link.collect_changes(mutations);
     attempt.graph.collect_changes(mutations);
-    attempt.checkpoint_timer.record_checkpoint(std::span(mutations).subspan(first_index));
+    const auto checkpoint = std::span(mutations).subspan(first_index);
+    attempt.checkpoint_timer.record_checkpoint(checkpoint);
+    // With a second attempt in the shard, the delay would also hold back the messages of that one.
+    if (may_defer && attempts_.size() == 1 && attempt.has_short_task_backlog()) {
+      batch_delay_ = compute_checkpoint_delay(checkpoint);
+      services_.platform.reach_fault_point("checkpoint.delayed");
+    }
   }
 }
 

@@ -17,6 +17,7 @@ class WorkShard : public StateMachine {
             const RecordMap& records);
 
   void collect_changes(std::vector<Mutation>& mutations) override;
+  Duration get_batch_delay() const override { return batch_delay_; }
   void handle_message(ShardId sender, const Message& message) override;
 
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
@@ -26,6 +27,8 @@ class WorkShard : public StateMachine {
     Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records);
 
     bool is_passive() { return graph.get_ready_queue().empty() && runner.get_run_count() == 0; }
+    /// Returns whether the attempt has a backlog of tasks so short that checkpoints would take most of the site's time.
+    bool has_short_task_backlog();
     void inspect_state(AttemptReport& report);
 
     AttemptLink link;
@@ -48,6 +51,7 @@ class WorkShard : public StateMachine {
   TombstoneSet ended_attempts_;
   SharedItems shared_items_;
   std::map<AttemptId, Attempt> attempts_;
+  Duration batch_delay_{};
 };
 
 }  // namespace neap

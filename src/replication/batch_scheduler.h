@@ -9,10 +9,11 @@ namespace neap::replication {
 class BatchScheduler {
  public:
   BatchScheduler(EventLoop& loop, Callback cut_batch)
-      : cut_batch_(std::move(cut_batch)), age_timer_(loop), cut_timer_(loop) {}
+      : cut_batch_(std::move(cut_batch)), age_timer_(loop), delay_timer_(loop), cut_timer_(loop) {}
 
   void request_lazy_cut();
   void request_prompt_cut();
+  void delay_next_cut(Duration delay);
   /// Reports the count of unsaved batches, and whether the followers can take another.
   void update_pipeline(size_t in_flight_count, bool can_accept_batch);
   /// Adapts the age limit to the time from a batch's cut until it was saved.
@@ -30,6 +31,7 @@ class BatchScheduler {
   bool can_accept_batch_ = false;
   Duration age_limit_ = kBatchAgeLimit;
   Timer age_timer_;
+  Timer delay_timer_;
   Timer cut_timer_;
 };
 

@@ -52,6 +52,7 @@ void Primary::stop_state_machine() {
 void Primary::cut_batch() {
   std::vector<Mutation> mutations;
   state_machine_->collect_changes(mutations);
+  scheduler_.delay_next_cut(state_machine_->get_batch_delay());
   for (const auto& [kind, key, value] : mutations) {
     NEAP_ASSERT(!key.empty() && key.size() <= kMaxRecordKeyBytes && !key.starts_with(kReservedKeyByte));
     NEAP_ASSERT(value.get_byte_count() <= kMaxRecordBytes);

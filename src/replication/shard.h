@@ -59,6 +59,8 @@ class StateMachine {
 
   /// Appends the net changes since the previous call. It must not call the Shard.
   virtual void collect_changes(std::vector<Mutation>& mutations) = 0;
+  /// Called after collect_changes(). Returns how long the next batch, and so each message sent meanwhile, should wait.
+  virtual Duration get_batch_delay() const { return {}; }
   /// Never called for a `sender` that is lost in the local view.
   virtual void handle_message(ShardId sender, const Message& message) = 0;
 };

@@ -92,10 +92,28 @@ TEST(Contention, ErrorInABatchFailsTheProgram) {
               AllOf(HasSubstr("add_one"), HasSubstr("writer 7 fails in round 5")));
 }
 
+TEST(Contention, EachChangeCountsOnceWhenASiteIsKilled) {
+  uint64_t delay_count = 0;
+  uint64_t conversion_count = 0;
+  for (uint64_t seed = 0; seed < 15; ++seed) {
+    DataflowFixture fixture({.seed = seed, .site_count = 5, .executor = {.max_task_duration = kTaskDuration}});
+    const Workload workload{std::array{"update", "undeclared", "accumulate"}[seed % 3]};
+    const ProgramUid program = fixture.submit_module("contended_writers", workload.get_arguments());
+    Simulator& simulator = fixture.cluster.get_simulator();
+    simulator.run_for(30ms + 5ms * seed);
+    fixture.cluster.kill_site(seed % 5);
+    EXPECT_EQ(fixture.wait_for_output(program), "6000") << "seed " << seed;
+    delay_count += simulator.get_fault_point_count("checkpoint.delayed");
+    conversion_count += simulator.get_fault_point_count("update.converted");
+  }
+  EXPECT_GT(delay_count, 0);
+  EXPECT_GT(conversion_count, 0);
+}
+
 // Prints the table of journal/hot-items.md. It takes minutes, so it runs only with --gtest_also_run_disabled_tests.
 class ContentionSweep : public testing::TestWithParam<const char*> {};
 
-TEST_P(ContentionSweep, DISABLED_OneWriterForEachSite) {
+TEST_P(ContentionSweep, DISABLED_AsManySitesAsWriters) {
   for (const size_t count : {75, 150, 300, 600}) {
     run_workload({.method = GetParam(), .site_count = count, .writer_count = count, .round_count = 20});
   }
