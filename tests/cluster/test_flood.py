@@ -109,6 +109,24 @@ def test_tiled_run_equals_sequential_driver(tmp_path):
     assert sum(report["max_depth_m"] > 0.01 for report in reports) >= 14
 
 
+def test_long_rounds_on_many_tiles_equal_sequential_driver(tmp_path):
+    scenario = write_scenario(
+        tmp_path,
+        "long",
+        rain_rows="0,200",
+        terrain="{columns = 1500, rows = 200, cell_size_m = 1}",
+        storms="{count = 1, radius_m = 100, speed_m_per_s = 0.2}",
+        duration_s=900,
+        members=1,
+        steps_per_round=128,
+        tile_size=130,
+    )
+    (report,) = compare_local_with_sequential([scenario], tmp_path)
+    # Rounds of 16 steps would need at least one task for every two steps.
+    assert report["max_depth_m"] > 0.01
+    assert report["task_count"] < read_members(tmp_path / "local")[0]["step_count"] / 2
+
+
 def write_shaft_scenario(directory, shaft_depth_m):
     def get_elevation_m(column, row):
         return 0.3 * (abs(column - 31) + abs(row - 20)) or -shaft_depth_m
