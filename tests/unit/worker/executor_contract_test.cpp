@@ -149,6 +149,25 @@ TEST_P(ExecutorContractTest, ExplainsWhyAModuleCannotBeLoaded) {
   }
 }
 
+TEST_P(ExecutorContractTest, BatchSharesOneBodyAndFailsIfACallUsesAnotherItem) {
+  const abi::Access write{kItem, AccessMode::kCommutativeWrite};
+  const ItemSnapshot snapshot = make_snapshot(write, "body");
+  const auto run_batch = [&](const Script& follower_steps) {
+    Task task = make_task({{Operation::kWrite, write, 0, 'B'}}, {snapshot});
+    task.followers = {{FrameId{1, 2}, make_task(follower_steps).arguments}};
+    return wait_for_result(submit_task(std::move(task)));
+  };
+  const TaskResult result = run_batch({{Operation::kRead, {kItem}}});
+  EXPECT_THAT(result.error, HasSubstr("may only write the batch's item commutatively"));
+  EXPECT_THAT(run_batch({{Operation::kRead, {kElement}}}).error, HasSubstr("may only write the batch's item"));
+
+  const TaskResult batch = run_batch({{Operation::kWrite, write, 0, 'C'}, {Operation::kRead, {kItem}}});
+  ASSERT_EQ(batch.followers.size(), 1);
+  EXPECT_EQ(batch.followers[0].outputs.at(0).value.as_string_view(), "Cody");
+  EXPECT_EQ(batch.writes.at(0).body, Buffer::copy_from("Cody"));
+  EXPECT_EQ(snapshot.body.as_string_view(), "body");
+}
+
 TEST_P(ExecutorContractTest, WrongCodeForADigestIsNotCached) {
   const Buffer code = Buffer::copy_from(std::string(read_module("scripted").as_string_view()) + "padding");
   const Sha256Digest digest = compute_sha256(code.as_span());
