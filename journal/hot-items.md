@@ -24,6 +24,16 @@ With 300 writers on 16 sites, `update` and a declared commutative write both rea
 With 64 arrays created on one site, thieves take arrays together with their queued updates, and 16 sites reach 29,336.
 The simulator charges nothing for the ring or for copies, so the table does not show the gain of batching by itself.
 
+On one host, three alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| 30,000 updates of one array with `--local`, one worker (mostly batching alone) | 0.16 to 0.17 s | 0.12 to 0.16 s |
+| `hot-items --sites 4 --task-ms 0 --tasks 12000 --round-tasks 256 --variant update` | 1.29 to 1.97 s | 0.94 to 1.08 s |
+| The same with `--variant write` | 2.57 to 2.96 s | 0.93 to 1.00 s |
+
+These include the changes of [task-cost.md](task-cost.md).
+
 ## Decisions
 
 - **A batch succeeds or fails as a whole.** Its calls change one copy of the body in place, so ending a batch at a call

@@ -27,6 +27,12 @@ One shared host, three runs each. The ranges are wide, so byte counts are the mo
 - **Recall.** A microthread that turned long stranded the tasks queued behind it. After 50 to 100 ms of silence the site
   claims them through a counter in shared memory, and the worker skips them.
 
+All changes together, with the other commits of the same hour, on one host with 16 one-worker sites on 20 cores, three
+alternating runs: `fork-join --task-ms 0 --tasks 6000000` went from 2.06 to 2.47 million tasks a second to 2.73 to 3.19.
+`hot-items --task-ms 0 --tasks 400000 --round-tasks 8192 --variant accumulate` went from 210,000 to 227,000 updates a
+second to 278,000 to 379,000. In single runs, `fibonacci 28` takes 3.4 s on one worker and 4.5 s on 32, and `stencil`
+reaches 52% efficiency at 1 ms and 33% at 0.4 ms.
+
 ## Tried and not adopted
 
 - Under 256 queued tasks for one worker: 1.2 to 2.7 s elapsed instead of 0.73 s.
