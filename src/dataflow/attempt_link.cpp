@@ -76,6 +76,11 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index])});
   }
   for (std::string& name : result.resolved_names) {
+    if (auto& names = state_.info.item_names;
+        names.size() < AttemptInfo::kMaxItemNameCount && std::ranges::count(names, name) == 0) {
+      names.push_back(name);
+      is_state_changed_ = true;
+    }
     if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
       shard_.send_message(catalog_shard, encode_shard_message(NameRegistration{std::move(name)}));
     }
@@ -87,6 +92,11 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
   totals.total_units += result.total_units;
   totals.has_read_named_item |= has_read_named_item;
   mark_counts_changed();
+}
+
+std::string AttemptLink::get_item_description(const ItemId& item) const {
+  const auto name = std::ranges::find(state_.info.item_names, item, make_named_item_id);
+  return name == state_.info.item_names.end() ? describe_item(item) : "named item '" + *name + "'";
 }
 
 void AttemptLink::mark_counts_changed() {

@@ -28,6 +28,8 @@ class AttemptLink {
   const AttemptInfo& get_info() const { return state_.info; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
+  /// As describe_item(), but with the name of a named item if it is known here.
+  std::string get_item_description(const ItemId& item) const;
 
   Urgency get_urgency() const;
   void set_core_share(float core_share) { state_.info.core_share = core_share; }

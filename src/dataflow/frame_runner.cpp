@@ -344,7 +344,7 @@ void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
     const Run& run = runs_.at(id);
     const std::string name = link_.get_microthread_name(run.frame.header.spec.microthread);
     if (const abi::Access* access = run.transaction.get_awaited_access()) {
-      lines.push_back(fmt::format("{} waits for {}{}", name, describe_item(access->item),
+      lines.push_back(fmt::format("{} waits for {}{}", name, link_.get_item_description(access->item),
                                   access->mode == AccessMode::kAwait ? " to exist" : ""));
     } else if (run.stage == Stage::kRunning) {
       lines.push_back(fmt::format("{} is running", name));

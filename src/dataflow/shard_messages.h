@@ -22,11 +22,14 @@ struct AttemptId {
 
 /// What a shard must know to take part in an attempt.
 struct AttemptInfo {
+  static constexpr size_t kMaxItemNameCount = 64;
+
   Sha256Digest module_digest{};
   int64_t deadline_unix_ms = 0;
   bool is_durable = false;
   std::vector<std::string> microthread_names;
-  float core_share = 1;  ///< An estimate; see AttemptShare.
+  float core_share = 1;                 ///< An estimate; see AttemptShare.
+  std::vector<std::string> item_names;  ///< The first names that tasks resolved, for explanations.
 };
 
 /// A program's claim on the pool: an earlier deadline comes first, then a smaller share.

@@ -148,3 +148,11 @@ def test_recovery_replaces_the_voters_and_continues_from_one_disk(start_cluster)
     shutil.rmtree(cluster.directory / "site-0")
     start_site(cluster, 0)
     wait_until(lambda: cluster.get_active_addresses() == set(cluster.addresses), "the machine joins as a new site")
+
+
+def test_explain_names_the_awaited_item_also_after_a_restart(cluster):
+    program_id = cluster.submit_program("--durable", get_module_path("scripted_actions"), "--", "await", "gauge")
+    for _ in range(2):
+        wait_until(lambda: b"gauge" in cluster.run_neap("explain", program_id).stdout, "explain names the item")
+        stop_sites(cluster, range(4), signal.SIGKILL)
+        cluster.restart_stopped_sites()
