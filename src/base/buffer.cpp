@@ -1,15 +1,29 @@
 #include "base/buffer.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/assert.h"
 #include "base/shared_arena.h"
+#include "base/spill_allocator.h"
 
 namespace neap {
+namespace {
+
+std::atomic<SpillAllocator*> spill_allocator = nullptr;
+
+}  // namespace
+
+void set_spill_allocator(SpillAllocator* allocator) { spill_allocator = allocator; }
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) {
     return {};
+  }
+  if (SpillAllocator* allocator = size >= kMinSpilledBufferBytes ? spill_allocator.load() : nullptr) {
+    if (std::optional<Buffer> buffer = allocator->allocate_spilled_buffer(size)) {
+      return std::move(*buffer);
+    }
   }
   if (SharedArena* arena = get_process_arena(); arena != nullptr && size >= kMinArenaBufferBytes) {
     if (std::optional<Buffer> buffer = arena->allocate_buffer(size)) {

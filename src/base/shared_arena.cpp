@@ -1,5 +1,6 @@
 #include "base/shared_arena.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -21,8 +22,9 @@ size_t round_to_size_class(size_t size) {
 
 }  // namespace
 
-SharedArena::SharedArena(Descriptor file, size_t capacity_bytes)
+SharedArena::SharedArena(Descriptor file, size_t capacity_bytes, Backing backing)
     : file_(std::move(file)),
+      backing_(backing),
       mapping_(capacity_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()),
       unallocated_bytes_(mapping_.get_bytes()) {}
 
@@ -52,12 +54,22 @@ std::byte* SharedArena::allocate_block(size_t block_bytes) {
     retained_bytes_ -= block_bytes;
   } else if (!size_class.released_blocks.empty()) {
     block = size_class.released_blocks.back();
+    commit_block(block, block_bytes);
     size_class.released_blocks.pop_back();
   } else if (block_bytes <= unallocated_bytes_.size()) {
     block = unallocated_bytes_.data();
+    commit_block(block, block_bytes);
     unallocated_bytes_ = unallocated_bytes_.subspan(block_bytes);
   }
   return block;
+}
+
+void SharedArena::commit_block(const std::byte* block, size_t block_bytes) {
+  while (backing_ == Backing::kDisk && ::fallocate(file_.get_number(), 0, block - mapping_.get_bytes().data(),
+                                                   static_cast<off_t>(block_bytes)) != 0) {
+    check_system_call(errno == EINTR ? 0 : -1, "fallocate");
+  }
+  committed_bytes_ += block_bytes;
 }
 
 void SharedArena::free_block(std::byte* block, size_t block_bytes) {
@@ -73,6 +85,7 @@ void SharedArena::release_block(std::byte* block, size_t block_bytes) {
   ::madvise(block, block_bytes, MADV_REMOVE);  // Slow, so outside the lock. On failure the block keeps its pages.
   const std::scoped_lock lock(mutex_);
   size_classes_[block_bytes].released_blocks.push_back(block);
+  committed_bytes_ -= block_bytes;
 }
 
 void SharedArena::release_unused_memory() {
@@ -92,6 +105,13 @@ void SharedArena::release_unused_memory() {
   for (const auto block : unused_blocks) {
     release_block(block.data(), block.size());
   }
+}
+
+void SharedArena::unmap_pages() { ::madvise(mapping_.get_bytes().data(), mapping_.get_bytes().size(), MADV_DONTNEED); }
+
+size_t SharedArena::get_used_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  return committed_bytes_ - retained_bytes_;
 }
 
 size_t SharedArena::get_retained_bytes() const {

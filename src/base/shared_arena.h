@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -15,15 +16,19 @@ namespace neap {
 /// Smaller buffers come from the heap: rounding them to pages would waste over a quarter, and copying them is cheap.
 inline constexpr size_t kMinArenaBufferBytes = 16U << 10U;
 
-/// A thread-safe allocator of page-aligned blocks in one sparse in-memory file, with 8 size classes for each power of
+/// A thread-safe allocator of page-aligned blocks in one sparse file, with 8 size classes for each power of
 /// two. A freed block keeps its pages for reuse, because faulting a page in costs many times more than filling it.
 class SharedArena {
  public:
   /// Freed blocks beyond this total give their pages back at once.
   static constexpr size_t kMaxRetainedBytes = 256U << 20U;
 
-  /// `file` is an untouched file of `capacity_bytes`. The arena must outlive its buffers.
-  SharedArena(Descriptor file, size_t capacity_bytes);
+  /// With kDisk, a block's disk space is reserved when it is allocated, so a full disk makes allocate_buffer() throw
+  /// std::system_error instead of raising SIGBUS on a later write.
+  enum class Backing : uint8_t { kMemory, kDisk };
+
+  /// `file` is an untouched file of `capacity_bytes`, or with kDisk an empty one. The arena must outlive its buffers.
+  SharedArena(Descriptor file, size_t capacity_bytes, Backing backing = Backing::kMemory);
 
   /// Returns `size` uninitialized bytes, or nothing if the arena is full. `size` is not 0.
   std::optional<Buffer> allocate_buffer(size_t size);
@@ -31,9 +36,15 @@ class SharedArena {
   std::optional<uint64_t> find_offset(const Buffer& buffer) const;
   /// Gives back the pages of the blocks that have been free since before the previous call.
   void release_unused_memory();
+  /// Removes all pages from this process's resident memory. Their contents stay in the file.
+  void unmap_pages();
 
   /// Returns the size of the free blocks that still have their pages.
   size_t get_retained_bytes() const;
+  /// Returns the size of the blocks of live buffers.
+  size_t get_used_bytes() const;
+  /// Returns the sum of used and retained bytes, without locking.
+  size_t get_committed_bytes() const { return committed_bytes_; }
   const Descriptor& get_file() const { return file_; }
 
  private:
@@ -46,15 +57,18 @@ class SharedArena {
   };
 
   std::byte* allocate_block(size_t block_bytes);
+  void commit_block(const std::byte* block, size_t block_bytes);
   void free_block(std::byte* block, size_t block_bytes);
   void release_block(std::byte* block, size_t block_bytes);
 
   Descriptor file_;
+  Backing backing_;
   MemoryMapping mapping_;
   mutable std::mutex mutex_;
   std::span<std::byte> unallocated_bytes_;
   absl::btree_map<size_t, SizeClass> size_classes_;
   size_t retained_bytes_ = 0;
+  std::atomic<size_t> committed_bytes_ = 0;
 };
 
 /// Makes Buffer::allocate() take large buffers from `arena`, which must never be destroyed. A child of fork() shares

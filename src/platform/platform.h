@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "platform/event_loop.h"
+#include "platform/memory_usage.h"
 #include "platform/network.h"
 #include "platform/storage.h"
 
@@ -20,6 +21,7 @@ struct Platform {
   spdlog::logger& logger;
   /// Empty outside the simulator.
   std::function<void(std::string_view name)> fault_point_handler;
+  std::function<MemoryUsage()> get_memory_usage = [] { return MemoryUsage{}; };
 
   /// Marks a protocol step, such as "steal.sent". The simulator counts it, and may crash, pause or disconnect the site
   /// when the current callback returns.

@@ -10,6 +10,7 @@
 #include "dataflow/engine_counters.h"
 #include "membership/messenger.h"
 #include "platform/event_loop.h"
+#include "platform/memory_usage.h"
 #include "replication/replication_counters.h"
 
 namespace neap {
@@ -18,6 +19,7 @@ struct SiteReport {
   ProcessId process;
   EngineCounters engine;
   ReplicationCounters replication;
+  MemoryUsage memory;
 };
 
 using SiteReports = std::map<SiteId, SiteReport>;

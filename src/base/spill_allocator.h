@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+
+#include "base/buffer.h"
+
+namespace neap {
+
+/// Smaller buffers stay in memory: a spilled buffer occupies whole pages.
+inline constexpr size_t kMinSpilledBufferBytes = 2048;
+
+/// Decides whether a new Buffer is backed by the disk. It is called on any thread.
+class SpillAllocator {
+ public:
+  virtual ~SpillAllocator() = default;
+
+  /// Returns `size` uninitialized bytes, or nothing if the buffer belongs in memory.
+  virtual std::optional<Buffer> allocate_spilled_buffer(size_t size) = 0;
+};
+
+/// Makes Buffer::allocate() consult `allocator`, or none if it is null.
+void set_spill_allocator(SpillAllocator* allocator);
+
+}  // namespace neap

@@ -1,0 +1,137 @@
+#include "platform/real/memory_cap.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <malloc.h>
+#include <unistd.h>
+
+#include "platform/real/process_memory.h"
+#include "platform/storage.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxSpillFileBytes = size_t{1} << 40U;
+constexpr uint64_t kSpillPercent = 50;
+constexpr uint64_t kEvictionPercent = 70;
+constexpr uint64_t kSamplesPerCap = 64;
+/// A site that spills accepts no further replica with less free disk space, so that it can still serve those it has.
+constexpr uint64_t kReservedDiskBytes = uint64_t{1} << 30U;
+constexpr Duration kSpillingSampleInterval = 10ms;
+constexpr Duration kCleanupInterval = 1s;
+
+}  // namespace
+
+MemoryCap::MemoryCap(RealEventLoop& loop, SharedArena& memory_arena, std::filesystem::path data_directory,
+                     uint64_t cap_bytes)
+    : loop_(loop),
+      memory_arena_(memory_arena),
+      data_directory_(std::move(data_directory)),
+      cap_bytes_(cap_bytes),
+      monitor_([this](const std::stop_token& stop) { run_monitor(stop); }) {
+  set_spill_allocator(this);
+}
+
+MemoryCap::~MemoryCap() { set_spill_allocator(nullptr); }
+
+std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+  if ((unsampled_bytes_ += size) > cap_bytes_ / kSamplesPerCap) {
+    enforce_cap();
+  }
+  if (!is_over_spill_threshold(size)) {
+    return std::nullopt;
+  }
+  try {
+    if (std::optional<Buffer> buffer = open_spill_arena().allocate_buffer(size)) {
+      if (!is_sampling_often_) {
+        spill_started_.notify_one();
+      }
+      return buffer;
+    }
+    throw std::system_error(EFBIG, std::generic_category());
+  } catch (const std::system_error& error) {
+    // The caller may be in the middle of a protocol step, so it gets memory and the site stops after that step.
+    loop_.post_callback(
+        [message = fmt::format("cannot spill {} bytes to data directory {} under the memory cap of {} bytes: {}", size,
+                               data_directory_.string(), cap_bytes_, error.code().message())] {
+          throw StorageError(message);
+        });
+    return std::nullopt;
+  }
+}
+
+MemoryUsage MemoryCap::get_usage() const {
+  return {.cap_bytes = cap_bytes_,
+          .resident_bytes = resident_bytes_,
+          .spilled_bytes = get_spilled_bytes(),
+          .evicted_bytes = evicted_bytes_,
+          .is_full = (get_spilled_bytes() > 0 || is_over_spill_threshold(0)) &&
+                     std::filesystem::space(data_directory_).available < kReservedDiskBytes};
+}
+
+bool MemoryCap::is_over_spill_threshold(size_t added_bytes) const {
+  return unevictable_bytes_ + memory_arena_.get_committed_bytes() + added_bytes > cap_bytes_ / 100 * kSpillPercent;
+}
+
+uint64_t MemoryCap::get_spilled_bytes() const {
+  const SharedArena* arena = spill_arena_;
+  return arena == nullptr ? 0 : arena->get_used_bytes();
+}
+
+SharedArena& MemoryCap::open_spill_arena() {
+  if (SharedArena* arena = spill_arena_) {
+    return *arena;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (spill_arena_ == nullptr) {
+    std::string path = data_directory_ / "spill-XXXXXX";
+    Descriptor file(::mkostemp(path.data(), O_CLOEXEC), "mkostemp");
+    check_system_call(::unlink(path.c_str()), "unlink");
+    spill_arena_ = new SharedArena(std::move(file), kMaxSpillFileBytes, SharedArena::Backing::kDisk);
+  }
+  return *spill_arena_;
+}
+
+void MemoryCap::enforce_cap() {
+  const std::scoped_lock lock(mutex_);
+  unsampled_bytes_ = 0;
+  ResidentMemory memory = read_resident_memory();
+  unevictable_bytes_ =
+      memory.anonymous_bytes + memory.shared_bytes - std::min(memory.shared_bytes, memory_arena_.get_committed_bytes());
+  other_file_bytes_ = std::min(other_file_bytes_, memory.file_bytes);
+  if (SharedArena* arena = spill_arena_; arena != nullptr &&
+                                         memory.get_total_bytes() > cap_bytes_ / 100 * kEvictionPercent &&
+                                         memory.file_bytes > other_file_bytes_ + cap_bytes_ / kSamplesPerCap) {
+    arena->unmap_pages();
+    const uint64_t previous_file_bytes = std::exchange(memory, read_resident_memory()).file_bytes;
+    other_file_bytes_ = std::min(previous_file_bytes, memory.file_bytes);
+    evicted_bytes_ += previous_file_bytes - other_file_bytes_;
+  }
+  resident_bytes_ = memory.get_total_bytes();
+}
+
+void MemoryCap::run_monitor(const std::stop_token& stop) {
+  auto cleanup_time = std::chrono::steady_clock::now();
+  while (!stop.stop_requested()) {
+    enforce_cap();
+    SharedArena* arena = spill_arena_;
+    if (const auto now = std::chrono::steady_clock::now(); now >= cleanup_time) {
+      cleanup_time = now + kCleanupInterval;
+      if (arena != nullptr) {
+        arena->release_unused_memory();
+      }
+      if (is_over_spill_threshold(cap_bytes_ / kSamplesPerCap)) {
+        memory_arena_.release_unused_memory();
+        ::malloc_trim(0);
+      }
+    }
+    std::unique_lock lock(mutex_);
+    is_sampling_often_ = get_spilled_bytes() > 0;
+    spill_started_.wait_for(lock, stop, is_sampling_often_ ? kSpillingSampleInterval : kCleanupInterval,
+                            [this] { return !is_sampling_often_ && get_spilled_bytes() > 0; });
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,60 @@
+// Keeps the daemon's resident memory under a cap, for all layers at once.
+//
+// Item bodies, copies, replica records and queued messages are all Buffers. While the memory that cannot be evicted is
+// under half of the cap, they are allocated as usual. Above that, new buffers are blocks of the spill file: an unnamed,
+// mapped file in the data directory. Above 70% of the cap, the file's pages are unmapped; the kernel writes them back
+// and reloads them on access. A buffer never moves, so its users cannot tell where it is.
+//
+// Resident memory is sampled after each 1/64 of the cap in allocations, and by a thread, since reading a spilled
+// buffer also makes it resident.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <filesystem>
+#include <thread>
+
+#include "base/shared_arena.h"
+#include "base/spill_allocator.h"
+#include "platform/memory_usage.h"
+#include "platform/real/real_event_loop.h"
+
+namespace neap {
+
+/// The process's SpillAllocator while it exists. It must outlive all other threads that allocate buffers.
+class MemoryCap final : public SpillAllocator {
+ public:
+  /// `memory_arena` is the process's arena. If the spill file cannot grow, a StorageError is thrown out of `loop`.
+  MemoryCap(RealEventLoop& loop, SharedArena& memory_arena, std::filesystem::path data_directory, uint64_t cap_bytes);
+  ~MemoryCap() override;
+
+  std::optional<Buffer> allocate_spilled_buffer(size_t size) override;
+  MemoryUsage get_usage() const;
+
+ private:
+  bool is_over_spill_threshold(size_t added_bytes) const;
+  uint64_t get_spilled_bytes() const;
+  SharedArena& open_spill_arena();
+  void enforce_cap();
+  void run_monitor(const std::stop_token& stop);
+
+  RealEventLoop& loop_;
+  SharedArena& memory_arena_;
+  const std::filesystem::path data_directory_;
+  const uint64_t cap_bytes_;
+  std::mutex mutex_;
+  /// Created on first use and never destroyed, since a buffer may outlive this object.
+  std::atomic<SharedArena*> spill_arena_ = nullptr;
+  std::atomic<uint64_t> unsampled_bytes_ = 0;
+  /// The last sample of the memory that cannot be evicted, apart from `memory_arena_`.
+  std::atomic<uint64_t> unevictable_bytes_ = 0;
+  std::atomic<uint64_t> resident_bytes_ = 0;
+  std::atomic<uint64_t> evicted_bytes_ = 0;
+  /// The resident file pages that the last eviction left: code and the store.
+  uint64_t other_file_bytes_ = 0;
+  std::atomic<bool> is_sampling_often_ = false;
+  std::condition_variable_any spill_started_;
+  std::jthread monitor_;
+};
+
+}  // namespace neap
