@@ -71,6 +71,7 @@ void add_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   add_number(app, "--link-mbit", options.link_mbit, 0, 1e6, "Emulated bandwidth of each site in Mbit/s");
   add_number(app, "--link-rtt-ms", options.link_rtt_ms, 0, 1e4, "Emulated round trip");
+  app.add_option("--memory", options.memory_cap, "Memory cap of each site, such as 2G")->type_name("SIZE");
   app.add_option("--site-option", options.site_arguments, "An argument for every site: --site-option=--log-level=debug")
       ->allow_extra_args(false);
 

@@ -25,6 +25,7 @@ struct Options {
   std::optional<double> crash_interval_s;
   uint32_t max_crash_count = 1000;
 
+  std::string memory_cap;  ///< The sites' --memory, or empty for their default.
   double link_mbit = 0;
   double link_rtt_ms = 0;
   std::vector<std::string> site_arguments;

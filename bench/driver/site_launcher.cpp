@@ -92,6 +92,9 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
                                         fmt::format("--workers={}", options_.worker_count),
                                         fmt::format("--link-mbit={}", options_.link_mbit),
                                         fmt::format("--link-rtt-ms={}", options_.link_rtt_ms)};
+  if (!options_.memory_cap.empty()) {
+    arguments.push_back("--memory=" + options_.memory_cap);
+  }
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
   const std::filesystem::path log_path = directory_.get_path() / (name + ".log");
   return std::make_unique<ChildProcess>(std::move(arguments), log_path, log_path);

@@ -63,6 +63,7 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& sit
           ->delimiter(','),
       command.add_option("--workers", site.worker_count, "Cores that a site uses for frames")
           ->check(make_range_validator(0, kMaxWorkerCount)),
+      command.add_option("--result-retention-days", site.result_retention_days, "How long the results of ended programs are kept")->capture_default_str()->check(make_range_validator(0.001, 36500)),
       command.add_option("--zone", site.zone, "Failure domain; a shard's replicas go to different zones"),
       command.add_flag("--always-on", site.is_always_on, "Prefer the site as a voter"),
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")

@@ -51,7 +51,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
     state_.unreported_peers.push_back(receiver);
     is_state_changed_ = true;
   }
-  shard_.send_message(receiver, encode_shard_message(std::move(envelope)));
+  throttle_.send_message(receiver, encode_shard_message(std::move(envelope)));
   ++counts_.sent_count;
   is_exposed_ = true;
   mark_counts_changed();
@@ -82,7 +82,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
       is_state_changed_ = true;
     }
     if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
-      shard_.send_message(catalog_shard, encode_shard_message(NameRegistration{std::move(name)}));
+      throttle_.send_message(catalog_shard, encode_shard_message(NameRegistration{std::move(name)}));
     }
   }
   AttemptTotals& totals = counts_.totals;
@@ -150,7 +150,7 @@ void AttemptLink::send_to_catalog(const ShardMessage& message) {
   // An active report only carries progress, which may be lost again.
   const auto* report = std::get_if<AttemptReport>(&message);
   is_exposed_ |= report == nullptr || report->activity.is_passive;
-  shard_.send_message(get_catalog_shard(id_.program), encode_shard_message(message));
+  throttle_.send_message(get_catalog_shard(id_.program), encode_shard_message(message));
 }
 
 void AttemptLink::collect_changes(std::vector<Mutation>& mutations) {

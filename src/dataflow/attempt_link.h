@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "dataflow/channel_throttle.h"
 #include "dataflow/shard_messages.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
@@ -42,6 +43,7 @@ class AttemptLink {
   /// Fails the program. The shard runs no more of its frames.
   void fail_program(std::string error);
   bool has_failed() const { return has_failed_; }
+  bool is_throttled() { return throttle_.is_throttled(); }
 
   /// To be called after every change of the attempt's frames or counts.
   void schedule_report(bool is_passive);
@@ -70,6 +72,7 @@ class AttemptLink {
   EventLoop& loop_;
   const Membership& membership_;
   Shard& shard_;
+  ChannelThrottle throttle_{shard_};
   AttemptId id_;
   std::string state_key_;
   std::string counts_key_;

@@ -14,6 +14,8 @@ namespace {
 using catalog::Failure;
 
 constexpr uint32_t kMaxWaitMs = 10'000;
+/// An expiry is late by at most this fraction of the shorter of the two limits.
+constexpr int kExpiryIntervalDivisor = 100;
 
 }  // namespace
 
@@ -32,6 +34,31 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
     begin_salvage();
   }
   handle_view_change();
+  schedule_expiry();
+}
+
+void CatalogShard::schedule_expiry() {
+  const SiteLimits& limits = *context_.platform.limits;
+  expiry_timer_.start(std::min(limits.result_retention, limits.upload_timeout) / kExpiryIntervalDivisor, [this] {
+    expire_programs();
+    schedule_expiry();
+  });
+}
+
+void CatalogShard::expire_programs() {
+  const SiteLimits& limits = *context_.platform.limits;
+  const auto get_age = [now_ms = context_.platform.loop.get_unix_time_ms()](int64_t unix_ms) {
+    return std::chrono::milliseconds(now_ms - unix_ms);
+  };
+  for (auto next = programs_.begin(); next != programs_.end();) {
+    ProgramCoordinator& coordinator = next++->second;
+    const catalog::ProgramStatus status = coordinator.get_status();
+    if (coordinator.has_ended() && get_age(status.end_unix_ms) > limits.result_retention) {
+      remove_program(status.program);
+    } else if (status.phase == catalog::ProgramPhase::kUploading && get_age(status.submit_unix_ms) > limits.upload_timeout) {
+      coordinator.cancel_program();
+    }
+  }
 }
 
 void CatalogShard::begin_salvage() {

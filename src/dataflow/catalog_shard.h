@@ -32,6 +32,9 @@ class CatalogShard : public StateMachine {
   catalog::Reply create_program(const catalog::CreateProgram& request);
   catalog::Reply put_input(catalog::PutInput& request);
   catalog::Reply remove_program(const ProgramUid& program);
+  /// Periodically applies SiteLimits::result_retention and upload_timeout.
+  void schedule_expiry();
+  void expire_programs();
   template <class Request>
   void handle_program_request(const Request& request, Responder responder);
 
@@ -42,6 +45,7 @@ class CatalogShard : public StateMachine {
   NameTable names_;
   SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;
+  Timer expiry_timer_{context_.platform.loop};
 };
 
 }  // namespace neap

@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+/// Shorter than the time that a 10 Gbit/s link needs to empty a full channel.
+constexpr Duration kThrottlePollInterval = 5ms;
 /// A program keeps the workers for this long, since a switch changes the worker process and cools the caches.
 constexpr Duration kTimeSlice = 50ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
@@ -74,6 +76,11 @@ void Dispatcher::request_dispatch() {
 void Dispatcher::dispatch_tasks() {
   if (!is_stopped_ && executor_.has_capacity()) {
     for (FrameRunner* runner : list_backlogged_runners()) {
+      if (runner->get_link().is_throttled()) {
+        throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
+        platform_.reach_fault_point("attempt.throttled");
+        continue;
+      }
       while (executor_.has_capacity() && runner->submit_next_task()) {
       }
     }

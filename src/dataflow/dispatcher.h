@@ -70,6 +70,7 @@ class Dispatcher : private ExecutorListener {
   uint64_t committed_frame_count_ = 0;
   Duration total_run_time_{};
   Timer dispatch_timer_;
+  Timer throttle_timer_{platform_.loop};
 };
 
 }  // namespace neap

@@ -8,6 +8,7 @@
 #include "platform/event_loop.h"
 #include "platform/memory_usage.h"
 #include "platform/network.h"
+#include "platform/site_limits.h"
 #include "platform/storage.h"
 
 namespace neap {
@@ -22,6 +23,7 @@ struct Platform {
   /// Empty outside the simulator.
   std::function<void(std::string_view name)> fault_point_handler;
   std::function<MemoryUsage()> get_memory_usage = [] { return MemoryUsage{}; };
+  const SiteLimits* limits = &kDefaultSiteLimits;
 
   /// Marks a protocol step, such as "steal.sent". The simulator counts it, and may crash, pause or disconnect the site
   /// when the current callback returns.

@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "replication/shard_health.h"
 
 namespace neap::replication {
 namespace {
@@ -36,7 +37,23 @@ void LogReceiver::send_opened() const {
   context_.get_platform().reach_fault_point("replication.log_opened");
 }
 
+bool LogReceiver::should_postpone_snapshot() {
+  const Platform& platform = context_.get_platform();
+  const ShardConfig& config = context_.get_config();
+  if (config.backup == context_.get_local_process() || get_shard_health(context_.get_view(), config).is_under_replicated || !platform.get_memory_usage().is_full) {
+    return false;
+  }
+  if (!std::exchange(has_logged_postponement_, true)) {
+    platform.logger.warn("shard {} cannot move here until memory or disk space is freed", context_.get_id());
+  }
+  platform.reach_fault_point("replication.snapshot_postponed");
+  return true;
+}
+
 void LogReceiver::handle_segment(const Segment& segment) noexcept {
+  if (needs_snapshot_ && should_postpone_snapshot()) {
+    return;  // The sender's probes find the gap later.
+  }
   const auto entries = window_.accept_entries(segment);
   if (entries.empty()) {
     send_receipt(window_.answer_segment(segment));

@@ -26,6 +26,8 @@ class LogReceiver {
     uint64_t entry_count = 0;
   };
 
+  /// A full site postpones a planned move until it has space, but always helps to repair a shard.
+  bool should_postpone_snapshot();
   void apply_batch_part(LogPart part);
   void apply_snapshot_part(LogPart part);
   void send_receipt(const Receipt& receipt) const;
@@ -36,6 +38,7 @@ class LogReceiver {
   uint64_t stream_id_;
   ReceiveWindow window_;
   bool needs_snapshot_;
+  bool has_logged_postponement_ = false;
   VersionedRecords partial_snapshot_;
   std::vector<Change> partial_batch_;
   std::deque<PendingReceipt> pending_receipts_;

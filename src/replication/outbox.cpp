@@ -52,6 +52,7 @@ Outbox::Outbox(const ShardContext& context, const ReplicaStore& store) : context
     if (Channel* channel = restore_channel(key, 0)) {
       NEAP_ASSERT(parse_key_number<uint64_t>(key.substr(sizeof(ShardId))) == channel->written_count);
       ++channel->written_count;
+      channel->unreleased_bytes += value.get_byte_count();
       restored_packets_.push_back({parse_key_number<ShardId>(key), std::move(value)});
     }
   });
@@ -68,9 +69,20 @@ Outbox::Channel& Outbox::open_channel(ShardId receiver, uint64_t first_index) {
 void Outbox::add_message(ShardId receiver, Message message) {
   NEAP_ASSERT(message.get_byte_count() <= kMaxRecordBytes);
   if (!context_.get_view().is_shard_lost(receiver)) {
-    open_channel(receiver, 0).unwritten_messages.push_back(std::move(message));
+    Channel& channel = open_channel(receiver, 0);
+    channel.unwritten_bytes += sizeof message + message.get_byte_count();
+    channel.unwritten_messages.push_back(std::move(message));
     changed_receivers_.insert(receiver);
   }
+}
+
+bool Outbox::is_channel_full(ShardId receiver) const {
+  const auto entry = channels_.find(receiver);
+  if (entry == channels_.end()) {
+    return false;
+  }
+  const Channel& channel = entry->second;
+  return channel.unwritten_bytes + channel.unreleased_bytes + channel.window.get_queued_bytes() > context_.get_platform().limits->max_channel_bytes;
 }
 
 std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutations) {
@@ -89,7 +101,9 @@ std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutat
       }
       mutations.push_back({Mutation::Kind::kPut, make_key(kErasedCountPrefix, receiver), encode(count)});
     }
+    channel.unwritten_bytes = 0;
     for (Message& packet : encode_packets(std::exchange(channel.unwritten_messages, {}))) {
+      channel.unreleased_bytes += packet.get_byte_count();
       mutations.push_back({Mutation::Kind::kPut, make_key(kPacketPrefix, receiver, channel.written_count++), packet});
       packets.push_back({receiver, std::move(packet)});
     }
@@ -100,6 +114,7 @@ std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutat
 void Outbox::release_packets(std::vector<Packet> packets) {
   for (Packet& packet : packets) {
     if (const auto entry = channels_.find(packet.receiver); entry != channels_.end()) {
+      entry->second.unreleased_bytes -= packet.messages.get_byte_count();
       entry->second.window.append_entry(std::move(packet.messages));
       entry->second.window.send_entries();
       context_.get_platform().reach_fault_point("replication.packet_released");

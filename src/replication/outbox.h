@@ -28,6 +28,8 @@ class Outbox {
   Outbox(const ShardContext& context, const ReplicaStore& store);
 
   void add_message(ShardId receiver, Message message);
+  /// See Shard::is_channel_full().
+  bool is_channel_full(ShardId receiver) const;
   bool has_restored_packets() const { return !restored_packets_.empty(); }
   bool has_changes() const { return !changed_receivers_.empty(); }
   /// Appends the changed records, and returns the packets to release once the batch is saved.
@@ -50,6 +52,8 @@ class Outbox {
     uint64_t erased_count;
     uint64_t written_count;
     std::vector<Message> unwritten_messages;
+    size_t unwritten_bytes = 0;
+    size_t unreleased_bytes = 0;  ///< Packets whose batch is not yet saved.
     SendWindow window;
   };
 

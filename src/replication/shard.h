@@ -44,6 +44,9 @@ class Shard {
   /// Sends on the FIFO, exactly-once channel to `receiver` (which may be this shard) once the current batch is saved.
   /// Messages to a lost shard are discarded.
   virtual void send_message(ShardId receiver, Message message) = 0;
+  /// Returns whether the unacknowledged messages for `receiver` exceed SiteLimits::max_channel_bytes. Sending still
+  /// works, but producers should pause.
+  virtual bool is_channel_full(ShardId /*receiver*/) const { return false; }
   /// Calls `on_saved` once a batch cut after this call is saved, even an empty one: this also proves that the site was
   /// still the primary at the time of the call. Callbacks run in order, and never after the StateMachine is destroyed.
   virtual void call_when_saved(Callback on_saved) = 0;

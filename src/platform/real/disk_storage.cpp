@@ -12,7 +12,7 @@ namespace neap {
 namespace {
 
 /// LMDB holds a copy of a transaction's values, so a group takes no further batch once it has this size.
-constexpr size_t kMaxGroupBytes = size_t{64} << 20;
+constexpr size_t kMaxGroupBytes = size_t{16} << 20;
 /// write_batch() blocks while this much waits for the disk.
 constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
 

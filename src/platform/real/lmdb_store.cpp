@@ -14,6 +14,9 @@ namespace {
 constexpr std::string_view kVersionKey = "version";
 constexpr char kDataKeyPrefix = 'd';
 constexpr size_t kInitialMapBytes = size_t{1} << 20;
+constexpr size_t kMaxTouchedBytes = size_t{8} << 20;
+/// The kernel maps this much around a page that is read.
+constexpr size_t kFaultAroundBytes = size_t{64} << 10;
 
 class MapFullError : public StorageError {
  public:
@@ -77,7 +80,9 @@ class LmdbStore::Transaction {
     MDB_cursor* cursor = nullptr;
     store_.check_status(mdb_cursor_open(transaction, database, &cursor), action_);
     cursor_.reset(cursor);
+    ++store_.transaction_count_;
   }
+  ~Transaction() { --store_.transaction_count_; }
 
   /// Moves to the first record under `prefix`, or returns false.
   bool seek_prefix(std::string_view prefix) {
@@ -154,9 +159,19 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
 void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) {
   const std::lock_guard lock(mutex_);
   const std::string data_prefix = make_data_key(prefix);
+  for (std::optional<std::string> first_key = data_prefix; first_key; unmap_touched_pages()) {
+    first_key = scan_records(data_prefix, *first_key, visitor);
+  }
+}
+
+std::optional<std::string> LmdbStore::scan_records(std::string_view data_prefix, std::string_view first_key, const Storage::Visitor& visitor) {
   Transaction transaction(*this, MDB_RDONLY);
-  for (bool is_found = transaction.seek_prefix(data_prefix); is_found && transaction.get_key().starts_with(data_prefix);
+  for (bool is_found = transaction.seek_prefix(first_key); is_found && transaction.get_key().starts_with(data_prefix);
        is_found = transaction.move_cursor(MDB_NEXT)) {
+    if (touched_bytes_ >= kMaxTouchedBytes && transaction_count_ == 1) {
+      return std::string(transaction.get_key());
+    }
+    touched_bytes_ += transaction.get_key().size() + transaction.get_value().size();
     const std::string_view key = transaction.get_key().substr(1);
     auto value = parse_record(key, std::as_bytes(std::span(transaction.get_value())));
     if (!value) {
@@ -164,10 +179,21 @@ void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& vis
     }
     visitor(key, std::move(*value));
   }
+  return std::nullopt;
+}
+
+// Pages that were read through the map count as resident memory. LMDB replaces the map when its size is set.
+void LmdbStore::unmap_touched_pages() {
+  if (touched_bytes_ >= kMaxTouchedBytes && transaction_count_ == 0) {
+    touched_bytes_ = 0;
+    check_status(mdb_env_set_mapsize(environment_.get(), get_information().me_mapsize), "map");
+  }
 }
 
 void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
   const std::lock_guard lock(mutex_);
+  unmap_touched_pages();
+  touched_bytes_ += mutations.size() * kFaultAroundBytes;
   while (true) {
     try {
       Transaction transaction(*this, 0);

@@ -52,6 +52,8 @@ Platform& SimulatedHost::start_process() {
   storage_failure_.clear();
   process_ = std::make_unique<Process>(*this);
   set_options(options_);
+  process_->platform.limits = &options_.limits;
+  process_->platform.get_memory_usage = [this] { return MemoryUsage{.is_full = options_.is_full}; };
   return process_->platform;
 }
 

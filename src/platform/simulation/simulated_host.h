@@ -33,6 +33,9 @@ struct HostOptions {
   Duration clock_offset{};
   /// The speed of the monotonic clock and of timers, relative to true time.
   double clock_rate = 1;
+
+  SiteLimits limits;
+  bool is_full = false;  ///< See MemoryUsage.
 };
 
 /// Totals over all processes of a host.

@@ -103,6 +103,8 @@ void run_site(const DaemonOptions& options) {
   require_way_to_join(options, !has_site_state(*storage));
 
   Platform platform{loop, *network, *storage, logger};
+  const SiteLimits limits{.result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
+  platform.limits = &limits;
   Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
             [&loop] { loop.stop_loop(); });
   handle_signal = [&site](int signal_number) {

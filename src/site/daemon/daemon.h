@@ -18,6 +18,8 @@ struct DaemonOptions {
   std::filesystem::path key_file;
   std::vector<std::string> join_addresses;  ///< May include the site's own address.
   std::optional<uint32_t> worker_count;     ///< By default, one for each available core. With 0 it only stores data.
+  std::optional<uint64_t> memory_cap_bytes;  ///< For the daemon's resident memory (see memory_size.h).
+  double result_retention_days = 30;
   std::string zone;
   bool is_always_on = false;
   double link_mbit = 0;            ///< Shapes the site's bandwidth; 0 means no limit.

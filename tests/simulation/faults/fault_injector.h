@@ -65,6 +65,7 @@ class FaultInjector {
   void slow_link(size_t index);
   void skew_clock(size_t index);
   void slow_disk(size_t index);
+  void exhaust_memory(size_t index);
   void fill_disk(size_t index);
   void corrupt_disk(size_t index);
   void restore_old_disk(size_t index);

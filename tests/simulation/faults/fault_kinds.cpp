@@ -28,6 +28,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"slow_link", kNone, &Self::slow_link},
       {"clock_skew", kNone, &Self::skew_clock},
       {"slow_disk", kNone, &Self::slow_disk},
+      {"memory_pressure", false, &Self::exhaust_memory},
       {"full_disk", kCrash, &Self::fill_disk},
       {"corrupt_disk", kCrash, &Self::corrupt_disk},
       {"old_disk", kCrash, &Self::restore_old_disk},
@@ -196,6 +197,13 @@ void FaultInjector::skew_clock(size_t index) {
 void FaultInjector::slow_disk(size_t index) {
   HostOptions options = cluster_.get_host(index).get_options();
   options.sync_latency = random_.draw_duration(10ms, 200ms);
+  degrade_host(index, options);
+}
+
+void FaultInjector::exhaust_memory(size_t index) {
+  HostOptions options = cluster_.get_host(index).get_options();
+  options.limits.max_channel_bytes = 0;
+  options.is_full = true;
   degrade_host(index, options);
 }
 

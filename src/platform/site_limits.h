@@ -1,0 +1,20 @@
+#pragma once
+
+#include "platform/event_loop.h"
+
+namespace neap {
+
+/// Bounds on what a site accumulates.
+struct SiteLimits {
+  /// Programs that send on a channel pause while this much of it is unacknowledged. It is two send windows, so that a
+  /// throttled channel still keeps its link busy.
+  size_t max_channel_bytes = size_t{16} << 20U;
+  /// How long after its end a program's record and output are kept.
+  Duration result_retention = std::chrono::days(30);
+  /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.
+  Duration upload_timeout = std::chrono::days(1);
+};
+
+inline constexpr SiteLimits kDefaultSiteLimits;
+
+}  // namespace neap

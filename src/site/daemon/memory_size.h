@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace neap {
+
+/// The daemon's code, its connections and one disk transaction need about half of this.
+inline constexpr uint64_t kMinMemoryCapBytes = uint64_t{128} << 20U;
+
+/// Leaves most of `limit_bytes`, the memory of the machine or cgroup, to the workers and to the machine's user.
+constexpr uint64_t get_default_memory_cap(uint64_t limit_bytes) {
+  return std::max(limit_bytes / 4, kMinMemoryCapBytes);
+}
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_module(memory_load SOURCES memory_load.cpp OPTIONS -Wall -Wextra -Wshadow)

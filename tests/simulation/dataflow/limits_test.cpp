@@ -1,0 +1,73 @@
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMebibyte = 1U << 20U;
+
+void set_full(SimulatedHost& host, bool is_full) {
+  HostOptions options = host.get_options();
+  options.is_full = is_full;
+  host.set_options(options);
+}
+
+/// Emits 64 MiB in about a tenth of the time that the links need for it. Returns how many of its 512 tasks have
+/// committed after two seconds.
+uint64_t count_early_commits(size_t max_channel_bytes) {
+  DataflowFixture fixture({.site_count = 2, .host = {.link_mbit = 50, .limits = {max_channel_bytes}}});
+  const ProgramUid program = fixture.submit_module("memory_load", {"emit", "512", "131072"});
+  fixture.cluster.get_simulator().run_for(2s);
+  const std::vector<uint64_t> counts = fixture.read_counter(&EngineCounters::committed_frame_count);
+  EXPECT_EQ(fixture.wait_for_output(program).size(), 64 * kMebibyte);
+  return counts[0] + counts[1];
+}
+
+TEST(Limits, ProducerPausesWhileItsChannelIsFullAndThenFinishes) {
+  EXPECT_GE(count_early_commits(SIZE_MAX), 512);
+  EXPECT_LT(count_early_commits(kMebibyte), 200);
+}
+
+TEST(Limits, LeaveWaitsWhileTheOtherSitesAreFull) {
+  DataflowFixture fixture({.site_count = 5});
+  fixture.client.put_item("name", "value");
+  for (size_t index = 0; index < 4; ++index) {
+    set_full(fixture.cluster.get_host(index), true);
+  }
+  fixture.cluster.stop_site(4);
+  EXPECT_FALSE(fixture.cluster.wait_until_exited(4, 30s));
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("fibonacci", {"10"})), "55\n");
+  for (size_t index = 0; index < 4; ++index) {
+    set_full(fixture.cluster.get_host(index), false);
+  }
+  EXPECT_TRUE(fixture.cluster.wait_until_exited(4));
+  EXPECT_TRUE(fixture.cluster.wait_until_stable());
+}
+
+TEST(Limits, ResultsExpireAfterTheRetentionDespiteRestarts) {
+  DataflowFixture fixture({.host = {.limits = {.result_retention = 200s}}});
+  const ProgramUid program = fixture.submit_module("fibonacci", {"10"});
+  EXPECT_EQ(fixture.wait_for_output(program), "55\n");
+  fixture.cluster.get_simulator().run_for(100s);
+  for (size_t index = 0; index < 3; ++index) {
+    fixture.cluster.restart_site(index);
+  }
+  fixture.cluster.get_simulator().run_for(90s);
+  EXPECT_EQ(fixture.wait_for_output(program), "55\n");
+  fixture.cluster.get_simulator().run_for(40s);
+  EXPECT_THROW(get_program(fixture.client, program), ClientError);
+}
+
+TEST(Limits, AbandonedUploadIsCancelled) {
+  DataflowFixture fixture({.host = {.limits = {.upload_timeout = 100s}}});
+  const ProgramUid program{1, 2};
+  fixture.client.run_request<catalog::ProgramStatus>(catalog::Request(catalog::CreateProgram{program, {.name = "abandoned"}}));
+  fixture.cluster.get_simulator().run_for(90s);
+  EXPECT_EQ(get_program(fixture.client, program).state, ProgramInfo::State::kUploading);
+  fixture.cluster.get_simulator().run_for(30s);
+  EXPECT_EQ(get_program(fixture.client, program).state, ProgramInfo::State::kCancelled);
+}
+
+}  // namespace
+}  // namespace neap
