@@ -55,7 +55,8 @@ void CatalogShard::expire_programs() {
     const catalog::ProgramStatus status = coordinator.get_status();
     if (coordinator.has_ended() && get_age(status.end_unix_ms) > limits.result_retention) {
       remove_program(status.program);
-    } else if (status.phase == catalog::ProgramPhase::kUploading && get_age(status.submit_unix_ms) > limits.upload_timeout) {
+    } else if (status.phase == catalog::ProgramPhase::kUploading &&
+               get_age(status.submit_unix_ms) > limits.upload_timeout) {
       coordinator.cancel_program();
     }
   }

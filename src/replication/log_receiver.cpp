@@ -40,7 +40,8 @@ void LogReceiver::send_opened() const {
 bool LogReceiver::should_postpone_snapshot() {
   const Platform& platform = context_.get_platform();
   const ShardConfig& config = context_.get_config();
-  if (config.backup == context_.get_local_process() || get_shard_health(context_.get_view(), config).is_under_replicated || !platform.get_memory_usage().is_full) {
+  if (config.backup == context_.get_local_process() ||
+      get_shard_health(context_.get_view(), config).is_under_replicated || !platform.get_memory_usage().is_full) {
     return false;
   }
   if (!std::exchange(has_logged_postponement_, true)) {

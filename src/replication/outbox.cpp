@@ -82,7 +82,8 @@ bool Outbox::is_channel_full(ShardId receiver) const {
     return false;
   }
   const Channel& channel = entry->second;
-  return channel.unwritten_bytes + channel.unreleased_bytes + channel.window.get_queued_bytes() > context_.get_platform().limits->max_channel_bytes;
+  return channel.unwritten_bytes + channel.unreleased_bytes + channel.window.get_queued_bytes() >
+         context_.get_platform().limits->max_channel_bytes;
 }
 
 std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutations) {

@@ -58,7 +58,7 @@ void Site::close_replicas() {
 
 SiteReport Site::get_report() {
   return {membership_service_.get_membership().get_local_process(), engine_->get_counters(),
-          replica_manager_.get_counters()};
+          replica_manager_.get_counters(), platform_.get_memory_usage()};
 }
 
 void Site::poll_leave() {

@@ -164,7 +164,8 @@ void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& vis
   }
 }
 
-std::optional<std::string> LmdbStore::scan_records(std::string_view data_prefix, std::string_view first_key, const Storage::Visitor& visitor) {
+std::optional<std::string> LmdbStore::scan_records(std::string_view data_prefix, std::string_view first_key,
+                                                   const Storage::Visitor& visitor) {
   Transaction transaction(*this, MDB_RDONLY);
   for (bool is_found = transaction.seek_prefix(first_key); is_found && transaction.get_key().starts_with(data_prefix);
        is_found = transaction.move_cursor(MDB_NEXT)) {

@@ -29,7 +29,8 @@ class LmdbStore {
   class Transaction;
 
   /// Returns the key at which to continue, if the scan has touched too many pages.
-  std::optional<std::string> scan_records(std::string_view data_prefix, std::string_view first_key, const Storage::Visitor& visitor);
+  std::optional<std::string> scan_records(std::string_view data_prefix, std::string_view first_key,
+                                          const Storage::Visitor& visitor);
   void unmap_touched_pages();
   void check_status(int status, std::string_view action) const;
   void open_environment();
@@ -46,7 +47,7 @@ class LmdbStore {
   std::recursive_mutex mutex_;
   std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
   size_t transaction_count_ = 0;  ///< A visitor may start a nested scan.
-  size_t touched_bytes_ = 0;  ///< An estimate of the map's resident pages.
+  size_t touched_bytes_ = 0;      ///< An estimate of the map's resident pages.
 };
 
 }  // namespace neap

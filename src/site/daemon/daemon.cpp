@@ -7,7 +7,10 @@
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
+#include "daemon/memory_size.h"
 #include "platform/real/disk_storage.h"
+#include "platform/real/memory_cap.h"
+#include "platform/real/process_memory.h"
 #include "platform/real/tcp_socket.h"
 #include "platform/real/tls_network.h"
 #include "site/site.h"
@@ -81,6 +84,8 @@ void run_site(const DaemonOptions& options) {
       loop.watch_signals({SIGTERM, SIGINT}, [&handle_signal](int signal_number) { handle_signal(signal_number); });
   // A closed log pipe must not end the site.
   std::signal(SIGPIPE, SIG_IGN);
+  // A file size limit is reported like a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();
 
   spdlog::logger logger = create_logger(options.log_level);
@@ -91,6 +96,8 @@ void run_site(const DaemonOptions& options) {
   require_way_to_join(options, is_absent_or_empty(options.data_directory));
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
   const std::unique_ptr<Executor> executor = create_worker_pool(loop, {.worker_count = worker_count});
+  MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
+                       options.memory_cap_bytes.value_or(get_default_memory_cap(read_memory_limit_bytes())));
   MessageCounters message_counters;
   const std::unique_ptr<Network> network = create_tls_network(loop, logger,
                                                               {.key = key,
@@ -103,8 +110,10 @@ void run_site(const DaemonOptions& options) {
   require_way_to_join(options, !has_site_state(*storage));
 
   Platform platform{loop, *network, *storage, logger};
-  const SiteLimits limits{.result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
+  const SiteLimits limits{
+      .result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
   platform.limits = &limits;
+  platform.get_memory_usage = [&memory_cap] { return memory_cap.get_usage(); };
   Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
             [&loop] { loop.stop_loop(); });
   handle_signal = [&site](int signal_number) {

@@ -16,8 +16,8 @@ struct DaemonOptions {
   std::string advertise_address;
   std::filesystem::path data_directory;  ///< Created if absent. An empty one makes a new site.
   std::filesystem::path key_file;
-  std::vector<std::string> join_addresses;  ///< May include the site's own address.
-  std::optional<uint32_t> worker_count;     ///< By default, one for each available core. With 0 it only stores data.
+  std::vector<std::string> join_addresses;   ///< May include the site's own address.
+  std::optional<uint32_t> worker_count;      ///< By default, one for each available core. With 0 it only stores data.
   std::optional<uint64_t> memory_cap_bytes;  ///< For the daemon's resident memory (see memory_size.h).
   double result_retention_days = 30;
   std::string zone;

@@ -62,7 +62,8 @@ TEST(Limits, ResultsExpireAfterTheRetentionDespiteRestarts) {
 TEST(Limits, AbandonedUploadIsCancelled) {
   DataflowFixture fixture({.host = {.limits = {.upload_timeout = 100s}}});
   const ProgramUid program{1, 2};
-  fixture.client.run_request<catalog::ProgramStatus>(catalog::Request(catalog::CreateProgram{program, {.name = "abandoned"}}));
+  fixture.client.run_request<catalog::ProgramStatus>(
+      catalog::Request(catalog::CreateProgram{program, {.name = "abandoned"}}));
   fixture.cluster.get_simulator().run_for(90s);
   EXPECT_EQ(get_program(fixture.client, program).state, ProgramInfo::State::kUploading);
   fixture.cluster.get_simulator().run_for(30s);
