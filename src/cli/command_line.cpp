@@ -53,27 +53,6 @@ void add_timeout_option(CLI::App& command, std::chrono::milliseconds& timeout, c
       ->check(make_range_validator(0.001, 1e9));
 }
 
-CLI::Option* add_memory_option(CLI::App& command, std::optional<uint64_t>& cap_bytes) {
-  std::map<std::string, double> unit_bytes;
-  double factor = 1;
-  for (const std::string prefix : {"K", "M", "G", "T"}) {
-    factor *= 1024;
-    unit_bytes.insert({{prefix, factor}, {prefix + "B", factor}, {prefix + "iB", factor}});
-  }
-  const auto set_cap = [&cap_bytes](double byte_count) {
-    if (std::isnan(byte_count) || byte_count < kMinMemoryCapBytes || byte_count > 0x1p50) {
-      throw CLI::ValidationError("--memory", fmt::format("expected a size from {}M to 1024T, got {} bytes",
-                                                         kMinMemoryCapBytes >> 20U, byte_count));
-    }
-    cap_bytes = std::llround(byte_count);
-  };
-  return command
-      .add_option_function<double>("--memory", set_cap,
-                                   "Memory cap of the daemon, such as 2G (default: 25% of the machine's)")
-      ->type_name("SIZE")
-      ->transform(CLI::AsNumberWithUnit(unit_bytes).description(""));
-}
-
 void add_json_flag(CLI::App& command, bool& is_json) { command.add_flag("--json", is_json, "Print one JSON object"); }
 
 /// Adds and returns the options that `site` takes and `cluster up` passes on.
@@ -90,7 +69,11 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& sit
                       "How long the results of ended programs are kept")
           ->capture_default_str()
           ->check(make_range_validator(0.001, 36500)),
-      add_memory_option(command, site.memory_cap_bytes),
+      command
+          .add_option("--memory", site.memory_cap_bytes, "Memory cap of the daemon, from 128M (default: 25% of RAM)")
+          ->type_name("SIZE")
+          ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+          ->check(make_range_validator(kMinMemoryCapBytes, 0x1p50)),
       command.add_option("--zone", site.zone, "Failure domain; a shard's replicas go to different zones"),
       command.add_flag("--always-on", site.is_always_on, "Prefer the site as a voter"),
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")

@@ -26,7 +26,7 @@ def compute_expected_output(item_count, item_bytes):
 
 def start_holding_program(cluster, item_count, item_bytes):
     """Returns the `neap run` process once its program has filled all items."""
-    run = cluster.start_command(NEAP, "run", MODULE, "hold", item_count, item_bytes)
+    run = cluster.start_command(NEAP, "run", MODULE, "--", "hold", item_count, item_bytes)
 
     def is_filled():
         assert run.poll() is None, run.stderr.read()
@@ -82,13 +82,13 @@ def test_site_that_cannot_spill_exits_with_an_error(start_cluster):
 def test_pipeline_that_frees_its_items_never_spills(start_cluster):
     cluster = start_cluster(3, "--memory", "512MiB")
     item_count, item_bytes = 200_000, 16 * 1024
-    output = cluster.run_neap("run", MODULE, "singles", item_count, item_bytes).stdout
+    output = cluster.run_neap("run", MODULE, "--", "singles", item_count, item_bytes).stdout
     assert output == compute_expected_output(item_count, item_bytes)
     assert max(map(read_peak_bytes, cluster.pids)) < 256 * MIB
 
 
 def test_cap_comes_from_the_config_file(start_cluster, tmp_path):
-    (tmp_path / "site.toml").write_text('memory = "1.5G"\n')
+    (tmp_path / "site.toml").write_text('memory = "1536M"\n')
     cluster = start_cluster(1, "--config", tmp_path / "site.toml")
     assert list(cluster.get_counters("memory_cap_bytes").values()) == [1536 * MIB]
 

@@ -14,12 +14,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxSpillFileBytes = size_t{1} << 40U;
-constexpr uint64_t kSpillPercent = 50;
-constexpr uint64_t kEvictionPercent = 70;
+constexpr uint64_t kSpillPercent = 35;
+constexpr uint64_t kEvictionPercent = 50;
 constexpr uint64_t kSamplesPerCap = 64;
 /// A site that spills accepts no further replica with less free disk space, so that it can still serve those it has.
 constexpr uint64_t kReservedDiskBytes = uint64_t{1} << 30U;
-constexpr Duration kSpillingSampleInterval = 10ms;
+constexpr Duration kSpillingSampleInterval = 3ms;
 constexpr Duration kCleanupInterval = 1s;
 
 }  // namespace

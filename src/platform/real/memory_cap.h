@@ -1,8 +1,8 @@
 // Keeps the daemon's resident memory under a cap, for all layers at once.
 //
 // Item bodies, copies, replica records and queued messages are all Buffers. While the memory that cannot be evicted is
-// under half of the cap, they are allocated as usual. Above that, new buffers are blocks of the spill file: an unnamed,
-// mapped file in the data directory. Above 70% of the cap, the file's pages are unmapped; the kernel writes them back
+// under 35% of the cap, they are allocated as usual. Above that, new buffers are blocks of the spill file: an unnamed,
+// mapped file in the data directory. Above 50% of the cap, the file's pages are unmapped; the kernel writes them back
 // and reloads them on access. A buffer never moves, so its users cannot tell where it is.
 //
 // Resident memory is sampled after each 1/64 of the cap in allocations, and by a thread, since reading a spilled

@@ -28,7 +28,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"slow_link", kNone, &Self::slow_link},
       {"clock_skew", kNone, &Self::skew_clock},
       {"slow_disk", kNone, &Self::slow_disk},
-      {"memory_pressure", false, &Self::exhaust_memory},
+      {"memory_pressure", kNone, &Self::exhaust_memory},
       {"full_disk", kCrash, &Self::fill_disk},
       {"corrupt_disk", kCrash, &Self::corrupt_disk},
       {"old_disk", kCrash, &Self::restore_old_disk},
