@@ -153,6 +153,11 @@ void Dispatcher::handle_task_result(TaskResult result) {
   runner.handle_task_result(std::move(result));
 }
 
+bool Dispatcher::take_back_task(TaskId task) {
+  running_tasks_.extract(task).mapped()->take_back_task(task);
+  return true;
+}
+
 void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
   running_tasks_.extract(task).mapped()->handle_access_request(task, access);
 }

@@ -54,6 +54,7 @@ class Dispatcher : private ExecutorListener {
 
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
+  bool take_back_task(TaskId task) override;
   void handle_capacity_change() override { dispatch_tasks(); }
   void dispatch_tasks();
 

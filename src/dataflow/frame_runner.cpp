@@ -178,6 +178,12 @@ void FrameRunner::move_suspended_runs() {
   }
 }
 
+void FrameRunner::take_back_task(TaskId task) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kAcquiring;
+  cancel_run(run);
+}
+
 void FrameRunner::handle_task_result(TaskResult result) {
   Run& run = runs_.at(result.id);
   run.stage = Stage::kCommitting;

@@ -29,6 +29,8 @@ class FrameRunner {
   bool submit_next_task();
   void handle_task_result(TaskResult result);
   void handle_access_request(TaskId task, const abi::Access& access);
+  /// Returns to the ready queue the frame of a task that the executor has dropped.
+  void take_back_task(TaskId task);
 
   /// Returns all runs to the ready queue.
   void cancel_runs();
