@@ -79,6 +79,9 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& sit
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")
           ->check(make_range_validator(0, 1e6)),
       command.add_option("--link-rtt-ms", site.link_rtt_ms, "Emulated round trip")->check(make_range_validator(0, 1e4)),
+      command.add_flag("--ship-each-write", site.trade_offs.ships_each_write, "Replicate every change at once"),
+      command.add_flag("--move-frames", site.trade_offs.moves_frames_to_items, "Run a frame where its written item is"),
+      command.add_flag("--compress", site.trade_offs.compresses_bodies, "Compress the item bodies that the site sends"),
       command.add_option("--log-level", site.log_level, "Least severity to log")
           ->capture_default_str()
           ->check(CLI::IsMember({"trace", "debug", "info", "warn", "error", "off"})),

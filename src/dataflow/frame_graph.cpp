@@ -21,6 +21,20 @@ size_t estimate_message_bytes(const Frame& frame) {
          frame.header.spec.accesses.size() * sizeof(abi::Access);
 }
 
+/// Returns the item at whose owner a new frame runs, if there is one.
+std::optional<ItemId> select_anchor(const FrameSpec& spec, bool is_update, const TradeOffs& trade_offs) {
+  // Catalog shards run no frames, so a named item comes to its update like to any other writer.
+  if (is_update && !is_shared_item(spec.accesses.front().item)) {
+    return spec.accesses.front().item;
+  }
+  if (!trade_offs.moves_frames_to_items) {
+    return find_commutative_target(spec);
+  }
+  const auto write = std::ranges::find_if(
+      spec.accesses, [](const abi::Access& access) { return is_write(access.mode) && !is_shared_item(access.item); });
+  return write == spec.accesses.end() ? std::nullopt : std::optional(write->item);
+}
+
 }  // namespace
 
 FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix,
@@ -82,10 +96,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth};
-    // Catalog shards run no frames, so a named item comes to its update like to any other writer.
-    const std::optional<ItemId> anchor = created->is_update && !is_shared_item(header.spec.accesses.front().item)
-                                             ? header.spec.accesses.front().item
-                                             : find_commutative_target(header.spec);
+    const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
     if (anchor) {
       header.kind = FrameKind::kUpdate;
       header.anchor = *anchor;

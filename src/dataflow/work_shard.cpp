@@ -62,7 +62,8 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   // along.
   const auto& shards = services_.membership.get_view().shards;
   const auto config = shards.find(shard_.get_id());
-  const bool may_defer = shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
+  const bool may_defer = !services_.platform.trade_offs.ships_each_write &&
+                         shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
                          config != shards.end() && config->second.target_primary == config->second.primary.site;
   batch_delay_ = {};
   for (auto& [id, attempt] : attempts_) {

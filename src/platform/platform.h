@@ -10,6 +10,7 @@
 #include "platform/network.h"
 #include "platform/site_limits.h"
 #include "platform/storage.h"
+#include "platform/trade_offs.h"
 
 namespace neap {
 
@@ -24,6 +25,7 @@ struct Platform {
   std::function<void(std::string_view name)> fault_point_handler;
   std::function<MemoryUsage()> get_memory_usage = [] { return MemoryUsage{}; };
   const SiteLimits* limits = &kDefaultSiteLimits;
+  TradeOffs trade_offs;
 
   /// Marks a protocol step, such as "steal.sent". The simulator counts it, and may crash, pause or disconnect the site
   /// when the current callback returns.

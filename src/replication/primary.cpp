@@ -29,6 +29,14 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
   context.get_platform().reach_fault_point("replication.state_machine_restored");
 }
 
+void Primary::mark_changed() {
+  if (context_.get_platform().trade_offs.ships_each_write) {
+    scheduler_.request_prompt_cut();
+  } else {
+    scheduler_.request_lazy_cut();
+  }
+}
+
 void Primary::send_message(ShardId receiver, Message message) {
   ++context_.get_counters().sent_message_count;
   outbox_.add_message(receiver, std::move(message));

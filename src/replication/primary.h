@@ -22,7 +22,7 @@ class Primary final : public Shard {
 
   ShardId get_id() const override { return context_.get_id(); }
   ShardKind get_kind() const override { return context_.get_config().kind; }
-  void mark_changed() override { scheduler_.request_lazy_cut(); }
+  void mark_changed() override;
   bool is_channel_full(ShardId receiver) const override { return outbox_.is_channel_full(receiver); }
   void send_message(ShardId receiver, Message message) override;
   void call_when_saved(Callback on_saved) override;

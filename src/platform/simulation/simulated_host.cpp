@@ -53,6 +53,7 @@ Platform& SimulatedHost::start_process() {
   process_ = std::make_unique<Process>(*this);
   set_options(options_);
   process_->platform.limits = &options_.limits;
+  process_->platform.trade_offs = options_.trade_offs;
   process_->platform.get_memory_usage = [this] { return MemoryUsage{.is_full = options_.is_full}; };
   return process_->platform;
 }

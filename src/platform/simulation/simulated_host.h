@@ -35,6 +35,7 @@ struct HostOptions {
   double clock_rate = 1;
 
   SiteLimits limits;
+  TradeOffs trade_offs;  ///< Read when a process starts. The simulated network compresses nothing.
   bool is_full = false;  ///< See MemoryUsage.
 };
 

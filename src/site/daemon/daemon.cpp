@@ -105,6 +105,7 @@ void run_site(const DaemonOptions& options) {
                                                                .advertised_address = options.advertise_address,
                                                                .link_rtt_ms = options.link_rtt_ms,
                                                                .link_mbit = options.link_mbit,
+                                                               .compresses_bulk = options.trade_offs.compresses_bodies,
                                                                .counters = &message_counters});
   const std::unique_ptr<Storage> storage = open_disk_storage(loop, options.data_directory);
   require_way_to_join(options, !has_site_state(*storage));
@@ -113,6 +114,7 @@ void run_site(const DaemonOptions& options) {
   const SiteLimits limits{
       .result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
   platform.limits = &limits;
+  platform.trade_offs = options.trade_offs;
   platform.get_memory_usage = [&memory_cap] { return memory_cap.get_usage(); };
   Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
             [&loop] { loop.stop_loop(); });

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "platform/trade_offs.h"
+
 namespace neap {
 
 struct DaemonOptions {
@@ -25,6 +27,7 @@ struct DaemonOptions {
   double link_mbit = 0;            ///< Shapes the site's bandwidth; 0 means no limit.
   double link_rtt_ms = 0;          ///< Emulated round trip of the site's connections.
   std::string log_level = "info";  ///< trace, debug, info, warn, error or off. The log goes to stderr.
+  TradeOffs trade_offs;
 
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).
   uint32_t counter_interval_ms = 100;

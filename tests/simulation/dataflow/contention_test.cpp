@@ -19,6 +19,7 @@ struct Workload {
   size_t writer_count = 300;
   size_t round_count = 20;
   size_t item_count = 1;
+  TradeOffs trade_offs;
 
   std::vector<std::string> get_arguments() const {
     return {method, std::to_string(writer_count), std::to_string(round_count), std::to_string(item_count), "4096"};
@@ -40,7 +41,8 @@ uint64_t count_messages(SimulatedCluster& cluster) {
 }
 
 Measurement run_workload(const Workload& workload) {
-  DataflowFixture fixture({.site_count = workload.site_count, .executor = kExecutor});
+  DataflowFixture fixture(
+      {.site_count = workload.site_count, .host = {.trade_offs = workload.trade_offs}, .executor = kExecutor});
   const TimePoint start_time = fixture.cluster.get_simulator().get_time();
   const uint64_t start_message_count = count_messages(fixture.cluster);
   const auto change_count = static_cast<double>(workload.writer_count * workload.round_count);
@@ -68,6 +70,13 @@ TEST(Contention, CommutativeWritesRunAtTheOwner) {
     EXPECT_LT(measurement.messages_per_change, 8) << method;
     EXPECT_LE(measurement.migration_count, method == "undeclared" ? 100 : 0) << method;
   }
+}
+
+TEST(Contention, FramesWithTwoWritesMoveToTheItemOnRequest) {
+  Workload workload{.method = "migrate", .writer_count = 64};
+  const double default_changes_per_s = run_workload(workload).changes_per_s;
+  workload.trade_offs.moves_frames_to_items = true;
+  EXPECT_GT(run_workload(workload).changes_per_s, default_changes_per_s);
 }
 
 TEST(Contention, DeltasNeedNoOwner) {
