@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "membership/site_departure.h"
+#include "membership/sole_voter_guard.h"
 #include "membership/view_coordinator.h"
 #include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
@@ -58,6 +59,8 @@ class MembershipService::Components final : public Membership {
         detector_(platform.loop, replica_.get_process().site, view_, messenger_,
                   {.on_new_report = [this] { sender_.schedule_send(); },
                    .on_verified_failure = std::bind_front(&Components::handle_verified_failure, this)}),
+        guard_(platform, options.seed_addresses, replica_, transport_),
+        forwarder_(platform, replica_.get_process().site, view_, messenger_),
         dialer_(platform, std::move(options.seed_addresses), view_, transport_),
         sender_(platform.loop,
                 {.process = replica_.get_process(),
@@ -65,7 +68,7 @@ class MembershipService::Components final : public Membership {
                  .zone = std::move(options.zone),
                  .is_always_on = options.is_always_on,
                  .worker_count = options.worker_count},
-                replica_, messenger_, detector_, dialer_),
+                replica_, messenger_, detector_, dialer_, forwarder_),
         departure_(platform, replica_, sender_) {
     // Only the messages that this site sends to itself arrive here.
     messenger_.set_message_handler(Service::kMembership, [this](const ProcessId& sender, const Message& message) {
@@ -88,6 +91,7 @@ class MembershipService::Components final : public Membership {
       platform_.logger.warn("a recovery replaces the voters of view {} with this site", order.view_number);
       replica_.apply_update({.snapshot = force_recovery_order(*view_without_quorum, order)});
       replica_.persist_state([] {});
+      guard_.allow_election();
     } else if (!view_without_quorum && coordinator_) {
       coordinator_->handle_recovery_order(order);
     }
@@ -114,6 +118,12 @@ class MembershipService::Components final : public Membership {
     }
     if (view_.has_process(get_local_process())) {
       return {};
+    }
+    if (!guard_.get_awaited_addresses().empty()) {
+      return fmt::format(
+          "this site was the only voter, and waits for {} to confirm that its data directory is current; start a site "
+          "at each address, or remove unused addresses from --join",
+          fmt::join(guard_.get_awaited_addresses(), ", "));
     }
     if (view_.sites.size() >= kMaxSiteCount && !view_.sites.contains(get_local_process().site)) {
       return fmt::format("the join is refused: the cluster has the maximum of {} sites", kMaxSiteCount);
@@ -170,7 +180,11 @@ class MembershipService::Components final : public Membership {
               detector_.record_contact(origin.process);
               messenger_.handle_probe_reply(origin);
             },
-            [&](const Hello&) { transport_.send_reply(origin, ViewUpdate{}); },
+            [&](const Hello&) { disseminator_.handle_hello(origin); },
+            [&](const Referral& referral) { disseminator_.handle_referral(referral); },
+            [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
+            [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
+            [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
             [&](const ViewRequest&) { transport_.send_reply(origin, replica_.build_update(origin.view_number)); },
             [&](const ViewUpdate& update) { disseminator_.handle_update(origin, update); },
             [&](ChangeRequest& request) {
@@ -187,6 +201,16 @@ class MembershipService::Components final : public Membership {
             [&](const RaftMessage& raft_message) { handle_raft_message(origin, raft_message); },
         },
         message);
+  }
+
+  void handle_request_batch(RequestBatch batch) {
+    if (!coordinator_) {
+      forwarder_.forward_batch(std::move(batch));
+      return;
+    }
+    for (ForwardedRequest& forwarded : batch.requests) {
+      coordinator_->handle_change_request(forwarded.sender_view_number, std::move(forwarded.request));
+    }
   }
 
   void handle_raft_message(const Origin& origin, const RaftMessage& message) {
@@ -253,6 +277,8 @@ class MembershipService::Components final : public Membership {
   RoutingMessenger messenger_;
   ViewDisseminator disseminator_;
   FailureDetector detector_;
+  SoleVoterGuard guard_;
+  RequestForwarder forwarder_;
   SeedDialer dialer_;
   RequestSender sender_;
   SiteDeparture departure_;

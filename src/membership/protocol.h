@@ -22,6 +22,23 @@ struct ProbeReply {};
 /// them has the newer view.
 struct Hello {};
 
+/// Answers the Hello of a site with no view, and names the member from which it should request its first one.
+struct Referral {
+  SiteId site = kNoSite;
+  Address address;
+};
+
+/// See sole_voter_guard.h.
+struct SoleVoterQuery {
+  Address address;  ///< As the sender dialled it.
+  uint64_t incarnation = 0;
+};
+
+/// The sender knows of no second voter.
+struct SoleVoterConfirmation {
+  SoleVoterQuery query;
+};
+
 /// Asks for a ViewUpdate that starts at the sender's view.
 struct ViewRequest {};
 
@@ -44,6 +61,17 @@ struct ChangeRequest {
   std::optional<SiteInfo> announcement;  ///< The entry that the sender should have: this joins, refutes and leaves.
 };
 
+struct ForwardedRequest {
+  uint64_t sender_view_number = 0;  ///< Of the site that made the request.
+  uint8_t hop_count = 0;
+  ChangeRequest request;
+};
+
+/// Requests on their way up the dissemination tree: see request_forwarder.h.
+struct RequestBatch {
+  std::vector<ForwardedRequest> requests;
+};
+
 struct ReadRequest {
   uint64_t read_id = 0;
 };
@@ -54,6 +82,7 @@ struct ReadReply {
 };
 
 using MembershipMessage =
-    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage>;
+    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage,
+                 Referral, RequestBatch, SoleVoterQuery, SoleVoterConfirmation>;
 
 }  // namespace neap

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
 
 namespace neap {
@@ -11,11 +12,14 @@ constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
 /// Sites are often started together with their seed, which listens a moment later.
 constexpr Duration kFirstDialInterval = std::chrono::milliseconds(15);
+/// Up to this size, a connection from every site costs the leader little, so the first retry goes straight to it.
+constexpr size_t kMaxDirectRetrySiteCount = 64;
 
 }  // namespace
 
 RequestSender::RequestSender(EventLoop& loop, SiteInfo announcement, const ViewReplica& replica,
-                             RoutingMessenger& messenger, const FailureDetector& detector, SeedDialer& dialer)
+                             RoutingMessenger& messenger, const FailureDetector& detector, SeedDialer& dialer,
+                             RequestForwarder& forwarder)
     : loop_(loop),
       announcement_(std::move(announcement)),
       replica_(replica),
@@ -23,6 +27,7 @@ RequestSender::RequestSender(EventLoop& loop, SiteInfo announcement, const ViewR
       messenger_(messenger),
       detector_(detector),
       dialer_(dialer),
+      forwarder_(forwarder),
       retry_interval_(kFirstDialInterval),
       send_timer_(loop),
       retry_timer_(loop) {
@@ -67,6 +72,10 @@ void RequestSender::handle_view(const ViewChange& change) {
     reset_retries();
     mark_all_unsent();
     schedule_send();
+  } else if (parent_ != kNoSite && !view_.is_site_live(parent_)) {
+    parent_ = kNoSite;
+    mark_all_unsent();
+    schedule_send();
   } else if (!retry_timer_.is_pending()) {
     schedule_send();
   }
@@ -94,14 +103,26 @@ bool RequestSender::has_pending_requests() const {
          !detector_.get_reports().empty();
 }
 
+bool RequestSender::should_bypass_tree() const {
+  const bool is_overdue = replica_.was_admitted() && view_.sites.size() <= kMaxDirectRetrySiteCount
+                              ? retry_interval_ > kMinRetryInterval
+                              : retry_interval_ == kMaxRetryInterval;
+  // Sites go offline when the whole cluster stops, and the tree with it.
+  return is_overdue || announcement_.state == SiteState::kOffline || view_.leader == announcement_.process.site;
+}
+
 void RequestSender::send_requests() {
   ChangeRequest request{.proposals = std::exchange(unsent_proposals_, {}), .failures = detector_.get_reports()};
   absl::c_copy(request.proposals, std::back_inserter(sent_proposals_));
   if (needs_announcement() && replica_.is_id_synced() && !std::exchange(is_announcement_sent_, true)) {
     request.announcement = announcement_;
   }
-  if (request.announcement || !request.proposals.empty() || !request.failures.empty()) {
+  const bool has_changes = request.announcement || !request.proposals.empty();
+  if (!request.failures.empty() || (has_changes && should_bypass_tree())) {
     messenger_.send_membership_message(view_.leader, std::move(request));
+  } else if (has_changes) {
+    parent_ = get_tree_parent(view_, announcement_.process.site);
+    forwarder_.forward_batch({{{.sender_view_number = view_.number, .request = std::move(request)}}});
   }
   send_read();
   if (!retry_timer_.is_pending() && has_pending_requests()) {

@@ -3,11 +3,15 @@
 // New requests leave at once, in one message for each event loop turn. All pending ones are sent again when a view
 // shows a new term, and on a timer with exponential backoff. If no view arrived in the meantime, the known leader may
 // be obsolete, so the timer also dials other sites.
+//
+// Requests travel up the tree, through the RequestForwarder. They go straight to the leader if they report a failure or
+// are overdue, since a site on that path may be dead.
 #pragma once
 
 #include <optional>
 
 #include "membership/failure_detector.h"
+#include "membership/request_forwarder.h"
 #include "membership/seed_dialer.h"
 #include "membership/view_replica.h"
 
@@ -17,7 +21,7 @@ class RequestSender {
  public:
   /// `announcement` is the entry that this process should have in the view.
   RequestSender(EventLoop& loop, SiteInfo announcement, const ViewReplica& replica, RoutingMessenger& messenger,
-                const FailureDetector& detector, SeedDialer& dialer);
+                const FailureDetector& detector, SeedDialer& dialer, RequestForwarder& forwarder);
 
   void announce_state(SiteState state);
   void propose_change(const ShardProposal& proposal);
@@ -38,6 +42,7 @@ class RequestSender {
 
   bool needs_announcement() const;
   bool has_pending_requests() const;
+  bool should_bypass_tree() const;
   void send_requests();
   void send_read();
   void mark_all_unsent();
@@ -52,6 +57,7 @@ class RequestSender {
   RoutingMessenger& messenger_;
   const FailureDetector& detector_;
   SeedDialer& dialer_;
+  RequestForwarder& forwarder_;
 
   bool is_announcement_sent_ = false;
   std::vector<ShardProposal> unsent_proposals_;
@@ -59,7 +65,8 @@ class RequestSender {
   std::optional<Read> read_;
   std::vector<Callback> next_read_callbacks_;  ///< Their calls came after `read_` was first sent.
 
-  uint64_t term_ = 0;  ///< Of the latest view that arrived since the process started.
+  SiteId parent_ = kNoSite;  ///< To which the latest requests went.
+  uint64_t term_ = 0;        ///< Of the latest view that arrived since the process started.
   Duration retry_interval_;
   Timer send_timer_;
   Timer retry_timer_;

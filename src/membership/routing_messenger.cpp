@@ -163,7 +163,7 @@ void RoutingMessenger::advance_searches() {
   for (size_t count = 0; count < kMaxRelayProbesPerTick && !silent_peers.empty(); ++count) {
     const SiteId peer = silent_peers[platform_.loop.generate_random() % silent_peers.size()];
     std::erase(silent_peers, peer);
-    probe_relay(peer, searches_.at(peer).tick_count - first_relay_tick);
+    probe_relay(peer, searches_.at(peer).relay_attempt_count++);
   }
   schedule_search_tick();
 }

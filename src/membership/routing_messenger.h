@@ -45,6 +45,7 @@ class RoutingMessenger final : public Messenger {
   struct Search {
     uint32_t tick_count = 0;
     uint32_t redial_count = 0;
+    uint32_t relay_attempt_count = 0;
   };
 
   void handle_disconnect(SiteId peer, DisconnectReason reason);

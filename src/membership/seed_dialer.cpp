@@ -8,6 +8,9 @@ namespace neap {
 namespace {
 
 constexpr size_t kSeedsPerAttempt = 8;
+constexpr Duration kMinDialInterval = std::chrono::milliseconds(200);
+/// While all sites wait for a slow leader, a seed receives at most 100 Hellos a second from them.
+constexpr Duration kDialIntervalPerSite = std::chrono::milliseconds(10);
 constexpr Duration kMinRedialInterval = std::chrono::seconds(2);
 /// A seed receives two idle redials a second, whatever the size of the cluster.
 constexpr Duration kRedialIntervalPerSite = std::chrono::milliseconds(500);
@@ -26,6 +29,7 @@ SeedDialer::SeedDialer(Platform& platform, std::vector<Address> seed_addresses, 
       redial_timer_(platform.loop) {
   platform_.network.add_disconnect_handler(
       [this](const Address& address, DisconnectReason /*reason*/, const std::string& detail) {
+        dial_times_.erase(address);
         if (view_.number == 0 && std::ranges::find(seed_addresses_, address) != seed_addresses_.end()) {
           last_error_ = fmt::format(" ({}: {})", address, detail);
         }
@@ -51,9 +55,18 @@ std::string SeedDialer::describe_seeds() const {
 }
 
 void SeedDialer::dial_seeds() {
-  const size_t count = view_.number == 0 ? kSeedsPerAttempt : 1;
+  const TimePoint now = platform_.loop.get_time();
+  if (view_.number == 0 && dial_times_.size() == 1 && now - dial_times_.begin()->second < kMinDialInterval) {
+    return;
+  }
+  const size_t count = std::exchange(has_dialed_, true) && view_.number == 0 ? kSeedsPerAttempt : 1;
   for (size_t index = 0; index < std::min(count, seed_addresses_.size()); ++index) {
-    dial_address(seed_addresses_[next_seed_index_++ % seed_addresses_.size()]);
+    const Address& address = seed_addresses_[next_seed_index_++ % seed_addresses_.size()];
+    const auto [entry, is_first_dial] = dial_times_.try_emplace(address, now);
+    if (is_first_dial || now - entry->second >= kMinDialInterval + kDialIntervalPerSite * std::ssize(view_.sites)) {
+      entry->second = now;
+      dial_address(address);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 // Members also keep dialling their seeds slowly, so that a seed that lost its disk is found and joins again.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@ class SeedDialer {
  public:
   SeedDialer(Platform& platform, std::vector<Address> seed_addresses, const View& view, SiteTransport& transport);
 
-  /// Sends a Hello to the next seed, or before the first view to the next few.
+  /// Sends a Hello to the next seed, or to the next few if earlier ones gave no first view.
   void dial_seeds();
   /// Sends a Hello to the next voter and the next other member.
   void dial_members();
@@ -31,6 +32,9 @@ class SeedDialer {
   size_t next_seed_index_;
   size_t next_voter_index_;
   SiteId last_dialed_site_;
+  /// When each seed was last dialled, unless its connection has failed since. A slow seed needs no second Hello.
+  std::map<Address, TimePoint> dial_times_;
+  bool has_dialed_ = false;
   std::string last_error_;
   Timer redial_timer_;
 };

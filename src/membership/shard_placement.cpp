@@ -241,6 +241,10 @@ class KindPlanner {
 
 void plan_placement(View& draft) {
   std::vector<Candidate> candidates = list_candidates(draft);
+  // A shard acknowledges nothing before it has a backup, so no write depends on the views of a sole voter.
+  if (draft.voters.size() == 1 && draft.recovery.excluded_sites.empty()) {
+    std::erase_if(candidates, [&](const Candidate& candidate) { return !draft.is_voter(candidate.site); });
+  }
   KindPlanner(draft, ShardKind::kDurable, candidates).place_shards();
   KindPlanner(draft, ShardKind::kRecomputable, candidates).place_shards();
   if (std::ranges::count_if(candidates, &Candidate::is_always_on) >= 2) {

@@ -76,11 +76,16 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
     }
     return;
   }
-  if (envelope.sender.site == process_.site) {
-    return;  // A seed address can be an alias of the local address.
-  }
   const Origin origin{
       .process = envelope.sender, .view_number = envelope.view_number, .relay = envelope.relay, .address = sender};
+  if (envelope.sender.site == process_.site) {
+    // A seed address can be an alias of the local address, for which a sole voter must not wait.
+    if (envelope.sender == process_ && envelope.service == Service::kMembership &&
+        std::holds_alternative<SoleVoterQuery>(decode<MembershipMessage>(envelope.payload))) {
+      handler_(origin, envelope.service, std::move(envelope.payload));
+    }
+    return;
+  }
   const bool is_relay = envelope.relay == process_.site;
   if ((envelope.relay == kNoSite || is_relay) && is_newer_than_view(origin)) {
     if (unlisted_processes_.size() >= kMaxUnlistedProcesses) {

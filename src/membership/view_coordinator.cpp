@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "membership/shard_placement.h"
 #include "membership/view_delta.h"
+#include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
 
 namespace neap {
@@ -13,10 +14,20 @@ constexpr size_t kMaxQueuedRequests = 4 * kMaxSiteCount;
 /// A view costs a message for each site, so a token bucket limits their rate. The burst covers a whole failover.
 constexpr Duration kViewIntervalPerSite = std::chrono::microseconds(100);
 constexpr int kViewBurstCount = 8;
+/// A slower bucket applies while no shard is stalled by a failure, a leave or a change of its primary.
+constexpr Duration kRoutineViewIntervalPerSite = std::chrono::microseconds(400);
+constexpr Duration kMaxRoutineViewInterval = std::chrono::milliseconds(200);
 /// A new entry would make the successor's log too short to win, so proposals pause for this long after a transfer.
 constexpr Duration kTransferPause = std::chrono::milliseconds(300);
 constexpr Duration kTransferRetryInterval = std::chrono::seconds(1);
 constexpr Duration kExpiryCheckInterval = std::chrono::seconds(10);
+
+/// A shard commits nothing between such a proposal and its view.
+bool changes_primary(const View& view, const ShardProposal& proposal) {
+  const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal);
+  return reconfiguration != nullptr && is_proposal_pending(view, proposal) &&
+         reconfiguration->primary != view.shards.at(reconfiguration->shard).primary;
+}
 
 }  // namespace
 
@@ -37,6 +48,10 @@ ViewCoordinator::ViewCoordinator(Platform& platform, ViewReplica& replica, Routi
   const View& view = replica_.get_view();
   if (const SiteInfo* previous_leader = view.find_site(view.leader)) {
     handle_failure_report({.process = previous_leader->process});
+    if (previous_leader->state == SiteState::kLeaving) {
+      // Leadership moves often in a drain, and must not refill the token buckets each time.
+      next_view_time_ = next_routine_view_time_ = platform_.loop.get_time();
+    }
   }
 }
 
@@ -45,7 +60,13 @@ void ViewCoordinator::handle_change_request(uint64_t sender_view_number, ChangeR
     handle_failure_report(report);
   }
   if ((request.announcement || !request.proposals.empty()) && requests_.size() < kMaxQueuedRequests) {
-    requests_.push_back({.sender_view_number = sender_view_number, .request = std::move(request)});
+    // The workers of a leaving site have stopped already.
+    const bool is_urgent = (request.announcement && request.announcement->state != SiteState::kActive) ||
+                           std::ranges::any_of(request.proposals, [this](const ShardProposal& proposal) {
+                             return changes_primary(replica_.get_view(), proposal);
+                           });
+    requests_.push_back(
+        {.sender_view_number = sender_view_number, .request = std::move(request), .is_urgent = is_urgent});
     request_plan();
   }
 }
@@ -102,12 +123,19 @@ void ViewCoordinator::run_step() {
   if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.is_learner_current())) {
     return;
   }
-  if (now < next_view_time_) {
-    pacing_timer_.start(next_view_time_ - now, [this] { run_step(); });
+  if (const TimePoint view_time = get_next_view_time(); now < view_time) {
+    pacing_timer_.start(view_time - now, [this] { run_step(); });
     return;
   }
   propose_view();
   replica_.process_raft_output();
+}
+
+bool ViewCoordinator::is_failover() const { return !failures_.empty() || has_recent_failure(replica_.get_view()); }
+
+TimePoint ViewCoordinator::get_next_view_time() const {
+  const bool is_urgent = is_failover() || std::ranges::any_of(requests_, &QueuedRequest::is_urgent);
+  return is_urgent ? next_view_time_ : std::max(next_view_time_, next_routine_view_time_);
 }
 
 void ViewCoordinator::serve_reads() {
@@ -161,8 +189,14 @@ void ViewCoordinator::propose_view() {
   }
   platform_.reach_fault_point(draft.voters == view.voters ? "membership.view_proposed" : "membership.voters_proposed");
   raft_.propose_entry(std::move(draft.voters), encode(delta));
-  const Duration interval = kViewIntervalPerSite * std::ssize(draft.sites);
-  next_view_time_ = std::max(next_view_time_, platform_.loop.get_time() - kViewBurstCount * interval) + interval;
+  const auto take_token = [now = platform_.loop.get_time()](TimePoint& next_time, Duration interval) {
+    next_time = std::max(next_time, now - kViewBurstCount * interval) + interval;
+  };
+  take_token(next_view_time_, kViewIntervalPerSite * std::ssize(draft.sites));
+  if (platform_.loop.get_time() >= next_routine_view_time_) {
+    take_token(next_routine_view_time_,
+               std::min<Duration>(kRoutineViewIntervalPerSite * std::ssize(draft.sites), kMaxRoutineViewInterval));
+  }
 }
 
 void ViewCoordinator::apply_requests(View& draft) {
@@ -172,7 +206,7 @@ void ViewCoordinator::apply_requests(View& draft) {
   for (const ProcessId& process : std::exchange(failures_, {})) {
     apply_failure(draft, process);
   }
-  for (const auto& [sender_view_number, request] : std::exchange(requests_, {})) {
+  for (const auto& [sender_view_number, request, is_urgent] : std::exchange(requests_, {})) {
     if (request.announcement) {
       apply_announcement(draft, *request.announcement, sender_view_number);
     }

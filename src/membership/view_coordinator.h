@@ -35,6 +35,7 @@ class ViewCoordinator {
   struct QueuedRequest {
     uint64_t sender_view_number = 0;
     ChangeRequest request;
+    bool is_urgent = false;  ///< A shard is stalled until it is applied.
   };
 
   struct Suspicion {
@@ -45,6 +46,8 @@ class ViewCoordinator {
   void handle_failure_report(const FailureReport& report);
   void request_plan();
   void run_step();
+  bool is_failover() const;
+  TimePoint get_next_view_time() const;
   void serve_reads();
   bool transfer_leadership();
   void propose_view();
@@ -74,6 +77,7 @@ class ViewCoordinator {
   uint64_t read_round_ = 0;
 
   TimePoint next_view_time_ = TimePoint::min();
+  TimePoint next_routine_view_time_ = TimePoint::min();
   TimePoint next_transfer_time_ = TimePoint::min();
   Timer step_timer_;
   Timer pacing_timer_;

@@ -10,8 +10,11 @@ constexpr unsigned kBitsPerLevel = 3;
 constexpr SiteId kAllBits = std::numeric_limits<SiteId>::max();
 constexpr Duration kPullDelay = std::chrono::milliseconds(20);
 constexpr Duration kPullTimeout = std::chrono::milliseconds(500);
-/// The leader sends a view straight to the replicas that it concerns if they are this few, as in a failover.
+/// After a failure, the leader sends a view straight to the replicas that it concerns if they are this few.
 constexpr size_t kMaxDirectReceivers = 8;
+constexpr uint64_t kFailoverViewCount = 8;
+/// A smaller cluster gains nothing from a referral.
+constexpr size_t kMinReferralSiteCount = 6;
 
 /// Returns the first live site from `first` to `last` inclusive, or kNoSite.
 SiteId find_head(const View& view, SiteId first, SiteId last) {
@@ -86,6 +89,31 @@ std::vector<SiteId> get_tree_children(const View& view, SiteId site) {
   return children;
 }
 
+SiteId get_tree_parent(const View& view, SiteId site) {
+  if (view.is_voter(site)) {
+    return view.leader;
+  }
+  if (!view.is_site_live(site)) {
+    // This neighbour will watch the site, so the connection is needed anyway.
+    return find_live_successor(view, site).value_or(find_live_successor(view, kNoSite).value_or(view.leader));
+  }
+  SiteId parent = view.leader;
+  for (SiteId mask = kAllBits >> kBitsPerLevel;; mask >>= kBitsPerLevel) {
+    const SiteId head = find_head(view, site & ~mask, site);
+    if (head == site) {
+      return parent;
+    }
+    parent = head;
+  }
+}
+
+bool has_recent_failure(const View& view) {
+  return std::ranges::any_of(view.sites, [&](const auto& entry) {
+    return entry.second.state == SiteState::kSuspect &&
+           view.number < entry.second.state_view_number + kFailoverViewCount;
+  });
+}
+
 void ViewDisseminator::push_view(const ViewAdvance& advance) {
   const View& view = replica_.get_view();
   const SiteId site = replica_.get_process().site;
@@ -97,7 +125,9 @@ void ViewDisseminator::push_view(const ViewAdvance& advance) {
   const Message update = encode_membership_message(replica_.build_latest_update());
   std::set<SiteId> receivers(children.begin(), children.end());
   if (site == view.leader) {
-    receivers.merge(find_concerned_sites(view, advance.change));
+    if (has_recent_failure(view)) {
+      receivers.merge(find_concerned_sites(view, advance.change));
+    }
     receivers.insert(view.voters.begin(), view.voters.end());
     receivers.erase(site);
   }
@@ -118,6 +148,27 @@ void ViewDisseminator::observe_origin(const Origin& origin, bool is_urgent) {
     pull_view();
   } else if (!pull_timer_.is_pending()) {
     pull_timer_.start(kPullDelay, [this] { pull_view(); });
+  }
+}
+
+void ViewDisseminator::handle_hello(const Origin& origin) {
+  const View& view = replica_.get_view();
+  if (origin.view_number == 0 && replica_.was_admitted() && view.sites.size() >= kMinReferralSiteCount) {
+    const SiteInfo* source = view.find_site(get_tree_parent(view, origin.process.site));
+    if (source != nullptr && source->process.site != replica_.get_process().site && source->address != origin.address) {
+      transport_.send_reply(origin, Referral{.site = source->process.site, .address = source->address});
+      return;
+    }
+  }
+  transport_.send_reply(origin, ViewUpdate{});
+}
+
+void ViewDisseminator::handle_referral(const Referral& referral) {
+  if (replica_.get_view().number == 0 && pending_source_ == kNoSite) {
+    pending_source_ = referral.site;
+    transport_.send_to_address(referral.address, referral.site, encode_membership_message(ViewRequest{}));
+    // After the timeout, the next source is the seed.
+    pull_timer_.start(2 * kPullTimeout, [this] { pull_view(); });
   }
 }
 

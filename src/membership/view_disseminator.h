@@ -17,6 +17,10 @@ namespace neap {
 
 /// Returns the sites to which `site` forwards `view`.
 std::vector<SiteId> get_tree_children(const View& view, SiteId site);
+/// Returns the next site on the path from `site`, which need not be a member, to the leader.
+SiteId get_tree_parent(const View& view, SiteId site);
+/// Returns whether a site became suspect in one of the last few views, so that shards may be waiting for the next one.
+bool has_recent_failure(const View& view);
 
 class ViewDisseminator {
  public:
@@ -26,6 +30,9 @@ class ViewDisseminator {
   void push_view(const ViewAdvance& advance);
   /// Pulls from `origin` if it has a newer view: at once if `is_urgent`, else after the push has had time to arrive.
   void observe_origin(const Origin& origin, bool is_urgent);
+  /// In a storm all sites join through one seed, which therefore refers them to other members for the whole view.
+  void handle_hello(const Origin& origin);
+  void handle_referral(const Referral& referral);
   void handle_update(const Origin& origin, const ViewUpdate& update);
 
  private:

@@ -64,6 +64,11 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
 
 void ViewReplica::process_raft_output() { finish_step(std::nullopt); }
 
+void ViewReplica::set_sole_election_allowed(bool is_allowed) {
+  is_sole_election_allowed_ = is_allowed;
+  schedule_raft_timeout();
+}
+
 View ViewReplica::build_last_logged_view() const {
   View view = view_;
   ViewAdvance advance;
@@ -176,7 +181,7 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
 
 void ViewReplica::schedule_raft_timeout() {
   const std::optional<TimePoint> deadline = raft_.get_deadline();
-  if (!deadline) {
+  if (!deadline || (!is_sole_election_allowed_ && raft_.get_state().log.get_voters().size() == 1)) {
     raft_timer_.cancel();
     return;
   }

@@ -43,6 +43,8 @@ class ViewReplica {
   RaftNode& get_raft() { return raft_; }
   const RaftNode& get_raft() const { return raft_; }
   void process_raft_output();
+  /// Sets whether this site may start an election while it is the only voter, which it may by default.
+  void set_sole_election_allowed(bool is_allowed);
 
   /// Returns what a site with view `known_number` lacks.
   ViewUpdate build_update(uint64_t known_number) const;
@@ -69,6 +71,7 @@ class ViewReplica {
   RaftNode raft_;
   bool is_id_synced_ = true;
   bool was_admitted_ = false;
+  bool is_sole_election_allowed_ = true;
 
   std::deque<RaftEntry> history_;  ///< The entries that produced the latest views.
   size_t history_bytes_ = 0;

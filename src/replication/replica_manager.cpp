@@ -82,8 +82,8 @@ class ReplicaManager::Implementation {
 
   /// Further early messages are dropped, and resent after their sender's timeout.
   static constexpr size_t kMaxDeferredBytes = size_t{16} << 20;
-  /// How long a view that a peer already has may take to arrive before it is requested.
-  static constexpr Duration kViewTimeout = std::chrono::milliseconds(20);
+  /// Membership pulls a newer view from the peer that has it. Only after this long is the leader asked.
+  static constexpr Duration kViewTimeout = std::chrono::milliseconds(500);
 
   Replica& add_replica(ShardId shard) { return replicas_.try_emplace(shard, site_, shard, factory_).first->second; }
 

@@ -28,7 +28,7 @@ void SiteSupervisor::poll_sites() {
     restart_if_due(index);
     sites_[index].was_admitted |= cluster_.is_running(index) && cluster_.get_site(index).is_member();
     std::optional<SimulatedDisk>& old_disk = sites_[index].old_disk;
-    if (cluster_.is_running(index) && cluster_.get_site(index).get_view().voters.size() > 1 &&
+    if (cluster_.is_running(index) && cluster_.get_site(index).get_view().number > 0 &&
         !cluster_.get_host(index).get_disk().records.empty() && random_.draw_chance(old_disk ? 0.002 : 0.3)) {
       old_disk = SimulatedDisk{cluster_.get_host(index).get_disk().records};
     }

@@ -22,6 +22,54 @@ TEST(MembershipLifecycle, FirstSiteHoldsAllShardsWithNoBackup) {
   }
 }
 
+TEST(MembershipLifecycle, NoShardLeavesEpochZeroWithOneVoter) {
+  MembershipCluster cluster(12, 1);
+  ASSERT_TRUE(cluster.wait_until_stable());
+  const size_t index = cluster.add_host();
+  cluster.get_host(index).set_options({.sync_latency = 200ms});
+  cluster.start_site(index);
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return std::ranges::any_of(cluster.get_latest_view().shards,
+                               [](const auto& entry) { return entry.second.epoch > 0; });
+  }));
+  EXPECT_EQ(cluster.get_latest_view().voters.size(), 2);
+}
+
+TEST(MembershipLifecycle, OldDiskOfTheSoleVoterWaitsForItsSeeds) {
+  MembershipCluster cluster(13, 1);
+  ASSERT_TRUE(cluster.wait_until_stable());
+  cluster.get_simulator().run_for(1s);
+  const SimulatedDisk old_disk = cluster.get_host(0).get_disk();
+  cluster.add_site();
+  cluster.add_site();
+  ASSERT_TRUE(cluster.wait_until_stable());
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.get_host(index).crash_process();
+  }
+  cluster.get_host(0).get_disk() = old_disk;
+  cluster.start_site(0);
+  cluster.add_site();
+  cluster.get_simulator().run_for(60s);
+  EXPECT_FALSE(cluster.get_service(0).is_member());
+  EXPECT_THAT(cluster.get_service(0).describe_wait(), HasSubstr("host1:7000, host2:7000"));
+  cluster.start_site(1);
+  cluster.start_site(2);
+  ASSERT_TRUE(cluster.wait_until_stable());
+  EXPECT_EQ(cluster.get_latest_view().sites.size(), 4);
+}
+
+TEST(MembershipLifecycle, RestartedSoleVoterContinuesOnceAllSeedsConfirm) {
+  MembershipCluster cluster(14, 1);
+  ASSERT_TRUE(cluster.wait_until_stable());
+  cluster.get_host(0).crash_process();
+  cluster.start_site(0);
+  cluster.add_site();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_FALSE(cluster.get_service(0).is_member());
+  cluster.add_site();
+  EXPECT_TRUE(cluster.wait_until_stable(3s));
+}
+
 TEST(MembershipLifecycle, LoneJoinWaitsForNoTimer) {
   MembershipCluster cluster(2, 8);
   ASSERT_TRUE(cluster.wait_until_stable());
@@ -130,6 +178,9 @@ TEST(MembershipLifecycle, AllSitesLeaveTogetherAndReturnInReverseOrder) {
     ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_running_indexes().empty(); }, 1s));
     for (const auto& [site, info] : cluster.get_latest_view().sites) {
       EXPECT_EQ(info.state, SiteState::kOffline);
+    }
+    if (site_count == 1) {
+      cluster.set_seed_addresses(0, {});  // A sole voter waits for all its seeds.
     }
     for (size_t index = site_count; index-- > 0;) {
       cluster.start_site(index);

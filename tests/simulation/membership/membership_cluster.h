@@ -34,6 +34,10 @@ class MembershipCluster {
   /// Adds a host with an empty disk and no process.
   size_t add_host(MembershipOptions options = {});
   size_t add_site(MembershipOptions options = {});
+  /// Takes effect at the site's next start.
+  void set_seed_addresses(size_t index, std::vector<Address> addresses) {
+    sites_.at(index).options.seed_addresses = std::move(addresses);
+  }
   void initialize_disk(size_t index);
   void start_site(size_t index);
   /// Leaves gracefully, or exits as offline once the leave is blocked.
