@@ -23,7 +23,8 @@ include(cmake/Layers.cmake)
 enable_testing()
 
 foreach(directory IN ITEMS src/sdk src/base src/platform src/membership src/replication src/task src/memory
-                           src/dataflow src/worker src/client src/site src/cli examples apps/flood bench tests packaging)
+                           src/dataflow src/worker src/client src/site src/monitor src/cli examples apps/flood bench
+                           tests packaging)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

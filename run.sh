@@ -13,7 +13,7 @@ Usage: ./run.sh [COMMAND]
   build    install missing Debian packages, and build build/bin/neap and build/bin/neap-flood
   test     run the linters and all tests
   lint     run only the linters
-  package  build a relocatable archive in build/package
+  package  build a relocatable archive and a Debian package in build/package
 END
 }
 
@@ -71,6 +71,7 @@ case ${1:-demo} in
   package)
     build_all
     "$python" packaging/build_archive.py --build-dir build --output-dir build/package
+    "$python" packaging/build_deb.py --build-dir build --output-dir build/package
     ;;
   help | --help | -h)
     print_usage

@@ -81,7 +81,7 @@ def write_notices(output_directory: Path, packages: list[str]) -> None:
         shutil.copy(f"/usr/share/doc/{package}/copyright", output_directory / f"{package}.copyright")
     sources = run_tool("dpkg-query", "--show", "-f", "${Package}: ${source:Package}=${source:Version}\n", *packages)
     (output_directory / "README").write_text(
-        "This archive contains code and data from the Debian 12 packages below, each under its own licence:\n"
+        "Neap contains code and data from the Debian 12 packages below, each under its own licence:\n"
         "see PACKAGE.copyright and common-licenses/. `apt-get source SOURCE=VERSION` fetches the source code.\n"
         f"\n{sources}\n"
     )

@@ -127,6 +127,12 @@ struct SiteStatus {
   std::map<std::string, uint64_t> counters;
 };
 
+/// An item that clients or other shards have requested often in the last few seconds.
+struct HotItem {
+  std::string description;
+  double requests_per_s = 0;  ///< A lower bound.
+};
+
 struct ClusterStatus {
   std::string cluster_id;
   uint64_t view_number = 0;
@@ -139,7 +145,8 @@ struct ClusterStatus {
   uint32_t unavailable_shard_count = 0;
   /// The sites whose return the unavailable shards, or the voters' quorum, wait for.
   std::vector<std::string> awaited_addresses;
-  std::vector<SiteStatus> sites;  ///< One entry for each address, in address order.
+  std::vector<SiteStatus> sites;   ///< One entry for each address, in address order.
+  std::vector<HotItem> hot_items;  ///< At most 10, the most requested first.
 };
 
 /// What it takes to continue without the sites that do not answer. See docs/recovery.md.

@@ -1,10 +1,9 @@
 find_package(CLI11 REQUIRED)
-find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 neap_add_layer(cli
-  USES Neap::client neap_platform_real absl::time nlohmann_json::nlohmann_json
-  PRIVATE_USES neap_daemon absl::strings CLI11::CLI11 tomlplusplus::tomlplusplus)
+  USES neap_monitor neap_platform_real absl::time
+  PRIVATE_USES neap_supervisor absl::strings CLI11::CLI11 tomlplusplus::tomlplusplus)
 
 target_compile_definitions(neap_cli PRIVATE NEAP_VERSION="${PROJECT_VERSION}")
 

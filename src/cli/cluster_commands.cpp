@@ -148,6 +148,8 @@ void start_cluster(const ClusterOptions& options) {
   for (const std::optional<SiteProcess>& running_site : directory.find_processes()) {
     if (const size_t index = sites.size(); !running_site) {
       std::vector<std::string> arguments = shared_arguments;
+      // Only one site can listen on the address, and it shows them all.
+      std::erase_if(arguments, [index](const std::string& text) { return index > 0 && text.starts_with("--http="); });
       arguments.insert(arguments.begin(), {"--listen", addresses[index]});
       started_sites.push_back(SiteProcess::start_site(directory.get_data_directory(index), std::move(arguments),
                                                       directory.get_log_path(index)));

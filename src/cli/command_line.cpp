@@ -9,11 +9,13 @@
 #include "cli/item_commands.h"
 #include "cli/program_commands.h"
 #include "cli/recover_command.h"
+#include "cli/site_commands.h"
 #include "cli/site_config.h"
 #include "cli/status_commands.h"
 #include "cli/submission_options.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_size.h"
+#include "supervisor/schedule.h"
 
 namespace neap::cli {
 namespace {
@@ -24,10 +26,14 @@ constexpr int kMaxSiteCount = 4096;
 /// The targets of all commands' options, and the result of the one that ran.
 struct Invocation {
   DaemonOptions site;
+  SupervisorOptions supervisor;
+  HttpOptions http;
+  std::filesystem::path control_socket = "/run/neap/control";
   ClusterOptions cluster;
   ClientOptions client;
   Submission submission;
   bool is_local = false;
+  bool shows_all_sites = false;
   LocalOptions local;
   std::string operand;  ///< An item name, a program id or a site address.
   std::string input_path;
@@ -55,8 +61,16 @@ void add_timeout_option(CLI::App& command, std::chrono::milliseconds& timeout, c
 
 void add_json_flag(CLI::App& command, bool& is_json) { command.add_flag("--json", is_json, "Print one JSON object"); }
 
+std::string check_schedule_entry(const std::string& entry) try {
+  const Schedule schedule({entry}, absl::UTCTimeZone());
+  return "";
+} catch (const std::invalid_argument& error) {
+  return error.what();
+}
+
 /// Adds and returns the options that `site` takes and `cluster up` passes on.
-std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& site) {
+std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invocation) {
+  DaemonOptions& site = invocation.site;
   command.add_option("--config", "TOML file of these options; the command line overrides it")->type_name("FILE");
   return {
       command.add_option("--join", site.join_addresses, "Any sites of the cluster, separated by commas")
@@ -85,6 +99,13 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, DaemonOptions& sit
       command.add_option("--log-level", site.log_level, "Least severity to log")
           ->capture_default_str()
           ->check(CLI::IsMember({"trace", "debug", "info", "warn", "error", "off"})),
+      command.add_option("--log-format", site.log_format, "Format of log lines")
+          ->capture_default_str()
+          ->check(CLI::IsMember({"text", "json"})),
+      command.add_option("--http", invocation.http.listen_address, "Serve the dashboard at / and metrics at /metrics")
+          ->type_name("HOST:PORT"),
+      command.add_option("--http-token-file", invocation.http.token_file, "Token for --http; required beyond loopback")
+          ->type_name("FILE"),
   };
 }
 
@@ -109,7 +130,8 @@ void apply_site_config(CLI::App& command) {
   }
 }
 
-void add_site_commands(CLI::App& app, DaemonOptions& options) {
+void add_site_commands(CLI::App& app, Invocation& invocation) {
+  DaemonOptions& options = invocation.site;
   CLI::App& init = *app.add_subcommand("init", "Create a cluster: its key, and its first site's data directory");
   init.add_option("--data-dir", options.data_directory, "New or empty directory")->type_name("DIR")->required();
   init.add_option("--key-file", options.key_file, "Key file to create")->type_name("FILE")->required();
@@ -129,7 +151,13 @@ void add_site_commands(CLI::App& app, DaemonOptions& options) {
   site.add_option("--counter-interval-ms", options.counter_interval_ms, "Interval between its lines")
       ->capture_default_str()
       ->check(make_range_validator(1, 1e9));
-  add_site_options(site, options);
+  site.add_option("--schedule", invocation.supervisor.schedule_entries, "When to run frames: 18:00-07:00,Sat-Sun")
+      ->type_name("PERIOD")
+      ->delimiter(',')
+      ->check(check_schedule_entry);
+  site.add_option("--control-socket", invocation.supervisor.control_socket, "Lets any local user run `neap pause`")
+      ->type_name("FILE");
+  add_site_options(site, invocation);
   site.callback([&, required_options] {
     apply_site_config(site);
     for (const CLI::Option* option : required_options) {
@@ -137,8 +165,18 @@ void add_site_commands(CLI::App& app, DaemonOptions& options) {
         throw CLI::RequiredError(option->get_name());
       }
     }
-    run_site(options);
+    run_site_command(options, invocation.supervisor, invocation.http);
   });
+
+  const auto add_control_command = [&](const char* name, const char* description) {
+    app.add_subcommand(name, description)
+        ->callback([&invocation, name] { run_control_command(invocation.control_socket, name); })
+        ->add_option("--control-socket", invocation.control_socket, "The site's control socket")
+        ->type_name("FILE")
+        ->capture_default_str();
+  };
+  add_control_command("pause", "Give this machine back now: its site leaves until its next scheduled period");
+  add_control_command("resume", "Undo `neap pause`");
 }
 
 void add_cluster_commands(CLI::App& app, Invocation& invocation) {
@@ -161,7 +199,7 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
       ->capture_default_str()
       ->check(CLI::ValidIPV4.description(""));
   up.add_option("--key-file", options.key_file, "Existing key to use; required with --join")->type_name("FILE");
-  up.callback([&, site_options = add_site_options(up, invocation.site)] {
+  up.callback([&, site_options = add_site_options(up, invocation)] {
     apply_site_config(up);
     for (const CLI::Option* option : site_options) {
       if (!option->empty()) {
@@ -256,8 +294,9 @@ void add_item_commands(CLI::App& app, Invocation& invocation) {
 
 void add_status_commands(CLI::App& app, Invocation& invocation) {
   ClientOptions& client = invocation.client;
-  add_client_command(app, client, "status", "Show the sites and the health of the shards",
-                     [&] { print_status(client); });
+  add_client_command(app, client, "status", "Show the sites, the health of the shards and the running programs", [&] {
+    print_status(client, invocation.shows_all_sites);
+  }).add_flag("--all", invocation.shows_all_sites, "List every site of a large cluster");
   add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
     recover_cluster(client, invocation.operand);
   }).add_option("--confirm", invocation.operand, "Execute the plan with this code; without it, only print the plan");
@@ -286,7 +325,7 @@ ExitCode dispatch_command_line(std::vector<std::string> arguments) {
   CLI::App app("Neap turns the machines that are online now into one parallel computer.", "neap");
   app.set_version_flag("--version", "neap " NEAP_VERSION);
   app.require_subcommand(0, 1);
-  add_site_commands(app, invocation.site);
+  add_site_commands(app, invocation);
   add_cluster_commands(app, invocation);
   add_status_commands(app, invocation);
   add_program_commands(app, invocation);

@@ -5,6 +5,7 @@
 #include <iostream>
 
 #include "cli/text_output.h"
+#include "monitor/status_report.h"
 
 namespace neap::cli {
 
@@ -16,8 +17,6 @@ void set_bytes_field(Json& object, const std::string& field, std::string_view by
   }
 }
 
-void print_json(const Json& object) {
-  std::cout << object.dump(/*indent=*/-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) << '\n';
-}
+void print_json(const Json& object) { std::cout << format_json(object) << '\n'; }
 
 }  // namespace neap::cli

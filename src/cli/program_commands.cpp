@@ -9,39 +9,12 @@
 #include "cli/interrupt.h"
 #include "cli/json_output.h"
 #include "cli/text_output.h"
+#include "monitor/status_report.h"
 
 namespace neap::cli {
 namespace {
 
 using State = ProgramInfo::State;
-
-Json describe_program(const ProgramInfo& program) {
-  return {{"id", program.id},
-          {"name", program.name},
-          {"state", get_state_name(program.state)},
-          {"error", program.error},
-          {"attempt_number", program.attempt_number},
-          {"deadline_unix_ms", program.deadline_unix_ms},
-          {"submit_unix_ms", program.submit_unix_ms},
-          {"end_unix_ms", program.end_unix_ms},
-          {"task_count", program.task_count},
-          {"run_time_ns", program.run_time_ns},
-          {"completed_units", program.completed_units},
-          {"total_units", program.total_units},
-          {"shard_count", program.shard_count}};
-}
-
-std::string format_progress(const ProgramInfo& program) {
-  if (program.total_units == 0) {
-    return fmt::format("{} tasks", program.task_count);
-  }
-  return fmt::format("{:.0f}%, {} tasks", 100.0 * program.completed_units / program.total_units, program.task_count);
-}
-
-std::string format_time(int64_t unix_ms) {
-  return unix_ms == 0 ? "-"
-                      : absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixMillis(unix_ms), absl::LocalTimeZone());
-}
 
 /// Shows progress until the program ends, and cancels it once is_interrupted().
 ProgramInfo wait_until_ended(Client& client, const ClientOptions& options, const std::string& program_id) {

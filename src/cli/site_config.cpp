@@ -51,7 +51,7 @@ OptionValues read_site_config(const std::filesystem::path& path) {
   for (const auto& [key, node] : table) {
     std::string name = fmt::format("--{}", key.str());
     std::ranges::replace(name, '_', '-');
-    const bool is_path = name == "--data-dir" || name == "--key-file";
+    const bool is_path = name.ends_with("-dir") || name.ends_with("-file") || name.ends_with("-socket");
     values[name] = is_path ? (path.parent_path() / format_value(node)).string() : format_value(node);
   }
   return values;

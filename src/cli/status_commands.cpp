@@ -10,33 +10,20 @@
 namespace neap::cli {
 namespace {
 
-Json describe_cluster(const ClusterStatus& status) {
-  Json sites = Json::array();
-  for (const SiteStatus& site : status.sites) {
-    sites.push_back({{"address", site.address},
-                     {"state", get_state_name(site.state)},
-                     {"zone", site.zone},
-                     {"is_always_on", site.is_always_on},
-                     {"is_voter", site.is_voter},
-                     {"worker_count", site.worker_count},
-                     {"primary_shard_count", site.primary_shard_count},
-                     {"backup_shard_count", site.backup_shard_count},
-                     {"counters", site.counters}});
-  }
-  return {{"cluster_id", status.cluster_id},
-          {"view_number", status.view_number},
-          {"has_quorum", status.has_quorum},
-          {"shard_count", status.shard_count},
-          {"under_replicated_shard_count", status.under_replicated_shard_count},
-          {"unavailable_shard_count", status.unavailable_shard_count},
-          {"awaited_addresses", status.awaited_addresses},
-          {"sites", sites}};
-}
+constexpr size_t kMaxSiteRowCount = 24;
 
 std::string format_summary(const ClusterStatus& status) {
   std::string summary = fmt::format("Cluster {}, view {}\nShards: {} ({} under-replicated, {} unavailable)\n",
                                     escape_text(status.cluster_id), status.view_number, status.shard_count,
                                     status.under_replicated_shard_count, status.unavailable_shard_count);
+  std::vector<std::string> state_counts;
+  for (const auto& [state, count] : count_sites_by_state(status)) {
+    if (count > 0) {
+      state_counts.push_back(fmt::format("{} {}", count, get_state_name(state)));
+    }
+  }
+  summary += fmt::format("Sites: {}\nCores: {} of {} busy\n", fmt::join(state_counts, ", "), count_busy_cores(status),
+                         count_cores(status));
   if (!status.has_quorum) {
     summary += "The voters have no quorum: this is the last state known to one site.\n";
   }
@@ -51,25 +38,64 @@ std::string format_counter(const SiteStatus& site, const std::string& name) {
   return counter == site.counters.end() ? "-" : std::to_string(counter->second);
 }
 
-std::string format_sites(const std::vector<SiteStatus>& sites) {
-  std::vector<TableRow> rows = {{"ADDRESS", "STATE", "VOTER", "WORKERS", "PRIMARY", "BACKUP", "FRAMES", "ZONE"}};
+/// For a leaving site, this is what remains to be moved.
+std::string format_held_bytes(const SiteStatus& site) {
+  return site.counters.empty() ? "-" : fmt::format("{:.1f} MiB", get_counter(site, "held_bytes") / 0x1p20);
+}
+
+std::string format_sites(std::vector<SiteStatus> sites, bool shows_all_sites) {
+  std::string note;
+  if (const size_t site_count = sites.size(); site_count > kMaxSiteRowCount && !shows_all_sites) {
+    std::erase_if(sites,
+                  [](const SiteStatus& site) { return site.state == SiteStatus::State::kActive && !site.is_voter; });
+    std::ranges::stable_sort(sites, {}, &SiteStatus::state);
+    sites.resize(std::min(sites.size(), kMaxSiteRowCount));
+    note = fmt::format("and {} more sites (see --all)\n", site_count - sites.size());
+  }
+  std::vector<TableRow> rows = {
+      {"ADDRESS", "STATE", "VOTER", "WORKERS", "BUSY", "PRIMARY", "BACKUP", "DATA", "FRAMES", "ZONE"}};
   for (const SiteStatus& site : sites) {
     rows.push_back({site.address, std::string(get_state_name(site.state)), site.is_voter ? "yes" : "no",
-                    std::to_string(site.worker_count), std::to_string(site.primary_shard_count),
-                    std::to_string(site.backup_shard_count), format_counter(site, "committed_frame_count"),
+                    std::to_string(site.worker_count), std::to_string(count_busy_cores(site)),
+                    std::to_string(site.primary_shard_count), std::to_string(site.backup_shard_count),
+                    format_held_bytes(site), format_counter(site, "committed_frame_count"),
                     site.zone.empty() ? "-" : site.zone});
   }
-  return format_table(std::move(rows));
+  return format_table(std::move(rows)) + note;
+}
+
+std::string format_programs(const std::vector<ProgramProgress>& programs) {
+  std::vector<TableRow> rows = {{"PROGRAM", "PROGRESS", "EXPECTED FINISH", "DEADLINE", "NAME"}};
+  for (const auto& [program, expected_finish_unix_ms, is_late] : programs) {
+    if (!program.has_ended()) {
+      rows.push_back({program.id, format_progress(program), format_time(expected_finish_unix_ms),
+                      format_time(program.deadline_unix_ms) + (is_late ? " (late)" : ""), program.name});
+    }
+  }
+  return rows.size() == 1 ? "" : '\n' + format_table(std::move(rows));
+}
+
+std::string format_hot_items(const std::vector<HotItem>& items) {
+  std::vector<TableRow> rows = {{"REQUESTS/S", "HOT ITEM"}};
+  for (const HotItem& item : items) {
+    rows.push_back({fmt::format("{:.1f}", item.requests_per_s), item.description});
+  }
+  return items.empty() ? "" : '\n' + format_table(std::move(rows));
 }
 
 }  // namespace
 
-void print_status(const ClientOptions& options) {
-  const ClusterStatus status = Client::connect(options.connection).get_status();
+std::string format_status(const StatusReport& report, bool shows_all_sites) {
+  return format_summary(report.status) + '\n' + format_sites(report.status.sites, shows_all_sites) +
+         (report.programs ? format_programs(*report.programs) : "\nThe list of programs is unavailable.\n") +
+         format_hot_items(report.status.hot_items);
+}
+
+void print_status(const ClientOptions& options, bool shows_all_sites) {
   if (options.is_json) {
-    print_json(describe_cluster(status));
+    print_json(describe_cluster(Client::connect(options.connection).get_status()));
   } else {
-    std::cout << format_summary(status) << '\n' << format_sites(status.sites);
+    std::cout << format_status(StatusReader(options.connection).read_report(), shows_all_sites);
   }
 }
 

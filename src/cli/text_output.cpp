@@ -1,5 +1,6 @@
 #include "cli/text_output.h"
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <unistd.h>
 #include <boost/locale/utf.hpp>
@@ -66,6 +67,18 @@ std::string format_table(std::vector<TableRow> rows) {
     table += '\n';
   }
   return table;
+}
+
+std::string format_progress(const ProgramInfo& program) {
+  if (program.total_units == 0) {
+    return fmt::format("{} tasks", program.task_count);
+  }
+  return fmt::format("{:.0f}%, {} tasks", 100.0 * program.completed_units / program.total_units, program.task_count);
+}
+
+std::string format_time(int64_t unix_ms) {
+  return unix_ms == 0 ? "-"
+                      : absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixMillis(unix_ms), absl::LocalTimeZone());
 }
 
 void print_message(std::string_view message) { std::cerr << fmt::format("neap: {}\n", escape_text(message)); }

@@ -1,6 +1,8 @@
 // Output for people. Names and error messages come from users and programs, so all of it is escaped.
 #pragma once
 
+#include <neap/client.h>
+
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +18,10 @@ std::string escape_text(std::string_view text);
 
 /// Returns one line for each row, with escaped cells in left-aligned columns.
 std::string format_table(std::vector<TableRow> rows);
+
+std::string format_progress(const ProgramInfo& program);
+/// Returns a local time, or "-" if `unix_ms` is 0.
+std::string format_time(int64_t unix_ms);
 
 /// Writes "neap: " and the escaped `message` as one line to stderr.
 void print_message(std::string_view message);

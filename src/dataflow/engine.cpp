@@ -88,6 +88,7 @@ class SiteEngine final : public Engine {
     counters.migrated_item_count = memory_.counters.migrated_item_count;
     counters.copied_item_count = memory_.counters.copied_item_count;
     counters.invalidation_count = memory_.counters.invalidation_count;
+    counters.hot_items = memory_.counters.hot_items.list_hot_items(memory_.platform.loop.get_time());
     return counters;
   }
 

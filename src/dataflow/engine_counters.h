@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "memory/hot_item_tracker.h"
+
 namespace neap {
 
 /// One site's activity, for status reports.
@@ -18,6 +20,7 @@ struct EngineCounters {
   uint64_t frame_count = 0;
   uint64_t running_task_count = 0;
   uint64_t private_item_count = 0;
+  std::vector<ItemRequestCount> hot_items;
 };
 
 }  // namespace neap

@@ -29,6 +29,7 @@ void NameTable::Operation::handle_permission(Item* item) {
 }
 
 void NameTable::run_with_permission(const std::string& name, Permission permission, Action action) {
+  items_.count_request(make_named_item_id(name), name);
   Item& item = items_.get_item(make_named_item_id(name));
   if (items_.try_permission(item, permission)) {
     action(item);

@@ -12,6 +12,10 @@ void ItemSpace::send_to_owner(const ItemId& id, Message payload) {
   send_routed({.item = id, .origin = shard_id_, .content = std::move(payload)});
 }
 
+void ItemSpace::count_request(const ItemId& id, std::string_view name) {
+  services_.counters.hot_items.record_request(id, services_.platform.loop.get_time(), name);
+}
+
 void ItemSpace::send_routed(OwnerMessage message) {
   if (const auto hint = owner_hints_.find(message.item); hint != owner_hints_.end()) {
     host_.send_item_message(hint->second, std::move(message));
@@ -47,6 +51,9 @@ void ItemSpace::route_message(OwnerMessage message) {
 }
 
 void ItemSpace::accept_message(Item& item, const OwnerMessage& message) {
+  if (message.origin != shard_id_) {
+    count_request(item.id);
+  }
   if (const auto* permission = std::get_if<Permission>(&message.content)) {
     services_.platform.reach_fault_point(*permission == Permission::kWrite ? "ownership.queued" : "permission.queued");
     item.state.queue.push_back({message.origin, *permission});

@@ -21,6 +21,7 @@
 
 #include <deque>
 
+#include "memory/hot_item_tracker.h"
 #include "memory/item_table.h"
 
 namespace neap {
@@ -29,6 +30,7 @@ struct MemoryCounters {
   uint64_t migrated_item_count = 0;
   uint64_t copied_item_count = 0;
   uint64_t invalidation_count = 0;
+  HotItemTracker hot_items;
 };
 
 /// What all item spaces of a site share.
@@ -95,6 +97,8 @@ class ItemSpace {
   // Routing (item_routing.cpp).
 
   void send_to_owner(const ItemId& id, Message payload);
+  /// Counts a request towards the site's hot items.
+  void count_request(const ItemId& id, std::string_view name = {});
 
   // Coherence (item_coherence.cpp).
 

@@ -7,6 +7,8 @@
 namespace neap {
 namespace {
 
+constexpr size_t kMaxHotItemCount = 10;
+
 bool has_process_reported(const ProcessId& process, const SiteReports& reports) {
   const auto report = reports.find(process.site);
   return report != reports.end() && report->second.process == process;
@@ -110,6 +112,25 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
   status.awaited_addresses.assign(awaited_addresses.begin(), awaited_addresses.end());
 }
 
+std::vector<HotItem> merge_hot_items(const SiteReports& reports) {
+  std::map<ItemId, ItemRequestCount> totals;
+  for (const auto& [site, report] : reports) {
+    for (const ItemRequestCount& entry : report.engine.hot_items) {
+      ItemRequestCount& total = totals[entry.item];
+      total = {entry.item, total.request_count + entry.request_count, entry.name.empty() ? total.name : entry.name};
+    }
+  }
+  std::vector<HotItem> items;
+  items.reserve(totals.size());
+  for (const auto& [item, total] : totals) {
+    items.push_back({total.name.empty() ? describe_item(item) : total.name,
+                     total.request_count / std::chrono::duration<double>(HotItemTracker::kWindow).count()});
+  }
+  std::ranges::stable_sort(items, std::greater(), &HotItem::requests_per_s);
+  items.resize(std::min(items.size(), kMaxHotItemCount));
+  return items;
+}
+
 }  // namespace
 
 std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
@@ -152,7 +173,8 @@ ClusterStatus build_cluster_status(const View& view, const StatusEvidence& evide
   ClusterStatus status{.cluster_id = format_uid(view.cluster_id),
                        .view_number = view.number,
                        .has_quorum = evidence.has_quorum,
-                       .sites = list_sites(view, evidence)};
+                       .sites = list_sites(view, evidence),
+                       .hot_items = merge_hot_items(evidence.reports)};
   assess_shards(suspect_silent_processes(view, evidence.reports), evidence, status);
   return status;
 }

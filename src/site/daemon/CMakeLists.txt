@@ -1,1 +1,3 @@
-neap_add_layer(daemon PRIVATE_USES neap_site neap_platform_real neap_worker_pool)
+find_package(nlohmann_json REQUIRED)
+
+neap_add_layer(daemon PRIVATE_USES neap_site neap_platform_real neap_worker_pool nlohmann_json::nlohmann_json)

@@ -1,48 +1,32 @@
 #include "daemon/daemon.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
-#include <sys/resource.h>
-
 #include <csignal>
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
+#include "daemon/logger.h"
 #include "daemon/memory_size.h"
+#include "daemon/stop_signals.h"
 #include "platform/real/disk_storage.h"
+#include "platform/real/file_descriptor.h"
 #include "platform/real/memory_cap.h"
 #include "platform/real/process_memory.h"
 #include "platform/real/tcp_socket.h"
 #include "platform/real/tls_network.h"
+#include "replication/shard_health.h"
 #include "site/site.h"
 #include "worker/pool/worker_pool.h"
 
 namespace neap {
 namespace {
 
+constexpr Duration kStandbyCheckInterval = std::chrono::seconds(10);
+/// The voters never shrink below this number.
+constexpr int kMinSuccessorCount = 3;
+
 bool is_absent_or_empty(const std::filesystem::path& directory) {
   return !std::filesystem::exists(directory) ||
          (std::filesystem::is_directory(directory) && std::filesystem::is_empty(directory));
-}
-
-spdlog::logger create_logger(const std::string& level_name) {
-  const spdlog::level::level_enum level = spdlog::level::from_str(level_name);
-  if (level == spdlog::level::off && level_name != "off") {
-    throw std::runtime_error(
-        fmt::format("unknown log level '{}': expected trace, debug, info, warn, error or off", level_name));
-  }
-  spdlog::logger logger("site", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-  logger.set_pattern("%Y-%m-%dT%H:%M:%S.%e %l %v");
-  logger.set_level(level);
-  return logger;
-}
-
-/// The usual soft limit of 1,024 is less than the connections of a join storm.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
 }
 
 void require_way_to_join(const DaemonOptions& options, bool is_new_site) {
@@ -51,6 +35,27 @@ void require_way_to_join(const DaemonOptions& options, bool is_new_site) {
         fmt::format("data directory {} belongs to no cluster: pass --join, or create a cluster with 'neap init'",
                     options.data_directory.string()));
   }
+}
+
+/// Other sites in standby do not count, or all of them would leave together and restart forever.
+bool has_successors(const View& view) {
+  const auto is_successor = [](const auto& entry) {
+    const SiteInfo& site = entry.second;
+    return site.state == SiteState::kActive && (site.worker_count > 0 || site.is_always_on);
+  };
+  return std::ranges::count_if(view.sites, is_successor) >= kMinSuccessorCount &&
+         std::ranges::none_of(
+             view.shards, [&view](const auto& entry) { return get_shard_health(view, entry.second).is_unavailable; });
+}
+
+void schedule_standby_check(Timer& timer, Site& site) {
+  timer.start(kStandbyCheckInterval, [&timer, &site] {
+    if (has_successors(site.get_view())) {
+      site.begin_leave();
+    } else {
+      schedule_standby_check(timer, site);
+    }
+  });
 }
 
 }  // namespace
@@ -76,24 +81,29 @@ void initialize_cluster(const std::filesystem::path& data_directory, const std::
   }
 }
 
-void run_site(const DaemonOptions& options) {
+void check_join_options(const DaemonOptions& options) {
+  for (const Address& address : options.join_addresses) {
+    parse_address(address);  // Throws if it is malformed.
+  }
+  require_way_to_join(options, is_absent_or_empty(options.data_directory));
+}
+
+SiteExit run_site(const DaemonOptions& options) {
   RealEventLoop loop;
   // Installed first, so that a signal during a slow start-up is a graceful leave too.
   std::function<void(int)> handle_signal;
   const RealEventLoop::Watch signal_watch =
       loop.watch_signals({SIGTERM, SIGINT}, [&handle_signal](int signal_number) { handle_signal(signal_number); });
+  mask_stop_signals(SIG_UNBLOCK);
   // A closed log pipe must not end the site.
   std::signal(SIGPIPE, SIG_IGN);
   // A file size limit is reported like a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();
 
-  spdlog::logger logger = create_logger(options.log_level);
+  spdlog::logger logger = create_logger(options.log_level, options.log_format);
   const ClusterKey key = load_key_file(options.key_file);
-  for (const Address& address : options.join_addresses) {
-    parse_address(address);  // Throws if it is malformed.
-  }
-  require_way_to_join(options, is_absent_or_empty(options.data_directory));
+  check_join_options(options);
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
   const std::unique_ptr<Executor> executor = create_worker_pool(loop, {.worker_count = worker_count});
   MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
@@ -129,6 +139,10 @@ void run_site(const DaemonOptions& options) {
     counter_file.emplace(loop, options.counter_file, std::chrono::milliseconds(options.counter_interval_ms), site,
                          message_counters);
   }
+  Timer standby_timer(loop);
+  if (options.is_standby) {
+    schedule_standby_check(standby_timer, site);
+  }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   loop.run_loop();
   if (site.is_excluded()) {
@@ -136,6 +150,8 @@ void run_site(const DaemonOptions& options) {
         fmt::format("`neap recover` has excluded this site: to join as a new site, move its data directory {} away",
                     options.data_directory.string()));
   }
+  // A process that was never admitted has no view, and cannot know whether its site is a member.
+  return site.is_member() || site.get_view().number == 0 ? SiteExit::kMayBeMember : SiteExit::kLeft;
 }
 
 }  // namespace neap

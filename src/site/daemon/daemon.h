@@ -24,21 +24,31 @@ struct DaemonOptions {
   double result_retention_days = 30;
   std::string zone;
   bool is_always_on = false;
-  double link_mbit = 0;            ///< Shapes the site's bandwidth; 0 means no limit.
-  double link_rtt_ms = 0;          ///< Emulated round trip of the site's connections.
-  std::string log_level = "info";  ///< trace, debug, info, warn, error or off. The log goes to stderr.
+  double link_mbit = 0;             ///< Shapes the site's bandwidth; 0 means no limit.
+  double link_rtt_ms = 0;           ///< Emulated round trip of the site's connections.
+  std::string log_level = "info";   ///< trace, debug, info, warn, error or off. The log goes to stderr.
+  std::string log_format = "text";  ///< text or json.
+  bool is_standby = false;          ///< The site leaves by itself once others can take over from it.
   TradeOffs trade_offs;
 
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).
   uint32_t counter_interval_ms = 100;
 };
 
+enum class SiteExit : uint8_t {
+  kLeft,
+  kMayBeMember,  ///< The cluster may wait for the site's replicas or vote.
+};
+
 /// Creates a cluster: a new key in `key_file` (mode 0600), and the data directory of its first site. Throws
 /// std::runtime_error, having changed nothing, if `key_file` exists or `data_directory` is not empty.
 void initialize_cluster(const std::filesystem::path& data_directory, const std::filesystem::path& key_file);
 
+/// Throws std::runtime_error if a join address is malformed, or if a new site has none.
+void check_join_options(const DaemonOptions& options);
+
 /// Runs a site on the calling thread. Returns once it has left gracefully, after SIGTERM, SIGINT or a client's request.
 /// Throws a std::exception that names the cause if the site cannot start or continue.
-void run_site(const DaemonOptions& options);
+SiteExit run_site(const DaemonOptions& options);
 
 }  // namespace neap

@@ -1,0 +1,28 @@
+# The schedule runs in a supervisor process
+
+**Problem.** A desktop joins at 18:00, leaves at 07:00 and must be free at once on request. A site that has no successor
+must stay up with no workers. A leave cannot be withdrawn, and a site's worker count is fixed for an incarnation.
+
+| Option | Verdict |
+|---|---|
+| systemd timers that start and stop the unit | Edge-triggered: a boot in the middle of a period needs separate logic, an unprivileged user cannot pause, and there is no state with no workers |
+| Withdraw the leave, and resume the workers in place | New transitions in membership, placement and the scheduler, which the fault tests do not cover |
+| A parent process that starts and stops the site | Chosen. The protocols see only leaves and restarts, and an absent site holds no memory. |
+
+Only the last was built. Its cost: in a cluster with no servers, all sites restart together twice a day.
+
+The schedule is a function of the wall clock, evaluated each second. Comparing the local hour and minute would switch
+twice at a boundary in the repeated hour of autumn, so periods are converted to absolute times first.
+
+The dashboard is an ordinary client of its own site, on other threads, so it adds no protocol. It samples nothing until
+its first request: with one configuration file on 1,000 desktops, unconditional sampling would gather a million reports
+in each interval.
+
+The expected finish is not extrapolated from the time since submission. Under earliest-deadline-first, the last scenario
+of a night waits for hours, and would appear days late once it starts. It uses the remaining run time instead.
+
+A first version also ran programs with equal deadlines in turn. A screenshot of a real cluster showed one at 18% expected
+to finish before one at 33%: they share the cores, and the estimate now does the same.
+
+cpp-httplib 0.11 buffers a header line of any length and queues any number of connections, in the site's own process and
+before the token is checked. `BoundedHttpServer` gives it a stream and a thread pool with limits.

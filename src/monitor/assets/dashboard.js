@@ -1,0 +1,197 @@
+// Names and messages come from users, so they enter the document only as text nodes.
+
+const REFRESH_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 15000;
+const MAP_ASPECT_RATIO = 2.6;
+const MIN_MAP_COLUMN_COUNT = 8;
+
+const getElement = (id) => document.getElementById(id);
+const formatCount = (count) => Math.round(count).toLocaleString("en");
+
+let sites = [];
+let selectedAddress = null;
+
+function createElement(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.append(...children);
+  return shape;
+}
+
+function formatTime(unixMs, options = { weekday: "short" }) {
+  const format = { hour: "2-digit", minute: "2-digit", hourCycle: "h23", ...options };
+  return unixMs ? new Date(unixMs).toLocaleString([], format) : "–";
+}
+
+function formatDuration(durationMs) {
+  const units = [["d", 864e5], ["h", 36e5], ["min", 6e4]];
+  const [unit, unitMs] = units.find(([, sizeMs]) => durationMs >= 2 * sizeMs) ?? ["s", 1e3];
+  return `${formatCount(durationMs / unitMs)} ${unit}`;
+}
+
+function formatBytes(byteCount) {
+  return byteCount === null ? "unknown" : `${(byteCount / 2 ** 20).toFixed(1)} MiB`;
+}
+
+function renderTable(id, headings, rows, emptyText) {
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const table = createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+  table.querySelectorAll("td").forEach((cell) => (cell.title = cell.textContent));
+  getElement(id).replaceChildren(rows.length ? table : createElement("p", "muted", emptyText));
+}
+
+function renderHealth(className, textContent) {
+  Object.assign(getElement("health"), { className, textContent });
+}
+
+function describeHealth(status) {
+  const awaited = status.awaited_addresses;
+  const more = awaited.length > 3 ? ` and ${awaited.length - 3} more` : "";
+  const wait = awaited.length ? `: waiting for ${awaited.slice(0, 3).join(", ")}${more}` : "";
+  if (!status.has_quorum) return ["error", `No quorum${wait}`];
+  if (status.unavailable_shard_count) return ["error", `${status.unavailable_shard_count} shards unavailable${wait}`];
+  if (status.under_replicated_shard_count) return ["warning", "Under-replicated: a crash could stall work"];
+  return ["good", "Healthy: any one site may fail"];
+}
+
+function renderTotals(status) {
+  const renderTotal = (id, value, note, className = "") =>
+    getElement(id).replaceChildren(createElement("b", className, value), createElement("span", "muted", note));
+  const renderRatio = (id, count, total, className) =>
+    renderTotal(id, formatCount(count), `of ${formatCount(total)}`, className);
+  const shardCount = status.under_replicated_shard_count;
+  const running = status.programs?.filter((program) => program.state === "running");
+  const lateCount = running?.filter((program) => program.is_late).length;
+  renderRatio("site-total", sites.filter((site) => site.state === "active").length, sites.length);
+  renderRatio("core-total", status.busy_core_count, status.core_count);
+  renderRatio("shard-total", shardCount, status.shard_count, shardCount ? "warning" : "");
+  renderTotal("program-total", running?.length ?? "?", lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
+}
+
+function renderSiteDetail() {
+  const site = sites.find((candidate) => candidate.address === selectedAddress);
+  const parts = site
+    ? [site.address, site.zone, site.state, site.is_voter && "voter",
+       `${site.busy_core_count} of ${site.worker_count} cores busy`, `data: ${formatBytes(site.held_bytes)}`]
+    : ["Point at a site for details."];
+  getElement("site-detail").textContent = parts.filter(Boolean).join(" · ");
+}
+
+function renderMap() {
+  const filter = getElement("filter").value.toLowerCase();
+  const counts = { busy: 0, idle: 0, joining: 0, leaving: 0, suspect: 0, offline: 0 };
+  const cells = sites.map((site) => {
+    const cell = createElement("div", site.state);
+    cell.classList.toggle("filtered", !`${site.address} ${site.zone}`.toLowerCase().includes(filter));
+    cell.style.setProperty("--load", `${(100 * site.busy_core_count) / Math.max(site.worker_count, 1)}%`);
+    cell.onpointerenter = () => {
+      selectedAddress = site.address;
+      renderSiteDetail();
+    };
+    counts[site.state !== "active" ? site.state : site.busy_core_count ? "busy" : "idle"]++;
+    return cell;
+  });
+  const columnCount = Math.max(MIN_MAP_COLUMN_COUNT, Math.ceil(Math.sqrt(sites.length * MAP_ASPECT_RATIO)));
+  getElement("map").style.setProperty("--column-count", columnCount);
+  getElement("map").replaceChildren(...cells);
+  getElement("legend").replaceChildren(...Object.entries(counts).map(([name, count]) =>
+    createElement("span", name === "busy" ? "active" : name, `${formatCount(count)} ${name}`)));
+  renderSiteDetail();
+}
+
+function renderChart(samples) {
+  const [left, right, top, bottom] = [44, 556, 10, 228];
+  const startMs = samples[0].unix_ms;
+  const spanMs = Math.max(samples.at(-1).unix_ms - startMs, 30000);
+  const maxCount = 4 * Math.ceil(Math.max(1, ...samples.map((sample) => sample.core_count)) / 4);
+  const getX = (unixMs) => left + ((right - left) * (unixMs - startMs)) / spanMs;
+  const getY = (count) => bottom - ((bottom - top) * count) / maxCount;
+  const listPoints = (field) => samples.map((sample) => `${getX(sample.unix_ms)},${getY(sample[field])}`).join(" ");
+  const countAxis = [0, 1, 2, 3, 4].map((index) => (maxCount * index) / 4).flatMap((count) => [
+    createShape("line", { x1: left, x2: right, y1: getY(count), y2: getY(count) }),
+    createShape("text", { x: left - 8, y: getY(count) + 4, "text-anchor": "end" }, formatCount(count)),
+  ]);
+  const timeAxis = ["start", "middle", "end"].map((anchor, index) => {
+    const unixMs = startMs + (spanMs * index) / 2;
+    const label = formatTime(unixMs, spanMs < 6e5 ? { second: "2-digit" } : {});
+    return createShape("text", { x: getX(unixMs), y: bottom + 17, "text-anchor": anchor }, label);
+  });
+  const busyPoints = listPoints("busy_core_count");
+  getElement("chart").replaceChildren(
+    ...countAxis,
+    ...timeAxis,
+    createShape("polygon", { points: `${left},${bottom} ${busyPoints} ${getX(samples.at(-1).unix_ms)},${bottom}` }),
+    createShape("polyline", { class: "available", points: listPoints("core_count") }),
+    createShape("polyline", { points: busyPoints }),
+  );
+}
+
+function createProgressBar(program) {
+  if (!program.total_units) return "–";
+  const percentage = `${Math.floor((100 * program.completed_units) / program.total_units)}%`;
+  const bar = createElement("span", "progress", percentage);
+  bar.style.setProperty("--fraction", percentage);
+  return bar;
+}
+
+function createProgramRow(program) {
+  const finishMs = program.end_unix_ms || program.expected_finish_unix_ms;
+  const deadlineMs = program.deadline_unix_ms;
+  const margin = finishMs && deadlineMs ? formatDuration(Math.abs(deadlineMs - finishMs)) : "";
+  const [className, marginText] = program.is_late ? ["error", `${margin} late`] : ["good", `${margin} early`];
+  return [
+    program.name,
+    program.error ? createElement("span", "error", `${program.state}: ${program.error}`) : program.state,
+    createProgressBar(program),
+    formatCount(program.task_count),
+    formatTime(finishMs),
+    formatTime(deadlineMs),
+    margin || program.is_late ? createElement("span", className, marginText) : "–",
+  ];
+}
+
+function renderStatus(status) {
+  const { compare } = new Intl.Collator("en", { numeric: true });
+  sites = status.sites.sort((first, second) => compare(first.zone, second.zone) || compare(first.address, second.address));
+  getElement("identity").textContent =
+    `Cluster ${status.cluster_id.slice(0, 8)} · updated ${formatTime(status.unix_ms, { second: "2-digit" })}`;
+  renderHealth(...describeHealth(status));
+  renderTotals(status);
+  renderMap();
+  renderChart(status.history);
+  renderTable("programs", ["Name", "State", "Progress", "Tasks", "Finish", "Deadline", "Margin"],
+    status.programs?.map(createProgramRow) ?? [], status.programs ? "No programs." : "The list is unavailable.");
+  const leaves = sites.filter((site) => site.state === "leaving").map((site) =>
+    [site.address, site.primary_shard_count + site.backup_shard_count, formatBytes(site.held_bytes)]);
+  renderTable("leaves", ["Site", "Replicas remaining", "Data remaining"], leaves, "No site is leaving.");
+  const hotItems = status.hot_items.map((item) => [item.description, item.requests_per_s.toFixed(1)]);
+  renderTable("hot-items", ["Item", "Requests/s"], hotItems, "No item is requested repeatedly.");
+}
+
+async function refreshStatus() {
+  try {
+    // fetch() refuses a URL that is relative to one with credentials.
+    const url = new URL("status.json", location.origin + location.pathname);
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok) throw new Error(await response.text());
+    renderStatus(await response.json());
+    document.querySelector("main").className = "";
+  } catch (error) {
+    renderHealth("error", `No status from this site: ${error.message}`);
+    document.querySelector("main").className = "stale";
+  }
+}
+
+async function pollStatus() {
+  if (!document.hidden) await refreshStatus();
+  setTimeout(pollStatus, REFRESH_INTERVAL_MS);
+}
+
+getElement("filter").oninput = renderMap;
+pollStatus();

@@ -1,0 +1,87 @@
+#include "monitor/bounded_http_server.h"
+
+#include <poll.h>
+
+#include "platform/real/file_descriptor.h"
+
+namespace neap {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kThreadCount = 16;
+constexpr size_t kMaxRequestBytes = 8192;
+constexpr auto kRequestTimeout = std::chrono::seconds(3);
+constexpr auto kConnectionTimeout = std::chrono::seconds(20);
+
+/// Blocks the accepting thread while all threads are busy, so further connections wait in the kernel's backlog.
+class BlockingThreadPool final : public httplib::ThreadPool {
+ public:
+  BlockingThreadPool() : ThreadPool(kThreadCount) {}
+
+  void enqueue(std::function<void()> task) override {
+    task_count_.wait(kThreadCount);
+    ++task_count_;
+    ThreadPool::enqueue([this, task = std::move(task)] {
+      task();
+      --task_count_;
+      task_count_.notify_all();
+    });
+  }
+
+ private:
+  std::atomic<uint32_t> task_count_ = 0;
+};
+
+class BoundedStream final : public httplib::Stream {
+ public:
+  explicit BoundedStream(int descriptor) : socket_(descriptor) {}
+
+  bool is_readable() const override { return remaining_bytes_ > 0 && wait_for_event(POLLIN, kRequestTimeout); }
+  bool is_writable() const override { return wait_for_event(POLLOUT, kConnectionTimeout); }
+
+  ssize_t read(char* data, size_t size) override {
+    const ssize_t count = is_readable() ? ::recv(socket(), data, std::min(size, remaining_bytes_), MSG_DONTWAIT) : -1;
+    remaining_bytes_ -= std::max<ssize_t>(count, 0);
+    return count;
+  }
+
+  ssize_t write(const char* data, size_t size) override {
+    return is_writable() ? ::send(socket(), data, size, MSG_DONTWAIT | MSG_NOSIGNAL) : -1;
+  }
+
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  int socket() const override { return socket_.get_number(); }
+
+ private:
+  bool wait_for_event(short event, Clock::duration timeout) const {
+    const int64_t remaining_ms = (start_time_ + timeout - Clock::now()) / std::chrono::milliseconds(1);
+    pollfd descriptor{socket(), event};
+    return remaining_ms > 0 && ::poll(&descriptor, 1, remaining_ms) > 0;
+  }
+
+  FileDescriptor socket_;
+  Clock::time_point start_time_ = Clock::now();
+  size_t remaining_bytes_ = kMaxRequestBytes;
+};
+
+}  // namespace
+
+BoundedHttpServer::BoundedHttpServer() {
+  new_task_queue = [] { return new BlockingThreadPool(); };
+  // The default, SO_REUSEPORT, would let two sites share the port unnoticed.
+  set_socket_options([](int socket) {
+    const int is_enabled = 1;
+    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+  });
+}
+
+bool BoundedHttpServer::process_and_close_socket(int socket) {
+  BoundedStream stream(socket);
+  bool is_closed = false;
+  return process_request(stream, /*close_connection=*/true, is_closed,
+                         [](httplib::Request& request) { request.ranges.clear(); });
+}
+
+}  // namespace neap

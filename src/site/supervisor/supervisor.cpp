@@ -1,0 +1,219 @@
+#include "supervisor/supervisor.h"
+
+#include <absl/time/clock.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "daemon/logger.h"
+#include "supervisor/control_socket.h"
+#include "supervisor/schedule.h"
+
+namespace neap {
+namespace {
+
+/// The wall clock is read this often instead of slept on, because it may jump and the machine may be suspended.
+constexpr int kClockCheckIntervalMs = 1000;
+constexpr int kStillMemberExitCode = 10;
+
+enum class Mode : uint8_t { kAway, kStandby, kWorking };
+
+int open_signal_descriptor() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) {
+    ::sigaddset(&signals, signal_number);
+  }
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const int descriptor = ::signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK);
+  if (descriptor < 0) {
+    throw fmt::system_error(errno, "cannot create a signalfd");
+  }
+  return descriptor;
+}
+
+class Supervisor {
+ public:
+  Supervisor(const SupervisorOptions& options, const DaemonOptions& site, const SiteFunction& run_child)
+      : site_(site),
+        run_child_(run_child),
+        schedule_(options.schedule_entries, absl::LocalTimeZone()),
+        logger_(create_logger(site.log_level, site.log_format)),
+        signals_(open_signal_descriptor()),
+        state_path_(site.data_directory / "supervisor-state"),
+        may_be_member_(has_site_data()) {
+    if (!options.control_socket.empty()) {
+      control_socket_.emplace(options.control_socket);
+    }
+    std::ifstream state_file(state_path_);
+    bool may_be_member = false;
+    if (int64_t pause_end_unix_s = 0; state_file >> may_be_member >> pause_end_unix_s) {
+      may_be_member_ = may_be_member;
+      pause_end_unix_s_ = pause_end_unix_s;
+    }
+  }
+
+  void run_loop() {
+    logger_.info(describe_state());
+    while (!is_stopping_ || mode_ != Mode::kAway) {
+      // The clock may have been set back, or the schedule changed, since the pause began.
+      pause_end_unix_s_ = std::min(pause_end_unix_s_, find_next_start_unix_s());
+      if (const Mode mode = select_mode(); mode != mode_ && mode_ == Mode::kAway) {
+        start_child(mode);
+      } else if (mode != mode_ && !std::exchange(is_child_leaving_, true)) {
+        logger_.info(describe_state());
+        ::kill(child_pid_, SIGTERM);
+      }
+      std::array<pollfd, 2> descriptors{
+          {{signals_.get_number(), POLLIN}, {control_socket_ ? control_socket_->get_descriptor() : -1, POLLIN}}};
+      ::poll(descriptors.data(), descriptors.size(), kClockCheckIntervalMs);
+      handle_signals();
+      if (control_socket_) {
+        control_socket_->serve_request(std::bind_front(&Supervisor::handle_request, this));
+      }
+    }
+  }
+
+ private:
+  bool has_site_data() const {
+    return std::filesystem::exists(site_.data_directory) && !std::filesystem::is_empty(site_.data_directory);
+  }
+
+  bool is_paused() const { return absl::ToUnixSeconds(absl::Now()) < pause_end_unix_s_; }
+  int64_t find_next_start_unix_s() const { return absl::ToUnixSeconds(schedule_.find_next_start(absl::Now())); }
+  void begin_pause() { pause_end_unix_s_ = find_next_start_unix_s(); }
+
+  Mode select_mode() const {
+    if (is_stopping_) {
+      return Mode::kAway;
+    }
+    if (schedule_.contains_time(absl::Now()) && !is_paused()) {
+      return Mode::kWorking;
+    }
+    return may_be_member_ ? Mode::kStandby : Mode::kAway;
+  }
+
+  std::string describe_state() const {
+    if (is_stopping_) {
+      return "the site is stopping";
+    }
+    if (select_mode() == Mode::kWorking) {
+      return "the site runs frames now";
+    }
+    const absl::Time start = schedule_.find_next_start(absl::Now());
+    return fmt::format("the site runs no frames until {}",
+                       start == absl::InfiniteFuture()
+                           ? "`neap resume`"
+                           : absl::FormatTime("%a %Y-%m-%d %H:%M", start, absl::LocalTimeZone()));
+  }
+
+  /// Without the file, a site that has data starts in standby. So a failure to write it is harmless.
+  void save_state() const {
+    if (has_site_data()) {
+      std::ofstream(state_path_) << may_be_member_ << ' ' << pause_end_unix_s_ << '\n';
+      ::fsync(FileDescriptor(state_path_, O_RDONLY).get_number());
+    }
+  }
+
+  std::string handle_request(std::string_view request) {
+    if (request == "pause") {
+      begin_pause();
+    } else if (request == "resume") {
+      pause_end_unix_s_ = 0;
+    } else {
+      return "unknown request: expected pause or resume";
+    }
+    save_state();
+    return describe_state();
+  }
+
+  void start_child(Mode mode) {
+    mode_ = mode;
+    may_be_member_ = true;
+    save_state();
+    const pid_t parent_pid = ::getpid();
+    child_pid_ = ::fork();
+    if (child_pid_ < 0) {
+      throw fmt::system_error(errno, "cannot start the site process");
+    }
+    if (child_pid_ == 0) {
+      // The child dies with the supervisor, and gets a terminal's SIGINT only through it.
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      ::setpgid(0, 0);
+      ::close_range(STDERR_FILENO + 1, ~0U, 0);
+      std::_Exit(::getppid() == parent_pid ? run_site_process() : EXIT_FAILURE);
+    }
+  }
+
+  int run_site_process() try {
+    DaemonOptions options = site_;
+    if (mode_ == Mode::kStandby) {
+      logger_.info("staying up with no workers, because the cluster may need this site's replicas or vote");
+      options.worker_count = 0;
+      options.is_always_on = false;
+      options.is_standby = true;
+    }
+    return run_child_(options) == SiteExit::kLeft ? EXIT_SUCCESS : kStillMemberExitCode;
+  } catch (const std::exception& error) {
+    logger_.error(error.what());
+    return EXIT_FAILURE;
+  }
+
+  void handle_signals() {
+    for (signalfd_siginfo signal{}; ::read(signals_.get_number(), &signal, sizeof signal) > 0;) {
+      if (signal.ssi_signo != SIGCHLD) {
+        is_stopping_ = true;
+        if (is_child_leaving_) {
+          ::kill(child_pid_, static_cast<int>(signal.ssi_signo));
+        }
+      }
+    }
+    if (int status = 0; mode_ != Mode::kAway && ::waitpid(child_pid_, &status, WNOHANG) == child_pid_) {
+      handle_child_exit(status);
+    }
+  }
+
+  void handle_child_exit(int status) {
+    if (WIFSIGNALED(status)) {
+      throw std::runtime_error(fmt::format("the site process was ended by signal {}", WTERMSIG(status)));
+    }
+    if (WEXITSTATUS(status) != EXIT_SUCCESS && WEXITSTATUS(status) != kStillMemberExitCode) {
+      throw std::runtime_error(fmt::format("the site process failed with exit code {}", WEXITSTATUS(status)));
+    }
+    if (!std::exchange(is_child_leaving_, false) && mode_ == Mode::kWorking) {
+      begin_pause();  // A client asked the site to leave.
+      logger_.info(describe_state());
+    }
+    mode_ = Mode::kAway;
+    may_be_member_ = WEXITSTATUS(status) == kStillMemberExitCode;
+    save_state();
+  }
+
+  const DaemonOptions& site_;
+  const SiteFunction& run_child_;
+  Schedule schedule_;
+  spdlog::logger logger_;
+  FileDescriptor signals_;
+  std::optional<ControlSocket> control_socket_;
+  std::filesystem::path state_path_;  ///< Keeps the next two fields across restarts.
+  bool may_be_member_;
+  int64_t pause_end_unix_s_ = 0;
+  Mode mode_ = Mode::kAway;
+  pid_t child_pid_ = 0;
+  bool is_child_leaving_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+void supervise_site(const SupervisorOptions& options, const DaemonOptions& site, const SiteFunction& run_child) {
+  Supervisor(options, site, run_child).run_loop();
+}
+
+}  // namespace neap

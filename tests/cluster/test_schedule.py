@@ -1,0 +1,171 @@
+"""Sites that join and leave by a schedule, under a wall clock that the test sets."""
+
+import json
+import signal
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from commands import NEAP, get_module_path, run_command, start_command, wait_until
+from continuous_load import ContinuousLoad
+from ports import reserve_address
+
+
+class Desktop:
+    def __init__(self, directory, index):
+        self.address = reserve_address()
+        self.data_directory = directory / f"data-{index}"
+        self.control_socket = directory / f"control-{index}"
+        self.log_path = directory / f"log-{index}"
+        self._directory = directory
+        self.process = None
+
+    def start_site(self):
+        environment = {
+            "LD_PRELOAD": "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
+            "FAKETIME_TIMESTAMP_FILE": str(self._directory / "clock"),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "TZ": "Europe/Berlin",
+        }
+        options = ["--listen", self.address, "--data-dir", self.data_directory, "--control-socket", self.control_socket]
+        with self.log_path.open("a") as log:
+            command = [NEAP, "site", "--config", self._directory / "site.toml", *options]
+            self.process = start_command(*command, environment=environment, stderr=log)
+
+    def stop_site(self):
+        self.process.terminate()
+        assert self.process.wait(120) == 0
+
+    def send_request(self, command):
+        return run_command(NEAP, command, "--control-socket", self.control_socket).stdout.decode()
+
+    def list_messages(self):
+        return [json.loads(line)["message"] for line in self.log_path.read_text().splitlines()]
+
+    def list_child_pids(self):
+        pids = run_command("ps", "-o", "pid=", "--ppid", self.process.pid, expected_exit_code=None).stdout
+        return [int(pid) for pid in pids.split()]
+
+
+class Office:
+    """Three desktops that share one configuration file and one clock."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.desktops = [Desktop(directory, index) for index in range(3)]
+        self._environment = None
+
+    def write_config(self, join_addresses, key_file):
+        self._environment = {"NEAP_CONNECT": ",".join(join_addresses), "NEAP_KEY_FILE": str(key_file)}
+        (self.directory / "site.toml").write_text(
+            f"join = {join_addresses}\nkey_file = '{key_file}'\nworkers = 1\nlog_format = 'json'\n"
+            "schedule = ['18:00-07:00', 'Sat-Sun']\n"
+        )
+
+    def set_clock(self, local_time):
+        (self.directory / "new-clock").write_text(f"{local_time}:00")
+        (self.directory / "new-clock").replace(self.directory / "clock")
+
+    def run_neap(self, *arguments, **options):
+        return run_command(NEAP, *arguments, environment=self._environment, **options).stdout
+
+    def wait_for_workers(self, expected_counts):
+        """Waits until the cluster is replicated, and the desktops in it are active with these worker counts."""
+        addresses = {desktop.address for desktop in self.desktops}
+
+        def has_expected_workers():
+            status = json.loads(self.run_neap("status", "--json"))
+            sites = [(site["state"], site["worker_count"]) for site in status["sites"] if site["address"] in addresses]
+            is_replicated = status["under_replicated_shard_count"] == 0
+            return is_replicated and sites == [("active", count) for count in expected_counts]
+
+        wait_until(has_expected_workers, f"the desktops have {expected_counts} workers")
+
+
+@pytest.fixture
+def office():
+    # The path of a Unix socket is limited to 107 bytes, which tmp_path may exceed.
+    with tempfile.TemporaryDirectory() as directory:
+        office = Office(Path(directory))
+        yield office
+        for desktop in office.desktops:
+            if desktop.process:
+                desktop.process.kill()
+                desktop.process.communicate(timeout=120)
+                print(f"--- {desktop.address}", desktop.log_path.read_text(), sep="\n")
+
+
+def test_desktop_follows_its_schedule_and_pauses_under_load(start_cluster, office):
+    cluster = start_cluster(3)
+    office.write_config(cluster.addresses, cluster.key_file)
+    load = ContinuousLoad(cluster)
+    desktop = office.desktops[0]
+    office.set_clock("2027-01-05 17:59")
+    desktop.start_site()
+    assert wait_until(desktop.list_messages, "the site logs") == ["the site runs no frames until Tue 2027-01-05 18:00"]
+    for local_time, worker_counts in [("2027-01-05 18:00", [1]), ("2027-01-06 07:00", []), ("2027-01-09 12:00", [1])]:
+        office.set_clock(local_time)
+        office.wait_for_workers(worker_counts)
+    wait_until(lambda: cluster.get_counters("committed_frame_count")[desktop.address], "the desktop commits a frame")
+
+    assert desktop.send_request("pause") == "the site runs no frames until Sat 2027-01-09 18:00\n"
+    office.wait_for_workers([])
+    wait_until(lambda: not desktop.list_child_pids(), "the site process exits")
+    desktop.stop_site()
+    desktop.log_path.unlink()
+    desktop.start_site()
+    assert wait_until(desktop.list_messages, "the site logs") == ["the site runs no frames until Sat 2027-01-09 18:00"]
+    assert desktop.send_request("resume") == "the site runs frames now\n"
+    office.wait_for_workers([1])
+
+    cluster.run_neap("leave", desktop.address)
+    wait_until(lambda: "runs no frames" in desktop.list_messages()[-1], "the leave counts as a pause")
+    office.set_clock("2027-01-09 18:00")
+    office.wait_for_workers([1])
+    desktop.stop_site()
+    office.wait_for_workers([])
+    load.finish_and_verify()
+
+
+def test_desktops_without_successors_stay_up_with_no_workers(start_cluster, office):
+    key_file = office.directory / "key"
+    addresses = [desktop.address for desktop in office.desktops]
+    run_command(NEAP, "init", "--data-dir", office.desktops[0].data_directory, "--key-file", key_file)
+    office.write_config(addresses, key_file)
+    office.set_clock("2027-01-05 06:59")
+    for desktop in office.desktops:
+        desktop.start_site()
+    office.wait_for_workers([1, 1, 1])
+    program_id = office.run_neap("submit", get_module_path("scripted_actions"), "--", "await", "gauge").strip()
+
+    office.set_clock("2027-01-05 07:00")
+    office.wait_for_workers([0, 0, 0])
+    office.desktops[0].process.send_signal(signal.SIGKILL)
+    office.desktops[0].process.communicate(timeout=120)
+    office.desktops[0].start_site()
+    office.wait_for_workers([0, 0, 0])
+    office.run_neap("put", "gauge", "-", stdin=b"3.2 m")
+
+    office.set_clock("2027-01-05 18:00")
+    office.wait_for_workers([1, 1, 1])
+    assert office.run_neap("result", program_id).strip() == b"3.2 m"
+
+    office.set_clock("2027-01-06 07:00")
+    office.wait_for_workers([0, 0, 0])
+    servers = start_cluster(3, "--join", ",".join(addresses), "--key-file", key_file)
+    wait_until(lambda: not any(desktop.list_child_pids() for desktop in office.desktops), "the desktops leave")
+    assert servers.get_item("gauge") == b"3.2 m"
+
+
+def test_invalid_options_are_refused_at_once(tmp_path):
+    paths = ["--data-dir", "data", "--key-file", "key"]
+    run_command(NEAP, "init", *paths, cwd=tmp_path)
+    command = [NEAP, "site", "--listen", reserve_address(), *paths]
+    assert (
+        "'6pm' is malformed" in run_command(*command, "--schedule=Sat,6pm", cwd=tmp_path, expected_exit_code=2).stderr
+    )
+    assert "socket key" in run_command(*command, "--control-socket=key", cwd=tmp_path, expected_exit_code=1).stderr
+    assert (tmp_path / "key").is_file()
+    assert "no site" in run_command(NEAP, "pause", "--control-socket=absent", cwd=tmp_path, expected_exit_code=1).stderr

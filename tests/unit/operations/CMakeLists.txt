@@ -1,0 +1,1 @@
+neap_add_test(operations_test USES neap_cli neap_memory neap_supervisor)
