@@ -1,8 +1,10 @@
 """Sites that join and leave by a schedule, under a wall clock that the test sets."""
 
 import json
+import os
 import signal
 import tempfile
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,23 @@ import pytest
 from commands import NEAP, get_module_path, run_command, start_command, wait_until
 from continuous_load import ContinuousLoad
 from ports import reserve_address
+
+# Makes the wall clock the modification time of a file. libfaketime would also shift monotonic timers.
+CLOCK_SOURCE = b"""
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  struct stat file;
+  if (clock != CLOCK_REALTIME) return syscall(SYS_clock_gettime, clock, time);
+  if (stat(getenv("CLOCK_FILE"), &file) != 0) abort();
+  *time = file.st_mtim;
+  return 0;
+}
+"""
 
 
 class Desktop:
@@ -23,10 +42,8 @@ class Desktop:
 
     def start_site(self):
         environment = {
-            "LD_PRELOAD": "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
-            "FAKETIME_TIMESTAMP_FILE": str(self._directory / "clock"),
-            "FAKETIME_NO_CACHE": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "LD_PRELOAD": str(self._directory / "clock.so"),
+            "CLOCK_FILE": str(self._directory / "clock"),
             "TZ": "Europe/Berlin",
         }
         options = ["--listen", self.address, "--data-dir", self.data_directory, "--control-socket", self.control_socket]
@@ -56,6 +73,8 @@ class Office:
         self.directory = directory
         self.desktops = [Desktop(directory, index) for index in range(3)]
         self._environment = None
+        (directory / "clock").touch()
+        run_command("cc", "-shared", "-fPIC", "-x", "c", "-", "-o", directory / "clock.so", stdin=CLOCK_SOURCE)
 
     def write_config(self, join_addresses, key_file):
         self._environment = {"NEAP_CONNECT": ",".join(join_addresses), "NEAP_KEY_FILE": str(key_file)}
@@ -65,8 +84,8 @@ class Office:
         )
 
     def set_clock(self, local_time):
-        (self.directory / "new-clock").write_text(f"{local_time}:00")
-        (self.directory / "new-clock").replace(self.directory / "clock")
+        unix_s = datetime.fromisoformat(f"{local_time}+01:00").timestamp()
+        os.utime(self.directory / "clock", (unix_s, unix_s))
 
     def run_neap(self, *arguments, **options):
         return run_command(NEAP, *arguments, environment=self._environment, **options).stdout
