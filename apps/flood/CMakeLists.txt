@@ -26,8 +26,8 @@ target_compile_options(flood_options INTERFACE -ffp-contract=off -fno-math-errno
 target_link_libraries(flood_options INTERFACE neap_warnings)
 
 add_library(flood_tool STATIC ${model_sources} ${tool_sources})
-target_link_libraries(flood_tool PUBLIC flood_options Neap::client fmt::fmt
-                      PRIVATE Neap::sdk GDAL::GDAL absl::strings absl::time nlohmann_json::nlohmann_json
+target_link_libraries(flood_tool PUBLIC flood_options Neap::client fmt::fmt absl::time
+                      PRIVATE Neap::sdk GDAL::GDAL absl::strings nlohmann_json::nlohmann_json
                               tomlplusplus::tomlplusplus Threads::Threads)
 
 function(flood_add_kernel_variant level table_name)

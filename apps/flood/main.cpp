@@ -5,16 +5,16 @@
 #include <csignal>
 #include <map>
 
-#include "tool/batch.h"
+#include "tool/commands.h"
 
 namespace {
 
-std::atomic<bool> is_interrupted = false;
+flood::CommandOptions command_options;
 
-/// The first signal cancels the forecasts, and a second ends the process at once.
+/// The first signal interrupts the command, and a second ends the process at once.
 void install_signal_handlers() {
   struct sigaction action {};
-  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_handler = [](int) { command_options.is_interrupted = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
@@ -30,17 +30,21 @@ struct BackendOptions {
   std::string instruction_set;
 };
 
-void add_backend_options(CLI::App& command, BackendOptions& options) {
-  CLI::Option* local = command.add_flag("--local", options.is_local, "Run on this machine's cores, with no cluster");
-  CLI::Option* sequential =
-      command.add_flag("--sequential", options.is_sequential, "Run the reference driver, with no runtime")
-          ->excludes(local);
+void add_common_options(CLI::App& command, BackendOptions& options) {
+  command.add_flag("--json", command_options.prints_json, "Print one JSON object");
   command.add_option("--connect", options.connection.addresses, "HOST:PORT[,...] of any sites (or NEAP_CONNECT)")
       ->allow_extra_args(false);
   command.add_option("--key-file", options.connection.key_file, "The cluster key (or NEAP_KEY_FILE)");
   command.add_option("--timeout", options.timeout_s, "Seconds to retry each request; it does not limit the forecast")
       ->check(CLI::Range(0.001, 1e9))
       ->capture_default_str();
+}
+
+void add_backend_options(CLI::App& command, BackendOptions& options) {
+  CLI::Option* local = command.add_flag("--local", options.is_local, "Run on this machine's cores, with no cluster");
+  CLI::Option* sequential =
+      command.add_flag("--sequential", options.is_sequential, "Run the reference driver, with no runtime")
+          ->excludes(local);
   command.add_option("--workers", options.local.worker_count, "Worker processes (default: one for each core)")
       ->check(CLI::Range(1, 1024))
       ->needs(local);
@@ -55,16 +59,29 @@ void add_backend_options(CLI::App& command, BackendOptions& options) {
       ->needs(sequential);
 }
 
-std::unique_ptr<flood::Backend> make_backend(BackendOptions options) {
+neap::Client connect_client(BackendOptions options) {
+  options.connection.timeout = std::chrono::milliseconds(static_cast<int64_t>(options.timeout_s * 1000));
+  return neap::Client::connect(options.connection);
+}
+
+std::filesystem::path get_module_path() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() / FLOOD_MODULE_PATH;
+}
+
+void set_deadline(const std::string& text) {
+  command_options.deadline = flood::parse_deadline(text);
+  if (!command_options.deadline) {
+    throw CLI::ValidationError("--deadline", fmt::format("\"{}\" is not {}", text, flood::kDeadlineSyntax));
+  }
+}
+
+std::unique_ptr<flood::Backend> make_backend(const BackendOptions& options) {
   if (options.is_sequential) {
     return flood::make_sequential_backend(*flood::list_kernel_variants().at(options.instruction_set),
                                           options.job_count);
   }
-  options.connection.timeout = std::chrono::milliseconds(static_cast<int64_t>(options.timeout_s * 1000));
-  const std::filesystem::path prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
   return flood::make_runtime_backend(
-      options.is_local ? neap::Client::start_local(options.local) : neap::Client::connect(options.connection),
-      prefix / FLOOD_MODULE_PATH);
+      options.is_local ? neap::Client::start_local(options.local) : connect_client(options), get_module_path());
 }
 
 }  // namespace
@@ -74,18 +91,44 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", FLOOD_VERSION);
   app.require_subcommand(1);
   CLI::App& run = *app.add_subcommand("run", "Run forecasts and write their results");
-  flood::BatchOptions batch;
-  run.add_option("scenarios", batch.scenario_paths, "TOML scenario files, which are submitted together")->required();
-  run.add_option("--output-dir", batch.output_directory, "The results; with several scenarios, DIR/<scenario name>")
-      ->required();
-  run.add_flag("--json", batch.prints_json, "Print one JSON object");
   BackendOptions backend;
+  run.add_option("scenarios", command_options.arguments, "TOML scenario files, which are submitted together")
+      ->required();
+  CLI::Option* output = run.add_option("--output-dir", command_options.output_directory,
+                                       "The results; with several scenarios, DIR/<scenario name>");
+  run.add_option_function<std::string>("--deadline", set_deadline,
+                                       "HH:MM or a timestamp, for scenarios that have no deadline");
+  add_common_options(run, backend);
   add_backend_options(run, backend);
+  const CLI::Option* detach = run.add_flag("--detach")
+                                  ->description("Submit and exit; `collect` writes the results later")
+                                  ->excludes(output)
+                                  ->excludes("--local", "--sequential");
+
+  CLI::App& collect = *app.add_subcommand("collect", "Wait for detached forecasts and write their results");
+  collect.add_option("forecasts", command_options.arguments,
+                     "Scenario names or program ids (default: the latest of each name)");
+  collect
+      .add_option("--output-dir", command_options.output_directory,
+                  "The results; unless one forecast is named, DIR/<scenario name>")
+      ->required();
+  collect.add_flag("--remove", command_options.removes_programs,
+                   "Delete each forecast from the cluster once its files are written");
+  add_common_options(collect, backend);
+  run.callback([&] {
+    if (output->empty() && detach->empty()) {
+      throw CLI::RequiredError("--output-dir or --detach");
+    }
+  });
   CLI11_PARSE(app, argc, argv);
 
   install_signal_handlers();
   try {
-    return flood::run_batch(batch, *make_backend(backend), is_interrupted);
+    if (collect) {
+      return flood::collect_forecasts(command_options, connect_client(backend));
+    }
+    return detach->empty() ? flood::run_forecasts(command_options, *make_backend(backend))
+                           : flood::detach_forecasts(command_options, connect_client(backend), get_module_path());
   } catch (const std::exception& error) {
     fmt::print(stderr, "neap-flood: {}\n", error.what());
     return EXIT_FAILURE;

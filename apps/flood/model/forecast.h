@@ -28,6 +28,21 @@ struct StormSettings {
   double position_spread = 0.5;  ///< A member displaces each track by up to this many radii along each axis.
 };
 
+/// A series of these has increasing times that cover the forecast, and is linear between them.
+struct BoundarySample {
+  double time_s = 0;
+  double value = 0;  ///< A discharge in m^3/s, or a water level in metres above the terrain's lowest cell.
+};
+
+/// Cells that share a river's inflow equally, or whose water level is prescribed.
+struct Boundary {
+  bool is_stage = false;
+  Box box;  ///< Contains the cells.
+  int cell_count = 0;
+  double min_bed_m = 0;
+  std::vector<BoundarySample> samples;
+};
+
 struct Forecast {
   Grid grid;
   double duration_s = 0;
@@ -41,6 +56,12 @@ struct Forecast {
   double outflow_interval_s = 60;
   std::vector<double> percentiles = {10, 50, 90};
   std::vector<double> warning_depths_m = {0.1, 0.5};
+  double arrival_depth_m = 0.1;
+  double inflow_spread = 0;
+  std::vector<Boundary> boundaries;
+  int gauge_count = 0;
+  int rain_cell_count = 0;    ///< Of a rainfall grid, or 0.
+  int rain_member_count = 1;  ///< Member i gets rainfall i modulo this.
 
   [[nodiscard]] size_t get_outflow_interval_count() const {
     return static_cast<size_t>(std::ceil(duration_s / outflow_interval_s));
@@ -53,6 +74,7 @@ struct RainSample {
   double cumulative_m = 0;
 };
 
+/// One series, or for a rainfall grid, one of equal length for each of its cells in turn.
 using RainSeries = std::span<const RainSample>;
 
 }  // namespace flood

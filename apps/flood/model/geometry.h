@@ -44,6 +44,14 @@ struct Box {
   }
 };
 
+struct Cell {
+  int column = 0;
+  int row = 0;
+
+  [[nodiscard]] Box get_box() const { return {{column, column + 1}, {row, row + 1}}; }
+  bool operator==(const Cell&) const = default;
+};
+
 inline Box intersect(const Box& first, const Box& second) {
   return {intersect(first.columns, second.columns), intersect(first.rows, second.rows)};
 }

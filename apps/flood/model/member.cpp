@@ -46,6 +46,7 @@ Member draw_member(const Forecast& forecast, int member_index) {
     storm.start.x_m += max_displacement_m * random.draw_triangular();
     storm.start.y_m += max_displacement_m * random.draw_triangular();
   }
+  member.inflow_factor *= 1 + forecast.inflow_spread * random.draw_triangular();
   return member;
 }
 

@@ -25,6 +25,7 @@ struct StormTrack {
 
 struct Member {
   double rain_factor = 1;
+  double inflow_factor = 1;
   double manning_n = 0;
   std::vector<StormTrack> storms;
 };

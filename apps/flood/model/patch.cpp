@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <string_view>
+#include <utility>
 
 namespace flood {
 
-void Patch::reset(const Grid& grid, const Box& owned, int halo_width, std::span<const float> bed_m) {
+void Patch::reset(const Grid& grid, const Box& owned, int halo_width, std::span<const float> bed_m,
+                  PatchFeatures features) {
   owned_ = owned;
   window_ = intersect(dilate(owned, halo_width), grid.get_model_box());
   for (Field<float>* field : {&discharge_x_, &discharge_y_, &bed_rise_x_, &bed_rise_y_}) {
@@ -14,17 +17,19 @@ void Patch::reset(const Grid& grid, const Box& owned, int halo_width, std::span<
   }
   depth_.reset(window_);
   peak_depth_.reset(window_);
+  arrival_s_.reset(window_);
   rain_.reset(window_);
   rows_.assign(window_.rows.get_length(), Row{});
 
-  const Box bed_box = get_bed_box(owned, halo_width);
+  bed_box_ = get_bed_box(owned, halo_width);
   const int first_column = window_.columns.begin;
   for (int row = window_.rows.begin; row < window_.rows.end; ++row) {
-    const float* bed_row_m = &bed_m[bed_box.get_offset(first_column, row)];
+    const float* bed_row_m = &bed_m[bed_box_.get_offset(first_column, row)];
     kernels_.mark_cells(bed_row_m, rain_.get_pointer(first_column, row), window_.columns.get_length());
     derive_faces(row, bed_row_m, 1, true);
-    derive_faces(row, bed_row_m, bed_box.columns.get_length(), false);
+    derive_faces(row, bed_row_m, bed_box_.columns.get_length(), false);
   }
+  set_features(std::move(features));
 }
 
 void Patch::derive_faces(int row, const float* bed_m, ptrdiff_t bed_stride, bool is_x_face) {
@@ -48,6 +53,9 @@ void* Patch::get_plane_pointer(Plane plane, int column, int row) {
   if (plane == Plane::kPeakDepth || plane == Plane::kDepth) {
     return (plane == Plane::kDepth ? depth_ : peak_depth_).get_pointer(column, row);
   }
+  if (plane == Plane::kArrivalTime) {
+    return arrival_s_.get_pointer(column, row);
+  }
   return (plane == Plane::kDischargeX ? discharge_x_ : discharge_y_).get_pointer(column, row);
 }
 
@@ -59,12 +67,25 @@ void* Patch::prepare_row_load(Plane plane, Interval columns, int row) {
 void Patch::unpack_plane(Plane plane, const Box& box, WordUnpacker& unpacker) {
   for (int row = box.rows.begin; row < box.rows.end; ++row) {
     unpacker.unpack_words(prepare_row_load(plane, box.columns, row), box.columns.get_length());
+    if (plane == Plane::kPeakDepth) {
+      const CellRow cells = get_cells(box.columns.begin, row);
+      std::transform(cells.depth, cells.depth + box.columns.get_length(), cells.peak_depth, cells.peak_depth,
+                     std::plus());
+    }
   }
 }
 
 void Patch::pack_plane(Plane plane, const Box& box, WordPacker& packer) {
   for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    packer.pack_words(get_plane_pointer(plane, box.columns.begin, row), box.columns.get_length());
+    const void* words = get_plane_pointer(plane, box.columns.begin, row);
+    if (plane == Plane::kPeakDepth) {
+      const CellRow cells = get_cells(box.columns.begin, row);
+      row_depths_.resize(box.columns.get_length());
+      std::transform(cells.peak_depth, cells.peak_depth + row_depths_.size(), cells.depth, row_depths_.begin(),
+                     std::minus());
+      words = row_depths_.data();
+    }
+    packer.pack_words(words, box.columns.get_length());
   }
 }
 
@@ -127,8 +148,11 @@ uint64_t Patch::apply_rain(const RoundPlan& plan) {
                            &rain_weights_[box.columns.begin - columns.begin], box.columns.get_length());
       }
     }
-    kernels_.set_rain(rain_weights_.data(), static_cast<float>(plan.peak_rain), rain_.get_pointer(columns.begin, row),
-                      columns.get_length());
+    if (!plan.grid_rain.empty()) {
+      gather_grid_rain(plan, row, columns);
+    }
+    kernels_.set_rain(rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1,
+                      rain_.get_pointer(columns.begin, row), columns.get_length());
     const Interval owned_columns = intersect(columns, owned_.columns);
     if (owned_.rows.contains(row) && !owned_columns.is_empty()) {
       volume += kernels_.sum_rain(rain_.get_pointer(owned_columns.begin, row), owned_columns.get_length());
@@ -145,7 +169,8 @@ uint64_t Patch::find_active_columns(int step_count) {
   const int margin = step_count + 1;
   uint64_t cell_count = 0;
   for (int row = window_.rows.begin; row < window_.rows.end; ++row) {
-    const Interval sources = enclose(trim_to_wet_blocks(row, get_row(row).wet_columns), get_row(row).rain_columns);
+    const Interval sources = enclose(trim_to_wet_blocks(row, get_row(row).wet_columns),
+                                     enclose(get_row(row).rain_columns, get_row(row).boundary_columns));
     if (sources.is_empty()) {
       continue;
     }
@@ -157,6 +182,7 @@ uint64_t Patch::find_active_columns(int step_count) {
   }
   for (Row& row : rows_) {
     row.wet_columns = align_to_blocks(row.active_columns);
+    row.changed_columns = enclose(row.changed_columns, row.wet_columns);
   }
   return cell_count;
 }
@@ -164,9 +190,17 @@ uint64_t Patch::find_active_columns(int step_count) {
 RoundResult Patch::advance_round(const RoundPlan& plan) {
   RoundResult result;
   result.report.rain_volume = apply_rain(plan);
+  for (int row = owned_.rows.begin; row < owned_.rows.end; ++row) {
+    sample_probes(plan, 0, row, result);
+  }
   run_steps(plan, result);
+  const auto end_s = static_cast<uint32_t>(std::ceil(plan.window.end_s));
   for (int row = owned_.rows.begin; row < owned_.rows.end; ++row) {
     Row& state = get_row(row);
+    if (const Interval columns = std::exchange(state.changed_columns, {}); !columns.is_empty()) {
+      kernels_.mark_arrivals(peak_depth_.get_pointer(columns.begin, row), plan.arrival_depth, end_s,
+                             arrival_s_.get_pointer(columns.begin, row), columns.get_length());
+    }
     state.wet_columns = trim_to_wet_blocks(row, align_to_blocks(intersect(state.wet_columns, owned_.columns)));
     result.report.wet_box = enclose(result.report.wet_box, Box{state.wet_columns, {row, row + 1}});
   }

@@ -50,28 +50,35 @@ inline PredictedRow Patch::get_predicted(const Sweep& sweep, int column, int row
   return {first, first + stride, first + 2 * stride, first + 3 * stride, first + 4 * stride};
 }
 
-inline int64_t Patch::advance_sweep(const StepCoefficients& coefficients, const Sweep& sweep, int row) {
+inline void Patch::advance_sweep(const RoundPlan& plan, const StepCoefficients& coefficients, const Sweep& sweep,
+                                 int row, RoundResult& result) {
   if (const Interval columns = get_sweep_columns(sweep, row); !columns.is_empty()) {
     kernels_.predict(coefficients, get_cells(columns.begin, row), get_predicted(sweep, columns.begin, row),
                      columns.get_length());
   }
   --row;
-  int64_t outflow = 0;
   if (const Interval columns = get_sweep_columns(sweep, row); !columns.is_empty()) {
-    kernels_.correct(coefficients, get_cells(columns.begin, row), get_predicted(sweep, columns.begin, row - 1),
-                     get_predicted(sweep, columns.begin, row), get_predicted(sweep, columns.begin, row + 1),
-                     columns.get_length());
+    const float* roughness = has_roughness_ ? squared_roughness_.get_pointer(columns.begin, row) : nullptr;
+    kernels_.correct(coefficients, get_cells(columns.begin, row), roughness,
+                     get_predicted(sweep, columns.begin, row - 1), get_predicted(sweep, columns.begin, row),
+                     get_predicted(sweep, columns.begin, row + 1), columns.get_length());
     for (const Outlet& outlet : get_row(row).outlets) {
       const float transfer = (outlet.is_x_face ? coefficients.x : coefficients.y).transfer;
-      outflow += std::abs(static_cast<int64_t>(*outlet.discharge * transfer));
+      result.step_outflows[sweep.step] += std::abs(static_cast<int64_t>(*outlet.discharge * transfer));
     }
   }
   --row;
   if (const Interval columns = get_sweep_columns(sweep, row); !columns.is_empty()) {
-    Depth* column_peaks = column_peaks_.get_pointer(columns.begin, owned_.rows.contains(row) ? 0 : 1);
-    kernels_.update_depths(coefficients, get_cells(columns.begin, row), sweep.step, column_peaks, columns.get_length());
+    if (get_row(row).boundary_cells.empty()) {
+      kernels_.update_depths(coefficients, get_cells(columns.begin, row), sweep.step,
+                             get_column_peaks(columns.begin, row), columns.get_length());
+    } else {
+      update_boundary_row(plan, coefficients, sweep.step, row, columns, result);
+    }
   }
-  return outflow;
+  if (!result.probe_sums.empty() && owned_.rows.contains(row)) {
+    sample_probes(plan, sweep.step + 1, row, result);
+  }
 }
 
 void Patch::run_steps(const RoundPlan& plan, RoundResult& result) {
@@ -99,8 +106,7 @@ void Patch::run_steps(const RoundPlan& plan, RoundResult& result) {
     }
     for (int row = window_.rows.begin; row < window_.rows.end + sweep_count * kSweepLagRows; ++row) {
       for (int index = 0; index < sweep_count; ++index) {
-        result.step_outflows[first_step + index] +=
-            advance_sweep(coefficients, sweeps[index], row - index * kSweepLagRows);
+        advance_sweep(plan, coefficients, sweeps[index], row - index * kSweepLagRows, result);
       }
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace flood {
 namespace {
@@ -14,7 +15,7 @@ float round_to_layer_resolution(double depth_m) {
 }  // namespace
 
 size_t get_layer_count(const Forecast& forecast) {
-  return 1 + forecast.percentiles.size() + forecast.warning_depths_m.size();
+  return 2 + forecast.percentiles.size() + forecast.warning_depths_m.size();
 }
 
 std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
@@ -40,6 +41,14 @@ std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std:
     }
   }
   return layers;
+}
+
+void merge_arrival_times(std::span<const uint32_t> arrival_s, Layer& earliest_s) {
+  std::ranges::transform(arrival_s, earliest_s, earliest_s.begin(), [](uint32_t time_s, float other_s) {
+    // Subtracting 1 wraps "none" to the largest value.
+    return static_cast<float>(
+        static_cast<int32_t>(std::min<uint32_t>(time_s - 1, static_cast<int32_t>(other_s) - 1) + 1));
+  });
 }
 
 OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> step_outflows) {
@@ -68,6 +77,39 @@ OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> 
     slice.volumes[index] += (kOutflowShareCount - used_shares) * step_outflows[step];
   }
   return slice;
+}
+
+size_t get_series_size(const Forecast& forecast) {
+  return (1 + forecast.gauge_count * kGaugeQuantityCount) * forecast.get_outflow_interval_count();
+}
+
+void accumulate_series(const RoundPlan& plan, size_t interval_count, const RoundResult& result,
+                       const SeriesAccumulator& accumulate) {
+  const OutflowSlice outflow = distribute_outflow(plan, result.step_outflows);
+  accumulate(outflow.first_interval, outflow.volumes);
+
+  // Times are in intervals here.
+  const double start = plan.window.start_s / plan.outflow_interval_s;
+  const double end = plan.window.end_s / plan.outflow_interval_s;
+  const auto first_interval = static_cast<size_t>(start);
+  std::vector<int64_t> terms(static_cast<size_t>(std::ceil(end)) - first_interval);
+  for (const auto& [series_index, sums] : result.probe_sums) {
+    const bool is_rise = static_cast<GaugeQuantity>(series_index % kGaugeQuantityCount) == GaugeQuantity::kPeakRise;
+    int64_t previous_sum = sums.front();
+    for (size_t index = 0; index < terms.size(); ++index) {
+      const auto interval_end = static_cast<double>(first_interval + index + 1);
+      const double fraction = std::min((interval_end - start) / (end - start), 1.0);
+      const int64_t sum = sums[static_cast<size_t>(std::round(fraction * plan.window.step_count))];
+      const bool has_sample = interval_end <= end || plan.is_last;
+      terms[index] = is_rise ? sum - std::exchange(previous_sum, sum) : has_sample ? sum : 0;
+    }
+    accumulate((1 + series_index) * interval_count + first_interval, terms);
+  }
+}
+
+void assign_series(std::span<const int64_t> series, size_t interval_count, MemberTotals& totals) {
+  totals.outflow_volumes.assign(series.begin(), series.begin() + interval_count);
+  totals.gauge_samples.assign(series.begin() + interval_count, series.end());
 }
 
 }  // namespace flood

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
 #include "model/forecast.h"
+#include "model/patch.h"
 #include "model/round_plan.h"
 #include "model/units.h"
 
@@ -19,23 +21,33 @@ inline constexpr int64_t kOutflowShareCount = 256;
 struct MemberTotals {
   Depth max_depth = 0;
   uint64_t rain_volume = 0;
+  uint64_t inflow_volume = 0;
   uint64_t stored_volume = 0;  ///< At the end.
   uint64_t step_count = 0;
   uint64_t restart_count = 0;
   std::vector<int64_t> outflow_volumes;  ///< For each interval of `outflow_interval_s`, times kOutflowShareCount.
+  std::vector<int64_t> gauge_samples;    ///< For each get_series_index in turn, a sample for each interval.
 
   bool operator==(const MemberTotals&) const = default;
 };
 
 /// One value for each cell. A forecast has these layers: the maximum of peak depth over the members, each of its
-/// `percentiles`, and the fraction of members that exceed each of its `warning_depths_m`.
+/// `percentiles`, the fraction of members that exceed each of its `warning_depths_m`, and the earliest arrival time in
+/// seconds, which is 0 where there is none.
 using Layer = std::vector<float>;
 
 size_t get_layer_count(const Forecast& forecast);
+inline size_t get_exceedance_layer_index(const Forecast& forecast, size_t warning_index) {
+  return 1 + forecast.percentiles.size() + warning_index;
+}
 
-/// `member_peaks` has, for each member, `cell_count` peak depths, or none if they are all 0.
+/// `member_peaks` has, for each member, `cell_count` peak depths, or none if they are all 0. The arrival times are left
+/// at 0.
 std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
                                   size_t cell_count);
+
+/// Lowers `earliest_s` to one member's arrival times.
+void merge_arrival_times(std::span<const uint32_t> arrival_s, Layer& earliest_s);
 
 struct OutflowSlice {
   size_t first_interval = 0;
@@ -44,5 +56,17 @@ struct OutflowSlice {
 
 /// Distributes the outflow of a round's steps over intervals of `plan.outflow_interval_s`, keeping its sum.
 OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> step_outflows);
+
+/// While a member runs, its `outflow_volumes` and `gauge_samples` are one array of this size, to which each patch adds.
+size_t get_series_size(const Forecast& forecast);
+
+using SeriesAccumulator = std::function<void(size_t offset, std::span<const int64_t> terms)>;
+
+/// Passes a round's terms of that array to `accumulate`.
+void accumulate_series(const RoundPlan& plan, size_t interval_count, const RoundResult& result,
+                       const SeriesAccumulator& accumulate);
+
+/// Splits the finished array into `totals`.
+void assign_series(std::span<const int64_t> series, size_t interval_count, MemberTotals& totals);
 
 }  // namespace flood

@@ -50,6 +50,17 @@ double compute_rain_quanta(RainSeries rain, const Member& member, TimeWindow win
          std::floor(get_cumulative_rain_m(rain, window.start_s) * scale);
 }
 
+/// Returns the rain of each of the series in `rain`.
+std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, const Member& member,
+                                    TimeWindow window) {
+  std::vector<float> quanta(std::max(forecast.rain_cell_count, 1));
+  const size_t length = rain.size() / quanta.size();
+  for (size_t index = 0; index < quanta.size(); ++index) {
+    quanta[index] = static_cast<float>(compute_rain_quanta(rain.subspan(index * length, length), member, window));
+  }
+  return quanta;
+}
+
 TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double depth_m) {
   double step_s = std::min(compute_stable_step_s(forecast, kDepthFactor * depth_m + kDepthMarginM), kMaxStepS);
   if (previous.step_count > 0) {
@@ -98,13 +109,26 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
       depth_m = std::max(depth_m, floor.depth_m);
     }
   }
+  for (const Boundary& boundary : forecast.boundaries) {
+    depth_m = std::max(depth_m, estimate_boundary_depth_m(forecast.grid, boundary, member, previous.end_s,
+                                                          previous.end_s + kMaxRoundS));
+  }
   const TimeWindow window = plan_window(forecast, previous, depth_m);
+  std::vector<float> rain_quanta = list_rain_quanta(forecast, rain, member, window);
   RoundPlan plan{.grid = forecast.grid,
                  .window = window,
                  .outflow_interval_s = forecast.outflow_interval_s,
                  .manning_n = member.manning_n,
-                 .peak_rain = compute_rain_quanta(rain, member, window),
-                 .storm_radius_m = forecast.storms.radius_m};
+                 .peak_rain = std::ranges::max(rain_quanta),
+                 .storm_radius_m = forecast.storms.radius_m,
+                 .arrival_depth = static_cast<Depth>(forecast.arrival_depth_m * kQuantaPerMetre),
+                 .is_last = window.end_s == forecast.duration_s};
+  if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
+    plan.grid_rain = std::move(rain_quanta);
+  }
+  for (const Boundary& boundary : forecast.boundaries) {
+    plan.boundaries.push_back(plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s));
+  }
   for (const StormTrack& storm : member.storms) {
     plan.storms.push_back(storm.get_position(window.get_midpoint_s()));
   }
@@ -133,16 +157,16 @@ double bound_end_of_next_rounds(TimeWindow window) {
   return window.end_s + std::min(9 * window.get_length_s(), 2 * kMaxRoundS + kMaxStepS);
 }
 
-std::vector<Box> bound_rain(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {
-  if (compute_rain_quanta(rain, member, window) == 0) {
-    return {};
+std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {
+  std::vector<Box> boxes(forecast.boundaries.size());
+  std::ranges::transform(forecast.boundaries, boxes.begin(), &Boundary::box);
+  if (std::ranges::max(list_rain_quanta(forecast, rain, member, window)) == 0) {
+    return boxes;
   }
   if (member.storms.empty()) {
     return {forecast.grid.get_raster_box()};
   }
   const double radius_m = forecast.storms.radius_m + forecast.storms.speed_m_per_s * window.get_length_s() / 2;
-  std::vector<Box> boxes;
-  boxes.reserve(member.storms.size());
   for (const StormTrack& storm : member.storms) {
     boxes.push_back(bound_circle(forecast.grid, storm.get_position(window.get_midpoint_s()), radius_m));
   }

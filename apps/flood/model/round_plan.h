@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "model/boundary.h"
 #include "model/forecast.h"
 #include "model/member.h"
 #include "model/units.h"
@@ -33,6 +34,10 @@ struct RoundPlan {
   double peak_rain = 0;  ///< Quanta in the round: at the centre of a storm, or everywhere if `storms` is empty.
   double storm_radius_m = 0;
   std::vector<Position> storms;
+  std::vector<float> grid_rain;  ///< Quanta in the round for each cell of a rainfall grid. `peak_rain` is the largest.
+  std::vector<BoundaryPlan> boundaries;
+  Depth arrival_depth = 0;
+  bool is_last = false;
 };
 
 /// From `start_s` on, steps are planned as if a depth of `depth_m` had been observed.
@@ -61,8 +66,8 @@ DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth m
 /// Returns a time by which the two rounds after `window` will have ended.
 double bound_end_of_next_rounds(TimeWindow window);
 
-/// Returns boxes that contain every cell on which rain may fall during `window`.
-std::vector<Box> bound_rain(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window);
+/// Returns boxes that contain every cell that rain or a boundary may wet during `window`.
+std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window);
 
 /// Returns a box that contains the raster's cells within `radius_m` of `centre`.
 Box bound_circle(const Grid& grid, Position centre, double radius_m);

@@ -100,7 +100,7 @@ struct FaceSide {
 
 /// Solves q * (1 + friction * |q| / h^(7/3)) = predicted for the vector q. The usual semi-implicit form, with the old
 /// |q|, oscillates in the thin sheets that rain makes on slopes.
-void correct_faces(float friction, float transfer, const float* predicted, const float* depth_root, FaceSide before,
+void correct_faces(auto get_friction, float transfer, const float* predicted, const float* depth_root, FaceSide before,
                    FaceSide after, float* discharge, int count) {
   const float inverse_critical = sqrt(static_cast<float>(kQuantaPerMetre / kGravityMPerS2));
   const float inverse_transfer = 1 / transfer;
@@ -113,7 +113,7 @@ void correct_faces(float friction, float transfer, const float* predicted, const
     const float root = depth_root[i];
     const float root_2 = root * root;
     const float scaled_magnitude = magnitude * (root_2 * root_2);
-    const float friction_divisor = 0.5F + sqrt(0.25F + scaled_magnitude * (friction * root * root_2));
+    const float friction_divisor = 0.5F + sqrt(0.25F + scaled_magnitude * (get_friction(i) * root * root_2));
     const float froude_number = scaled_magnitude * (inverse_critical * sqrt(root));
     const float corrected = predicted[i] / max(friction_divisor, froude_number);
     const float upper = max(max(discharge[i], 0.0F) + before.allowance[i] * inverse_transfer, 0.0F);
@@ -122,14 +122,31 @@ void correct_faces(float friction, float transfer, const float* predicted, const
   }
 }
 
-void correct(const StepCoefficients& step, const CellRow& cells, const PredictedRow& north, const PredictedRow& centre,
-             const PredictedRow& south, int count) {
-  correct_faces(step.friction, step.x.transfer, centre.discharge_x, centre.depth_root_x,
+/// `make_friction` receives the stride between a face's two cells, and returns a function from index to friction.
+void correct_axes(const StepCoefficients& step, const CellRow& cells, auto make_friction, const PredictedRow& north,
+                  const PredictedRow& centre, const PredictedRow& south, int count) {
+  correct_faces(make_friction(1), step.x.transfer, centre.discharge_x, centre.depth_root_x,
                 {centre.allowance - 1, centre.discharge_y - 1, south.discharge_y - 1},
                 {centre.allowance, centre.discharge_y, south.discharge_y}, cells.discharge_x, count);
-  correct_faces(step.friction, step.y.transfer, centre.discharge_y, centre.depth_root_y,
+  correct_faces(make_friction(cells.stride), step.y.transfer, centre.discharge_y, centre.depth_root_y,
                 {north.allowance, north.discharge_x, north.discharge_x + 1},
                 {centre.allowance, centre.discharge_x, centre.discharge_x + 1}, cells.discharge_y, count);
+}
+
+void correct(const StepCoefficients& step, const CellRow& cells, const float* roughness, const PredictedRow& north,
+             const PredictedRow& centre, const PredictedRow& south, int count) {
+  const float friction = step.friction;
+  if (roughness == nullptr) {
+    const auto make_uniform = [=](ptrdiff_t) { return [=](ptrdiff_t) { return friction; }; };
+    return correct_axes(step, cells, make_uniform, north, centre, south, count);
+  }
+  const auto make_mean = [=](ptrdiff_t stride) {
+    return [=](ptrdiff_t i) {
+      const float weight = min(roughness[i - stride], roughness[i]) > 0 ? 0.5F : 1.0F;
+      return friction * weight * (roughness[i - stride] + roughness[i]);
+    };
+  };
+  correct_axes(step, cells, make_mean, north, centre, south, count);
 }
 
 Depth compute_transfer(float discharge, float transfer) { return static_cast<int32_t>(discharge * transfer); }
@@ -204,6 +221,14 @@ uint64_t sum_rain(const int32_t* rain, int count) {
   return sum;
 }
 
+void mark_arrivals(const Depth* peak_depth, Depth threshold, uint32_t time_s, uint32_t* arrival_s, int count) {
+  FLOOD_INDEPENDENT_ITERATIONS
+  for (int i = 0; i < count; ++i) {
+    const uint32_t candidate_s = peak_depth[i] > threshold ? time_s : 0;
+    arrival_s[i] |= arrival_s[i] == 0 ? candidate_s : 0;
+  }
+}
+
 bool is_block_wet(const CellRow& cells) {
   int wet_flags = 0;
 #pragma GCC unroll 1  // A fully unrolled loop is not vectorized.
@@ -216,7 +241,7 @@ bool is_block_wet(const CellRow& cells) {
 
 }  // namespace
 
-const RowKernels FLOOD_KERNELS = {predict,   correct,  update_depths, derive_faces, mark_cells,
-                                  add_storm, set_rain, sum_rain,      is_block_wet};
+const RowKernels FLOOD_KERNELS = {predict,   correct,  update_depths, derive_faces,  mark_cells,
+                                  add_storm, set_rain, sum_rain,      mark_arrivals, is_block_wet};
 
 }  // namespace flood

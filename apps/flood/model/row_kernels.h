@@ -57,8 +57,9 @@ struct PredictedRow {
 
 struct RowKernels {
   void (*predict)(const StepCoefficients&, const CellRow& cells, const PredictedRow& predicted, int count);
-  void (*correct)(const StepCoefficients&, const CellRow& cells, const PredictedRow& north, const PredictedRow& centre,
-                  const PredictedRow& south, int count);
+  /// `roughness` is null, or has the layout of `cells` and multiplies the friction. It is 0 outside the domain.
+  void (*correct)(const StepCoefficients&, const CellRow& cells, const float* roughness, const PredictedRow& north,
+                  const PredictedRow& centre, const PredictedRow& south, int count);
   /// Also raises `column_peaks` to the new depths.
   void (*update_depths)(const StepCoefficients&, const CellRow& cells, int step, Depth* column_peaks, int count);
 
@@ -73,6 +74,8 @@ struct RowKernels {
   /// Sets the `rain` of domain cells to `weights` times `peak_rain`.
   void (*set_rain)(const float* weights, float peak_rain, int32_t* rain, int count);
   uint64_t (*sum_rain)(const int32_t* rain, int count);
+  /// Sets each `arrival_s` that is 0 to `time_s` if the cell's peak depth exceeds `threshold`.
+  void (*mark_arrivals)(const Depth* peak_depth, Depth threshold, uint32_t time_s, uint32_t* arrival_s, int count);
   /// Returns whether one of kBlockWidth cells is deeper than kDryDepth or has a discharge.
   bool (*is_block_wet)(const CellRow& cells);
 };

@@ -17,7 +17,7 @@ void restart_member(neap::Context& context, const MemberItems& items, const Coor
   for (const TileIndex tile : state.existing_tiles) {
     context.update<free_item<TileByte>>(items.tiles[tile]);
   }
-  context.update<free_item<int64_t>>(items.outflow_volumes);
+  context.update<free_item<int64_t>>(items.series);
   context.spawn<start_member>(context.get_input<std::byte>(kForecastInputKey), state.job);
 }
 
@@ -69,8 +69,9 @@ void record_round(neap::Context& context, const Forecast& forecast, const RoundP
 
 void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, MemberJob job) {
   const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
-  const MemberItems items{tiling, context.create_collection<TileByte>(),
-                          context.create_item<int64_t>(forecast.get_outflow_interval_count())};
+  const MemberItems items{
+      tiling, context.create_collection<TileByte>(), context.create_item<int64_t>(get_series_size(forecast)),
+      static_cast<uint32_t>(forecast.get_outflow_interval_count()), job.member_index % forecast.rain_member_count};
   CoordinatorState state{.job = std::move(job)};
   state.member = draw_member(forecast, state.job.member_index);
   state.totals.restart_count = state.job.floors.size();
@@ -86,6 +87,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
   for (const RoundReport report : reports) {
     max_depth = std::max(max_depth, report.max_depth);
     state.totals.rain_volume += report.rain_volume;
+    state.totals.inflow_volume += report.inflow_volume;
     sources.push_back(report.wet_box);
   }
   if (!state.is_unstable && !is_round_stable(forecast, state.reported_window, max_depth)) {
@@ -100,7 +102,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
     plan = plan_round(forecast, rain, state.member, state.running_window, max_depth, state.job.floors);
     window = plan->window;
     const TimeWindow rain_window{state.running_window.start_s, bound_end_of_next_rounds(window)};
-    std::ranges::copy(bound_rain(forecast, rain, state.member, rain_window), std::back_inserter(sources));
+    std::ranges::copy(bound_sources(forecast, rain, state.member, rain_window), std::back_inserter(sources));
     next_tiles = select_active_tiles(items.tiling, sources);
     if (round == 0) {
       state.active_tiles = next_tiles;

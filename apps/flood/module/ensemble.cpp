@@ -12,34 +12,40 @@ struct TileTotals {
   uint64_t stored_volume = 0;
 };
 
-std::vector<Depth> unpack_depths(const Box& cells, WordUnpacker& unpacker) {
-  std::vector<Depth> depths(cells.get_cell_count());
-  for (size_t offset = 0; offset < depths.size(); offset += cells.columns.get_length()) {
-    unpacker.unpack_words(&depths[offset], cells.columns.get_length());
+std::vector<uint32_t> unpack_plane(const Box& cells, WordUnpacker& unpacker) {
+  std::vector<uint32_t> words(cells.get_cell_count());
+  for (size_t offset = 0; offset < words.size(); offset += cells.columns.get_length()) {
+    unpacker.unpack_words(&words[offset], cells.columns.get_length());
   }
-  return depths;
+  return words;
 }
 
-/// Reduces the tile to its peak depths, packed in one call, before it moves to the statistics.
+void emit_description(neap::Context& context, neap::Read<char> description) {
+  context.emit_value(kDescriptionKey, std::string_view(description.data(), description.size()));
+}
+
+/// Reduces the tile to its peak depths and arrival times, each packed in one call, before it moves to the statistics.
 TileTotals finish_tile(neap::Write<TileByte> state, const Box& cells) {
-  static_assert(static_cast<int>(Plane::kPeakDepth) == 0 && static_cast<int>(Plane::kDepth) == 1);
+  static_assert(Plane{0} == Plane::kDepth && Plane{1} == Plane::kPeakDepth && Plane{2} == Plane::kArrivalTime);
   WordUnpacker unpacker(state);
-  const std::vector<Depth> peaks = unpack_depths(cells, unpacker);
-  const std::vector<Depth> depths = unpack_depths(cells, unpacker);
+  const std::vector<Depth> depths = unpack_plane(cells, unpacker);
+  std::vector<Depth> peaks = unpack_plane(cells, unpacker);
+  std::ranges::transform(peaks, depths, peaks.begin(), std::plus());
   WordPacker packer;
   packer.pack_words(peaks.data(), peaks.size());
+  packer.pack_words(unpack_plane(cells, unpacker).data(), peaks.size());
   assign_state(state, packer.finish_sequence());
   return {std::ranges::max(peaks), std::accumulate(depths.begin(), depths.end(), uint64_t{0})};
 }
 
 MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberTotals totals, MemberPeaks peaks,
-                               neap::Write<int64_t> outflow_volumes, neap::Tokens<TileTotals> tiles) {
+                               uint32_t interval_count, neap::Write<int64_t> series, neap::Tokens<TileTotals> tiles) {
   for (const TileTotals tile : tiles) {
     totals.max_depth = std::max(totals.max_depth, tile.max_depth);
     totals.stored_volume += tile.stored_volume;
   }
-  totals.outflow_volumes.assign(outflow_volumes.begin(), outflow_volumes.end());
-  context.free(outflow_volumes.get_item());
+  assign_series(series, interval_count, totals);
+  context.free(series.get_item());
   context.emit_value({kMemberOutputPrefix, member_index}, totals);
   return peaks;
 }
@@ -50,11 +56,17 @@ void compute_statistics(neap::Context& context, const ForecastInput& input, Tile
   const size_t cell_count = input.tiling.get_cells(tile).get_cell_count();
   std::vector<Depth> depths(existing_peaks.size() * cell_count);
   std::vector<std::span<const Depth>> member_peaks(input.forecast.member_count);
+  std::vector<uint32_t> arrival_s(cell_count);
+  Layer earliest_s(cell_count);
   for (size_t index = 0; index < existing_peaks.size(); ++index) {
-    WordUnpacker(existing_peaks[index]).unpack_words(&depths[index * cell_count], cell_count);
+    WordUnpacker unpacker(existing_peaks[index]);
+    unpacker.unpack_words(&depths[index * cell_count], cell_count);
+    unpacker.unpack_words(arrival_s.data(), cell_count);
+    merge_arrival_times(arrival_s, earliest_s);
     member_peaks[index] = {&depths[index * cell_count], cell_count};
   }
-  const std::vector<Layer> layers = compute_layers(input.forecast, member_peaks, cell_count);
+  std::vector<Layer> layers = compute_layers(input.forecast, member_peaks, cell_count);
+  layers.back() = std::move(earliest_s);
   for (uint32_t index = 0; index < layers.size(); ++index) {
     if (const LayerOutput output{index, tile, pack_raster(layers[index])}; !output.packed_values.empty()) {
       context.emit_value({kLayerOutputPrefix, index, tile}, output);
@@ -84,7 +96,7 @@ void start_statistics(neap::Context& context, const ForecastInput& input, neap::
 void finish_member(neap::Context& context, const MemberItems& items, const CoordinatorState& state) {
   const auto tile_slots = context.create_frame<emit_member_totals>(
       state.job.result, state.job.member_index, state.totals, MemberPeaks{items.tiles, state.existing_tiles},
-      items.outflow_volumes, neap::SlotCount(state.existing_tiles.size()));
+      items.interval_count, items.series, neap::SlotCount(state.existing_tiles.size()));
   for (size_t index = 0; index < tile_slots.size(); ++index) {
     const TileIndex tile = state.existing_tiles[index];
     context.update<finish_tile>(tile_slots[index], items.tiles[tile], items.tiling.get_cells(tile));
@@ -94,7 +106,9 @@ void finish_member(neap::Context& context, const MemberItems& items, const Coord
 }  // namespace flood
 
 void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
-  const auto input = context.read_input<flood::ForecastInput>(flood::kForecastInputKey);
+  auto input = context.read_input<flood::ForecastInput>(flood::kForecastInputKey);
+  input.forecast.boundaries.clear();  // Their series would be copied into each frame of the statistics.
+  context.spawn<flood::emit_description>(context.get_input(flood::kDescriptionKey));
   const int member_count = input.forecast.member_count;
   context.add_progress(0, member_count * flood::kProgressUnitsPerMember);
   const auto member_slots = context.create_frame<flood::start_statistics>(input, neap::SlotCount(member_count));

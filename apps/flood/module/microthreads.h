@@ -5,7 +5,8 @@
 //            +--> coordinate_round(r + 1)       +--RoundReport--> coordinate_round(r + 2)
 //
 // There is no barrier between consecutive rounds: round r is ordered while round r - 1 runs. After the last round,
-// finish_tile reduces each tile to its peak depths; after the last member, compute_statistics combines them by tile.
+// finish_tile reduces each tile to its peak depths and arrival times; after the last member, compute_statistics
+// combines them by tile.
 //
 // Invariants:
 // - Only a round's *active* tiles get a task. A tile is active in round r if water or rain can come within one cell of
@@ -26,7 +27,7 @@
 
 namespace flood {
 
-/// A tile's item is the four packed planes of its cells, in the order of Plane. It is absent until the tile is first
+/// A tile's item is the five packed planes of its cells, in the order of Plane. It is absent until the tile is first
 /// active, and empty until water reaches it.
 using TileByte = std::byte;
 /// The packed depth and discharge planes of the sender's cells that are in the receiver's halo.
@@ -36,7 +37,9 @@ using Halo = PackedBytes;
 struct MemberItems {
   Tiling tiling;
   neap::Collection<TileByte> tiles;
-  neap::Item<int64_t> outflow_volumes;
+  neap::Item<int64_t> series;  ///< See get_series_size.
+  uint32_t interval_count = 0;
+  int rain_index = 0;
 };
 
 struct TileOrder {
@@ -83,8 +86,8 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
 
 // tile.cpp
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileByte> state, neap::Read<std::byte> packed_bed,
-                  neap::Accumulate<int64_t> outflow_volumes, const TileOrder& order, neap::Tokens<Halo> halos);
+                  neap::Write<TileByte> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                  const TileOrder& order, neap::Tokens<Halo> halos);
 
 // ensemble.cpp
 /// Outputs the member's totals and fills its result slot. No tile may have a pending round.
@@ -101,14 +104,13 @@ inline auto get_coordinator_slots(neap::Context& context, const MemberItems& ite
                                   size_t report_count) {
   return context.get_keyed_frame<coordinate_round>(
       items.tiles[items.tiling.get_tile_count()], round, items, round, context.get_input<std::byte>(kForecastInputKey),
-      context.get_input<RainSample>(kRainInputKey), neap::SlotCount(report_count));
+      context.get_input<RainSample>(get_rain_input_key(items.rain_index)), neap::SlotCount(report_count));
 }
 
 /// Returns the order slot of a tile's round, and a halo slot for each tile of Tiling::list_neighbourhood.
 inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round) {
   return context.get_keyed_frame<advance_tile>(items.tiles[tile], round, items, tile, round, items.tiles[tile],
-                                               context.get_input<std::byte>(get_bed_input_key(tile)),
-                                               items.outflow_volumes,
+                                               context.get_input<std::byte>(get_tile_input_key(tile)), items.series,
                                                neap::SlotCount(items.tiling.list_neighbourhood(tile).size()));
 }
 

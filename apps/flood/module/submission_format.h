@@ -1,6 +1,7 @@
 // The inputs and outputs of the flood module, which the tool shares.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,10 +18,22 @@ struct ForecastInput {
 
 /// Holds an encoded ForecastInput.
 inline constexpr std::string_view kForecastInputKey = "forecast";
-/// Holds an array of RainSample.
-inline constexpr std::string_view kRainInputKey = "rain";
-/// Returns the key of pack_raster of the bed levels of get_bed_box(cells of `tile`, halo width).
-inline std::string get_bed_input_key(TileIndex tile) { return "bed/" + std::to_string(tile); }
+/// Returns the key of a RainSeries.
+inline std::string get_rain_input_key(int rain_index) { return "rain/" + std::to_string(rain_index); }
+/// Returns the key of an encoded TileInput.
+inline std::string get_tile_input_key(TileIndex tile) { return "tile/" + std::to_string(tile); }
+/// What the tool needs to write the result files without the scenario. The module copies this input to the output of
+/// the same key, which sorts first.
+inline constexpr std::string_view kDescriptionKey = "description";
+
+/// The arguments of Patch::reset. The rasters are from pack_raster.
+struct TileInput {
+  PackedBytes bed;
+  std::optional<std::vector<std::byte>> roughness;
+  std::optional<std::vector<std::byte>> rain_cell_indexes;
+  std::vector<BoundaryCell> boundary_cells;
+  std::vector<Probe> probes;
+};
 
 /// Starts the key of each member's MemberTotals. The keys sort by member.
 inline constexpr std::string_view kMemberOutputPrefix = "member";

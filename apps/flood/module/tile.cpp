@@ -7,7 +7,8 @@
 namespace flood {
 namespace {
 
-constexpr std::array kStatePlanes = {Plane::kPeakDepth, Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
+constexpr std::array kStatePlanes = {Plane::kDepth, Plane::kPeakDepth, Plane::kArrivalTime, Plane::kDischargeX,
+                                     Plane::kDischargeY};
 constexpr std::array kHaloPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
 
 /// The cells of `box` must still be 0.
@@ -31,6 +32,14 @@ PackedBytes pack_planes(Patch& patch, std::span<const Plane> planes, const Box& 
   return packer.finish_sequence();
 }
 
+std::vector<float> unpack_optional_raster(const std::optional<std::vector<std::byte>>& bytes, size_t cell_count) {
+  std::vector<float> values(bytes ? cell_count : 0);
+  if (bytes) {
+    unpack_raster(*bytes, values);
+  }
+  return values;
+}
+
 Box get_halo_box(const Tiling& tiling, TileIndex sender, TileIndex receiver) {
   return intersect(tiling.get_cells(sender), dilate(tiling.get_cells(receiver), tiling.halo_width));
 }
@@ -47,8 +56,8 @@ void send_halo(neap::Context& context, const MemberItems& items, Patch& patch, T
 }  // namespace
 
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileByte> state, neap::Read<std::byte> packed_bed,
-                  neap::Accumulate<int64_t> outflow_volumes, const TileOrder& order, neap::Tokens<Halo> halos) {
+                  neap::Write<TileByte> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                  const TileOrder& order, neap::Tokens<Halo> halos) {
   const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + 2, order.report_count);
   if (!order.plan) {
     return context.send(report_slots[order.report_index], RoundReport{});
@@ -60,8 +69,11 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   static std::vector<float> bed_m;
   const Box cells = items.tiling.get_cells(tile);
   bed_m.resize(get_bed_box(cells, items.tiling.halo_width).get_cell_count());
-  unpack_raster(packed_bed, bed_m);
-  patch.reset(order.plan->grid, cells, items.tiling.halo_width, bed_m);
+  const auto input = neap::decode_value<TileInput>(tile_input);
+  unpack_raster(input.bed, bed_m);
+  patch.reset(order.plan->grid, cells, items.tiling.halo_width, bed_m,
+              {unpack_optional_raster(input.roughness, bed_m.size()),
+               unpack_optional_raster(input.rain_cell_indexes, bed_m.size()), input.boundary_cells, input.probes});
   unpack_planes(patch, kStatePlanes, cells, state);
   const std::vector<TileIndex> senders = items.tiling.list_neighbourhood(tile);
   for (size_t index = 0; index < senders.size(); ++index) {
@@ -74,8 +86,8 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   for (const TileIndex receiver : order.halo_receivers) {
     send_halo(context, items, patch, tile, receiver, round + 1);
   }
-  const OutflowSlice outflow = distribute_outflow(*order.plan, result.step_outflows);
-  outflow_volumes.apply(outflow.first_interval, outflow.volumes);
+  accumulate_series(*order.plan, items.interval_count, result,
+                    [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
   context.send(report_slots[order.report_index], result.report);
 }
 

@@ -1,113 +1,115 @@
 #include "tool/batch.h"
 
-#include <nlohmann/json.hpp>
-
+#include <deque>
 #include <future>
+#include <mutex>
+#include <numeric>
 #include <set>
+#include <thread>
 
 #include "tool/error.h"
-#include "tool/output_directory.h"
-#include "tool/progress_display.h"
-#include "tool/result_files.h"
 
 namespace flood {
 namespace {
 
-namespace fs = std::filesystem;
-
 /// Each has a thread and an open directory.
-constexpr size_t kMaxScenarioCount = 250;
-/// From this many scenarios on, their members supply most of the parallelism.
-constexpr size_t kMinBatchScenarioCount = 16;
+constexpr size_t kMaxForecastCount = 250;
+/// Jobs that may be loading or uploading at once, from each end of the order. Small uploads wait mostly for round
+/// trips.
+constexpr unsigned kSmallSubmissionCount = 8;
+constexpr unsigned kMinLargeSubmissionCount = 4;
 constexpr int kOutcomeUnknownExitCode = 4;
 
-struct Outcome {
-  int exit_code = EXIT_SUCCESS;
-  nlohmann::ordered_json report;
-};
-
-void check_scenario_names(const std::vector<fs::path>& paths) {
-  if (paths.size() > kMaxScenarioCount) {
-    throw_error("the command has {} scenarios, but the limit is {}", paths.size(), kMaxScenarioCount);
-  }
-  std::set<fs::path> names;
-  for (const fs::path& path : paths) {
-    if (!names.insert(path.stem()).second) {
-      throw_error("two scenarios are named \"{}\" and would share an output directory; rename one",
-                  path.stem().string());
+void check_job_names(const std::vector<BatchJob>& jobs) {
+  std::set<std::string> names;
+  for (const BatchJob& job : jobs) {
+    if (job.name.empty() || job.name == "." || job.name == ".." || job.name.find('/') != std::string::npos) {
+      throw_error("\"{}\" is not the name of a scenario; expected a file such as river.toml", job.name);
+    }
+    if (!names.insert(job.name).second) {
+      throw_error("two scenarios are named \"{}\" and would share an output directory; rename one", job.name);
     }
   }
 }
 
-Outcome run_scenario(const BatchOptions& options, const fs::path& path, Backend& backend, ProgressDisplay& display,
-                     const std::atomic<bool>& is_interrupted) {
-  const std::string name = path.stem();
-  const fs::path output_path =
-      options.scenario_paths.size() == 1 ? options.output_directory : options.output_directory / name;
-  try {
-    const Scenario scenario =
-        load_scenario(path, options.scenario_paths.size() >= kMinBatchScenarioCount ? kBatchTileSize : 0);
-    for (const std::string& warning : scenario.warnings) {
-      display.print_line(stderr, fmt::format("neap-flood: {}: warning: {}", name, warning));
+/// Calls `run_job(index, on_submitted)` on a thread for each job, and waits for all.
+void schedule_jobs(const std::vector<BatchJob>& jobs, const auto& run_job) {
+  std::deque<size_t> pending(jobs.size());
+  std::iota(pending.begin(), pending.end(), 0);
+  std::ranges::stable_sort(pending, {}, [&](size_t index) { return jobs[index].cell_count; });
+  std::mutex mutex;
+  std::vector<std::jthread> job_threads(jobs.size());
+  const auto submit_jobs = [&](bool takes_largest) {
+    for (std::unique_lock lock(mutex); !pending.empty(); lock.lock()) {
+      const size_t index = takes_largest ? pending.back() : pending.front();
+      takes_largest ? pending.pop_back() : pending.pop_front();
+      lock.unlock();
+      // Destroying the promise makes its future ready, whether the job has been submitted or has failed.
+      auto submission = std::make_unique<std::promise<void>>();
+      const std::future<void> submitted = submission->get_future();
+      job_threads[index] = std::jthread([&run_job, index, submission = std::move(submission)]() mutable {
+        run_job(index, [&] { submission.reset(); });
+      });
+      submitted.wait();
     }
-    const OutputDirectory output(output_path);
-    const ForecastRun run = backend.run_forecast(name, scenario, [&](double fraction) {
-      if (is_interrupted) {
-        throw_error("interrupted");
-      }
-      display.add_progress(fraction);
-    });
-    write_result_files(output.get_staging_path(), scenario, run.result);
-    output.publish_files();
-
-    const double max_depth_m = get_max_depth_m(run.result);
-    const double volume_error = get_volume_error(run.result);
-    const bool is_sequential = run.task_count == 0;
-    const uint64_t work_count = is_sequential ? run.cell_update_count : run.task_count;
-    if (!options.prints_json) {
-      display.print_line(stderr, fmt::format("{}: {} {} in {:.2f} CPU seconds", name, work_count,
-                                             is_sequential ? "cell updates" : "tasks", run.cpu_s));
-      display.print_line(stdout, fmt::format("{}: max depth {:.3f} m, volume error {:.2g}, results in {}", name,
-                                             max_depth_m, volume_error, output_path.string()));
-    }
-    return {.report = {{"name", name},
-                       {"output_directory", output_path.string()},
-                       {"max_depth_m", max_depth_m},
-                       {"volume_error", volume_error},
-                       {"cpu_s", run.cpu_s},
-                       {is_sequential ? "cell_update_count" : "task_count", work_count}}};
-  } catch (const std::exception& error) {
-    display.print_line(stderr, fmt::format("neap-flood: {}: {}", name, error.what()));
-    const auto* client_error = dynamic_cast<const neap::ClientError*>(&error);
-    const bool is_unknown =
-        client_error != nullptr && client_error->get_code() == neap::ClientError::Code::kOutcomeUnknown;
-    return {is_unknown ? kOutcomeUnknownExitCode : EXIT_FAILURE, {{"name", name}, {"error", error.what()}}};
+  };
+  const unsigned large_count = std::max(kMinLargeSubmissionCount, std::thread::hardware_concurrency() / 2);
+  std::vector<std::jthread> submitters;
+  for (unsigned index = 0; index < kSmallSubmissionCount + large_count; ++index) {
+    submitters.emplace_back(submit_jobs, index >= kSmallSubmissionCount);
   }
 }
 
 }  // namespace
 
-int run_batch(const BatchOptions& options, Backend& backend, const std::atomic<bool>& is_interrupted) {
-  check_scenario_names(options.scenario_paths);
-  ProgressDisplay display(options.scenario_paths.size());
-  std::vector<std::future<Outcome>> futures;
-  futures.reserve(options.scenario_paths.size());
-  for (const fs::path& path : options.scenario_paths) {
-    futures.push_back(std::async(std::launch::async,
-                                 [&, path] { return run_scenario(options, path, backend, display, is_interrupted); }));
+Batch::Batch(size_t forecast_count, bool prints_json, const std::atomic<bool>& is_interrupted)
+    : prints_json_(prints_json), is_interrupted_(is_interrupted), display_(forecast_count) {
+  if (forecast_count > kMaxForecastCount) {
+    throw_error("the command has {} scenarios, but the limit is {}", forecast_count, kMaxForecastCount);
   }
-  int exit_code = EXIT_SUCCESS;
-  nlohmann::ordered_json report;
-  for (std::future<Outcome>& future : futures) {
-    Outcome outcome = future.get();
-    exit_code = std::max(exit_code, outcome.exit_code);
-    report["forecasts"].push_back(std::move(outcome.report));
-  }
-  if (options.prints_json) {
+}
+
+int Batch::run_jobs(const std::vector<BatchJob>& jobs) {
+  check_job_names(jobs);
+  std::vector<int> exit_codes(jobs.size(), EXIT_SUCCESS);
+  std::vector<nlohmann::ordered_json> reports(jobs.size());
+  schedule_jobs(jobs, [&](size_t index, const std::function<void()>& on_submitted) {
+    reports[index]["name"] = jobs[index].name;
+    try {
+      add_progress(0);
+      reports[index].update(jobs[index].execute(on_submitted));
+    } catch (const std::exception& error) {
+      display_.print_line(stderr, fmt::format("neap-flood: {}: {}", jobs[index].name, error.what()));
+      const auto* client_error = dynamic_cast<const neap::ClientError*>(&error);
+      const bool is_unknown =
+          client_error != nullptr && client_error->get_code() == neap::ClientError::Code::kOutcomeUnknown;
+      exit_codes[index] = is_unknown ? kOutcomeUnknownExitCode : EXIT_FAILURE;
+      reports[index]["error"] = error.what();
+    }
+  });
+  if (prints_json_) {
     // File names and quoted input need not be UTF-8.
-    display.print_line(stdout, report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+    const nlohmann::ordered_json report = {{"forecasts", reports}};
+    display_.print_line(stdout, report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   }
-  return exit_code;
+  return std::ranges::max(exit_codes);
+}
+
+void Batch::add_progress(double fraction) {
+  if (is_interrupted_) {
+    throw_error("interrupted");
+  }
+  display_.add_progress(fraction);
+}
+
+void Batch::print_warning(const std::string& name, const std::string& text) {
+  display_.print_line(stderr, fmt::format("neap-flood: {}: warning: {}", name, text));
+}
+
+void Batch::print_result(std::FILE* stream, const std::string& name, const std::string& text) {
+  if (!prints_json_) {
+    display_.print_line(stream, fmt::format("{}: {}", name, text));
+  }
 }
 
 }  // namespace flood

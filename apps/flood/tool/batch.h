@@ -1,24 +1,46 @@
-// Runs the scenarios of one command together, each from its input files to its output directory.
+// The forecasts of one command. Each has a thread, and one that fails does not stop the others.
 #pragma once
+
+#include <nlohmann/json.hpp>
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "tool/backend.h"
+#include "tool/progress_display.h"
 
 namespace flood {
 
-struct BatchOptions {
-  std::vector<std::filesystem::path> scenario_paths;
-  /// With several scenarios, each gets the subdirectory named after the stem of its file.
-  std::filesystem::path output_directory;
-  bool prints_json = false;
+struct BatchJob {
+  std::string name;
+  size_t cell_count = 0;
+  /// Returns the forecast's JSON fields, or throws. It calls `on_submitted` when it only has to wait, so that another
+  /// job can start.
+  std::function<nlohmann::ordered_json(const std::function<void()>& on_submitted)> execute;
 };
 
-/// Prints results to stdout, and progress and errors to stderr. A scenario that fails does not stop the others. Once
-/// `is_interrupted` is set, unfinished forecasts are cancelled. Returns the exit code: 0 if all succeeded, 4 if the
-/// outcome of a submission is unknown, and otherwise 1.
-int run_batch(const BatchOptions& options, Backend& backend, const std::atomic<bool>& is_interrupted);
+class Batch {
+ public:
+  /// Throws if there are too many forecasts.
+  Batch(size_t forecast_count, bool prints_json, const std::atomic<bool>& is_interrupted);
+
+  /// Starts the jobs from both ends of their order by size: small forecasts are submitted in milliseconds and give
+  /// every site work, while the largest, which determine the makespan, share the cores and the link with few others.
+  /// Returns the exit code: 0 if all succeeded, 4 if the outcome of a submission is unknown, and otherwise 1.
+  int run_jobs(const std::vector<BatchJob>& jobs);
+
+  /// Throws once the command has been interrupted.
+  void add_progress(double fraction);
+  void print_warning(const std::string& name, const std::string& text);
+  /// Does nothing if the command prints JSON.
+  void print_result(std::FILE* stream, const std::string& name, const std::string& text);
+
+ private:
+  bool prints_json_;
+  const std::atomic<bool>& is_interrupted_;
+  ProgressDisplay display_;
+};
 
 }  // namespace flood

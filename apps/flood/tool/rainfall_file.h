@@ -1,4 +1,4 @@
-// The rainfall series of a scenario.
+// A scenario's rainfall from a CSV file.
 #pragma once
 
 #include <filesystem>
@@ -6,13 +6,18 @@
 #include <vector>
 
 #include "model/forecast.h"
+#include "tool/time_axis.h"
 
 namespace flood {
 
-/// Reads a CSV file with the columns time_s and rain_mm_per_h. A row's rate applies until the next row, and the last
-/// row's until `duration_s`. Times are seconds from the start, or ISO 8601 timestamps, of which the first is the start.
-/// The result ends at `duration_s`. Throws std::runtime_error with the file, the line and the cause.
-std::vector<RainSample> read_rainfall(const std::filesystem::path& path, double duration_s,
+inline constexpr double kMaxRainMmPerH = 2500;
+
+/// Continues `samples` at a constant rate until `time_s`, unless they already reach it.
+void extend_rain(std::vector<RainSample>& samples, double rate_mm_per_h, double time_s);
+
+/// Reads a SeriesFile of rain_mm_per_h. A row's rate applies until the next row, and the last row's until the end of
+/// `axis`, where the result ends.
+std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxis& axis,
                                       std::vector<std::string>& warnings);
 
 }  // namespace flood

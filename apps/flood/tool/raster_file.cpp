@@ -1,54 +1,20 @@
 #include "tool/raster_file.h"
 
-#include <gdal_priv.h>
-
 #include <cmath>
-#include <limits>
-#include <mutex>
 
 #include "tool/error.h"
+#include "tool/gdal_support.h"
 
 namespace flood {
 namespace {
 
-constexpr double kMinElevationM = -990;  // Above the common NODATA value -999.
-constexpr double kMaxElevationM = 9000;
 constexpr float kDefaultNodata = -9999;
-
-void initialize_gdal() {
-  static std::once_flag flag;
-  std::call_once(flag, [] {
-    GDALAllRegister();
-    CPLSetErrorHandler(CPLQuietErrorHandler);
-    // The default, float32, rounds elevations at 1,700 m to 0.1 mm.
-    CPLSetConfigOption("AAIGRID_DATATYPE", "Float64");
-  });
-  CPLErrorReset();
-}
-
-void check_gdal(bool is_successful) {
-  if (!is_successful) {
-    throw_error("{}", CPLGetLastErrorMsg());
-  }
-}
-
-template <typename Value>
-std::vector<Value> read_band(GDALRasterBand& band, GDALDataType type) {
-  std::vector<Value> values(static_cast<size_t>(band.GetXSize()) * band.GetYSize());
-  check_gdal(band.RasterIO(GF_Read, 0, 0, band.GetXSize(), band.GetYSize(), values.data(), band.GetXSize(),
-                           band.GetYSize(), type, 0, 0) == CE_None);
-  return values;
-}
 
 /// Returns NaN for NODATA.
 std::vector<double> read_elevations_m(GDALRasterBand& band, double metres_per_unit) {
-  std::vector<double> elevations = read_band<double>(band, GDT_Float64);
-  const std::vector<uint8_t> mask = read_band<uint8_t>(*band.GetMaskBand(), GDT_Byte);
-  const double scale = band.GetScale();
-  const double offset = band.GetOffset();
+  std::vector<double> elevations = read_values(band, {{0, band.GetXSize()}, {0, band.GetYSize()}});
   for (size_t index = 0; index < elevations.size(); ++index) {
-    const double elevation_m = mask[index] == 0 ? std::numeric_limits<double>::quiet_NaN()
-                                                : (elevations[index] * scale + offset) * metres_per_unit;
+    const double elevation_m = elevations[index] * metres_per_unit;
     if (elevation_m < kMinElevationM || elevation_m > kMaxElevationM) {
       throw_error(
           "the elevation {} at row {}, column {} is not between {} and {} m; declare it as NODATA "
@@ -63,14 +29,48 @@ std::vector<double> read_elevations_m(GDALRasterBand& band, double metres_per_un
   return elevations;
 }
 
-float select_nodata(std::optional<double> terrain_nodata) {
+std::string describe_grid(int column_count, int row_count, const std::array<double, 6>& transform) {
+  return fmt::format("{} x {} cells of {} x {} from ({}, {})", column_count, row_count, transform[1], -transform[5],
+                     transform[0], transform[3]);
+}
+
+void check_same_grid(GDALDataset& dataset, const Terrain& terrain) {
+  const std::array<double, 6> actual = get_transform(dataset);
+  const std::array<double, 6>& expected = terrain.georeference.transform;
+  const int column_count = dataset.GetRasterXSize();
+  const int row_count = dataset.GetRasterYSize();
+  bool is_same = column_count == terrain.grid.column_count && row_count == terrain.grid.row_count;
+  for (size_t index = 0; index < actual.size(); ++index) {
+    // No term of the transform may displace a corner by over 1% of a cell.
+    const int factor = std::array{1, column_count, row_count}[index % 3];
+    is_same = is_same && std::abs(actual[index] - expected[index]) * factor <= 0.01 * std::abs(expected[1]);
+  }
+  if (!is_same) {
+    throw_error("the grid has {}, but the terrain has {}; resample it with gdalwarp -te and -ts",
+                describe_grid(column_count, row_count, actual),
+                describe_grid(terrain.grid.column_count, terrain.grid.row_count, expected));
+  }
+  if (dataset.GetSpatialRef() != nullptr && !terrain.georeference.projection_wkt.empty()) {
+    std::array systems = {*dataset.GetSpatialRef(), OGRSpatialReference(terrain.georeference.projection_wkt.c_str())};
+    for (OGRSpatialReference& system : systems) {
+      system.StripVertical();
+      system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+    }
+    if (systems[0].IsSame(&systems[1]) == 0) {
+      throw_error("the projection is {}, but the terrain's is {}; reproject it with gdalwarp -t_srs",
+                  systems[0].GetName(), systems[1].GetName());
+    }
+  }
+}
+
+float select_nodata(std::optional<double> terrain_nodata, double max_value) {
   const double value = terrain_nodata.value_or(kDefaultNodata);
-  const bool is_usable = std::isnan(value) || ((value < 0 || value > kMaxDepthM) && static_cast<float>(value) == value);
+  const bool is_usable = std::isnan(value) || ((value < 0 || value > max_value) && static_cast<float>(value) == value);
   return is_usable ? static_cast<float>(value) : kDefaultNodata;
 }
 
 /// Bypasses GDAL's block cache. All threads share it, so the order in which it writes a file's blocks can vary.
-void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& values, float nodata) {
+void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& values, float nodata, float min_value) {
   const Box raster = terrain.grid.get_raster_box();
   int width = 0;
   int height = 0;
@@ -84,7 +84,8 @@ void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& val
       for (int row = rows.begin; row < rows.end; ++row) {
         for (int column = columns.begin; column < columns.end; ++column) {
           const size_t offset = raster.get_offset(column, row);
-          block[box.get_offset(column, row)] = is_domain_bed(terrain.bed_m[offset]) ? values[offset] : nodata;
+          block[box.get_offset(column, row)] =
+              is_domain_bed(terrain.bed_m[offset]) && values[offset] >= min_value ? values[offset] : nodata;
         }
       }
       check_gdal(band.WriteBlock(first_column / width, first_row / height, block.data()) == CE_None);
@@ -95,19 +96,10 @@ void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& val
 }  // namespace
 
 Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units) try {
-  initialize_gdal();
-  const GDALDatasetUniquePtr dataset(GDALDataset::Open(path.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-  check_gdal(dataset != nullptr);
-  if (dataset->GetRasterCount() == 0) {
-    throw_error("the file has no raster band; extract one with gdal_translate");
-  }
-  Terrain terrain;
+  const GDALDatasetUniquePtr dataset = open_raster(path);
+  GDALRasterBand& band = get_first_band(*dataset);
+  Terrain terrain{.georeference = {get_transform(*dataset), dataset->GetProjectionRef()}};
   Georeference& georeference = terrain.georeference;
-  if (dataset->GetGeoTransform(georeference.transform.data()) != CE_None) {
-    throw_error("the raster has no cell size; georeference it with gdal_translate -a_ullr");
-  }
-  georeference.projection_wkt = dataset->GetProjectionRef();
-  GDALRasterBand& band = *dataset->GetRasterBand(1);
   int has_nodata = 0;
   if (const double nodata = band.GetNoDataValue(&has_nodata); has_nodata != 0) {
     georeference.nodata_value = nodata;
@@ -117,15 +109,42 @@ Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& unit
                               reference_system, units);
   check_grid_limits(terrain.grid);
   const double metres_per_unit = get_metres_per_vertical_unit(band.GetUnitType(), reference_system, units);
-  terrain.bed_m = convert_to_bed(terrain.grid, read_elevations_m(band, metres_per_unit));
+  terrain.set_elevations(read_elevations_m(band, metres_per_unit));
   return terrain;
 } catch (const std::runtime_error& error) {
   throw_error("terrain {}: {}", path.string(), error.what());
 }
 
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values) try {
+size_t count_raster_cells(const std::filesystem::path& path) {
+  const GDALDatasetUniquePtr dataset = open_raster(path);
+  return static_cast<size_t>(dataset->GetRasterXSize()) * dataset->GetRasterYSize();
+}
+
+std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain) try {
+  const GDALDatasetUniquePtr dataset = open_raster(path);
+  GDALRasterBand& band = get_first_band(*dataset);
+  check_same_grid(*dataset, terrain);
+  const std::vector<double> values = read_values(band, terrain.grid.get_raster_box());
+  std::vector<float> roughness(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!is_domain_bed(terrain.bed_m[index])) {
+      continue;
+    }
+    const float value = roughness[index] = static_cast<float>(values[index]);
+    if (!(value >= static_cast<float>(kMinManningN) && value <= kMaxManningN)) {
+      throw_error("Manning's n at row {}, column {} is {}; it must be between {} and {} wherever the terrain has data",
+                  index / band.GetXSize() + 1, index % band.GetXSize() + 1,
+                  std::isnan(value) ? "NODATA" : fmt::to_string(value), kMinManningN, kMaxManningN);
+    }
+  }
+  return roughness;
+} catch (const std::runtime_error& error) {
+  throw_error("roughness {}: {}", path.string(), error.what());
+}
+
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values, ValueRange range) try {
   initialize_gdal();
-  const float nodata = select_nodata(terrain.georeference.nodata_value);
+  const float nodata = select_nodata(terrain.georeference.nodata_value, range.maximum);
   const int width = terrain.grid.column_count;
   const int height = terrain.grid.row_count;
   const std::array<const char*, 5> options = {"COMPRESS=DEFLATE", "ZLEVEL=1", "PREDICTOR=3", "TILED=YES", nullptr};
@@ -137,7 +156,7 @@ void write_layer(const std::filesystem::path& path, const Terrain& terrain, cons
   check_gdal(dataset->SetProjection(terrain.georeference.projection_wkt.c_str()) == CE_None);
   GDALRasterBand& band = *dataset->GetRasterBand(1);
   check_gdal(band.SetNoDataValue(nodata) == CE_None);
-  write_blocks(band, terrain, values, nodata);
+  write_blocks(band, terrain, values, nodata, range.minimum);
   // Closing writes the directory, and reports a failure only through the error state.
   dataset.reset();
   check_gdal(CPLGetLastErrorType() < CE_Failure);

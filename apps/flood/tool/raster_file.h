@@ -13,8 +13,21 @@ namespace flood {
 /// Reads band 1 as elevations. `units` override what the file declares.
 Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units);
 
+size_t count_raster_cells(const std::filesystem::path& path);
+
+inline constexpr double kMinManningN = 0.01;
+inline constexpr double kMaxManningN = 1;
+
+/// Reads band 1, on the grid of `terrain`, as Manning's n. The result is 0 outside the domain.
+std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain);
+
+struct ValueRange {
+  float minimum = 0;  ///< Lower values are written as NODATA.
+  double maximum = kMaxDepthM;
+};
+
 /// Writes a float32 GeoTIFF with the georeferencing and the NODATA cells of `terrain`. It keeps the terrain's NODATA
-/// value, unless that could be a depth or a probability or is not a float32; then it uses -9999.
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values);
+/// value, unless that is between 0 and `range.maximum` or is not a float32; then it uses -9999.
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values, ValueRange range = {});
 
 }  // namespace flood

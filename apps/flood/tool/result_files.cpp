@@ -11,6 +11,7 @@
 #include "tool/error.h"
 #include "tool/output_directory.h"
 #include "tool/raster_file.h"
+#include "tool/report.h"
 
 namespace flood {
 namespace {
@@ -20,12 +21,9 @@ uint64_t sum_outflow(const MemberTotals& member) {
 }
 
 double compute_volume_error(const MemberTotals& member) {
-  const auto imbalance = static_cast<int64_t>(member.rain_volume - member.stored_volume - sum_outflow(member));
-  return static_cast<double>(std::abs(imbalance)) / static_cast<double>(std::max<uint64_t>(member.rain_volume, 1));
-}
-
-double convert_to_cubic_metres(const Grid& grid, uint64_t volume) {
-  return convert_to_metres(static_cast<double>(volume)) * grid.cell_width_m * grid.cell_height_m;
+  const uint64_t input_volume = member.rain_volume + member.inflow_volume;
+  const auto imbalance = static_cast<int64_t>(input_volume - member.stored_volume - sum_outflow(member));
+  return static_cast<double>(std::abs(imbalance)) / static_cast<double>(std::max<uint64_t>(input_volume, 1));
 }
 
 std::vector<std::string> list_layer_file_names(const Forecast& forecast) {
@@ -36,28 +34,12 @@ std::vector<std::string> list_layer_file_names(const Forecast& forecast) {
   for (const double depth_m : forecast.warning_depths_m) {
     names.push_back(fmt::format("exceedance_{}m.tif", depth_m));
   }
+  names.emplace_back("arrival_time.tif");
   return names;
 }
 
-std::string format_outflow_csv(const Forecast& forecast, const ForecastResult& result) {
-  std::string text = "time_s";
-  for (size_t index = 0; index < result.members.size(); ++index) {
-    text += fmt::format(",member_{}_m3_per_s", index);
-  }
-  for (size_t interval = 0; interval < forecast.get_outflow_interval_count(); ++interval) {
-    const double start_s = static_cast<double>(interval) * forecast.outflow_interval_s;
-    const double length_s = std::min(forecast.outflow_interval_s, forecast.duration_s - start_s);
-    text += fmt::format("\n{:.10g}", start_s);
-    for (const MemberTotals& member : result.members) {
-      const double volume_m3 =
-          convert_to_cubic_metres(forecast.grid, member.outflow_volumes[interval]) / kOutflowShareCount;
-      text += fmt::format(",{:.7g}", length_s > 0 ? volume_m3 / length_s : 0);
-    }
-  }
-  return text + "\n";
-}
-
-std::string format_summary(const Forecast& forecast, const ForecastResult& result) {
+std::string format_summary(const Scenario& scenario, const ForecastResult& result) {
+  const Forecast& forecast = scenario.forecast;
   const Grid& grid = forecast.grid;
   nlohmann::ordered_json summary = {
       {"max_depth_m", get_max_depth_m(result)},    {"volume_error", get_volume_error(result)},
@@ -65,13 +47,24 @@ std::string format_summary(const Forecast& forecast, const ForecastResult& resul
       {"column_count", grid.column_count},         {"row_count", grid.row_count},
       {"cell_width_m", grid.cell_width_m},         {"cell_height_m", grid.cell_height_m},
       {"rasters", list_layer_file_names(forecast)}};
+  if (scenario.start_time) {
+    summary["start_time"] = format_timestamp(*scenario.start_time);
+  }
+  for (const Gauge& gauge : scenario.gauges) {
+    summary["gauges"].push_back({{"name", gauge.name},
+                                 {"row", gauge.cell.row + 1},
+                                 {"column", gauge.cell.column + 1},
+                                 {"elevation_m", gauge.elevation_m}});
+  }
   for (int index = 0; index < forecast.member_count; ++index) {
     const Member member = draw_member(forecast, index);
     const MemberTotals& totals = result.members[index];
     summary["members"].push_back({{"rain_factor", member.rain_factor},
-                                  {"manning_n", member.manning_n},
+                                  {"inflow_factor", member.inflow_factor},
+                                  {scenario.has_roughness_raster ? "roughness_factor" : "manning_n", member.manning_n},
                                   {"max_depth_m", convert_to_metres(totals.max_depth)},
                                   {"rain_volume_m3", convert_to_cubic_metres(grid, totals.rain_volume)},
+                                  {"inflow_volume_m3", convert_to_cubic_metres(grid, totals.inflow_volume)},
                                   {"stored_volume_m3", convert_to_cubic_metres(grid, totals.stored_volume)},
                                   {"outflow_volume_m3", convert_to_cubic_metres(grid, sum_outflow(totals))},
                                   {"volume_error", compute_volume_error(totals)},
@@ -106,14 +99,22 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
   std::vector<std::future<void>> writes(names.size());
   for (size_t index = 0; index < names.size(); ++index) {
     writes[index] = std::async(std::launch::async, [&, index] {
-      write_layer(directory / names[index], scenario.terrain, result.layers[index]);
+      const bool is_arrival_time = index + 1 == names.size();
+      write_layer(directory / names[index], scenario.terrain, result.layers[index],
+                  is_arrival_time ? ValueRange{1, scenario.forecast.duration_s + 1} : ValueRange{});
     });
+  }
+  const std::vector<FloodWarning> warnings = list_flood_warnings(scenario, result);
+  write_text(directory / "warnings.csv", format_warnings_csv(scenario, warnings));
+  write_text(directory / "report.html", format_report(scenario, result, warnings));
+  if (!scenario.gauges.empty()) {
+    write_text(directory / "gauges.csv", format_gauges_csv(scenario, result));
   }
   for (std::future<void>& write : writes) {
     write.get();
   }
   write_text(directory / "outflow.csv", format_outflow_csv(scenario.forecast, result));
-  write_text(directory / kSummaryFileName, format_summary(scenario.forecast, result));
+  write_text(directory / kSummaryFileName, format_summary(scenario, result));
 }
 
 }  // namespace flood

@@ -10,10 +10,10 @@ namespace flood {
 /// Returns the largest depth of any member, cell and step.
 double get_max_depth_m(const ForecastResult& result);
 
-/// Returns the largest |rain - stored - outflow| / rain of any member.
+/// Returns the largest |rain + inflow - stored - outflow| / (rain + inflow) of any member.
 double get_volume_error(const ForecastResult& result);
 
-/// Writes the rasters, outflow.csv and summary.json (docs/flood.md).
+/// Writes the rasters, the CSV files, the report and summary.json (docs/flood.md).
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario, const ForecastResult& result);
 
 }  // namespace flood

@@ -3,18 +3,18 @@
 #include <bit>
 #include <limits>
 
-#include "tool/rainfall_file.h"
+#include "tool/map_image.h"
 #include "tool/raster_file.h"
-#include "tool/toml_reader.h"
+#include "tool/scenario_tables.h"
 
 namespace flood {
 namespace {
 
 constexpr double kMaxDurationS = 30 * 86400;
 constexpr size_t kMaxOutflowIntervalCount = 50'000;
-constexpr size_t kMaxListLength = 16;
-/// Rain times cells. It keeps the outflow shares of a member with twice the rain within 63 bits.
-constexpr double kMaxRainVolumeM = 2e9;
+constexpr int kMaxMemberCount = 1000;
+/// Depth times cells. It keeps the outflow shares of a member with twice the water within 63 bits.
+constexpr double kMaxVolumeM = 2e9;
 
 toml::table parse_toml(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) {
@@ -40,15 +40,20 @@ StormSettings read_storms(const toml::table& table) {
 Forecast read_settings(const TomlReader& reader) {
   Forecast forecast;
   reader.read_number("duration_s", 1, kMaxDurationS, forecast.duration_s);
-  reader.read_number("members", 1, 1000, forecast.member_count);
   reader.read_number("seed", 0, std::numeric_limits<int64_t>::max(), forecast.seed);
-  reader.read_number("manning_n", 0.01, 1, forecast.manning_n);
-  reader.read_number("rainfall_spread", 0, 1, forecast.rainfall_spread);
+  reader.read_number("inflow_spread", 0, 1, forecast.inflow_spread);
   reader.read_number("roughness_spread", 0, 0.9, forecast.roughness_spread);
   reader.read_number("outflow_interval_s", std::max(1.0, forecast.duration_s / kMaxOutflowIntervalCount), kMaxDurationS,
                      forecast.outflow_interval_s);
   reader.read_numbers("percentiles", 0, 100, kMaxListLength, forecast.percentiles);
   reader.read_numbers("warning_depths_m", 0.001, kMaxDepthM, kMaxListLength, forecast.warning_depths_m);
+  reader.read_number("arrival_depth_m", 0.002, kMaxDepthM, forecast.arrival_depth_m);
+  if (const toml::node* storms = reader.get_table().get("storms")) {
+    if (!storms->is_table()) {
+      reader.reject_value("storms", "a table");
+    }
+    forecast.storms = read_storms(*storms->as_table());
+  }
   return forecast;
 }
 
@@ -83,40 +88,118 @@ Terrain read_generated_terrain(const toml::table& table, uint64_t seed) {
   return generate_terrain(grid, seed);
 }
 
+void read_rasters(const TomlReader& reader, Scenario& scenario) {
+  const TerrainUnits units{read_unit(reader, "horizontal_unit", true), read_unit(reader, "vertical_unit", false)};
+  const toml::table* generated = reader.get_table().get_as<toml::table>("terrain");
+  scenario.terrain = generated != nullptr ? read_generated_terrain(*generated, scenario.forecast.seed)
+                                          : read_terrain(reader.get_path("terrain"), units);
+  scenario.forecast.grid = scenario.terrain.grid;
+  scenario.shading = shade_terrain(scenario.terrain);
+  scenario.has_roughness_raster = reader.get_table()["manning_n"].is_string();
+  if (scenario.has_roughness_raster) {
+    scenario.features.roughness = read_roughness(reader.get_path("manning_n"), scenario.terrain);
+    scenario.forecast.manning_n = 1;
+  } else {
+    reader.read_number("manning_n", kMinManningN, kMaxManningN, scenario.forecast.manning_n);
+  }
+}
+
+/// Returns nothing if the key is absent.
+auto read_time(const TomlReader& reader, std::string_view key, const auto& parse_text, std::string_view syntax) {
+  const std::optional<std::string> text = reader.get_time_text(key);
+  const auto time = text ? parse_text(*text) : std::nullopt;
+  if (text && !time) {
+    reader.reject_value(key, syntax);
+  }
+  return time;
+}
+
+/// The defaults depend on whether the rainfall is itself an ensemble.
+void read_ensemble_settings(const TomlReader& reader, Forecast& forecast) {
+  if (forecast.rain_member_count > kMaxMemberCount) {
+    throw_error("{}: the rainfall has {} members, but the limit is {}", *reader.get_table().source().path,
+                forecast.rain_member_count, kMaxMemberCount);
+  }
+  if (forecast.rain_member_count > 1) {
+    forecast.member_count = forecast.rain_member_count;
+    forecast.rainfall_spread = 0;
+  }
+  reader.read_number("members", 1, kMaxMemberCount, forecast.member_count);
+  reader.read_number("rainfall_spread", 0, 1, forecast.rainfall_spread);
+  if (forecast.member_count % forecast.rain_member_count != 0) {
+    reader.reject_value("members", fmt::format("a multiple of the rainfall's {} members", forecast.rain_member_count));
+  }
+}
+
+void check_water_volume(const std::filesystem::path& path, const Scenario& scenario) {
+  const Grid& grid = scenario.forecast.grid;
+  const auto cell_count = static_cast<double>(scenario.terrain.bed_m.size());
+  double depth_m = 0;
+  for (const std::vector<RainSample>& series : scenario.rain) {
+    depth_m = std::max(depth_m, std::ranges::max(series, {}, &RainSample::cumulative_m).cumulative_m);
+  }
+  for (const Boundary& boundary : scenario.forecast.boundaries) {
+    const double peak_m3_per_s =
+        boundary.is_stage ? 0 : std::ranges::max(boundary.samples, {}, &BoundarySample::value).value;
+    depth_m += peak_m3_per_s * scenario.forecast.duration_s / (cell_count * grid.cell_width_m * grid.cell_height_m);
+  }
+  if (depth_m > kMaxVolumeM / cell_count) {
+    throw_error("{}: rain and inflow of up to {:.1f} m exceed the limit of {:.1f} m for a terrain of this size",
+                path.string(), depth_m, kMaxVolumeM / cell_count);
+  }
+}
+
 }  // namespace
 
 Scenario load_scenario(const std::filesystem::path& path, int default_tile_size) {
   const toml::table table = parse_toml(path);
-  const TomlReader reader(
-      table, {"terrain", "rainfall", "duration_s"},
-      {"members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "percentiles", "warning_depths_m",
-       "outflow_interval_s", "horizontal_unit", "vertical_unit", "steps_per_round", "tile_size", "storms"});
-  Scenario scenario{.forecast = read_settings(reader)};
-  if (const toml::table* storms = table.get_as<toml::table>("storms")) {
-    scenario.forecast.storms = read_storms(*storms);
-  } else if (table.contains("storms")) {
-    reader.reject_value("storms", "a table");
-  }
+  // clang-format off
+  const TomlReader reader(table, {"terrain", "duration_s"}, {
+      "rainfall", "rainfall_grid", "storms", "inflow", "stage", "closed_edges", "gauge", "start_time", "max_gap_s",
+      "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
+      "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
+      "steps_per_round", "tile_size"});
+  // clang-format on
+  Scenario scenario{.name = path.stem(),
+                    .forecast = read_settings(reader),
+                    .deadline = read_time(reader, "deadline", parse_deadline, kDeadlineSyntax)};
+  TimeAxis axis{scenario.forecast.duration_s,
+                read_time(reader, "start_time", parse_timestamp, "an ISO 8601 timestamp such as 2024-05-31T18:00:00Z")};
+  reader.read_number("max_gap_s", 1, 1e9, axis.max_gap_s);
   int tile_size = default_tile_size;
   reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tile_size);
-  const TerrainUnits units{read_unit(reader, "horizontal_unit", true), read_unit(reader, "vertical_unit", false)};
 
-  const std::filesystem::path rainfall_path = path.parent_path() / *reader.get_string("rainfall");
-  scenario.rain = read_rainfall(rainfall_path, scenario.forecast.duration_s, scenario.warnings);
-  if (const toml::table* generated = table.get_as<toml::table>("terrain")) {
-    scenario.terrain = read_generated_terrain(*generated, scenario.forecast.seed);
-  } else {
-    scenario.terrain = read_terrain(path.parent_path() / *reader.get_string("terrain"), units);
-  }
-  scenario.forecast.grid = scenario.terrain.grid;
+  read_rasters(reader, scenario);
+  read_rain_inputs(reader, axis, scenario);
+  read_ensemble_settings(reader, scenario.forecast);
+  read_boundaries(reader, axis, scenario);
+  read_gauges(reader, scenario);
+  check_water_volume(path, scenario);
+  scenario.start_time = axis.start;
   scenario.forecast.steps_per_round = read_steps_per_round(reader, scenario.terrain.grid);
-  const double max_rain_m = kMaxRainVolumeM / static_cast<double>(scenario.terrain.bed_m.size());
-  if (scenario.rain.back().cumulative_m > max_rain_m) {
-    throw_error("{}: the total rain of {:.1f} m exceeds the limit of {:.1f} m for a terrain of this size",
-                rainfall_path.string(), scenario.rain.back().cumulative_m, max_rain_m);
-  }
   scenario.tiling = make_tiling(scenario.forecast, tile_size);
   return scenario;
+}
+
+size_t estimate_cell_count(const std::filesystem::path& path) try {
+  const toml::table table = parse_toml(path);
+  if (const std::optional<std::string> name = table["terrain"].value<std::string>()) {
+    return count_raster_cells(path.parent_path() / *name);
+  }
+  return table["terrain"]["columns"].value_or(0U) * size_t{table["terrain"]["rows"].value_or(0U)};
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+PatchFeatures extract_features(const Scenario& scenario, const Box& box) {
+  const auto extract_raster = [&](const std::vector<float>& values) {
+    return values.empty() ? std::vector<float>() : extract_box(scenario.forecast.grid, values, box, 0);
+  };
+  PatchFeatures part{extract_raster(scenario.features.roughness), extract_raster(scenario.features.rain_cell_indexes)};
+  const auto is_in_box = [&](const auto& feature) { return !intersect(feature.cell.get_box(), box).is_empty(); };
+  std::ranges::copy_if(scenario.features.boundary_cells, std::back_inserter(part.boundary_cells), is_in_box);
+  std::ranges::copy_if(scenario.features.probes, std::back_inserter(part.probes), is_in_box);
+  return part;
 }
 
 }  // namespace flood

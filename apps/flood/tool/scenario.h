@@ -8,13 +8,32 @@
 #include "model/results.h"
 #include "model/tiling.h"
 #include "tool/terrain.h"
+#include "tool/time_axis.h"
 
 namespace flood {
 
+/// Of percentiles, or of warning depths.
+inline constexpr size_t kMaxListLength = 16;
+
+struct Gauge {
+  std::string name;
+  Cell cell;  ///< Where its depth is measured.
+  double elevation_m = 0;
+  bool has_discharge = false;
+  std::vector<double> warning_depths_m;
+};
+
 struct Scenario {
+  std::string name;
   Forecast forecast;
   Terrain terrain;
-  std::vector<RainSample> rain;
+  std::vector<std::vector<RainSample>> rain;  ///< A RainSeries for each of `forecast.rain_member_count`.
+  PatchFeatures features;                     ///< Its rasters have the terrain's size.
+  bool has_roughness_raster = false;          ///< If so, `forecast.manning_n` is 1.
+  std::vector<Gauge> gauges;
+  std::optional<Timestamp> start_time;
+  std::optional<Deadline> deadline;
+  std::vector<uint8_t> shading;       ///< From shade_terrain.
   Tiling tiling;                      ///< It does not affect the result.
   std::vector<std::string> warnings;  ///< About inputs that are valid but may be unintended.
 };
@@ -29,5 +48,11 @@ struct ForecastResult {
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the
 /// line and the cause. `default_tile_size` is passed to make_tiling if the scenario has no `tile_size`.
 Scenario load_scenario(const std::filesystem::path& path, int default_tile_size = 0);
+
+/// Returns the size of a scenario's terrain without reading it, or 0 if load_scenario will report an error.
+size_t estimate_cell_count(const std::filesystem::path& path);
+
+/// Returns the features within `box`, which may extend beyond the raster.
+PatchFeatures extract_features(const Scenario& scenario, const Box& box);
 
 }  // namespace flood

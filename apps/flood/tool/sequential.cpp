@@ -11,15 +11,15 @@ namespace flood {
 namespace {
 
 /// Advances a dry `patch` to the end of the forecast. After an unstable round, adds to `floors` and returns nothing.
-std::optional<MemberRun> run_attempt(const Scenario& scenario, const Member& member, std::vector<DepthFloor>& floors,
-                                     Patch& patch, const ProgressCallback& on_progress) {
-  const Forecast& forecast = scenario.forecast;
-  MemberRun attempt{.totals = {.restart_count = floors.size(),
-                               .outflow_volumes = std::vector<int64_t>(forecast.get_outflow_interval_count())}};
+std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, const Member& member,
+                                     std::vector<DepthFloor>& floors, Patch& patch,
+                                     const ProgressCallback& on_progress) {
+  MemberRun attempt{.totals = {.restart_count = floors.size()}};
+  std::vector<int64_t> series(get_series_size(forecast));
   Depth observed_depth = 0;
   Depth latest_depth = 0;
   for (TimeWindow window; window.end_s < forecast.duration_s;) {
-    const RoundPlan plan = plan_round(forecast, scenario.rain, member, window, observed_depth, floors);
+    const RoundPlan plan = plan_round(forecast, rain, member, window, observed_depth, floors);
     window = plan.window;
     const RoundResult result = patch.advance_round(plan);
     if (!is_round_stable(forecast, window, result.report.max_depth)) {
@@ -28,15 +28,17 @@ std::optional<MemberRun> run_attempt(const Scenario& scenario, const Member& mem
       return std::nullopt;
     }
     observed_depth = std::exchange(latest_depth, result.report.max_depth);
-    const OutflowSlice outflow = distribute_outflow(plan, result.step_outflows);
-    for (size_t index = 0; index < outflow.volumes.size(); ++index) {
-      attempt.totals.outflow_volumes[outflow.first_interval + index] += outflow.volumes[index];
-    }
+    accumulate_series(plan, forecast.get_outflow_interval_count(), result,
+                      [&](size_t offset, std::span<const int64_t> terms) {
+                        std::transform(terms.begin(), terms.end(), &series[offset], &series[offset], std::plus());
+                      });
+    attempt.totals.inflow_volume += result.report.inflow_volume;
     attempt.totals.rain_volume += result.report.rain_volume;
     attempt.totals.step_count += window.step_count;
     attempt.cell_update_count += result.cell_update_count;
     on_progress(window.get_length_s() / forecast.duration_s);
   }
+  assign_series(series, forecast.get_outflow_interval_count(), attempt.totals);
   return attempt;
 }
 
@@ -59,9 +61,12 @@ MemberRun run_member(const Scenario& scenario, int member_index, Patch& patch, c
   const Member member = draw_member(scenario.forecast, member_index);
   std::vector<DepthFloor> floors;
   std::optional<MemberRun> run;
+  const Box bed_box = get_bed_box(grid.get_model_box(), 0);
   while (!run) {
-    patch.reset(grid, grid.get_model_box(), 0, extract_bed(scenario.terrain, get_bed_box(grid.get_model_box(), 0)));
-    run = run_attempt(scenario, member, floors, patch, on_progress);
+    patch.reset(grid, grid.get_model_box(), 0, extract_bed(scenario.terrain, bed_box),
+                extract_features(scenario, bed_box));
+    run = run_attempt(scenario.forecast, scenario.rain[member_index % scenario.rain.size()], member, floors, patch,
+                      on_progress);
   }
   std::vector<Depth> depths(grid.get_raster_box().get_cell_count());
   patch.store_plane(Plane::kDepth, grid.get_raster_box(), depths.data());
@@ -69,6 +74,8 @@ MemberRun run_member(const Scenario& scenario, int member_index, Patch& patch, c
   patch.store_plane(Plane::kPeakDepth, grid.get_raster_box(), depths.data());
   run->totals.max_depth = std::ranges::max(depths);
   run->peak_depths = std::move(depths);
+  run->arrival_s.resize(run->peak_depths.size());
+  patch.store_plane(Plane::kArrivalTime, grid.get_raster_box(), run->arrival_s.data());
   return std::move(*run);
 }
 
@@ -80,6 +87,9 @@ ForecastResult combine_members(const Forecast& forecast, std::span<const MemberR
     member_peaks.emplace_back(member.peak_depths);
   }
   result.layers = compute_layers(forecast, member_peaks, forecast.grid.get_raster_box().get_cell_count());
+  for (const MemberRun& member : members) {
+    merge_arrival_times(member.arrival_s, result.layers.back());
+  }
   return result;
 }
 

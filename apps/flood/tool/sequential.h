@@ -21,6 +21,7 @@ using ProgressCallback = std::function<void(double)>;
 struct MemberRun {
   MemberTotals totals;
   std::vector<Depth> peak_depths;  ///< Of the raster, row-major.
+  std::vector<uint32_t> arrival_s;
   uint64_t cell_update_count = 0;  ///< Excludes skipped dry areas, and the rounds before a restart.
 };
 

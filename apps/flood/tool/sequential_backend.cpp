@@ -21,7 +21,7 @@ class SequentialBackend : public Backend {
  public:
   SequentialBackend(const RowKernels& kernels, int job_count) : kernels_(kernels), pool_(job_count) {}
 
-  ForecastRun run_forecast(const std::string& /*name*/, const Scenario& scenario,
+  ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
                            const ProgressCallback& on_progress) override {
     std::atomic<double> cpu_s = 0;
     const auto post_job = [&](auto job) {
@@ -39,6 +39,7 @@ class SequentialBackend : public Backend {
         return run_member(scenario, index, patch, on_progress);
       });
     }
+    on_submitted();
     // The jobs refer to this call's variables, so all must end before the failure of one propagates.
     for (const std::future<MemberRun>& future : futures) {
       future.wait();

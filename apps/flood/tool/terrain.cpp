@@ -82,26 +82,38 @@ void check_grid_limits(const Grid& grid) {
   }
 }
 
-std::vector<float> convert_to_bed(const Grid& grid, std::span<const double> elevations_m) {
-  double datum_m = std::numeric_limits<double>::infinity();
+void Terrain::set_elevations(std::span<const double> elevations_m) {
+  double lowest_m = std::numeric_limits<double>::infinity();
   for (const double elevation_m : elevations_m) {
-    datum_m = elevation_m < datum_m ? elevation_m : datum_m;
+    lowest_m = elevation_m < lowest_m ? elevation_m : lowest_m;
   }
-  std::vector<float> bed_m(elevations_m.size());
+  datum_m = lowest_m;
+  bed_m.resize(elevations_m.size());
   std::ranges::transform(elevations_m, bed_m.begin(), [&](double elevation_m) {
     return std::isnan(elevation_m) ? kWallBed : static_cast<float>(elevation_m - datum_m);
   });
   mark_outside_cells(grid, bed_m);
-  return bed_m;
+}
+
+std::vector<float> extract_box(const Grid& grid, std::span<const float> values, const Box& box, float outside_value) {
+  std::vector<float> part(box.get_cell_count(), outside_value);
+  const Box raster = grid.get_raster_box();
+  const auto [columns, rows] = intersect(box, raster);
+  for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
+    std::copy_n(&values[raster.get_offset(columns.begin, row)], columns.get_length(),
+                &part[box.get_offset(columns.begin, row)]);
+  }
+  return part;
 }
 
 std::vector<float> extract_bed(const Terrain& terrain, const Box& box) {
-  std::vector<float> bed_m(box.get_cell_count(), kOutsideBed);
-  const Box raster = terrain.grid.get_raster_box();
-  const auto [columns, rows] = intersect(box, raster);
-  for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
-    std::copy_n(&terrain.bed_m[raster.get_offset(columns.begin, row)], columns.get_length(),
-                &bed_m[box.get_offset(columns.begin, row)]);
+  std::vector<float> bed_m = extract_box(terrain.grid, terrain.bed_m, box, kOutsideBed);
+  for (const Box& wall_box : terrain.wall_boxes) {
+    const auto [columns, rows] = intersect(box, wall_box);
+    for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
+      std::ranges::replace(std::span(bed_m).subspan(box.get_offset(columns.begin, row), columns.get_length()),
+                           kOutsideBed, kWallBed);
+    }
   }
   return bed_m;
 }
@@ -118,9 +130,11 @@ Terrain generate_terrain(const Grid& grid, uint64_t seed) {
   for (const int period : {149, 61, 23}) {
     add_noise_octave(grid, period, kHillSlope * period * grid.cell_width_m, random, elevations_m);
   }
-  return {grid,
-          convert_to_bed(grid, elevations_m),
-          {.transform = {0, grid.cell_width_m, 0, grid.row_count * grid.cell_height_m, 0, -grid.cell_height_m}}};
+  Terrain terrain{.grid = grid,
+                  .georeference = {.transform = {0, grid.cell_width_m, 0, grid.row_count * grid.cell_height_m, 0,
+                                                 -grid.cell_height_m}}};
+  terrain.set_elevations(elevations_m);
+  return terrain;
 }
 
 }  // namespace flood

@@ -4,8 +4,10 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <initializer_list>
 #include <optional>
+#include <sstream>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -77,7 +79,55 @@ class TomlReader {
     return table_[key].value<std::string>();
   }
 
+  [[nodiscard]] const toml::table& get_table() const { return table_; }
+
+  /// Returns a string, or the text of a TOML date or time.
+  [[nodiscard]] std::optional<std::string> get_time_text(std::string_view key) const {
+    if (!table_.contains(key) || table_[key].is_string()) {
+      return get_string(key);
+    }
+    std::ostringstream text;
+    text << table_[key];
+    return text.str();
+  }
+
+  /// Returns one path or an array of them, resolved against the directory of the TOML file. The key must exist.
+  [[nodiscard]] std::vector<std::filesystem::path> list_paths(std::string_view key) const {
+    const toml::array* array = table_.get_as<toml::array>(key);
+    if (array == nullptr) {
+      return {get_path(key)};
+    }
+    if (!array->is_homogeneous(toml::node_type::string)) {
+      reject_value(key, "a path in quotes, or an array of them");
+    }
+    std::vector<std::filesystem::path> paths;
+    for (const toml::node& element : *array) {
+      paths.push_back(resolve_path(*element.value<std::string>()));
+    }
+    return paths;
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(std::string_view key) const { return resolve_path(*get_string(key)); }
+
+  /// Returns the tables that are headed [[key]].
+  [[nodiscard]] std::vector<const toml::table*> list_tables(std::string_view key, size_t max_count) const {
+    std::vector<const toml::table*> tables;
+    if (table_.contains(key)) {
+      if (!table_[key].is_array_of_tables() || table_[key].as_array()->size() > max_count) {
+        reject_value(key, fmt::format("at most {} tables, each headed [[{}]]", max_count, key));
+      }
+      for (const toml::node& element : *table_[key].as_array()) {
+        tables.push_back(element.as_table());
+      }
+    }
+    return tables;
+  }
+
  private:
+  [[nodiscard]] std::filesystem::path resolve_path(const std::string& path) const {
+    return std::filesystem::path(*table_.source().path).parent_path() / path;
+  }
+
   template <typename Number>
   Number convert_number(std::string_view key, const toml::node& node, Number minimum, Number maximum) const {
     const std::optional<Number> value = node.is_number() ? node.value<Number>() : std::nullopt;

@@ -19,7 +19,7 @@ TEST(EnsembleTest, LayersInterpolatePercentilesAndCountExceedances) {
        compute_layers({.percentiles = {0, 50, 90, 100}, .warning_depths_m = {0.5, 1}}, members, 1)) {
     values.push_back(layer.at(0));
   }
-  EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatNear(3.4F, kLayerResolutionM / 2), 4, 0.75, 0.5));
+  EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatNear(3.4F, kLayerResolutionM / 2), 4, 0.75, 0.5, 0));
 }
 
 TEST(EnsembleTest, MembersAreSeededAndWithinTheirSpread) {

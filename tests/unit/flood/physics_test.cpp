@@ -22,9 +22,11 @@ Scenario make_scenario(const Grid& grid, const ElevationFunction& get_elevation_
       elevations_m.push_back(get_elevation_m(column, row));
     }
   }
-  return {.forecast = {.grid = grid, .duration_s = duration_s},
-          .terrain = {grid, convert_to_bed(grid, elevations_m)},
-          .rain = {{0, 0}, {duration_s, rain_mm_per_h * duration_s / 3.6e6}}};
+  Scenario scenario{.forecast = {.grid = grid, .duration_s = duration_s},
+                    .terrain = {grid},
+                    .rain = {{{0, 0}, {duration_s, rain_mm_per_h * duration_s / 3.6e6}}}};
+  scenario.terrain.set_elevations(elevations_m);
+  return scenario;
 }
 
 const RowKernels& get_fastest_kernels() { return *list_kernel_variants().rbegin()->second; }
@@ -52,7 +54,7 @@ std::vector<Depth> advance_water(const Scenario& scenario, std::vector<Depth> de
   patch.reset(forecast.grid, box, 0, extract_bed(scenario.terrain, get_bed_box(box, 0)));
   patch.load_plane(Plane::kDepth, forecast.grid.get_raster_box(), depths.data());
   for (RoundPlan plan; plan.window.end_s < forecast.duration_s;) {
-    plan = plan_round(forecast, scenario.rain, draw_member(forecast, 0), plan.window, std::ranges::max(depths), {});
+    plan = plan_round(forecast, scenario.rain[0], draw_member(forecast, 0), plan.window, std::ranges::max(depths), {});
     EXPECT_TRUE(is_round_stable(forecast, plan.window, patch.advance_round(plan).report.max_depth));
   }
   patch.store_plane(Plane::kDepth, forecast.grid.get_raster_box(), depths.data());

@@ -10,6 +10,12 @@ using testing::DoubleEq;
 using testing::ElementsAre;
 using testing::FieldsAre;
 
+std::vector<RainSample> read_series(const std::filesystem::path& path, double duration_s,
+                                    std::vector<std::string>& warnings) {
+  TimeAxis axis{duration_s};
+  return read_rainfall(path, axis, warnings);
+}
+
 TEST_F(RainfallFileTest, SpreadsheetFormsGiveTheSameSeries) {
   for (const char* text : {
            "time_s,rain_mm_per_h\n0,12.5\n1800,0\n",
@@ -21,7 +27,7 @@ TEST_F(RainfallFileTest, SpreadsheetFormsGiveTheSameSeries) {
            "time_s,rain_mm_per_h\n0,12.5\n1800,0\n7200,99\n",
        }) {
     std::vector<std::string> warnings;
-    EXPECT_THAT(read_rainfall(write_file("rain.csv", text), 3600, warnings),
+    EXPECT_THAT(read_series(write_file("rain.csv", text), 3600, warnings),
                 ElementsAre(FieldsAre(0, 0), FieldsAre(1800, DoubleEq(0.00625)), FieldsAre(3600, DoubleEq(0.00625))))
         << text;
     EXPECT_THAT(warnings, testing::IsEmpty());
@@ -30,7 +36,7 @@ TEST_F(RainfallFileTest, SpreadsheetFormsGiveTheSameSeries) {
 
 TEST_F(RainfallFileTest, LastRateContinuesWithAWarning) {
   std::vector<std::string> warnings;
-  const auto series = read_rainfall(write_file("rain.csv", "time_s,rain_mm_per_h\n600,0\n900,40\n"), 3600, warnings);
+  const auto series = read_series(write_file("rain.csv", "time_s,rain_mm_per_h\n600,0\n900,40\n"), 3600, warnings);
   EXPECT_DOUBLE_EQ(series.back().cumulative_m, 0.03);
   EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("remaining 2700 s")));
 }
@@ -42,6 +48,7 @@ TEST_F(RainfallFileTest, ErrorsNameTheFileLineAndCause) {
       {header + "0,9999\n", "rain.csv:2: rain_mm_per_h \"9999\" is too large"},
       {header + "0,5\n60,1\n60,2\n", "rain.csv:4: time_s \"60\" is not after"},
       {header + "0,5\n60,\n", "rain.csv:3: rain_mm_per_h is missing"},
+      {header + "0,5\n60,1\n120,2\n240,0\n", "rain.csv:5: time_s \"240\" follows a gap of 120 s"},
       {header + "0,nan\n", "rain.csv:2: rain_mm_per_h \"nan\" is not a number"},
       {header + "0,5\n#N/A,5\n", "rain.csv:3: time_s \"#N/A\" is not a number"},
       {header + "0,12,5\n", "rain.csv:2: the row has 3 fields"},
@@ -58,7 +65,7 @@ TEST_F(RainfallFileTest, ErrorsNameTheFileLineAndCause) {
   };
   for (const auto& entry : cases) {
     std::vector<std::string> warnings;
-    expect_error([&] { read_rainfall(write_file("rain.csv", entry.first), 86400, warnings); }, entry.second);
+    expect_error([&] { read_series(write_file("rain.csv", entry.first), 86400, warnings); }, entry.second);
   }
 }
 

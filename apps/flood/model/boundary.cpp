@@ -1,0 +1,69 @@
+#include "model/boundary.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/units.h"
+
+namespace flood {
+namespace {
+
+/// Returns the samples between the two times, and interpolated samples at both.
+std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples, double start_s, double end_s) {
+  const auto find_next = [&](double time_s) {
+    return std::ranges::upper_bound(samples, time_s, {}, &BoundarySample::time_s);
+  };
+  const auto interpolate_sample = [&](double time_s) -> BoundarySample {
+    const auto next = find_next(time_s);
+    const BoundarySample& last = *std::prev(next);
+    if (next == samples.end()) {
+      return {time_s, last.value};
+    }
+    return {time_s, std::lerp(last.value, next->value, (time_s - last.time_s) / (next->time_s - last.time_s))};
+  };
+  std::vector<BoundarySample> clipped = {interpolate_sample(start_s)};
+  std::copy(find_next(start_s), find_next(end_s), std::back_inserter(clipped));
+  clipped.push_back(interpolate_sample(end_s));
+  return clipped;
+}
+
+/// A fixed-point iteration, because the bits of std::cbrt depend on the C library.
+double compute_cube_root(double value) {
+  double root = 1;
+  for (int iteration = 0; iteration < 8; ++iteration) {
+    root = std::sqrt(std::sqrt(value * root));
+  }
+  return root;
+}
+
+}  // namespace
+
+BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
+                           double end_s) {
+  const std::vector<BoundarySample> samples = clip_series(boundary.samples, start_s, end_s);
+  if (boundary.is_stage) {
+    return {.is_stage = true, .start_level_m = samples.front().value, .end_level_m = samples.back().value};
+  }
+  double volume_m3 = 0;
+  for (size_t index = 1; index < samples.size(); ++index) {
+    volume_m3 +=
+        (samples[index].time_s - samples[index - 1].time_s) * (samples[index].value + samples[index - 1].value) / 2;
+  }
+  const double area_m2 = boundary.cell_count * grid.cell_width_m * grid.cell_height_m;
+  return {.cell_inflow =
+              static_cast<int64_t>(std::round(member.inflow_factor * volume_m3 / area_m2 * kQuantaPerMetre))};
+}
+
+double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
+                                 double end_s) {
+  const double peak = std::ranges::max(clip_series(boundary.samples, start_s, end_s), {}, &BoundarySample::value).value;
+  if (boundary.is_stage) {
+    return peak - boundary.min_bed_m;
+  }
+  const double width_m = boundary.cell_count * std::min(grid.cell_width_m, grid.cell_height_m);
+  const double discharge_m2_per_s = member.inflow_factor * peak / width_m;
+  const double critical_depth_m = compute_cube_root(discharge_m2_per_s * discharge_m2_per_s / kGravityMPerS2);
+  return std::min(2 * critical_depth_m, kMaxDepthM);
+}
+
+}  // namespace flood

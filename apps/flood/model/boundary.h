@@ -1,0 +1,23 @@
+// What river inflows and prescribed water levels do in one round.
+#pragma once
+
+#include "model/forecast.h"
+#include "model/member.h"
+
+namespace flood {
+
+struct BoundaryPlan {
+  bool is_stage = false;
+  int64_t cell_inflow = 0;  ///< Quanta for each cell in the whole round.
+  double start_level_m = 0;
+  double end_level_m = 0;
+};
+
+BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
+                           double end_s);
+
+/// Returns the depth that the boundary is expected to cause between the two times, for the choice of the time step.
+double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
+                                 double end_s);
+
+}  // namespace flood

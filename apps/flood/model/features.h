@@ -1,0 +1,47 @@
+// The optional inputs of a patch that do not change with time.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/geometry.h"
+
+namespace flood {
+
+struct BoundaryCell {
+  Cell cell;
+  uint32_t boundary_index = 0;
+  float bed_m = 0;
+};
+
+/// A gauge has one series for each, with a sample at the end of every output interval.
+enum class GaugeQuantity : uint32_t {
+  kDepth,      ///< In quanta, or 0 if it is at most kDryDepth.
+  kPeakRise,   ///< By how many quanta the peak depth rose in the interval, so that no peak is missed between samples.
+  kDischarge,  ///< In quanta * m^2/s.
+};
+inline constexpr size_t kGaugeQuantityCount = 3;
+
+constexpr size_t get_series_index(size_t gauge_index, GaugeQuantity quantity) {
+  return gauge_index * kGaugeQuantityCount + static_cast<size_t>(quantity);
+}
+
+/// One cell's term of a gauge's series. The terms are integers, so their sum does not depend on the tiling.
+struct Probe {
+  Cell cell;
+  uint32_t gauge_index = 0;
+  GaugeQuantity quantity = GaugeQuantity::kDepth;
+  // The signed lengths of the cell's west and north faces in a cross-section.
+  float x_face_length_m = 0;
+  float y_face_length_m = 0;
+};
+
+/// Each raster is empty, or covers the same box as the patch's bed levels.
+struct PatchFeatures {
+  std::vector<float> roughness;          ///< Multiplies the member's `manning_n`. It is 0 outside the domain.
+  std::vector<float> rain_cell_indexes;  ///< Into RoundPlan::grid_rain.
+  std::vector<BoundaryCell> boundary_cells;
+  std::vector<Probe> probes;
+};
+
+}  // namespace flood

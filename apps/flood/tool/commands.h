@@ -1,0 +1,33 @@
+// The subcommands of neap-flood. Each prints results to stdout and the rest to stderr, and returns its exit code.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <vector>
+
+#include "tool/backend.h"
+
+namespace flood {
+
+struct CommandOptions {
+  /// Scenario files, or for collect_forecasts, scenario names and program ids.
+  std::vector<std::string> arguments;
+  /// Unless there is exactly one argument, each forecast gets the subdirectory that is named after its scenario.
+  std::filesystem::path output_directory;
+  bool prints_json = false;
+  std::optional<Deadline> deadline;  ///< For scenarios that have none.
+  bool removes_programs = false;     ///< After collect_forecasts has written their files.
+  std::atomic<bool> is_interrupted = false;
+};
+
+/// An interrupt cancels the unfinished forecasts.
+int run_forecasts(const CommandOptions& options, Backend& backend);
+
+/// Submits the forecasts, which then run without this process.
+int detach_forecasts(const CommandOptions& options, neap::Client client, const std::filesystem::path& module_path);
+
+/// Waits for forecasts and writes their files. With no arguments, it selects the latest detached forecast of each name.
+/// An interrupt leaves them running.
+int collect_forecasts(const CommandOptions& options, neap::Client client);
+
+}  // namespace flood

@@ -1,0 +1,32 @@
+// A forecast as a program on a cluster: its submission and its output.
+#pragma once
+
+#include <neap/client.h>
+
+#include "tool/scenario.h"
+#include "tool/sequential.h"
+
+namespace flood {
+
+/// Returns the program's id.
+std::string submit_forecast(neap::Client& client, const std::filesystem::path& module_path,
+                            const std::string& program_name, const Scenario& scenario);
+
+/// Throws if the program fails or is cancelled.
+neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,
+                                   const ProgressCallback& on_progress);
+
+/// Does nothing if `result` already has its layers.
+void allocate_layers(const Forecast& forecast, ForecastResult& result);
+
+/// Receives the program's encoded description (description.h).
+using ScenarioProvider = std::function<const Scenario&(std::string_view description)>;
+
+void read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
+                 ForecastResult& result);
+
+/// Cancels and removes the program. A failure only prints a warning: it must not discard a result, or hide an earlier
+/// error.
+void discard_program(neap::Client& client, const std::string& program_id);
+
+}  // namespace flood

@@ -1,0 +1,42 @@
+// A forecast's time series and flood warnings, in SI units, and their CSV files.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tool/scenario.h"
+
+namespace flood {
+
+/// For each member, a value for each output interval.
+using EnsembleSeries = std::vector<std::vector<double>>;
+
+double get_interval_end_s(const Forecast& forecast, size_t interval);
+double convert_to_cubic_metres(const Grid& grid, uint64_t volume);
+
+/// Returns the mean discharge out of the domain in each interval.
+EnsembleSeries list_outflows(const Forecast& forecast, const ForecastResult& result);
+
+/// Returns the value at the end of each interval. For kPeakRise, that is the peak depth so far.
+EnsembleSeries list_gauge_values(const Forecast& forecast, const ForecastResult& result, size_t gauge_index,
+                                 GaugeQuantity quantity);
+
+/// A warning depth that at least one member exceeds.
+struct FloodWarning {
+  std::string gauge_name;  ///< Empty for the terrain as a whole.
+  double warning_depth_m = 0;
+  double probability = 0;  ///< The fraction of members.
+  double max_depth_m = 0;
+  std::optional<double> earliest_time_s;  ///< At a gauge: the start of the interval of the first exceedance.
+  std::optional<double> area_m2;          ///< For the terrain: where any member exceeds the depth.
+};
+
+/// Lists the gauges in order and then the terrain, each from its highest warning depth down.
+std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const ForecastResult& result);
+
+std::string format_outflow_csv(const Forecast& forecast, const ForecastResult& result);
+std::string format_gauges_csv(const Scenario& scenario, const ForecastResult& result);
+std::string format_warnings_csv(const Scenario& scenario, std::span<const FloodWarning> warnings);
+
+}  // namespace flood

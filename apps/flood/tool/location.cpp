@@ -1,0 +1,137 @@
+#include "tool/location.h"
+
+#include <cmath>
+
+#include "model/units.h"
+
+namespace flood {
+namespace {
+
+constexpr size_t kMaxVertexCount = 1000;
+
+/// In cells from the raster's first corner.
+struct Vertex {
+  double column = 0;
+  double row = 0;
+};
+
+Vertex read_vertex(const toml::node& node, const Terrain& terrain) {
+  const toml::array* pair = node.as_array();
+  const std::string source = TomlReader::describe_source(node.source());
+  if (pair == nullptr || pair->size() != 2 || !(*pair)[0].is_number() || !(*pair)[1].is_number()) {
+    throw_error("{}: a point must be [x, y], and a line [[x, y], [x, y], ...]", source);
+  }
+  const double x = (*pair)[0].value_or<double>(NAN);
+  const double y = (*pair)[1].value_or<double>(NAN);
+  const auto [origin_x, step_x, row_rotation, origin_y, column_rotation, step_y] = terrain.georeference.transform;
+  const Grid& grid = terrain.grid;
+  const Vertex vertex{(x - origin_x) / step_x, (y - origin_y) / step_y};
+  const auto is_within = [](double index, int count) { return index > -1e-3 && index < count + 1e-3; };
+  if (!is_within(vertex.column, grid.column_count) || !is_within(vertex.row, grid.row_count)) {
+    throw_error(
+        "{}: the point [{}, {}] is outside the terrain, whose corners are [{:.10g}, {:.10g}] and [{:.10g}, {:.10g}]",
+        source, x, y, origin_x, origin_y + step_y * grid.row_count, origin_x + step_x * grid.column_count, origin_y);
+  }
+  return vertex;
+}
+
+/// Joins `vertices` by steps of one column or one row.
+std::vector<Cell> trace_path(std::span<const Cell> vertices) {
+  std::vector<Cell> path = {vertices.front()};
+  for (const Cell& end : vertices.subspan(1)) {
+    Cell cell = path.back();
+    const int64_t width = std::abs(end.column - cell.column);
+    const int64_t height = std::abs(end.row - cell.row);
+    for (int64_t error = width - height; cell != end; path.push_back(cell)) {
+      if (error > 0) {
+        cell.column += end.column > cell.column ? 1 : -1;
+        error -= 2 * height;
+      } else {
+        cell.row += end.row > cell.row ? 1 : -1;
+        error += 2 * width;
+      }
+    }
+  }
+  return path;
+}
+
+/// `corners` is a path over the first corners of cells.
+std::vector<Probe> list_section_faces(const Terrain& terrain, std::span<const Cell> corners) {
+  const double orientation = terrain.georeference.transform[1] * terrain.georeference.transform[5] < 0 ? 1 : -1;
+  std::vector<Probe> faces;
+  for (size_t index = 1; index < corners.size(); ++index) {
+    const Cell start = corners[index - 1];
+    const Cell end = corners[index];
+    faces.push_back(
+        {.cell = {std::min(start.column, end.column), std::min(start.row, end.row)},
+         .quantity = GaugeQuantity::kDischarge,
+         .x_face_length_m = static_cast<float>(orientation * (end.row - start.row) * terrain.grid.cell_height_m),
+         .y_face_length_m = static_cast<float>(orientation * (start.column - end.column) * terrain.grid.cell_width_m)});
+  }
+  return faces;
+}
+
+Location locate_vertices(const TomlReader& reader, const Terrain& terrain) {
+  std::vector<Cell> cells;
+  std::vector<Cell> corners;
+  const auto add_vertex = [&](const toml::node& node) {
+    const Vertex vertex = read_vertex(node, terrain);
+    cells.push_back({std::min(static_cast<int>(vertex.column), terrain.grid.column_count - 1),
+                     std::min(static_cast<int>(vertex.row), terrain.grid.row_count - 1)});
+    corners.push_back({static_cast<int>(std::lround(vertex.column)), static_cast<int>(std::lround(vertex.row))});
+  };
+  if (const toml::node* point = reader.get_table().get("point")) {
+    add_vertex(*point);
+  } else {
+    const toml::array* line = reader.get_table().get_as<toml::array>("line");
+    if (line == nullptr || line->size() < 2 || line->size() > kMaxVertexCount) {
+      reader.reject_value("line", fmt::format("an array of 2 to {} points", kMaxVertexCount));
+    }
+    std::for_each(line->begin(), line->end(), add_vertex);
+  }
+  return {trace_path(cells), list_section_faces(terrain, trace_path(corners))};
+}
+
+Location locate_edge(const TomlReader& reader, const Terrain& terrain) {
+  const std::optional<Box> box = find_edge(terrain, *reader.get_string("edge"));
+  if (!box) {
+    reader.reject_value("edge", kEdgeSyntax);
+  }
+  return {
+      trace_path(std::array{Cell{box->columns.begin, box->rows.begin}, Cell{box->columns.end - 1, box->rows.end - 1}})};
+}
+
+}  // namespace
+
+Location read_location(const TomlReader& reader, const Terrain& terrain) {
+  const toml::table& table = reader.get_table();
+  const std::string source = TomlReader::describe_source(table.source());
+  if (std::ranges::count_if(std::array{"point", "line", "edge"},
+                            [&](const char* key) { return table.contains(key); }) != 1) {
+    throw_error("{}: the table needs exactly one location: point, line or, for a boundary, edge", source);
+  }
+  Location location = table.contains("edge") ? locate_edge(reader, terrain) : locate_vertices(reader, terrain);
+  std::vector<Cell>& cells = location.cells;
+  std::erase_if(cells, [&](Cell cell) { return !is_domain_bed(terrain.get_bed_m(cell)); });
+  std::ranges::sort(cells, {}, [](Cell cell) { return std::pair(cell.row, cell.column); });
+  cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
+  if (cells.empty()) {
+    throw_error("{}: the terrain is NODATA at this location", source);
+  }
+  return location;
+}
+
+std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance) {
+  if (std::ranges::count(kEdgeNames, name) == 0) {
+    return std::nullopt;
+  }
+  const bool is_column = name == "west" || name == "east";
+  const bool is_first = (name == "west" || name == "south") == (terrain.georeference.transform[is_column ? 1 : 5] > 0);
+  Box box = terrain.grid.get_raster_box();
+  Interval& across = is_column ? box.columns : box.rows;
+  across.begin = is_first ? -distance : across.end - 1 + distance;
+  across.end = across.begin + 1;
+  return box;
+}
+
+}  // namespace flood

@@ -1,0 +1,28 @@
+// The cells that a boundary or a gauge names in the terrain's coordinates.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "model/features.h"
+#include "tool/terrain.h"
+#include "tool/toml_reader.h"
+
+namespace flood {
+
+struct Location {
+  std::vector<Cell> cells;  ///< Distinct and in the domain. There is at least one.
+  /// For a line, the faces along it. Discharge is positive if the line runs from the left bank to the right bank.
+  std::vector<Probe> section;
+};
+
+/// Reads whichever of the keys `point`, `line` and `edge` the table has.
+Location read_location(const TomlReader& reader, const Terrain& terrain);
+
+/// Returns the raster's outermost cells on the side `name`, such as "west", or the cells `distance` beyond them.
+std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance = 0);
+inline constexpr std::array<std::string_view, 4> kEdgeNames = {"west", "east", "north", "south"};
+inline constexpr std::string_view kEdgeSyntax = R"("west", "east", "north" or "south")";
+
+}  // namespace flood

@@ -1,0 +1,38 @@
+// A scenario's rainfall from a NetCDF or GRIB file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "tool/terrain.h"
+#include "tool/time_axis.h"
+
+namespace flood {
+
+/// The cells times the times of all members, at 16 bytes each.
+inline constexpr size_t kMaxRainSampleCount = 64'000'000;
+
+enum class Accumulation : uint8_t {
+  kNone,      ///< A rate, which applies until the next time.
+  kInterval,  ///< The amount, or the mean rate, since the previous time.
+  kRunning,   ///< The amount since the start of the weather forecast.
+};
+
+struct RainfallGridOptions {
+  std::string variable;
+  std::string unit;  ///< Overrides the file's, unless it is empty.
+  Accumulation accumulation = Accumulation::kNone;
+};
+
+struct RainfallGrid {
+  int cell_count = 0;                            ///< Of the smallest box of the file's cells that covers the domain.
+  std::vector<float> cell_indexes;               ///< For each terrain cell, the cell that contains its centre.
+  std::vector<std::vector<RainSample>> members;  ///< Each is a RainSeries.
+};
+
+/// Throws std::runtime_error with the file, the band, the cell and the cause.
+RainfallGrid read_rainfall_grid(const std::filesystem::path& path, const RainfallGridOptions& options,
+                                const Terrain& terrain, TimeAxis& axis, std::vector<std::string>& warnings);
+
+}  // namespace flood

@@ -1,0 +1,170 @@
+#include "tool/report.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "tool/ensemble_plot.h"
+#include "tool/map_image.h"
+
+namespace flood {
+namespace {
+
+constexpr std::string_view kPageStart = R"(<!DOCTYPE html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; img-src data:; style-src 'unsafe-inline'">
+<style>
+body { font: 15px/1.45 system-ui, sans-serif; color: #1c2733; background: #fff; max-width: 1120px; margin: 24px auto;
+  padding: 0 16px; overflow-wrap: break-word; print-color-adjust: exact }
+h1 { margin-bottom: 0 }
+h2 { margin-top: 32px; border-bottom: 1px solid #ccd3da }
+p, .legend { color: #4a5866 }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums; display: block; overflow-x: auto }
+th, td { padding: 4px 14px; text-align: right; border-bottom: 1px solid #e3e8ec }
+tr > :first-child { text-align: left; padding-left: 0 }
+section { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(420px, 100%), 1fr)); gap: 24px }
+figure { margin: 0; break-inside: avoid }
+figcaption { font-weight: 600; margin-bottom: 6px }
+.map { position: relative; outline: 1px solid #ccd3da }
+.map img { position: absolute; width: 100%; height: 100%; image-rendering: pixelated }
+.map b { position: absolute; transform: translate(-50%, -50%); width: 18px; font: 600 11px/18px sans-serif;
+  text-align: center; background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
+.legend { display: flex; flex-wrap: wrap; gap: 0 14px; font-size: 13px; margin-top: 8px }
+.legend i { display: inline-block; width: 12px; height: 12px; margin-right: 4px; vertical-align: -1px }
+.plot { font-size: 12px; fill: #4a5866 }
+.grid { stroke: #e3e8ec }
+.range { fill: #6baed6; opacity: .3 }
+.member { fill: none; stroke: #4292c6; stroke-width: .6 }
+.median { fill: none; stroke: #08306b; stroke-width: 2 }
+.threshold { stroke: #c2261d; stroke-dasharray: 5 4 }
+</style>
+)";
+
+std::string escape_html(const std::string& text) {
+  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&#39;"}});
+}
+
+std::string format_time(const Scenario& scenario, double time_s) {
+  const auto minutes = static_cast<int>(time_s / 60);
+  const std::string elapsed = fmt::format("{} h {:02} min", minutes / 60, minutes % 60);
+  return scenario.start_time ? fmt::format("{} ({})", elapsed, format_timestamp(*scenario.start_time, time_s))
+                             : elapsed;
+}
+
+std::string format_warnings(const Scenario& scenario, std::span<const FloodWarning> warnings) {
+  if (warnings.empty()) {
+    return "<p>No member exceeds a warning depth.</p>\n";
+  }
+  std::string html =
+      "<table><tr><th>Location<th>Warning depth<th>Members above it<th>Largest depth<th>Earliest<th>Area\n";
+  for (const FloodWarning& warning : warnings) {
+    html += fmt::format("<tr><td>{}<td>{} m<td>{:.3g}%<td>{:.2f} m<td>{}<td>{}\n",
+                        warning.gauge_name.empty() ? "<em>Anywhere</em>" : escape_html(warning.gauge_name),
+                        warning.warning_depth_m, 100 * warning.probability, warning.max_depth_m,
+                        warning.earliest_time_s ? format_time(scenario, *warning.earliest_time_s) : "",
+                        warning.area_m2 ? fmt::format("{:.2f} ha", *warning.area_m2 / 1e4) : "");
+  }
+  return html + "</table>\n";
+}
+
+/// The legend shows the bounds of `style` divided by `legend_unit`. North is up.
+std::string format_map(const Scenario& scenario, const std::string& caption, const Layer& layer, const MapStyle& style,
+                       double legend_unit) {
+  const Grid& grid = scenario.forecast.grid;
+  const double aspect = grid.column_count * grid.cell_width_m / (grid.row_count * grid.cell_height_m);
+  const int x_sign = scenario.terrain.georeference.transform[1] > 0 ? 1 : -1;
+  const int y_sign = scenario.terrain.georeference.transform[5] > 0 ? -1 : 1;
+  constexpr double kMaxHeightPx = 640;
+  std::string html = fmt::format(
+      R"(<figure><figcaption>{0}</figcaption><div class="map" style="aspect-ratio:{1:.5f};max-width:{2:.0f}px">)"
+      R"(<img alt="{0}" style="scale:{3} {4}" src="data:image/png;base64,{5}">)",
+      caption, aspect, kMaxHeightPx * aspect, x_sign, y_sign,
+      absl::Base64Escape(render_map(grid, scenario.shading, layer, style)));
+  for (size_t index = 0; index < scenario.gauges.size(); ++index) {
+    const Gauge& gauge = scenario.gauges[index];
+    html += fmt::format(R"(<b style="left:{:.2f}%;top:{:.2f}%" title="{}">{}</b>)",
+                        50 + x_sign * (100 * (gauge.cell.column + 0.5) / grid.column_count - 50),
+                        50 + y_sign * (100 * (gauge.cell.row + 0.5) / grid.row_count - 50), escape_html(gauge.name),
+                        index + 1);
+  }
+  html += R"(</div><div class="legend">)";
+  for (size_t index = 0; index < kMapClassCount; ++index) {
+    const double bound = style.lower_bounds[index] / legend_unit;
+    html += fmt::format(R"(<span><i style="background:#{:06x}"></i>{}</span>)", style.colors[index],
+                        index + 1 < kMapClassCount
+                            ? fmt::format("{:g}–{:g}", bound, style.lower_bounds[index + 1] / legend_unit)
+                            : fmt::format("over {:g}", bound));
+  }
+  return html + "</div></figure>\n";
+}
+
+std::string format_maps(const Scenario& scenario, const ForecastResult& result) {
+  constexpr MapStyle kDepthStyle{{0.05, 0.1, 0.5, 1, 2}, {0xa6d8f5, 0x5fb0e5, 0x2b7fc7, 0x11519c, 0x08285c}};
+  constexpr MapStyle kProbabilityStyle{{0, 0.2, 0.4, 0.6, 0.8}, {0xfee187, 0xfeab49, 0xfc5b2e, 0xd41020, 0x800026}};
+  const Forecast& forecast = scenario.forecast;
+  const TimeScale scale = select_time_scale(forecast.duration_s);
+  const double tick_s = round_up_to_tick(forecast.duration_s / scale.unit_s / 10) * scale.unit_s;
+  const MapStyle arrival_style{
+      {0, tick_s, 2 * tick_s, 3 * tick_s, 4 * tick_s}, {0x440154, 0x3b528b, 0x21918c, 0x5ec962, 0xfde725}, true};
+
+  std::string html = format_map(scenario, "Largest depth in any member (m)", result.layers.front(), kDepthStyle, 1);
+  html += format_map(scenario,
+                     fmt::format("Earliest arrival of {} m of water ({})", forecast.arrival_depth_m, scale.unit_name),
+                     result.layers.back(), arrival_style, scale.unit_s);
+  for (size_t index = 0; index < forecast.warning_depths_m.size(); ++index) {
+    html += format_map(scenario, fmt::format("Members deeper than {} m (%)", forecast.warning_depths_m[index]),
+                       result.layers[get_exceedance_layer_index(forecast, index)], kProbabilityStyle, 0.01);
+  }
+  return html;
+}
+
+std::string format_plots(const Scenario& scenario, const ForecastResult& result) {
+  const Forecast& forecast = scenario.forecast;
+  std::string html;
+  const auto add_plot = [&](const std::string& caption, const EnsembleSeries& series,
+                            std::span<const double> thresholds) {
+    html += fmt::format("<figure><figcaption>{}</figcaption>{}</figure>\n", escape_html(caption),
+                        render_ensemble_plot(forecast, series, thresholds));
+  };
+  for (size_t index = 0; index < scenario.gauges.size(); ++index) {
+    const Gauge& gauge = scenario.gauges[index];
+    add_plot(fmt::format("{}. {}: depth (m)", index + 1, gauge.name),
+             list_gauge_values(forecast, result, index, GaugeQuantity::kDepth), gauge.warning_depths_m);
+    if (gauge.has_discharge) {
+      add_plot(fmt::format("{}. {}: discharge (m³/s)", index + 1, gauge.name),
+               list_gauge_values(forecast, result, index, GaugeQuantity::kDischarge), {});
+    }
+  }
+  add_plot("Outflow from the terrain (m³/s)", list_outflows(forecast, result), {});
+  return html;
+}
+
+}  // namespace
+
+std::string format_report(const Scenario& scenario, const ForecastResult& result,
+                          std::span<const FloodWarning> warnings) {
+  const Forecast& forecast = scenario.forecast;
+  const Grid& grid = forecast.grid;
+  const TimeScale scale = select_time_scale(forecast.duration_s);
+  std::string html(kPageStart);
+  html += fmt::format("<title>Flood forecast: {0}</title>\n<h1>Flood forecast: {0}</h1>\n", escape_html(scenario.name));
+  html += fmt::format(
+      "<p>{} member{} over {:.4g} {}{}. The terrain spans {:.4g} × {:.4g} km in cells of {:.4g} × {:.4g} m.</p>\n",
+      forecast.member_count, forecast.member_count == 1 ? "" : "s", forecast.duration_s / scale.unit_s, scale.unit_name,
+      scenario.start_time ? " from " + format_timestamp(*scenario.start_time) : "",
+      grid.column_count * grid.cell_width_m / 1000, grid.row_count * grid.cell_height_m / 1000, grid.cell_width_m,
+      grid.cell_height_m);
+  html += "<h2>Warnings</h2>\n" + format_warnings(scenario, warnings);
+  html += "<h2>Maps</h2>\n<section>\n" + format_maps(scenario, result) + "</section>\n";
+  html +=
+      "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
+      "are warning depths.</p>\n";
+  html += "<section>\n" + format_plots(scenario, result) + "</section>\n";
+  return html +
+         "<p>The local-inertial model starts from dry ground and has no infiltration or drains. It does not apply to "
+         "supercritical flow, hydraulic jumps or dam breaks.</p>\n</html>\n";
+}
+
+}  // namespace flood
