@@ -26,3 +26,7 @@ to finish before one at 33%: they share the cores, and the estimate now does the
 
 cpp-httplib 0.11 buffers a header line of any length and queues any number of connections, in the site's own process and
 before the token is checked. `BoundedHttpServer` gives it a stream and a thread pool with limits.
+
+The schedule test first used libfaketime, and in 2 of 7 runs the site never exited after its leave. libfaketime shifts
+absolute monotonic timers too: under it, a timerfd that is set to a past time, as Asio does for an expired deadline, does
+not fire. A preloaded function that fakes only the wall clock passed 16 of 16 runs.
