@@ -30,6 +30,13 @@ std::string format_summary(const ClusterStatus& status) {
   if (!status.awaited_addresses.empty()) {
     summary += escape_text(fmt::format("Waiting for: {}", fmt::join(status.awaited_addresses, ", "))) + '\n';
   }
+  for (const SiteStatus& site : status.sites) {
+    if (const auto count = site.counters.find("full_successor_count");
+        count != site.counters.end() && count->second > 0) {
+      summary += fmt::format("The leave of {} waits for free memory or disk space on {} of its successors.\n",
+                             escape_text(site.address), count->second);
+    }
+  }
   return summary;
 }
 

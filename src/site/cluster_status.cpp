@@ -154,6 +154,7 @@ std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
           {"spilled_bytes", report.memory.spilled_bytes},
           {"evicted_bytes", report.memory.evicted_bytes},
           {"is_full", report.memory.is_full ? 1 : 0},
+          {"full_successor_count", report.full_successor_count},
           {"saved_batch_count", replication.saved_batch_count},
           {"sent_batch_bytes", replication.sent_batch_bytes},
           {"sent_catch_up_bytes", replication.sent_catch_up_bytes},

@@ -20,6 +20,7 @@ struct SiteReport {
   EngineCounters engine;
   ReplicationCounters replication;
   MemoryUsage memory;
+  uint64_t full_successor_count = 0;  ///< The full sites for which the leave of this site waits.
 };
 
 using SiteReports = std::map<SiteId, SiteReport>;

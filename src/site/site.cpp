@@ -1,5 +1,7 @@
 #include "site/site.h"
 
+#include <fmt/format.h>
+
 namespace neap {
 namespace {
 
@@ -58,7 +60,7 @@ void Site::close_replicas() {
 
 SiteReport Site::get_report() {
   return {membership_service_.get_membership().get_local_process(), engine_->get_counters(),
-          replica_manager_.get_counters(), platform_.get_memory_usage()};
+          replica_manager_.get_counters(), platform_.get_memory_usage(), full_successors_.size()};
 }
 
 void Site::poll_leave() {
@@ -76,13 +78,31 @@ void Site::finish_leave(std::string_view outcome) {
   }
 }
 
+std::string Site::describe_wait() const {
+  return full_successors_.empty()
+             ? membership_service_.describe_wait()
+             : fmt::format("the leave waits for free memory or disk space on {}", fmt::join(full_successors_, ", "));
+}
+
+void Site::log_wait() const {
+  if (const std::string wait = describe_wait(); !wait.empty()) {
+    platform_.logger.warn(wait);
+  }
+}
+
 void Site::schedule_wait_log() {
   wait_log_timer_.start(kWaitLogInterval, [this] {
     if (is_member() && !is_leaving()) {
       return;
     }
-    if (const std::string wait = describe_wait(); !wait.empty()) {
-      platform_.logger.warn(wait);
+    if (phase_ == Phase::kHandingOver) {
+      status_service_.find_full_successors([this](std::vector<Address> addresses) {
+        full_successors_ = std::move(addresses);
+        log_wait();
+      });
+    } else {
+      full_successors_.clear();
+      log_wait();
     }
     schedule_wait_log();
   });

@@ -19,7 +19,7 @@ class Site final : public SiteLifeCycle {
 
   bool is_member() const override { return membership_service_.is_member(); }
   bool is_leaving() const override { return phase_ != Phase::kRunning; }
-  std::string describe_wait() const override { return membership_service_.describe_wait(); }
+  std::string describe_wait() const override;
   void begin_leave() override;
   RecoveryService* get_recovery_service() override { return &recovery_service_; }
   /// Returns whether a recovery has excluded this site. `on_exit` then runs without a leave.
@@ -39,6 +39,7 @@ class Site final : public SiteLifeCycle {
   void finish_leave(std::string_view outcome);
   /// Logs what a slow join or leave waits for, until it is over.
   void schedule_wait_log();
+  void log_wait() const;
 
   Platform& platform_;
   Callback on_exit_;
@@ -49,6 +50,7 @@ class Site final : public SiteLifeCycle {
   RecoveryService recovery_service_;
   ClientService client_service_;
   Phase phase_ = Phase::kRunning;
+  std::vector<Address> full_successors_;  ///< Refreshed while a leave is slow.
   Timer leave_timer_;
   Timer wait_log_timer_;
 };

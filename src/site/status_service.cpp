@@ -27,6 +27,30 @@ StatusService::RequestId StatusService::request_status(StatusHandler on_status) 
   return last_request_;
 }
 
+void StatusService::find_full_successors(absl::AnyInvocable<void(std::vector<Address>)> on_result) {
+  std::set<SiteId> successors;
+  for (const auto& [shard, config] : view_.shards) {
+    const auto is_holder = [&config = config](SiteId site) {
+      return site == config.primary.site || site == config.backup.site;
+    };
+    for (const SiteId target : {config.target_primary, config.target_backup}) {
+      if (is_holder(local_process_.site) && !is_holder(target) && find_live_process(view_, target)) {
+        successors.insert(target);
+      }
+    }
+  }
+  auto on_reports = [this, on_result = std::move(on_result)](const SiteReports& reports) mutable {
+    std::vector<Address> addresses;
+    for (const auto& [site, report] : reports) {
+      if (site != local_process_.site && report.memory.is_full && view_.sites.contains(site)) {
+        addresses.push_back(view_.sites.at(site).address);
+      }
+    }
+    on_result(std::move(addresses));
+  };
+  collector_.collect_reports({successors.begin(), successors.end()}, kReportTimeout, std::move(on_reports));
+}
+
 void StatusService::start_round() {
   last_request_of_round_ = last_request_;
   quorum_monitor_.confirm_view([this](bool has_quorum) { collect_reports(has_quorum); });

@@ -19,6 +19,8 @@ class StatusService {
   /// `on_status` never runs inside this call.
   RequestId request_status(StatusHandler on_status);
   void cancel_request(RequestId request) { handlers_.erase(request); }
+  /// Calls `on_result` with the addresses of the full sites to which replicas of this site are to move.
+  void find_full_successors(absl::AnyInvocable<void(std::vector<Address>)> on_result);
   const View& get_known_view() const { return view_; }
   QuorumMonitor& get_quorum_monitor() { return quorum_monitor_; }
 

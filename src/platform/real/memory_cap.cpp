@@ -37,7 +37,8 @@ MemoryCap::MemoryCap(RealEventLoop& loop, SharedArena& memory_arena, std::filesy
 MemoryCap::~MemoryCap() { set_spill_allocator(nullptr); }
 
 std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
-  if ((unsampled_bytes_ += size) > cap_bytes_ / kSamplesPerCap) {
+  unsampled_bytes_ += size;
+  if (unsampled_bytes_ > cap_bytes_ / kSamplesPerCap) {
     enforce_cap();
   }
   if (!is_over_spill_threshold(size)) {

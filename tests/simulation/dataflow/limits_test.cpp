@@ -37,6 +37,8 @@ TEST(Limits, LeaveWaitsWhileTheOtherSitesAreFull) {
   }
   fixture.cluster.stop_site(4);
   EXPECT_FALSE(fixture.cluster.wait_until_exited(4, 30s));
+  EXPECT_THAT(fixture.cluster.get_site(4).describe_wait(), testing::HasSubstr("free memory or disk space on site"));
+  EXPECT_GT(name_counters(fixture.cluster.get_site(4).get_report()).at("full_successor_count"), 0);
   EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("fibonacci", {"10"})), "55\n");
   for (size_t index = 0; index < 4; ++index) {
     set_full(fixture.cluster.get_host(index), false);
