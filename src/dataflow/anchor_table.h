@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <ranges>
 #include <string>
 
 #include "replication/shard.h"
@@ -52,6 +53,9 @@ class AnchorTable {
   void remove_live_frame(const ItemId& anchor);
   void record_run_time(const ItemId& anchor, Duration run_time);
 
+  bool is_live(const ItemId& anchor) const { return live_anchors_.contains(anchor); }
+  /// Returns a view of the owned anchors that have fired keys or waiting frames.
+  auto list_ids() const { return std::views::keys(anchors_); }
   Anchor take_anchor(const ItemId& anchor);
   void put_attachment(const ItemId& anchor, AnchorAttachment attachment);
 

@@ -44,7 +44,8 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
       on_ready_(std::move(on_ready)),
       frames_(link.get_shard(), key_prefix + 'f', records),
       anchors_(link.get_shard(), key_prefix + 'a', records),
-      items_(services, link.get_shard(), *this, key_prefix + 'i', records) {
+      items_(services, link.get_shard(), *this, key_prefix + 'i', records),
+      reclaimer_(platform_, items_, anchors_, ElementRanges(link.get_shard(), key_prefix + 'r', records)) {
   for (Frame* frame : frames_.list_frames()) {
     if (frame->header.kind == FrameKind::kKeyed) {
       anchors_.add_live_frame(frame->header.anchor);
@@ -79,6 +80,7 @@ Frame* FrameGraph::insert_frame(FrameHeader header) {
 void FrameGraph::erase_frame(Frame& frame) {
   if (frame.header.kind == FrameKind::kKeyed) {
     anchors_.remove_live_frame(frame.header.anchor);
+    reclaimer_.add_candidate(frame.header.anchor);
   }
   frames_.erase_frame(frame);
 }
@@ -180,6 +182,9 @@ void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) 
   const FrameId id = make_keyed_frame_id(anchor, token.spec.microthread, token.key);
   Frame* frame = frames_.find_frame(id);
   if (frame == nullptr) {
+    if (reclaimer_.is_reclaimed(anchor)) {
+      items_.get_item(anchor);  // Restores the fired keys.
+    }
     FrameHeader header{id, std::move(token.spec), 0, FrameKind::kKeyed, anchor, token.key};
     if (anchors_.has_fired(anchor, header.spec.microthread, token.key)) {
       link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
@@ -333,6 +338,7 @@ void FrameGraph::collect_changes(std::vector<Mutation>& mutations) {
   frames_.collect_changes(mutations);
   anchors_.collect_changes(mutations);
   items_.collect_changes(mutations);
+  reclaimer_.collect_changes(mutations);
 }
 
 }  // namespace neap

@@ -5,6 +5,7 @@
 #include "dataflow/anchor_table.h"
 #include "dataflow/attempt_link.h"
 #include "dataflow/congestion_meter.h"
+#include "dataflow/element_reclaimer.h"
 #include "dataflow/frame_table.h"
 #include "dataflow/ready_queue.h"
 #include "memory/item_space.h"
@@ -54,6 +55,11 @@ class FrameGraph : private ItemSpaceHost {
   void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
   Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;
   void import_attachment(const ItemId& item, const Message& attachment) override;
+  void handle_absent_element(const ItemId& element) override { reclaimer_.add_candidate(element); }
+  std::optional<AbsentElement> restore_element(const ItemId& element) override {
+    return reclaimer_.restore_element(element);
+  }
+  void handle_service_end() override { reclaimer_.reclaim_candidates(); }
   void handle_race(const ItemId& item, const Race& race) override;
 
   Frame* insert_frame(FrameHeader header);
@@ -74,6 +80,7 @@ class FrameGraph : private ItemSpaceHost {
   AnchorTable anchors_;
   ReadyQueue ready_queue_;
   ItemSpace items_;
+  ElementReclaimer reclaimer_;
   CongestionMeter congestion_;
   TimePoint last_ready_time_ = platform_.loop.get_time();
   uint64_t frames_since_remote_token_ = UINT32_MAX;

@@ -36,6 +36,25 @@ std::string_view describe_mode(AccessMode mode) {
 
 }  // namespace
 
+DepthMarks::DepthMarks(const WriteMark& mark) {
+  if (mark.writer.depth > 0) {
+    record_access(mark.program_tag, {{}, AccessMode::kWrite}, mark.writer);
+  }
+}
+
+std::optional<WriteMark> DepthMarks::get_sole_write() const {
+  if (layers_.empty()) {
+    return WriteMark{};
+  }
+  const Layer& layer = layers_.front();
+  if (layers_.size() > 1 || layer.mode != AccessMode::kWrite || layer.accessors.segments.size() != 1) {
+    return std::nullopt;
+  }
+  Accessor writer = layer.accessors.segments.begin()->second.value;
+  writer.frame_tag = Accessor::kSeveralFrames;
+  return WriteMark{layer.program_tag, writer};
+}
+
 std::optional<Race> DepthMarks::find_race(uint64_t program_tag, const abi::Access& access,
                                           const Accessor& accessor) const {
   const auto [item, mode, begin, end] = normalize_access(access);

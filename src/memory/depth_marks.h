@@ -35,10 +35,22 @@ struct Race {
   AccessMode second_mode = AccessMode::kRead;
 };
 
+/// The mark of a write, or of no access if `writer.depth` is 0. A write is marked when its frame commits, so that frame
+/// makes no further access and its tag is not kept.
+struct WriteMark {
+  uint64_t program_tag = 0;
+  Accessor writer;
+};
+
 /// For one item: the deepest access so far in each mode and byte range. Programs that share a named item are told
 /// apart by `program_tag`, and never conflict with each other.
 class DepthMarks {
  public:
+  DepthMarks() = default;
+  explicit DepthMarks(const WriteMark& mark);
+
+  /// Returns a mark from which equivalent marks can be constructed, if there is one.
+  std::optional<WriteMark> get_sole_write() const;
   std::optional<Race> find_race(uint64_t program_tag, const abi::Access& access, const Accessor& accessor) const;
   /// Returns whether any mark changed.
   bool record_access(uint64_t program_tag, const abi::Access& access, const Accessor& accessor);

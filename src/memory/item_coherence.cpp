@@ -23,6 +23,7 @@ void ItemSpace::serve_scheduled_items() {
       serve_item(*item);
     }
   }
+  host_.handle_service_end();
 }
 
 void ItemSpace::serve_item(Item& item) {
@@ -43,6 +44,8 @@ void ItemSpace::serve_item(Item& item) {
   }
   if (is_redundant(item)) {
     table_.erase_item(item);
+  } else if (is_releasable_element(item)) {
+    host_.handle_absent_element(item.id);
   }
 }
 

@@ -1,7 +1,40 @@
-// How the entries of shared items are reclaimed. Private items go with their program attempt.
+// How the entries of shared items and absent elements are reclaimed. The others go with their program attempt.
 #include "memory/item_space.h"
 
 namespace neap {
+
+bool ItemSpace::owns_absent_element(const ItemId& id) {
+  if (id.kind != ItemKind::kElement) {
+    return false;
+  }
+  const Item* item = find_item(id);
+  return item == nullptr ? is_directory(id) : item->state.is_owned && !item->state.value.exists;
+}
+
+bool ItemSpace::is_releasable_element(const Item& item) {
+  const ItemState& state = item.state;
+  return item.id.kind == ItemKind::kElement && state.is_owned && !state.value.exists && !state.value.is_sealed &&
+         !state.shared_permission && !item.has_remote_holders() && state.queue.empty() && item.waits.empty() &&
+         !item.is_write_pinned && item.delta_pin_count == 0 && state.marks.get_sole_write().has_value();
+}
+
+std::optional<AbsentElement> ItemSpace::release_element(const ItemId& id) {
+  if (!is_owned(id)) {
+    return std::nullopt;
+  }
+  Item& item = get_item(id);
+  if (!is_releasable_element(item)) {
+    return std::nullopt;
+  }
+  if (!is_directory(id)) {
+    transfer_ownership(item, id.directory_shard);
+    services_.platform.reach_fault_point("element.returned");
+    return std::nullopt;
+  }
+  const AbsentElement element{*item.state.marks.get_sole_write(), item.state.move_count};
+  table_.erase_item(item);
+  return element;
+}
 
 void ItemSpace::forget_lost_shards() {
   const View& view = services_.membership.get_view();

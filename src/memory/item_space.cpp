@@ -29,6 +29,11 @@ Item& ItemSpace::get_item(const ItemId& id) {
     item.is_freed = id.kind == ItemKind::kSingle;
     item.state.is_owned = !item.is_freed;
     item.state.value.is_lost = is_lost_by_default(id);
+    if (const std::optional<AbsentElement> element = host_.restore_element(id)) {
+      item.state.move_count = element->move_count;
+      item.state.marks = DepthMarks(element->mark);
+      table_.mark_changed(item, ItemTable::kState);
+    }
   }
   schedule_item(item);  // Erases the entry again unless the caller gives it some state.
   return item;
@@ -52,6 +57,10 @@ void ItemSpace::schedule_item(Item& item) {
     return;
   }
   scheduled_ids_.push_back(item.id);
+  schedule_service();
+}
+
+void ItemSpace::schedule_service() {
   if (!service_timer_.is_pending()) {
     service_timer_.start({}, [this] { serve_scheduled_items(); });
   }

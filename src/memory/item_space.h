@@ -41,6 +41,12 @@ struct MemoryServices {
   MemoryCounters counters;
 };
 
+/// All that the directory's entry of an absent, unused collection element holds.
+struct AbsentElement {
+  WriteMark mark;
+  uint64_t move_count = 0;  ///< Outlives the entry, since the registration of a former owner may still arrive.
+};
+
 /// The layer above an ItemSpace.
 class ItemSpaceHost {
  public:
@@ -56,6 +62,12 @@ class ItemSpaceHost {
   virtual void import_attachment(const ItemId& /*item*/, const Message& /*attachment*/) {}
   /// Returns whether the program with this tag (see DepthMarks) is known to have ended.
   virtual bool has_program_ended(uint64_t /*program_tag*/) const { return false; }
+  /// ItemSpace::release_element() would succeed now.
+  virtual void handle_absent_element(const ItemId& /*element*/) {}
+  /// Returns, once, what ItemSpace::release_element() returned for `element`.
+  virtual std::optional<AbsentElement> restore_element(const ItemId& /*element*/) { return std::nullopt; }
+  /// The scheduled items have been served, and no Item reference is in use.
+  virtual void handle_service_end() {}
   /// Deltas from different shards conflict.
   virtual void handle_race(const ItemId& /*item*/, const Race& /*race*/) {}
 };
@@ -107,6 +119,15 @@ class ItemSpace {
   void handle_message(ShardId sender, ItemMessage message);
   /// Does the deferred work now. Afterwards the space sends nothing until it is called or a waiter's body arrives.
   void serve_scheduled_items();
+  /// Makes the event loop call serve_scheduled_items().
+  void schedule_service();
+
+  // Reclamation of collection elements (item_reclamation.cpp).
+
+  bool owns_absent_element(const ItemId& id);
+  /// If this shard owns `id` as an absent, unused element, moves it to its directory. At the directory, erases the
+  /// entry instead and returns its state.
+  std::optional<AbsentElement> release_element(const ItemId& id);
 
   // Reclamation of shared items (item_reclamation.cpp).
 
@@ -154,6 +175,7 @@ class ItemSpace {
   void serve_holder(Item& item);
   void wake_waiters(Item& item, Permission permission);
   bool is_redundant(const Item& item) const;
+  static bool is_releasable_element(const Item& item);
   void grant_permission(Item& item, const PermissionRequest& request);
   void offer_body(Item& item);
   void transfer_ownership(Item& item, ShardId receiver);

@@ -9,6 +9,8 @@ struct SiteLimits {
   /// Programs that send on a channel pause while this much of it is unacknowledged. It is two send windows, so that a
   /// throttled channel still keeps its link busy.
   size_t max_channel_bytes = size_t{16} << 20U;
+  /// An absent collection element is reclaimed after this many others, so that one that is reused soon stays local.
+  size_t absent_element_batch_size = 1024;
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -1,1 +1,2 @@
 neap_add_module(memory_load SOURCES memory_load.cpp OPTIONS -Wall -Wextra -Wshadow)
+neap_add_module(element_reuse SOURCES element_reuse.cpp OPTIONS -Wall -Wextra -Wshadow)

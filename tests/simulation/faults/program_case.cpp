@@ -60,8 +60,8 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"contended_writers", "fibonacci", "hot_items", "invalid_programs", "named_item_programs", "named_operations",
-        "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+       {"contended_writers", "element_reuse", "fibonacci", "hot_items", "invalid_programs", "named_item_programs",
+        "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -93,12 +93,12 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
     generators_.assign(2, &Self::draw_hot_items);
   }
   for (size_t count = random_.draw_count(1, 4); count > 0; --count) {
-    generators_.push_back(
-        random_.draw_value({&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses,
-                            &Self::draw_hot_items, &Self::draw_hot_items, &Self::draw_named_operations,
-                            &Self::draw_named_operations, &Self::draw_named_operations, &Self::draw_shared_array,
-                            &Self::draw_shared_array, &Self::draw_fork_join, &Self::draw_stencil, &Self::draw_await,
-                            &Self::draw_race, &Self::draw_invalid_program, &Self::draw_contended_writers}));
+    generators_.push_back(random_.draw_value(
+        {&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_hot_items,
+         &Self::draw_hot_items, &Self::draw_named_operations, &Self::draw_named_operations,
+         &Self::draw_named_operations, &Self::draw_shared_array, &Self::draw_shared_array, &Self::draw_fork_join,
+         &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program,
+         &Self::draw_contended_writers, &Self::draw_element_reuse}));
   }
 }
 
@@ -157,6 +157,17 @@ ProgramCase ProgramGenerator::draw_contended_writers() {
   const size_t item_count = random_.draw_value({1, 1, 3, 12});
   return compare_with_single_machine(
       make_case("contended_writers", method, 6 * site_count_, round_count, item_count, 600));
+}
+
+ProgramCase ProgramGenerator::draw_element_reuse() {
+  const std::string mode = random_.draw_value({"reuse", "reuse", "wavefront", "refire"});
+  const size_t count = random_.draw_count(2, mode == "reuse" ? 20 : 6);
+  ProgramCase program = make_case("element_reuse", mode, count, random_.draw_count(2, 4));
+  if (mode != "refire") {
+    return compare_with_single_machine(std::move(program));
+  }
+  program.check_result = [](const ProgramResult& result) { return expect_error(result, "after it has fired"); };
+  return program;
 }
 
 ProgramCase ProgramGenerator::draw_fork_join() {

@@ -69,6 +69,7 @@ class ProgramGenerator {
   ProgramCase draw_hot_items();
   ProgramCase draw_shared_array();
   ProgramCase draw_contended_writers();
+  ProgramCase draw_element_reuse();
   ProgramCase draw_fork_join();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();

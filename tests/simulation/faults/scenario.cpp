@@ -41,6 +41,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   RandomSource trade_off_random(~options.seed);
   options.host.trade_offs = {.ships_each_write = trade_off_random.draw_chance(0.1),
                              .moves_frames_to_items = trade_off_random.draw_chance(0.15)};
+  options.host.limits.absent_element_batch_size = trade_off_random.draw_value({0, 1, 4, 1024});
   options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
   return options;
 }
