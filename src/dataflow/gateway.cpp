@@ -16,9 +16,8 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxControlBytes = 16384;
 constexpr Duration kRetryDelay = 5ms;
 constexpr uint32_t kMaxRetryDoublingCount = 6;
-/// Losses are normally announced, so the timeout is long enough not to repeat a large transfer on a slow link.
-constexpr Duration kReplyTimeout = 15s;
-constexpr Duration kTimeoutPerByte = 1us;
+/// No interruption announces a loss at a relay, or on the path of the reply.
+constexpr Duration kPollInterval = 1s;
 
 }  // namespace
 
@@ -27,6 +26,7 @@ Gateway::Gateway(Platform& platform, const Membership& membership, Messenger& me
   messenger.set_message_handler(Service::kGateway, [this](const ProcessId& sender, const Message& message) {
     auto decoded = decode<GatewayMessage>(message);
     std::visit(Overloaded{[&](ForwardedRequest& request) { handle_request(sender.site, request); },
+                          [&](RequestPoll& poll) { handle_poll(sender.site, poll); },
                           [&](ForwardedReply& reply) { handle_reply(reply); }},
                decoded);
   });
@@ -35,6 +35,7 @@ Gateway::Gateway(Platform& platform, const Membership& membership, Messenger& me
 Gateway::RequestId Gateway::submit_request(catalog::Request request, Engine::ReplyHandler on_reply) {
   const RequestId id = ++last_request_id_;
   OutgoingRequest& outgoing = outgoing_requests_.try_emplace(id, platform_.loop).first->second;
+  outgoing.id = id;
   outgoing.on_reply = std::move(on_reply);
   if (auto failure = validate_request(request)) {
     outgoing.timer.start({}, [this, id, failure = *std::move(failure)] { complete_request(id, failure); });
@@ -56,8 +57,22 @@ void Gateway::send_request(OutgoingRequest& request) {
   request.receiver = config->second.primary;
   request.epoch = config->second.epoch;
   send_message(request.receiver.site, request.message);
-  request.timer.start(kReplyTimeout + kTimeoutPerByte * static_cast<int64_t>(request.message.get_byte_count()),
-                      [this, &request] { send_request(request); });
+  schedule_poll(request);
+}
+
+void Gateway::schedule_poll(OutgoingRequest& request) {
+  request.timer.start(kPollInterval, [this, &request] {
+    const RequestPoll poll{membership_.get_local_process().incarnation, request.id};
+    messenger_.send_message(request.receiver.site, Service::kGateway, Priority::kBulk, encode(GatewayMessage(poll)));
+    schedule_poll(request);
+  });
+}
+
+void Gateway::handle_poll(SiteId sender, const RequestPoll& poll) {
+  if (!incoming_requests_.contains({poll.incarnation, poll.id})) {
+    messenger_.send_message(sender, Service::kGateway, Priority::kBulk,
+                            encode(GatewayMessage(ForwardedReply{poll.incarnation, poll.id})));
+  }
 }
 
 void Gateway::schedule_retry(OutgoingRequest& request) {

@@ -1,7 +1,8 @@
 // Carries client requests from the site that took them to the primary of their catalog shard, and the replies back.
 //
 // The gateway keeps no replicated state. It sends a request again when the shard is reconfigured, the link is
-// interrupted, the receiver is not the primary, or a timeout passes; every request is idempotent.
+// interrupted, the receiver is not the primary, or a poll shows that the request or its reply was lost; every request
+// is idempotent. A poll and its answer have bulk priority, so they never overtake a large transfer and repeat it.
 #pragma once
 
 #include <functional>
@@ -40,14 +41,21 @@ class Gateway {
   struct ForwardedReply {
     uint64_t incarnation = 0;  ///< Of the requesting process: a restarted one uses the same request ids again.
     RequestId id = 0;
-    std::optional<catalog::Reply> reply;  ///< Empty if the site is not the primary.
+    std::optional<catalog::Reply> reply;  ///< Empty if the site does not serve the request.
   };
 
-  using GatewayMessage = std::variant<ForwardedRequest, ForwardedReply>;
+  /// Answered with an empty ForwardedReply unless the request is being served.
+  struct RequestPoll {
+    uint64_t incarnation = 0;
+    RequestId id = 0;
+  };
+
+  using GatewayMessage = std::variant<ForwardedRequest, ForwardedReply, RequestPoll>;
 
   struct OutgoingRequest {
     explicit OutgoingRequest(EventLoop& loop) : timer(loop) {}
 
+    RequestId id = 0;
     ShardId shard = kNoShard;
     Message message;
     Engine::ReplyHandler on_reply;
@@ -58,6 +66,8 @@ class Gateway {
   };
 
   void send_request(OutgoingRequest& request);
+  void schedule_poll(OutgoingRequest& request);
+  void handle_poll(SiteId sender, const RequestPoll& poll);
   void schedule_retry(OutgoingRequest& request);
   void handle_request(SiteId sender, ForwardedRequest& request);
   void handle_reply(ForwardedReply& reply);

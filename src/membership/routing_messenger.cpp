@@ -13,6 +13,12 @@ constexpr Duration kOverloadPeriod = std::chrono::seconds(5);
 /// A dying process may accept and reset a connection or two before its listening socket closes.
 constexpr uint32_t kMaxRedialCount = 3;
 constexpr Duration kRouteConfirmationInterval = std::chrono::seconds(1);
+/// A direct path in use is probed after this long with no message from the peer.
+constexpr Duration kSilenceTimeout = std::chrono::milliseconds(900);
+/// It is also probed at this interval, because the peer's messages do not prove that the link works towards the peer.
+constexpr Duration kDirectConfirmationInterval = std::chrono::seconds(4);
+/// A longer pause between sends ends the use of a path. It exceeds the retry intervals of all protocols.
+constexpr Duration kMaxSendPause = std::chrono::milliseconds(2500);
 constexpr size_t kMaxNeighborCount = 6;
 /// A search tries the latest neighbor, then random neighbors, and after this many attempts random members.
 constexpr uint32_t kNeighborAttemptCount = 5;
@@ -52,8 +58,27 @@ void RoutingMessenger::send_message(SiteId receiver, Service service, Priority p
     if (platform_.loop.get_time() > route->second.confirmation_time + kRouteConfirmationInterval) {
       probe_peer(receiver);
     }
+  } else if (service != Service::kMembership) {  // The failure detector watches the paths of the membership protocols.
+    record_direct_send(receiver);
   }
   transport_.send_message(receiver, relay, service, priority, std::move(message));
+}
+
+void RoutingMessenger::record_direct_send(SiteId peer) {
+  if (direct_path_uses_.size() > 2 * view_.sites.size()) {
+    direct_path_uses_.clear();  // Most entries are of former members.
+  }
+  const TimePoint now = platform_.loop.get_time();
+  DirectPathUse& use = direct_path_uses_[peer];
+  const bool is_silent =
+      use.send_time > use.receive_time && now > std::max(use.start_time, use.receive_time) + kSilenceTimeout;
+  if (now > use.send_time + kMaxSendPause) {
+    use.start_time = now;
+  } else if (is_silent || now > use.start_time + kDirectConfirmationInterval) {
+    use.start_time = now;
+    probe_peer(peer);
+  }
+  use.send_time = now;
 }
 
 void RoutingMessenger::set_message_handler(Service service, MessageHandler handler) {
@@ -115,6 +140,9 @@ void RoutingMessenger::handle_probe_reply(const Origin& origin) {
 void RoutingMessenger::observe_origin(const Origin& origin) {
   remember_neighbor(origin);
   const SiteId peer = origin.process.site;
+  if (const auto use = direct_path_uses_.find(peer); use != direct_path_uses_.end()) {
+    use->second.receive_time = platform_.loop.get_time();
+  }
   if (origin.relay != kNoSite && !relayed_routes_.contains(peer) && !searches_.contains(peer)) {
     probe_peer(peer);
     send_probe(peer, origin.relay);

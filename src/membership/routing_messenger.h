@@ -1,10 +1,13 @@
 // The Messenger of a cluster site: chooses for each peer between the direct link and one relay.
 //
 // A path is usable if a Probe and its reply both cross it. A search for one starts when the network reports a loss,
-// when a peer's messages arrive through a relay, and whenever the failure detector asks. It tries the current path
-// first and then other relays, and ends with the first reply. A direct reply always wins, and a relayed route in use
-// keeps probing the direct link, so it ends soon after the link is repaired.
+// when a peer's messages arrive through a relay, whenever the failure detector asks, and at intervals while a path is
+// in continued use, since TCP takes 20 s to report a link that drops packets. It tries the current path first and then
+// other relays, and ends with the first reply. A direct reply always wins, and a relayed route in use keeps probing the
+// direct link, so it ends soon after the link is repaired.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <vector>
@@ -48,6 +51,13 @@ class RoutingMessenger final : public Messenger {
     uint32_t relay_attempt_count = 0;
   };
 
+  struct DirectPathUse {
+    TimePoint start_time;  ///< Of the sends since the last probe or pause.
+    TimePoint send_time = TimePoint::min();
+    TimePoint receive_time = TimePoint::min();
+  };
+
+  void record_direct_send(SiteId peer);
   void handle_disconnect(SiteId peer, DisconnectReason reason);
   void advance_searches();
   void schedule_search_tick();
@@ -65,6 +75,7 @@ class RoutingMessenger final : public Messenger {
   std::vector<InterruptionHandler> interruption_handlers_;
 
   std::map<SiteId, RelayedRoute> relayed_routes_;
+  absl::flat_hash_map<SiteId, DirectPathUse> direct_path_uses_;
   std::map<SiteId, Search> searches_;
   std::vector<SiteId> neighbors_;  ///< Sites recently heard on a direct link: the most promising relays.
   TimePoint overload_end_time_ = TimePoint::min();
