@@ -27,6 +27,7 @@ class AttemptLink {
 
   const AttemptId& get_id() const { return id_; }
   const AttemptInfo& get_info() const { return state_.info; }
+  const std::set<ShardId>& get_peers() const { return state_.peers; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
   /// As describe_item(), but with the name of a named item if it is known here.

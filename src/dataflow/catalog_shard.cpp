@@ -107,6 +107,11 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                      coordinator->handle_failure(std::move(failure.error));
                    }
                  },
+                 [&](AttemptStopped& stopped) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(stopped.attempt)) {
+                     coordinator->handle_stopped(sender, stopped.peers);
+                   }
+                 },
                  [&](NameRegistration& registration) { names_.register_name(registration.name); },
                  [&](ProgramEnd& end) {
                    ended_programs_.insert({end.program});
@@ -169,7 +174,7 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
              },
              [&](const catalog::CancelProgram& /*cancel*/) {
                coordinator.cancel_program();
-               responder(coordinator.get_status());
+               coordinator.wait_for_end(std::nullopt, std::move(responder));
              },
              [&](const catalog::GetProgram& get) {
                coordinator.wait_for_end(std::chrono::milliseconds(std::min(get.wait_ms, kMaxWaitMs)),

@@ -46,7 +46,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
   catalog::ProgramStatus status = record_.status;
-  if (!has_ended() && !record_.pending_outcome) {
+  if (!has_ended() && !record_.pending_outcome && !record_.stop) {
     const AttemptTotals totals = detector_.sum_totals();
     status.task_count = totals.task_count;
     status.run_time_ns = totals.run_time_ns;
@@ -93,6 +93,7 @@ void ProgramCoordinator::end_attempt() {
   }
   detector_ = {};
   record_.pending_outcome.reset();
+  record_.stop.reset();
   confirmation_token_.reset();
 }
 
@@ -121,6 +122,9 @@ void ProgramCoordinator::handle_view_change() {
 }
 
 void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
+  if (record_.stop) {
+    return;
+  }
   const size_t participant_count = record_.participants.size();
   report.new_peers.push_back(sender);
   for (const ShardId shard : std::exchange(report.new_peers, {})) {
@@ -175,7 +179,7 @@ std::string ProgramCoordinator::describe_deadlock() const {
 }
 
 void ProgramCoordinator::propose_outcome(std::string error) {
-  if (record_.pending_outcome) {
+  if (record_.pending_outcome || record_.stop) {
     return;
   }
   if (error.empty() && !detector_.sum_totals().has_read_named_item) {
@@ -196,14 +200,46 @@ void ProgramCoordinator::confirm_outcome() {
     }
     handle_view_change();
     if (const auto error = record_.pending_outcome) {
-      publish_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
+      decide_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
     }
   });
 }
 
 void ProgramCoordinator::cancel_program() {
-  if (!has_ended()) {
-    publish_outcome(ProgramPhase::kCancelled, "");
+  if (!has_ended() && !record_.stop) {
+    decide_outcome(ProgramPhase::kCancelled, "");
+  }
+}
+
+void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
+  if (phase == ProgramPhase::kSucceeded || !record_.spec.is_durable || record_.participants.empty()) {
+    publish_outcome(phase, std::move(error));
+    return;
+  }
+  record_.status = get_status();
+  record_.stop = {phase, std::move(error)};
+  record_.pending_outcome.reset();
+  save_record();
+  for (const ShardId shard : record_.participants) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptStop{get_attempt()}));
+  }
+}
+
+void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>& peers) {
+  NEAP_ASSERT(record_.stop);
+  ProgramStop& stop = *record_.stop;
+  stop.stopped_shards.insert(sender);
+  record_.participants.erase(sender);
+  for (const ShardId peer : peers) {
+    if (!stop.stopped_shards.contains(peer) && record_.participants.insert(peer).second) {
+      context_.shard.send_message(peer, encode_shard_message(AttemptStop{get_attempt()}));
+    }
+  }
+  if (record_.participants.empty()) {
+    publish_outcome(stop.phase, stop.error);
+  } else {
+    save_record();
+    handle_view_change();  // A new participant may be lost.
   }
 }
 
@@ -240,8 +276,12 @@ catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
   return output_.read_page(cursor);
 }
 
-void ProgramCoordinator::wait_for_end(Duration timeout, Responder responder) {
-  add_pending_request(has_ended() ? Duration() : timeout, std::move(responder));
+void ProgramCoordinator::wait_for_end(std::optional<Duration> timeout, Responder responder) {
+  if (has_ended()) {
+    responder(get_status());
+  } else {
+    add_pending_request(timeout, std::move(responder));
+  }
 }
 
 void ProgramCoordinator::explain_program(Responder responder) {
@@ -249,10 +289,13 @@ void ProgramCoordinator::explain_program(Responder responder) {
   add_pending_request(timeout, std::move(responder))->probe_id = probe_participants();
 }
 
-ProgramCoordinator::PendingIterator ProgramCoordinator::add_pending_request(Duration timeout, Responder responder) {
+ProgramCoordinator::PendingIterator ProgramCoordinator::add_pending_request(std::optional<Duration> timeout,
+                                                                            Responder responder) {
   const auto request = pending_requests_.emplace(pending_requests_.end(), context_.platform.loop);
   request->responder = std::move(responder);
-  request->timer.start(timeout, [this, request] { answer_request(request); });
+  if (timeout) {
+    request->timer.start(*timeout, [this, request] { answer_request(request); });
+  }
   return request;
 }
 
@@ -260,8 +303,13 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
   if (request->probe_id == 0) {
     request->responder(get_status());
   } else {
-    request->responder(build_explanation(context_.membership.get_view(), get_status(), record_.participants,
-                                         request->details, record_.pending_outcome.has_value()));
+    catalog::Explanation explanation =
+        build_explanation(context_.membership.get_view(), get_status(), record_.participants, request->details,
+                          record_.pending_outcome.has_value());
+    if (record_.stop) {
+      explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
+    }
+    request->responder(std::move(explanation));
   }
   pending_requests_.erase(request);
 }

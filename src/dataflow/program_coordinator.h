@@ -5,6 +5,9 @@
 // it discards the attempt and starts the next. A lost shard may still run behind a partition, with copies of named
 // items that are no longer invalidated. So an outcome that could depend on one is published only after a current view
 // has shown that no participant was lost.
+//
+// Tasks of a durable program write named items, so its failure or cancellation is published only once none can commit.
+// Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn.
 #pragma once
 
 #include <list>
@@ -17,6 +20,13 @@
 #include "platform/platform.h"
 
 namespace neap {
+
+/// A failure or cancellation that waits for the remaining participants to stop.
+struct ProgramStop {
+  catalog::ProgramPhase phase = catalog::ProgramPhase::kFailed;
+  std::string error;
+  std::set<ShardId> stopped_shards;
+};
 
 class ProgramCoordinator {
  public:
@@ -35,6 +45,7 @@ class ProgramCoordinator {
     std::set<ShardId> participants;  ///< Empty while a running program waits for a site with workers.
     /// The attempt's error, or an empty string for success, until the view confirms it.
     std::optional<std::string> pending_outcome;
+    std::optional<ProgramStop> stop;
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -46,18 +57,19 @@ class ProgramCoordinator {
 
   void start_program();
   void cancel_program();
-  /// The program must not have ended.
+  /// For a shard reset, which has dropped all attempts. The program must not have ended.
   void fail_program(std::string error) { publish_outcome(catalog::ProgramPhase::kFailed, std::move(error)); }
   /// Erases the records of a program that has ended.
   void erase_records();
   catalog::Reply read_output(const std::string& cursor);
-  void wait_for_end(Duration timeout, Responder responder);
+  void wait_for_end(std::optional<Duration> timeout, Responder responder);
   void explain_program(Responder responder);
 
   // Messages of the current attempt.
   void handle_report(ShardId sender, AttemptReport report);
   void handle_output(AttemptOutput output) { output_.add_entry(std::move(output)); }
   void handle_failure(std::string error) { propose_outcome(std::move(error)); }
+  void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
   void handle_view_change();
 
  private:
@@ -79,8 +91,9 @@ class ProgramCoordinator {
   std::string describe_deadlock() const;
   void propose_outcome(std::string error);
   void confirm_outcome();
+  void decide_outcome(catalog::ProgramPhase phase, std::string error);
   void publish_outcome(catalog::ProgramPhase phase, std::string error);
-  PendingIterator add_pending_request(Duration timeout, Responder responder);
+  PendingIterator add_pending_request(std::optional<Duration> timeout, Responder responder);
   void answer_request(PendingIterator request);
   void save_record();
 

@@ -3,6 +3,7 @@
 
 #include <limits>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -116,6 +117,12 @@ struct AttemptFailure {
   std::string error;
 };
 
+/// Answers AttemptStop: the shard commits no more tasks of the attempt.
+struct AttemptStopped {
+  AttemptId attempt;
+  std::set<ShardId> peers;  ///< All shards that it has sent to, which may still run tasks.
+};
+
 /// To the catalog shard of a name that a durable program may write, so that it can be listed.
 struct NameRegistration {
   std::string name;
@@ -138,14 +145,20 @@ struct AttemptEnd {
   AttemptId attempt;
 };
 
+/// As AttemptEnd, but answered with AttemptStopped.
+struct AttemptStop {
+  AttemptId attempt;
+};
+
 /// To every catalog shard, which drops the program's inputs, and from there to the owners of its named items.
 struct ProgramEnd {
   ProgramUid program;
 };
 
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
-                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, ProgramEnd>;
+using ShardMessage =
+    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
+                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

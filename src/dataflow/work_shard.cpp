@@ -94,6 +94,7 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                           }
                         },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },
+                        [&](AttemptStop& stop) { stop_attempt(sender, stop.attempt); },
                         [&](ProgramEnd& end) { forget_program(end.program); },
                         [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
              decoded);
@@ -143,6 +144,15 @@ void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
     // The first message of the attempt is still on its way here.
     shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
   }
+}
+
+void WorkShard::stop_attempt(ShardId sender, const AttemptId& id) {
+  AttemptStopped stopped{id};
+  if (const auto found = attempts_.find(id); found != attempts_.end()) {
+    stopped.peers = found->second.link.get_peers();
+  }
+  end_attempt(id);
+  shard_.send_message(sender, encode_shard_message(stopped));
 }
 
 void WorkShard::end_attempt(const AttemptId& id) {

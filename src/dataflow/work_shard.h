@@ -41,6 +41,7 @@ class WorkShard : public StateMachine {
   void handle_item_message(ShardId sender, ItemMessage& message);
   void forget_program(const ProgramUid& program);
   void handle_probe(ShardId sender, const AttemptProbe& probe);
+  void stop_attempt(ShardId sender, const AttemptId& id);
   void end_attempt(const AttemptId& id);
 
   MemoryServices& services_;

@@ -1,4 +1,5 @@
-// Programs that share named items with clients. Arguments: "await NAME", "increment NAME COUNT" or "loop".
+// Programs that share named items with clients. Arguments: "await NAME", "increment NAME COUNT", "loop" or
+// "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists, and then fails.
 #include <neap/neap.h>
 
 namespace {
@@ -11,6 +12,13 @@ void increment_counter(neap::CommutativeWrite<uint64_t> counter) { ++counter.at(
 
 void loop_forever(neap::Context& context) { context.spawn<loop_forever>(); }
 
+void overwrite_forever(neap::Context& context, neap::Item<char> item) {
+  context.assign(item, std::string_view("program"));
+  context.spawn<overwrite_forever>(item);
+}
+
+void fail_program(neap::Await<char> /*trigger*/) { throw std::runtime_error("the item 'fail' exists"); }
+
 }  // namespace
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
@@ -19,9 +27,14 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   if (action == "await") {
     return context.spawn<print_item>(context.get_named_item(name));
   }
+  if (action == "overwrite") {
+    context.spawn<fail_program>(context.get_named_item("fail"));
+  }
   for (unsigned index = 0; index < arguments.get(2, 16U); ++index) {
     if (action == "loop") {
       context.spawn<loop_forever>();
+    } else if (action == "overwrite") {
+      context.spawn<overwrite_forever>(context.get_named_item(name + std::to_string(index)));
     } else {
       context.spawn<increment_counter>(context.get_named_item<uint64_t>(name));
     }

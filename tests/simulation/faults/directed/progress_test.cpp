@@ -1,5 +1,5 @@
 #include "base/codec.h"
-#include "membership/site_transport.h"
+#include "forwarding_network.h"
 #include "monitored_cluster.h"
 
 namespace neap::faults {
@@ -8,35 +8,26 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Delivers each message of the stealing protocol zero to three times, each after a delay of its own.
-class StealMessageShuffler final : public Network {
+class StealMessageShuffler final : public ForwardingNetwork {
  public:
   StealMessageShuffler(Platform& platform, uint64_t& shuffled_count)
-      : network_(platform.network),
+      : ForwardingNetwork(platform.network),
         loop_(platform.loop),
         random_(loop_.generate_random()),
         shuffled_count_(shuffled_count) {}
 
-  const Address& get_local_address() const override { return network_.get_local_address(); }
-  void set_message_handler(Port port, MessageHandler handler) override {
-    network_.set_message_handler(port, std::move(handler));
-  }
-  void add_disconnect_handler(DisconnectHandler handler) override {
-    network_.add_disconnect_handler(std::move(handler));
-  }
-
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override {
-    if (port != Port::kSite || decode<SiteTransport::Envelope>(message).service != Service::kScheduler) {
-      return network_.send_message(receiver, port, priority, std::move(message));
+    if (!is_for_service(port, message, Service::kScheduler)) {
+      return ForwardingNetwork::send_message(receiver, port, priority, std::move(message));
     }
     ++shuffled_count_;
     for (uint32_t count = random_.draw_count(0, 3); count > 0; --count) {
       loop_.schedule_timer(random_.draw_duration(100us, 1s),
-                           [=, this] { network_.send_message(receiver, port, priority, message); });
+                           [=, this] { ForwardingNetwork::send_message(receiver, port, priority, message); });
     }
   }
 
  private:
-  Network& network_;
   EventLoop& loop_;
   RandomSource random_;
   uint64_t& shuffled_count_;
