@@ -12,8 +12,9 @@ constexpr Duration kMinRetryInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryInterval = std::chrono::seconds(1);
 /// Sites are often started together with their seed, which listens a moment later.
 constexpr Duration kFirstDialInterval = std::chrono::milliseconds(15);
-/// Up to this size, a connection from every site costs the leader little, so the first retry goes straight to it.
-constexpr size_t kMaxDirectRetrySiteCount = 64;
+/// An overdue request opens connections. In a large cluster the usual cause is overload, to which they would add.
+constexpr Duration kOverdueTimePerSite = std::chrono::milliseconds(10);
+constexpr Duration kMaxOverdueTime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -32,6 +33,15 @@ RequestSender::RequestSender(EventLoop& loop, SiteInfo announcement, const ViewR
       send_timer_(loop),
       retry_timer_(loop) {
   retry_timer_.start(Duration::zero(), [this] { handle_retry_timeout(view_.number); });
+  messenger_.add_interruption_handler([this](SiteId peer) {
+    // A site that is not a member gets no view that would replace its parent.
+    if (peer == parent_ && !replica_.was_admitted()) {
+      parent_ = kNoSite;
+      pending_time_ = kMaxOverdueTime;
+      mark_all_unsent();
+      schedule_send();
+    }
+  });
 }
 
 void RequestSender::announce_state(SiteState state) {
@@ -103,10 +113,15 @@ bool RequestSender::has_pending_requests() const {
          !detector_.get_reports().empty();
 }
 
+Duration RequestSender::get_overdue_time() const {
+  // A new site cannot tell from its view how many others are joining.
+  const bool is_new_site = !view_.sites.contains(announcement_.process.site);
+  return is_new_site ? kMaxOverdueTime
+                     : std::min<Duration>(kOverdueTimePerSite * std::ssize(view_.sites), kMaxOverdueTime);
+}
+
 bool RequestSender::should_bypass_tree() const {
-  const bool is_overdue = replica_.was_admitted() && view_.sites.size() <= kMaxDirectRetrySiteCount
-                              ? retry_interval_ > kMinRetryInterval
-                              : retry_interval_ == kMaxRetryInterval;
+  const bool is_overdue = pending_time_ >= get_overdue_time();
   // Sites go offline when the whole cluster stops, and the tree with it.
   return is_overdue || announcement_.state == SiteState::kOffline || view_.leader == announcement_.process.site;
 }
@@ -155,7 +170,9 @@ void RequestSender::handle_retry_timeout(uint64_t previous_view_number) {
     return;
   }
   // A leader that is only busy is the common case, and new connections would add to its load.
-  const bool is_overdue = retry_interval_ == kMaxRetryInterval;
+  pending_time_ += retry_interval_;
+  const bool is_overdue =
+      retry_interval_ == kMaxRetryInterval && (pending_time_ >= get_overdue_time() || !detector_.get_reports().empty());
   if (view_.number == previous_view_number) {
     dialer_.dial_seeds();
     if (is_overdue || term_ == 0) {
@@ -189,6 +206,7 @@ void RequestSender::complete_read() {
 void RequestSender::reset_retries() {
   retry_timer_.cancel();
   retry_interval_ = kMinRetryInterval;
+  pending_time_ = {};
 }
 
 }  // namespace neap

@@ -42,6 +42,7 @@ class RequestSender {
 
   bool needs_announcement() const;
   bool has_pending_requests() const;
+  Duration get_overdue_time() const;
   bool should_bypass_tree() const;
   void send_requests();
   void send_read();
@@ -68,6 +69,7 @@ class RequestSender {
   SiteId parent_ = kNoSite;  ///< To which the latest requests went.
   uint64_t term_ = 0;        ///< Of the latest view that arrived since the process started.
   Duration retry_interval_;
+  Duration pending_time_{};  ///< The sum of the retry intervals that have expired.
   Timer send_timer_;
   Timer retry_timer_;
 };
