@@ -41,6 +41,7 @@ struct StealRequest {
   int64_t round_trip_ns = 0;
   Urgency urgency;  ///< Of the program that a busy thief runs.
   LoadHint hint;
+  bool accepts_anchors = true;  ///< False under memory pressure, since an anchor brings data that stays.
 };
 
 struct StealReply {

@@ -104,6 +104,9 @@ std::vector<AnchorGroup> list_groups(std::span<FrameRunner* const> runners) {
 
 /// Gives anchors of `group`, from its high end, for as long as that brings the time given closer to `quota`.
 Duration give_anchors(const AnchorGroup& group, Duration quota, const StealRequest& request) {
+  if (!request.accepts_anchors) {
+    return {};
+  }
   FrameRunner& runner = *group.runner;
   const ShardId receiver = get_receiver(runner, request);
   runner.cancel_runnable_runs();

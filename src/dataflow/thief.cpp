@@ -69,6 +69,7 @@ StealRequest Thief::make_request(Kind kind) const {
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
   request.hint = gossip_.get_hint();
+  request.accepts_anchors = !platform_.is_under_memory_pressure();
   return request;
 }
 
@@ -182,7 +183,7 @@ void Thief::register_lifelines() {
   }
   const StealRequest request = make_request(Kind::kLifeline);
   const auto get_terms = [](const StealRequest& terms) {
-    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns);
+    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns, terms.accepts_anchors);
   };
   for (const ProcessId& neighbour : neighbours) {
     if (!lifelines_.contains(neighbour) || get_terms(request) != get_terms(lifeline_request_)) {

@@ -72,6 +72,7 @@ struct Item {
   bool is_write_pinned = false;
   bool is_freed = false;
   bool is_scheduled = false;
+  bool is_recently_used = true;  ///< Cleared by each scan for copies to evict.
   uint8_t changed_parts = 0;
   uint8_t saved_parts = 0;
 };

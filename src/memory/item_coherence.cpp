@@ -154,6 +154,8 @@ void ItemSpace::receive(ShardId sender, PermissionGrant& grant) {
   if (grant.permission == Permission::kRead) {
     ++services_.counters.copied_item_count;
     load_copy_body(item, grant.body_source);
+    item.is_recently_used = true;
+    evict_cold_copies();
   }
   set_hint(item.id, sender);
   table_.mark_changed(item, ItemTable::kState | ItemTable::kBody);

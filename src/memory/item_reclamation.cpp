@@ -2,6 +2,12 @@
 #include "memory/item_space.h"
 
 namespace neap {
+namespace {
+
+/// Keeps the scans of a large table to a few percent of the site's time.
+constexpr Duration kEvictionIntervalPerEntry = std::chrono::microseconds(10);
+
+}  // namespace
 
 bool ItemSpace::owns_absent_element(const ItemId& id) {
   if (id.kind != ItemKind::kElement) {
@@ -72,6 +78,27 @@ void ItemSpace::evict_unused_copy(const ItemId& id) {
   }
 }
 
+void ItemSpace::evict_cold_copies() {
+  const Platform& platform = services_.platform;
+  if (platform.loop.get_time() < next_eviction_time_) {
+    return;
+  }
+  next_eviction_time_ = platform.loop.get_time() + platform.limits->copy_eviction_interval +
+                        kEvictionIntervalPerEntry * std::ssize(table_);
+  if (!platform.is_under_memory_pressure()) {
+    return;
+  }
+  for (const ItemId& id : table_.list_ids()) {
+    Item& item = *find_item(id);
+    // The copies of an input are never revoked.
+    if (!std::exchange(item.is_recently_used, false) && id.kind != ItemKind::kInput && !item.state.is_owned &&
+        item.state.shared_permission == Permission::kRead && item.waits.empty()) {
+      host_.send_item_message(item.state.grantor, EvictionRequest{id});
+      platform.reach_fault_point("copy.evicted");
+    }
+  }
+}
+
 std::set<ShardId> ItemSpace::list_registered_owners() {
   std::set<ShardId> owners;
   for (const ItemId& id : table_.list_ids()) {
@@ -90,7 +117,7 @@ void ItemSpace::receive(ShardId sender, EvictionRequest& request) {
   // The owner starts every release. A holder's own could be overtaken by its next request, which takes another route.
   Item* item = find_item(request.item);
   if (item != nullptr && std::erase(item->state.holders, sender) > 0) {
-    revoke_holders(*item, Permission::kRead, std::span(&sender, 1));
+    revoke_holders(*item, item->state.shared_permission.value_or(Permission::kRead), std::span(&sender, 1));
   }
 }
 

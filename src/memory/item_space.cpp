@@ -72,6 +72,7 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
     return false;
   }
   if (state.shared_permission == permission) {
+    item.is_recently_used = true;
     return state.is_owned || permission != Permission::kRead || load_copy_body(item, state.grantor);
   }
   if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {

@@ -181,6 +181,8 @@ class ItemSpace {
   void transfer_ownership(Item& item, ShardId receiver);
   void revoke_holders(Item& item, Permission permission, std::span<const ShardId> holders);
   void clear_value(Item& item);
+  /// Under memory pressure, evicts the read copies that have not been used since the previous scan.
+  void evict_cold_copies();
   /// Marks that were under way when their program ended escape forget_program().
   void erase_ended_marks(DepthMarks& marks) const;
 
@@ -201,6 +203,7 @@ class ItemSpace {
   ItemTable table_;
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;
   std::deque<ItemId> scheduled_ids_;
+  TimePoint next_eviction_time_ = TimePoint::min();
   Timer service_timer_;
 };
 

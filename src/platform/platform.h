@@ -24,6 +24,8 @@ struct Platform {
   /// Empty outside the simulator.
   std::function<void(std::string_view name)> fault_point_handler;
   std::function<MemoryUsage()> get_memory_usage = [] { return MemoryUsage{}; };
+  /// Whether the site's data exceeds the threshold at which it spills. Cheaper than `get_memory_usage`.
+  std::function<bool()> is_under_memory_pressure = [] { return false; };
   const SiteLimits* limits = &kDefaultSiteLimits;
   TradeOffs trade_offs;
 

@@ -11,6 +11,8 @@ struct SiteLimits {
   size_t max_channel_bytes = size_t{16} << 20U;
   /// An absent collection element is reclaimed after this many others, so that one that is reused soon stays local.
   size_t absent_element_batch_size = 1024;
+  /// Under memory pressure, a read copy that has not been used for this long may be evicted.
+  Duration copy_eviction_interval = std::chrono::milliseconds(500);
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -30,6 +30,7 @@ class MemoryCap final : public SpillAllocator {
 
   std::optional<Buffer> allocate_spilled_buffer(size_t size) override;
   MemoryUsage get_usage() const;
+  bool is_under_pressure() const { return is_over_spill_threshold(get_spilled_bytes()); }
 
  private:
   bool is_over_spill_threshold(size_t added_bytes) const;

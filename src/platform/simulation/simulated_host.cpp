@@ -54,6 +54,9 @@ Platform& SimulatedHost::start_process() {
   set_options(options_);
   process_->platform.limits = &options_.limits;
   process_->platform.trade_offs = options_.trade_offs;
+  process_->platform.is_under_memory_pressure = [this] {
+    return options_.is_under_memory_pressure || options_.is_full;
+  };
   process_->platform.get_memory_usage = [this] { return MemoryUsage{.is_full = options_.is_full}; };
   return process_->platform;
 }

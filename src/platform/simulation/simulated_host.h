@@ -36,6 +36,7 @@ struct HostOptions {
 
   SiteLimits limits;
   TradeOffs trade_offs;  ///< Read when a process starts. The simulated network compresses nothing.
+  bool is_under_memory_pressure = false;
   bool is_full = false;  ///< See MemoryUsage.
 };
 

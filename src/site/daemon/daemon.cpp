@@ -125,6 +125,7 @@ SiteExit run_site(const DaemonOptions& options) {
       .result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
   platform.limits = &limits;
   platform.trade_offs = options.trade_offs;
+  platform.is_under_memory_pressure = [&memory_cap] { return memory_cap.is_under_pressure(); };
   platform.get_memory_usage = [&memory_cap] { return memory_cap.get_usage(); };
   Site site(platform, *executor, {options.join_addresses, options.zone, options.is_always_on, worker_count},
             [&loop] { loop.stop_loop(); });

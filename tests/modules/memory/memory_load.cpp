@@ -2,8 +2,9 @@
 //   hold COUNT BYTES      fills COUNT items, waits for the named item "resume", then reads them all;
 //   singles COUNT BYTES   is a pipeline in which each task frees one item and creates the next;
 //   elements COUNT BYTES  is the same pipeline on the elements of a collection;
+//   scan COUNT BYTES      fills COUNT items in one task, and reads each once;
 //   emit COUNT BYTES      is a chain of COUNT tasks that each output BYTES.
-// The first three print the sum of all words that they read. Word W of item I is I + W.
+// The first four print the sum of all words that they read. Word W of item I is I + W.
 #include <neap/neap.h>
 
 #include <numeric>
@@ -77,6 +78,13 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
                   arguments.get<uint64_t>(2) / sizeof(uint64_t), mode == "elements"};
   if (mode == "emit") {
     context.spawn<emit_outputs>(plan.item_count, arguments.get<uint64_t>(2));
+    return;
+  }
+  if (mode == "scan") {
+    const auto sums = context.create_frame<print_sum>(neap::SlotCount(plan.item_count));
+    for (uint64_t index = 0; index < plan.item_count; ++index) {
+      context.spawn<sum_item>(sums[index], create_filled_item(context, plan, index));
+    }
     return;
   }
   if (mode == "hold") {

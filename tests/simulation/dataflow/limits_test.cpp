@@ -72,5 +72,28 @@ TEST(Limits, AbandonedUploadIsCancelled) {
   EXPECT_EQ(get_program(fixture.client, program).state, ProgramInfo::State::kCancelled);
 }
 
+/// Returns the sum of `counter` over three sites after one program.
+uint64_t sum_counter_after_run(bool is_under_pressure, std::string_view module, std::vector<std::string> arguments,
+                               uint64_t EngineCounters::*counter) {
+  DataflowFixture fixture(
+      {.host = {.is_under_memory_pressure = is_under_pressure}, .executor = {.max_task_duration = 50ms}});
+  EXPECT_THAT(fixture.wait_for_output(fixture.submit_module(module, std::move(arguments))),
+              testing::Not(testing::StartsWith("error")));
+  const std::vector<uint64_t> counts = fixture.read_counter(counter);
+  return counts[0] + counts[1] + counts[2];
+}
+
+TEST(Limits, MemoryPressureStopsTheStealingOfAnchors) {
+  const std::vector<std::string> arguments{"wavefront", "20"};
+  EXPECT_GT(sum_counter_after_run(false, "element_reuse", arguments, &EngineCounters::migrated_item_count), 0);
+  EXPECT_EQ(sum_counter_after_run(true, "element_reuse", arguments, &EngineCounters::migrated_item_count), 0);
+}
+
+TEST(Limits, MemoryPressureEvictsUnusedCopies) {
+  const std::vector<std::string> arguments{"scan", "1500", "64"};
+  EXPECT_EQ(sum_counter_after_run(false, "memory_load", arguments, &EngineCounters::invalidation_count), 0);
+  EXPECT_GT(sum_counter_after_run(true, "memory_load", arguments, &EngineCounters::invalidation_count), 500);
+}
+
 }  // namespace
 }  // namespace neap

@@ -42,6 +42,8 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.trade_offs = {.ships_each_write = trade_off_random.draw_chance(0.1),
                              .moves_frames_to_items = trade_off_random.draw_chance(0.15)};
   options.host.limits.absent_element_batch_size = trade_off_random.draw_value({0, 1, 4, 1024});
+  options.host.is_under_memory_pressure = trade_off_random.draw_chance(0.2);
+  options.host.limits.copy_eviction_interval = {};
   options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
   return options;
 }

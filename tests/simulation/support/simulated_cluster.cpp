@@ -48,9 +48,9 @@ void SimulatedCluster::restart_site(size_t index) {
   if (options_.wrap_network) {
     Platform& inner = *slot.platform;
     Network& network = slot.host->adopt_object(options_.wrap_network(inner));
-    slot.platform = &slot.host->emplace_object<Platform>(Platform{inner.loop, network, inner.storage, inner.logger,
-                                                                  inner.fault_point_handler, inner.get_memory_usage,
-                                                                  inner.limits, inner.trade_offs});
+    slot.platform = &slot.host->emplace_object<Platform>(
+        Platform{inner.loop, network, inner.storage, inner.logger, inner.fault_point_handler, inner.get_memory_usage,
+                 inner.is_under_memory_pressure, inner.limits, inner.trade_offs});
   }
   MembershipOptions membership{.seed_addresses = get_addresses(), .worker_count = options_.executor.worker_count};
   membership.seed_addresses.resize(std::min(slots_.size(), kMaxSeedCount));
