@@ -62,3 +62,18 @@ the batch until its own checkpoint is due (`src/dataflow/checkpoint_timer.h`).
 
 The collapse to 0.01 came from a rule meant for frames that never fire: after 0.5 s of idleness, a thief reported no load.
 In any stall, every site of a stencil then took half of its neighbour's tiles, the site with the slow link included.
+
+## Sharing a site by rounds: tried and dropped
+
+In a night, the largest catchments end last, with too few tiles to fill the pool. The guess was that they should get more of
+each site: time slices in proportion to round time, no fairness steals between stencils, and busy thieves from twice their
+own load instead of four times. One run each of `neap bench night --sites 28 --duration 45 --task-ms 100`, on **separate
+machines** (seven, of eight cores):
+
+| | Makespan | Efficiency | Bytes sent |
+|---|---|---|---|
+| Equal time | 97 s | 0.55 | 58 GB |
+| By rounds | 111 s | 0.47 | 68 GB |
+
+The tail got no shorter, and more was sent. The three changes were not measured separately, and a run has some 15 faults, so
+this shows only that there was no gain.

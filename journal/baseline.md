@@ -1,0 +1,20 @@
+# Baseline
+
+The baseline is commit `12371b6a4392`: the flood ensemble runs end to end, and neither the flood program nor the task path
+has been tuned. It already balances sites by measured round time ([stealing.md](stealing.md)). Later versions are measured
+against it with this command, which takes about a minute on 32 cores:
+
+```sh
+./run.sh build && python3 bench/baseline.py --seed 1
+```
+
+It submits 60 forecasts at once to 32 one-worker sites, compares every file with the sequential driver's, and prints makespan
+and efficiency.
+
+Measured on **one host** (32 AMD EPYC virtual CPUs that ran nothing else, shared by workers and daemons). The two commits
+ran alternately, and every file was correct in every run.
+
+| Commit | Makespan (s) | Efficiency | Daemon CPU (s) | Useful cell updates a second |
+|---|---|---|---|---|
+| `12371b6a4392`, the baseline | 48.7, 45.5, 48.5 | 0.39, 0.39, 0.37 | 449, 410, 456 | 1.7 to 1.9 billion |
+| `befad164a630`, with long rounds and packed tiles | 31.0, 30.9, 29.7 | 0.55, 0.52, 0.54 | 98, 100, 93 | 2.7 to 2.8 billion |
