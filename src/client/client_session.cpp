@@ -27,8 +27,9 @@ bool is_catalog_request_of(const Request& request) {
 
 bool is_mutation(const Request& request) {
   return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
-         is_catalog_request_of<catalog::PutItem, catalog::DeleteItem, catalog::CreateProgram, catalog::PutInput,
-                               catalog::StartProgram, catalog::CancelProgram, catalog::RemoveProgram>(request);
+         is_catalog_request_of<catalog::PutItem, catalog::DeleteItem, catalog::OpenUpload, catalog::CreateProgram,
+                               catalog::PutInput, catalog::StartProgram, catalog::CancelProgram,
+                               catalog::RemoveProgram>(request);
 }
 
 /// Returns the name and the id of an item write, or null pointers.
@@ -39,6 +40,9 @@ std::pair<const std::string*, catalog::WriteId*> find_write_fields(Request& requ
   }
   if (auto* deletion = std::get_if<catalog::DeleteItem>(catalog_request)) {
     return {&deletion->name, &deletion->write_id};
+  }
+  if (auto* open = std::get_if<catalog::OpenUpload>(catalog_request)) {
+    return {&open->name, &open->write_id};
   }
   return {};
 }
@@ -117,10 +121,14 @@ void ClientSession::handle_answer(const Address& sender, client_protocol::Answer
     send_release(selector_.get_selected_address(), answer.id);
   }
   // A removal leaves no record by which the cluster could recognize its repetition.
-  const auto* error = std::get_if<client_protocol::Error>(&answer.reply);
-  if (error != nullptr && error->code == Code::kNotFound && call.unrefused_copy_count > 1 &&
+  auto* error = std::get_if<client_protocol::Error>(&answer.reply);
+  if (error != nullptr && call.unrefused_copy_count > 1 &&
       is_catalog_request_of<catalog::RemoveProgram>(call.request)) {
-    answer.reply = catalog::Done{};
+    if (error->code == Code::kNotFound) {
+      answer.reply = catalog::Done{};
+    } else if (error->code == Code::kInvalid) {
+      error->code = Code::kOutcomeUnknown;  // Another copy may arrive after the program has ended.
+    }
   }
   finish_call(answer.id, std::move(answer.reply));
   send_queued_calls();
@@ -146,6 +154,8 @@ void ClientSession::handle_disconnect(const Address& peer, DisconnectReason reas
   fail_calls_if_rejected();
   if (!calls_.empty()) {
     selector_.prepare_for_call();
+  } else {
+    selector_.reconnect_while_idle();
   }
 }
 

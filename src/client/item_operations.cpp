@@ -4,69 +4,53 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
+#include "dataflow/chunk_manifest.h"
 
 namespace neap {
 namespace {
 
 using Code = ClientError::Code;
 
-constexpr std::string_view kReservedPrefix = ".neap/";
 constexpr size_t kReadAheadChunkCount = 4;
 static_assert(abi::kMaxItemBytes % kItemChunkBytes == 0);
 
-struct Manifest {
-  Uid upload_id;
-  uint64_t byte_count = 0;
+uint64_t get_chunk_count(const ChunkManifest& manifest) {
+  return (manifest.byte_count + kItemChunkBytes - 1) / kItemChunkBytes;
+}
 
-  uint64_t get_chunk_count() const { return (byte_count + kItemChunkBytes - 1) / kItemChunkBytes; }
-  std::string get_chunk_name(uint64_t index) const {
-    return fmt::format("{}chunk/{}/{}", kReservedPrefix, format_uid(upload_id), index);
-  }
-};
-
-std::optional<Manifest> parse_manifest(const std::string& metadata) {
-  if (metadata.empty()) {
-    return std::nullopt;
-  }
-  return decode<Manifest>({.header = Buffer::copy_from(metadata)});
+std::string get_chunk_name(const ChunkManifest& manifest, uint64_t index) {
+  return make_chunk_prefix(manifest.upload_id) + std::to_string(index);
 }
 
 void check_item_name(std::string_view name) {
   check_name_length("item name", name);
-  if (name.starts_with(kReservedPrefix)) {
+  if (name.starts_with(kReservedNamePrefix)) {
     throw ClientError(Code::kInvalid,
-                      fmt::format("item name '{}' has the reserved prefix '{}'", name, kReservedPrefix));
+                      fmt::format("item name '{}' has the reserved prefix '{}'", name, kReservedNamePrefix));
   }
 }
 
-/// Ignores errors: a chunk that stays behind costs only storage.
-void delete_chunks(RequestChannel& channel, const Manifest& manifest, Duration timeout) {
+/// Ignores errors: the cluster deletes the remaining chunks when the upload expires.
+void delete_chunks(RequestChannel& channel, const ChunkManifest& manifest) {
   std::vector<ReplyFuture> deletions;
-  for (uint64_t index = 0; index < manifest.get_chunk_count(); ++index) {
-    deletions.push_back(channel.start_timed_request(catalog::DeleteItem{manifest.get_chunk_name(index)}, timeout));
+  for (uint64_t index = 0; index < get_chunk_count(manifest); ++index) {
+    deletions.push_back(channel.start_timed_request(catalog::DeleteItem{get_chunk_name(manifest, index)},
+                                                    RequestChannel::kCleanupTimeout));
   }
   for (ReplyFuture& deletion : deletions) {
     deletion();
   }
 }
 
-/// Runs a put or a deletion, and deletes the chunks of the value that it replaced. Returns whether there was a value.
-bool replace_value(RequestChannel& channel, catalog::Request write) {
-  const auto reply = channel.run_request<catalog::WriteReply>(std::move(write));
-  if (const std::optional<Manifest> manifest = parse_manifest(reply.previous_metadata)) {
-    delete_chunks(channel, *manifest, channel.get_default_timeout());
-  }
-  return reply.did_exist;
-}
-
 /// The value consists of `head`, which is a whole number of chunks, then `next_chunk`, then the rest of `source`.
-Manifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_chunk, const ValueSource& source,
-                       const Uid& upload_id) {
-  Manifest manifest{.upload_id = upload_id};
+ChunkManifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_chunk, const ValueSource& source,
+                            const catalog::OpenUpload& open) {
+  ChunkManifest manifest{.upload_id = open.upload_id};
   UploadPipeline pipeline(channel);
+  pipeline.start_upload(open, 0);
+  pipeline.finish_uploads();
   const auto upload_chunk = [&](const Buffer& chunk) {
-    pipeline.start_upload(catalog::PutItem{.name = manifest.get_chunk_name(manifest.get_chunk_count()), .value = chunk},
+    pipeline.start_upload(catalog::PutItem{.name = get_chunk_name(manifest, get_chunk_count(manifest)), .value = chunk},
                           chunk.size());
     manifest.byte_count += chunk.size();
   };
@@ -80,7 +64,7 @@ Manifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_chunk, 
     }
     pipeline.finish_uploads();
   } catch (...) {
-    delete_chunks(channel, manifest, RequestChannel::kCleanupTimeout);
+    delete_chunks(channel, manifest);
     throw;
   }
   return manifest;
@@ -98,12 +82,12 @@ std::optional<catalog::ItemReply> await_optional_item(ReplyFuture future) {
 }
 
 /// Returns false if a chunk no longer exists.
-bool download_chunks(RequestChannel& channel, const Manifest& manifest, ValueSink& sink) {
+bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, ValueSink& sink) {
   sink.begin_value(manifest.byte_count);
   std::deque<ReplyFuture> downloads;
-  for (uint64_t index = 0; index < manifest.get_chunk_count(); ++index) {
-    while (downloads.size() < kReadAheadChunkCount && index + downloads.size() < manifest.get_chunk_count()) {
-      downloads.push_back(channel.start_request(catalog::GetItem{manifest.get_chunk_name(index + downloads.size())}));
+  for (uint64_t index = 0; index < get_chunk_count(manifest); ++index) {
+    while (downloads.size() < kReadAheadChunkCount && index + downloads.size() < get_chunk_count(manifest)) {
+      downloads.push_back(channel.start_request(catalog::GetItem{get_chunk_name(manifest, index + downloads.size())}));
     }
     const std::optional<catalog::ItemReply> chunk = await_optional_item(std::move(downloads.front()));
     downloads.pop_front();
@@ -116,14 +100,14 @@ bool download_chunks(RequestChannel& channel, const Manifest& manifest, ValueSin
 }
 
 NamedItemInfo make_item_info(const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
-  const std::optional<Manifest> manifest = parse_manifest(metadata);
+  const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
   return {name, manifest ? manifest->byte_count : stored_byte_count};
 }
 
 void append_list_page(RequestChannel& channel, const catalog::ItemList& page, std::vector<NamedItemInfo>& items) {
   std::vector<std::pair<std::string, ReplyFuture>> lookups;
   for (const catalog::ItemListEntry& entry : page.entries) {
-    if (entry.name.starts_with(kReservedPrefix)) {
+    if (entry.name.starts_with(kReservedNamePrefix)) {
       continue;
     }
     if (entry.is_remote) {
@@ -157,11 +141,11 @@ void put_item(RequestChannel& channel, std::string_view name, const ValueSource&
   catalog::PutItem put{.name = std::string(name), .value = source(abi::kMaxItemBytes)};
   if (Buffer next_chunk = put.value.size() == abi::kMaxItemBytes ? source(kItemChunkBytes) : Buffer();
       !next_chunk.empty()) {
-    const Manifest manifest =
-        upload_chunks(channel, std::exchange(put.value, {}), std::move(next_chunk), source, upload_id);
+    const ChunkManifest manifest = upload_chunks(channel, std::exchange(put.value, {}), std::move(next_chunk), source,
+                                                 {.name = put.name, .upload_id = upload_id});
     put.metadata = encode(manifest).header.as_string_view();
   }
-  replace_value(channel, std::move(put));
+  channel.run_request<catalog::WriteReply>(catalog::Request(std::move(put)));
 }
 
 void put_item(RequestChannel& channel, std::string_view name, std::string_view value, const Uid& upload_id) {
@@ -179,7 +163,7 @@ void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
   std::optional<TimePoint> first_retry_time;
   while (!first_retry_time || channel.get_time() - *first_retry_time < channel.get_default_timeout()) {
     const auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{std::string(name)});
-    const std::optional<Manifest> manifest = parse_manifest(item.metadata);
+    const std::optional<ChunkManifest> manifest = parse_manifest(item.metadata);
     if (!manifest) {
       sink.begin_value(item.value.size());
       sink.append_part(item.value.as_string_view());
@@ -205,7 +189,7 @@ std::string get_item(RequestChannel& channel, std::string_view name) {
 
 bool delete_item(RequestChannel& channel, std::string_view name) {
   check_item_name(name);
-  return replace_value(channel, catalog::DeleteItem{std::string(name)});
+  return channel.run_request<catalog::WriteReply>(catalog::DeleteItem{std::string(name)}).did_exist;
 }
 
 std::vector<NamedItemInfo> list_items(RequestChannel& channel) {

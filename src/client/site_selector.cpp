@@ -82,6 +82,14 @@ void SiteSelector::prepare_for_call() {
   }
 }
 
+void SiteSelector::reconnect_while_idle() {
+  const auto untried =
+      std::ranges::find_if(candidates_, [](const Candidate& candidate) { return candidate.failure.empty(); });
+  if (selected_address_.empty() && untried != candidates_.end()) {
+    send_ping_if_due(*untried, {});
+  }
+}
+
 void SiteSelector::handle_tick(std::vector<client_protocol::CallId> calls_to_explain) {
   ++silent_tick_count_;
   if (Candidate* selected = find_candidate(selected_address_)) {

@@ -35,6 +35,8 @@ class SiteSelector {
 
   /// Starts to look for a site, or refreshes what is known of the selected one, without waiting for a tick.
   void prepare_for_call();
+  /// If no site is selected, pings one that has not failed yet. An idle client thus follows a pool that changes.
+  void reconnect_while_idle();
   void handle_tick(std::vector<client_protocol::CallId> calls_to_explain);
   void handle_pong(const Address& sender, const client_protocol::Pong& pong);
   void handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);

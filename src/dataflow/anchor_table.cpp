@@ -36,6 +36,13 @@ bool AnchorTable::has_fired(const ItemId& anchor, uint32_t microthread, uint64_t
   return found != anchors_.end() && found->second.attachment.fired_keys.contains(microthread, key);
 }
 
+size_t AnchorTable::count_key_ranges(const ItemId& anchor) const {
+  const auto found = anchors_.find(anchor);
+  return found == anchors_.end()
+             ? 0
+             : found->second.attachment.fired_keys.ranges.size() + found->second.waiting_frames.size();
+}
+
 void AnchorTable::add_waiting_frame(const ItemId& anchor, const FrameId& frame) {
   anchors_[anchor].waiting_frames.insert(frame);
 }

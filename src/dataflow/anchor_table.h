@@ -45,6 +45,8 @@ class AnchorTable {
   AnchorTable(Shard& shard, std::string key_prefix, const RecordMap& records);
 
   bool has_fired(const ItemId& anchor, uint32_t microthread, uint64_t key) const;
+  /// Counts the ranges of fired keys, and one for each waiting frame.
+  size_t count_key_ranges(const ItemId& anchor) const;
   void add_waiting_frame(const ItemId& anchor, const FrameId& frame);
   void mark_fired(const ItemId& anchor, const FrameId& frame, uint32_t microthread, uint64_t key);
 

@@ -11,7 +11,6 @@
 
 namespace neap::catalog {
 
-inline constexpr size_t kMaxMetadataBytes = 256;
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;
 
 /// Identifies a write across retries. A client has at most one write in flight for each name.
@@ -33,6 +32,13 @@ struct PutItem {  // -> WriteReply
 struct DeleteItem {  // -> WriteReply
   std::string name;
   WriteId write_id;
+};
+
+/// Precedes the chunks of a large value for `name`; see upload_table.h.
+struct OpenUpload {  // -> Done
+  std::string name;
+  WriteId write_id;
+  Uid upload_id;
 };
 
 struct GetItem {  // -> ItemReply, or kNotFound
@@ -96,7 +102,7 @@ struct ListPrograms {  // -> ProgramList
 };
 
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
-                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms>;
+                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload>;
 
 struct Done {};
 
@@ -110,7 +116,6 @@ struct Failure {
 
 struct WriteReply {
   bool did_exist = false;
-  std::string previous_metadata;
 };
 
 struct ItemReply {

@@ -14,7 +14,7 @@ namespace {
 using catalog::Failure;
 
 constexpr uint32_t kMaxWaitMs = 10'000;
-/// An expiry is late by at most this fraction of the shorter of the two limits.
+/// Ages advance in steps of this fraction of the shorter of the two limits. A failover loses at most one step.
 constexpr int kExpiryIntervalDivisor = 100;
 
 }  // namespace
@@ -24,7 +24,8 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
       context_{services.platform, membership, shard, journal_},
       ended_programs_(journal_, records),
       shared_items_(services, shard, ended_programs_, records),
-      names_(shared_items_.get_space(), journal_, records),
+      uploads_(shard, journal_, records),
+      names_(shared_items_.get_space(), uploads_, journal_, records),
       salvage_barrier_(journal_, records) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
@@ -39,24 +40,23 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
 
 void CatalogShard::schedule_expiry() {
   const SiteLimits& limits = *context_.platform.limits;
-  expiry_timer_.start(std::min(limits.result_retention, limits.upload_timeout) / kExpiryIntervalDivisor, [this] {
-    expire_programs();
+  const Duration interval = std::min(limits.result_retention, limits.upload_timeout) / kExpiryIntervalDivisor;
+  expiry_timer_.start(interval, [this, interval] {
+    expire_programs(interval);
+    uploads_.expire_uploads(interval, context_.platform.limits->upload_timeout);
     schedule_expiry();
   });
 }
 
-void CatalogShard::expire_programs() {
+void CatalogShard::expire_programs(Duration elapsed) {
   const SiteLimits& limits = *context_.platform.limits;
-  const auto get_age = [now_ms = context_.platform.loop.get_unix_time_ms()](int64_t unix_ms) {
-    return std::chrono::milliseconds(now_ms - unix_ms);
-  };
   for (auto next = programs_.begin(); next != programs_.end();) {
     ProgramCoordinator& coordinator = next++->second;
     const catalog::ProgramStatus status = coordinator.get_status();
-    if (coordinator.has_ended() && get_age(status.end_unix_ms) > limits.result_retention) {
+    if (coordinator.has_ended() && coordinator.advance_age(elapsed) >= limits.result_retention) {
       remove_program(status.program);
     } else if (status.phase == catalog::ProgramPhase::kUploading &&
-               get_age(status.submit_unix_ms) > limits.upload_timeout) {
+               coordinator.advance_age(elapsed) >= limits.upload_timeout) {
       coordinator.cancel_program();
     }
   }
@@ -113,6 +113,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                    }
                  },
                  [&](NameRegistration& registration) { names_.register_name(registration.name); },
+                 [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
                  [&](ProgramEnd& end) {
                    ended_programs_.insert({end.program});
                    get_shared_items().forget_program(end.program);
@@ -202,6 +203,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::DeleteItem& deletion) {
                           names_.write_item(deletion.name, deletion.write_id, std::nullopt, "", std::move(responder));
                         },
+                        [&](catalog::OpenUpload& open) { responder(names_.open_upload(open)); },
                         [&](catalog::GetItem& get) { names_.read_item(get, std::move(responder)); },
                         [&](catalog::ListItems& list) { responder(names_.list_items(list.start_after)); },
                         [&](catalog::CreateProgram& create) { responder(create_program(create)); },

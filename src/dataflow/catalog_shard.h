@@ -32,9 +32,10 @@ class CatalogShard : public StateMachine {
   catalog::Reply create_program(const catalog::CreateProgram& request);
   catalog::Reply put_input(catalog::PutInput& request);
   catalog::Reply remove_program(const ProgramUid& program);
-  /// Periodically applies SiteLimits::result_retention and upload_timeout.
+  /// Periodically applies SiteLimits::result_retention and upload_timeout. Ages are sums of timer intervals, so a
+  /// site with a wrong date deletes nothing early.
   void schedule_expiry();
-  void expire_programs();
+  void expire_programs(Duration elapsed);
   template <class Request>
   void handle_program_request(const Request& request, Responder responder);
 
@@ -42,6 +43,7 @@ class CatalogShard : public StateMachine {
   ProgramCoordinator::Context context_;
   TombstoneSet ended_programs_;
   SharedItems shared_items_;
+  UploadTable uploads_;
   NameTable names_;
   SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;

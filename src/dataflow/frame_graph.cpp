@@ -9,6 +9,8 @@ namespace neap {
 namespace {
 
 constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
+/// The fired keys of an anchor must fit in one message together with its body.
+constexpr size_t kMaxKeyRangeCount = size_t{2} << 20U;
 constexpr size_t kMaxDescribedFrameCount = 3;
 
 FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
@@ -190,6 +192,11 @@ void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) 
       link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
       return;
     }
+    if (anchors_.count_key_ranges(anchor) >= kMaxKeyRangeCount) {
+      link_.fail_program(fmt::format("{} exceeds the limit of {} runs of consecutive keys on one anchor",
+                                     describe_frame(header), kMaxKeyRangeCount));
+      return;
+    }
     frame = insert_frame(std::move(header));
     anchors_.add_waiting_frame(anchor, id);
   } else if (frame->header.spec != token.spec) {
@@ -314,6 +321,10 @@ void FrameGraph::import_attachment(const ItemId& item, const Message& attachment
 
 void FrameGraph::handle_race(const ItemId& item, const Race& race) {
   link_.fail_program(describe_race(race, item, link_.get_info().microthread_names));
+}
+
+void FrameGraph::handle_delta_overflow(const ItemId& item) {
+  link_.fail_program(describe_item(item) + " has too many separate range writes since its last read");
 }
 
 std::string FrameGraph::describe_frame(const FrameHeader& header) const {

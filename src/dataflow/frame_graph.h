@@ -61,6 +61,7 @@ class FrameGraph : private ItemSpaceHost {
   }
   void handle_service_end() override { reclaimer_.reclaim_candidates(); }
   void handle_race(const ItemId& item, const Race& race) override;
+  void handle_delta_overflow(const ItemId& item) override;
 
   Frame* insert_frame(FrameHeader header);
   void erase_frame(Frame& frame);

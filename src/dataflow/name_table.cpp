@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "dataflow/chunk_manifest.h"
 #include "memory/record_key.h"
 
 namespace neap {
@@ -16,8 +17,8 @@ constexpr size_t kListPageSize = 4096;
 
 }  // namespace
 
-NameTable::NameTable(ItemSpace& items, RecordJournal& journal, const RecordMap& records)
-    : items_(items), journal_(journal), write_history_(journal, records) {
+NameTable::NameTable(ItemSpace& items, UploadTable& uploads, RecordJournal& journal, const RecordMap& records)
+    : items_(items), uploads_(uploads), journal_(journal), write_history_(journal, records) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
     names_[key.substr(1)] = decode<NameEntry>(value);
   }
@@ -47,12 +48,7 @@ void NameTable::write_item(const std::string& name, const catalog::WriteId& writ
     if (auto reply = write_history_.find_reply(name, write_id); reply && !NEAP_HAS_DEFECT("repeated_write")) {
       return *std::move(reply);
     }
-    if (value && item.state.value.is_sealed) {
-      return Failure{Failure::Code::kInvalidRequest, fmt::format("item '{}' is sealed: delete it first", name)};
-    }
-    const catalog::WriteReply reply{item.state.value.exists, get_metadata(name, item)};
-    items_.set_value(item, value, !metadata.empty());
-    update_entry(name, item, metadata);
+    catalog::Reply reply = store_value(name, item, value, metadata);
     write_history_.add_write(name, write_id, reply);
     return reply;
   };
@@ -60,6 +56,45 @@ void NameTable::write_item(const std::string& name, const catalog::WriteId& writ
                       [apply_write = std::move(apply_write), responder = std::move(responder)](Item& item) mutable {
                         responder(apply_write(item));
                       });
+}
+
+catalog::Reply NameTable::store_value(const std::string& name, Item& item, const std::optional<Buffer>& value,
+                                      const std::string& metadata) {
+  const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
+  const bool has_expired = manifest && !uploads_.close_upload(manifest->upload_id);
+  if (has_expired || (value && item.state.value.is_sealed)) {
+    if (manifest) {
+      uploads_.delete_chunks(manifest->upload_id);
+    }
+    return Failure{Failure::Code::kInvalidRequest, has_expired
+                                                       ? fmt::format("the upload of item '{}' has expired", name)
+                                                       : fmt::format("item '{}' is sealed: delete it first", name)};
+  }
+  const catalog::WriteReply reply{item.state.value.exists};
+  if (const std::optional<ChunkManifest> replaced = parse_manifest(get_metadata(name, item))) {
+    uploads_.delete_chunks(replaced->upload_id);
+  }
+  items_.set_value(item, value, manifest.has_value());
+  update_entry(name, item, metadata);
+  return reply;
+}
+
+catalog::Reply NameTable::open_upload(const catalog::OpenUpload& request) {
+  // A late copy must not reopen the upload, whose expiry would then delete the chunks of a stored value.
+  if (auto reply = write_history_.find_reply(request.name, request.write_id)) {
+    return *std::move(reply);
+  }
+  uploads_.open_upload(request.upload_id);
+  write_history_.add_write(request.name, request.write_id, catalog::Done{});
+  return catalog::Done{};
+}
+
+void NameTable::erase_chunks(const Uid& upload_id) {
+  const std::string prefix = make_chunk_prefix(upload_id);
+  for (auto entry = names_.lower_bound(prefix); entry != names_.end() && entry->first.starts_with(prefix);) {
+    const std::string name = entry++->first;
+    run_with_permission(name, Permission::kWrite, [this, name](Item& item) { store_value(name, item, {}, ""); });
+  }
 }
 
 void NameTable::read_item(const catalog::GetItem& request, Responder responder) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "dataflow/responder.h"
+#include "dataflow/upload_table.h"
 #include "dataflow/write_history.h"
 #include "memory/item_space.h"
 
@@ -13,13 +14,16 @@ namespace neap {
 /// a copy to answer a read, and ownership to apply a write, so the write commits together with its WriteHistory entry.
 class NameTable {
  public:
-  NameTable(ItemSpace& items, RecordJournal& journal, const RecordMap& records);
+  NameTable(ItemSpace& items, UploadTable& uploads, RecordJournal& journal, const RecordMap& records);
 
   /// Stores `value`, or with nullopt deletes the name.
   void write_item(const std::string& name, const catalog::WriteId& write_id, std::optional<Buffer> value,
                   std::string metadata, Responder responder);
   void read_item(const catalog::GetItem& request, Responder responder);
   catalog::ItemList list_items(const std::string& start_after);
+  catalog::Reply open_upload(const catalog::OpenUpload& request);
+  /// Deletes the chunks of an upload that are in this shard.
+  void erase_chunks(const Uid& upload_id);
   void register_name(const std::string& name);
 
  private:
@@ -44,10 +48,13 @@ class NameTable {
   };
 
   void run_with_permission(const std::string& name, Permission permission, Action action);
+  catalog::Reply store_value(const std::string& name, Item& item, const std::optional<Buffer>& value,
+                             const std::string& metadata);
   std::string get_metadata(const std::string& name, const Item& item) const;
   void update_entry(const std::string& name, const Item& item, const std::string& metadata);
 
   ItemSpace& items_;
+  UploadTable& uploads_;
   RecordJournal& journal_;
   WriteHistory write_history_;
   std::map<std::string, NameEntry> names_;

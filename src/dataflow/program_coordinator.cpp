@@ -57,6 +57,12 @@ catalog::ProgramStatus ProgramCoordinator::get_status() const {
   return status;
 }
 
+Duration ProgramCoordinator::advance_age(Duration elapsed) {
+  const Duration age(std::exchange(record_.age_ns, record_.age_ns + elapsed.count()));
+  save_record();
+  return age;
+}
+
 void ProgramCoordinator::start_program() {
   if (record_.status.phase == ProgramPhase::kUploading) {
     record_.status.phase = ProgramPhase::kRunning;
@@ -246,6 +252,7 @@ void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>&
 void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
   record_.status = get_status();
   record_.status.phase = phase;
+  record_.age_ns = 0;
   record_.status.error = std::move(error);
   record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
   end_attempt();

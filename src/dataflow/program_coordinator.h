@@ -45,6 +45,7 @@ class ProgramCoordinator {
     std::set<ShardId> participants;  ///< Empty while a running program waits for a site with workers.
     /// The attempt's error, or an empty string for success, until the view confirms it.
     std::optional<std::string> pending_outcome;
+    int64_t age_ns = 0;  ///< Of the upload, and later of the result.
     std::optional<ProgramStop> stop;
   };
 
@@ -55,6 +56,8 @@ class ProgramCoordinator {
   bool has_ended() const { return record_.status.phase > catalog::ProgramPhase::kRunning; }
   bool is_current(const AttemptId& attempt) const { return !has_ended() && attempt == get_attempt(); }
 
+  /// Adds `elapsed` to the age of the upload or of the result, and returns the age before that.
+  Duration advance_age(Duration elapsed);
   void start_program();
   void cancel_program();
   /// For a shard reset, which has dropped all attempts. The program must not have ended.

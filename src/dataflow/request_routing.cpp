@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/overloaded.h"
+#include "dataflow/chunk_manifest.h"
 
 namespace neap {
 
@@ -17,7 +18,8 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
   std::visit(Overloaded{[&](const catalog::PutItem& put) {
                           check_name(put.name);
                           check_size("the value", put.value.size(), 0, abi::kMaxItemBytes);
-                          check_size("the metadata", put.metadata.size(), 0, catalog::kMaxMetadataBytes);
+                          check_size("the metadata", put.metadata.size(),
+                                     put.metadata.empty() ? 0 : sizeof(ChunkManifest), sizeof(ChunkManifest));
                         },
                         [&](const catalog::DeleteItem& deletion) { check_name(deletion.name); },
                         [&](const catalog::GetItem& get) { check_name(get.name); },

@@ -155,10 +155,15 @@ struct ProgramEnd {
   ProgramUid program;
 };
 
+/// From the catalog shard of a name to every catalog shard; see upload_table.h.
+struct ChunkDeletion {
+  Uid upload_id;
+};
+
 /// A bare ItemMessage concerns a shared item.
 using ShardMessage =
     std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
-                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd>;
+                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

@@ -35,8 +35,7 @@ std::optional<catalog::Reply> WriteHistory::find_reply(const std::string& name,
   return std::nullopt;
 }
 
-void WriteHistory::add_write(const std::string& name, const catalog::WriteId& write_id,
-                             const catalog::WriteReply& reply) {
+void WriteHistory::add_write(const std::string& name, const catalog::WriteId& write_id, const catalog::Reply& reply) {
   const Key key{write_id.client, hash_text(name)};
   insert_entry(key, {write_id, reply});
   journal_.put_record(make_record_key(kEntryKeyPrefix, key), encode(entries_.at(key)));

@@ -19,7 +19,7 @@ class WriteHistory {
 
   /// Returns the reply for a write that must not be applied, or nullopt for a new one.
   std::optional<catalog::Reply> find_reply(const std::string& name, const catalog::WriteId& write_id) const;
-  void add_write(const std::string& name, const catalog::WriteId& write_id, const catalog::WriteReply& reply);
+  void add_write(const std::string& name, const catalog::WriteId& write_id, const catalog::Reply& reply);
 
  private:
   struct Key {
@@ -31,7 +31,7 @@ class WriteHistory {
 
   struct Entry {
     catalog::WriteId write_id;
-    catalog::WriteReply reply;
+    catalog::Reply reply;  ///< A refusal too, which a late copy of the write must get again.
   };
 
   void insert_entry(const Key& key, Entry entry);

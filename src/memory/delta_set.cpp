@@ -55,6 +55,24 @@ std::optional<Race> DeltaSet::merge_set(const DeltaSet& other, AccessMode mode) 
   return race;
 }
 
+void DeltaSet::save(Encoder& encoder) const {
+  encoder(chunks_, static_cast<uint32_t>(get_range_count()));
+  for (const auto& [begin, segment] : ranges_.segments) {
+    const RangeWrite& write = segment.value;
+    encoder(begin, write.data.get_slice(begin - write.offset, segment.end - begin), write.accessor);
+  }
+}
+
+void DeltaSet::load(Decoder& decoder) {
+  decoder(chunks_);
+  for (uint32_t count = decoder.read_count(); count > 0; --count) {
+    RangeWrite write;
+    decoder(write.offset, write.data, write.accessor);
+    const auto end = static_cast<uint32_t>(write.offset + write.data.size());
+    ranges_.segments.insert(ranges_.segments.end(), {write.offset, {end, write}});
+  }
+}
+
 Buffer DeltaSet::apply_to(const Buffer& body, AccessMode mode) const {
   Buffer result = Buffer::copy_from(body.as_span());
   const std::span target(result.get_mutable_data(), result.size());

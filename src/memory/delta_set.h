@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/codec.h"
 #include "memory/depth_marks.h"
 #include "task/task.h"
 
@@ -13,6 +14,9 @@ namespace neap {
 /// to the same result: accumulations commute, and of two range writes the deeper one wins.
 class DeltaSet {
  public:
+  /// With this many range writes, the set and its item's depth marks still fit in one channel message.
+  static constexpr size_t kMaxRangeCount = size_t{2} << 20U;
+
   /// The caller has checked `delta` against the depth marks, so it supersedes the range writes already here.
   void add_delta(const ItemDelta& delta, const Accessor& accessor);
   /// Returns a race if the sets hold overlapping range writes of equal depth.
@@ -20,11 +24,11 @@ class DeltaSet {
   /// Returns a copy of `body` with the deltas applied.
   Buffer apply_to(const Buffer& body, AccessMode mode) const;
   bool empty() const { return ranges_.segments.empty() && chunks_.empty(); }
+  size_t get_range_count() const { return ranges_.segments.size(); }
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(ranges_, chunks_);
-  }
+  /// Encodes only the bytes that no later write has superseded, so they total at most the item's size.
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
 
  private:
   struct RangeWrite {

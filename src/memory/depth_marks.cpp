@@ -4,8 +4,15 @@
 
 #include <utility>
 
+#include <numeric>
+
 namespace neap {
 namespace {
+
+/// The marks of an item must fit in one record, also together with its body or its deltas.
+constexpr size_t kMaxMarkCount = size_t{2} << 20U;
+/// This offset, past every body, stands for the existence of the item, which even a read of no bytes observes.
+constexpr uint32_t kExistenceOffset = abi::kMaxItemBytes;
 
 bool is_conflict(AccessMode first, AccessMode second) {
   return first != second || first == AccessMode::kWrite || first == AccessMode::kWriteRange;
@@ -14,9 +21,13 @@ bool is_conflict(AccessMode first, AccessMode second) {
 /// An awaiting access is a read, and a write covers the whole item.
 abi::Access normalize_access(const abi::Access& access) {
   if (is_write(access.mode)) {
-    return {access.item, access.mode};
+    return {access.item, access.mode, 0, kExistenceOffset + 1};
   }
-  return {access.item, access.mode == AccessMode::kAwait ? AccessMode::kRead : access.mode, access.begin, access.end};
+  const AccessMode mode = access.mode == AccessMode::kAwait ? AccessMode::kRead : access.mode;
+  if (access.begin >= std::min(access.end, kExistenceOffset)) {
+    return {access.item, mode, kExistenceOffset, kExistenceOffset + 1};
+  }
+  return {access.item, mode, access.begin, access.end};
 }
 
 std::string_view describe_mode(AccessMode mode) {
@@ -59,7 +70,7 @@ std::optional<Race> DepthMarks::find_race(uint64_t program_tag, const abi::Acces
                                           const Accessor& accessor) const {
   const auto [item, mode, begin, end] = normalize_access(access);
   for (const Layer& layer : layers_) {
-    if (begin >= end || layer.program_tag != program_tag || !is_conflict(layer.mode, mode)) {
+    if (layer.program_tag != program_tag || !is_conflict(layer.mode, mode)) {
       continue;
     }
     for (const auto& [start, segment] : layer.accessors.find_overlaps(begin, end)) {
@@ -93,7 +104,23 @@ bool DepthMarks::record_access(uint64_t program_tag, const abi::Access& access, 
       is_changed |= std::exchange(mark.frame_tag, Accessor::kSeveralFrames) != Accessor::kSeveralFrames;
     }
   });
-  return is_changed || layer->accessors.segments.size() != segment_count;
+  if (layer->accessors.segments.size() == segment_count) {
+    return is_changed;
+  }
+  limit_mark_count();
+  return true;
+}
+
+void DepthMarks::limit_mark_count() {
+  const auto count_marks = [](const Layer& layer) { return layer.accessors.segments.size(); };
+  if (std::transform_reduce(layers_.begin(), layers_.end(), size_t{0}, std::plus(), count_marks) <= kMaxMarkCount) {
+    return;
+  }
+  auto& segments = std::ranges::max_element(layers_, {}, count_marks)->accessors.segments;
+  Accessor deepest =
+      std::ranges::max_element(segments, {}, [](const auto& entry) { return entry.second.value.depth; })->second.value;
+  deepest.frame_tag = Accessor::kSeveralFrames;
+  segments = {{segments.begin()->first, {segments.rbegin()->second.end, deepest}}};
 }
 
 DepthMarks DepthMarks::select_conflicting(AccessMode mode) const {

@@ -75,6 +75,9 @@ class DepthMarks {
     IntervalMap<Accessor> accessors;
   };
 
+  /// Past a bound, replaces the largest layer by its deepest mark. That can cause a false race, but never hides one.
+  void limit_mark_count();
+
   std::vector<Layer> layers_;
 };
 

@@ -24,7 +24,7 @@ class ItemWaiter {
   virtual void handle_permission(Item* item) = 0;
 };
 
-/// The replicated part of a shard's entry for an item, apart from the body and the deltas.
+/// The replicated part of a shard's entry for an item, apart from the body, the deltas and parked messages.
 struct ItemState {
   bool is_owned = false;
   /// Valid at the owner and while a permission is held.
@@ -37,9 +37,8 @@ struct ItemState {
   /// At the directory: the shard that owned the item after `move_count` moves.
   ShardId registered_owner = kNoShard;
   uint64_t move_count = 0;
-  std::vector<OwnerMessage> parked_messages;  ///< At the directory, until the next owner registers.
-  std::vector<PermissionRequest> queue;       ///< At the owner.
-  std::vector<ShardId> holders;               ///< At the owner, in the order of their grants.
+  std::vector<PermissionRequest> queue;  ///< At the owner.
+  std::vector<ShardId> holders;          ///< At the owner, in the order of their grants.
   std::vector<ShardId> awaited_releases;
   /// At a holder: the shard that waits for its release, and the permission concerned.
   ShardId revoker = kNoShard;
@@ -63,6 +62,7 @@ struct Item {
   ItemState state;
   Buffer body;
   DeltaSet deltas;
+  std::vector<OwnerMessage> parked_messages;  ///< At the directory, until the next owner registers.
 
   // The rest is soft state, which a failover discards together with the running frames.
   std::list<Wait> waits;

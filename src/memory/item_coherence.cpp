@@ -281,8 +281,18 @@ void ItemSpace::receive(ShardId sender, PermissionRelease& release) {
   const Permission permission = state.shared_permission.value_or(state.revoked_permission);
   erase_ended_marks(release.marks);
   state.marks.merge_mode(release.marks, permission);
+  bool is_value_undefined = false;
   if (const auto race = item->deltas.merge_set(release.deltas, permission)) {
     host_.handle_race(item->id, *race);
+    is_value_undefined = true;
+  } else if (item->deltas.get_range_count() > DeltaSet::kMaxRangeCount) {
+    host_.handle_delta_overflow(item->id);
+    is_value_undefined = true;
+  }
+  if (is_value_undefined) {
+    // Other shards run on until they learn of the failure. A release that never comes keeps the value from them.
+    item->deltas = {};
+    state.awaited_releases.push_back(kNoShard);
   }
   table_.mark_changed(*item, ItemTable::kState | ItemTable::kDeltas);
   schedule_item(*item);

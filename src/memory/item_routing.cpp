@@ -41,8 +41,8 @@ void ItemSpace::route_message(OwnerMessage message) {
     reject_message(message);
   } else if (message.min_move_count > item->state.move_count || item->awaits_salvage()) {
     services_.platform.reach_fault_point("directory.parked");
-    item->state.parked_messages.push_back(std::move(message));
-    table_.mark_changed(*item, ItemTable::kState);
+    item->parked_messages.push_back(std::move(message));
+    table_.mark_changed(*item, ItemTable::kParked);
   } else {
     services_.platform.reach_fault_point("directory.forwarded");
     message.min_move_count = item->state.move_count + 1;
@@ -97,7 +97,8 @@ void ItemSpace::record_owner(Item& item, ShardId owner, uint64_t move_count) {
     return;
   }
   item.state.registered_owner = owner;
-  for (OwnerMessage& message : std::exchange(item.state.parked_messages, {})) {
+  table_.mark_changed(item, ItemTable::kParked);
+  for (OwnerMessage& message : std::exchange(item.parked_messages, {})) {
     route_message(std::move(message));
   }
 }
@@ -131,7 +132,7 @@ void ItemSpace::mark_freed(Item& item) {
   for (const Message& payload : payloads) {
     host_.handle_undeliverable_payload(item.id, payload);
   }
-  for (const OwnerMessage& message : state.parked_messages) {
+  for (const OwnerMessage& message : std::exchange(item.parked_messages, {})) {
     reject_message(message);
   }
   for (const PermissionRequest& request : state.queue) {

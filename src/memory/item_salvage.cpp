@@ -15,7 +15,8 @@ void ItemSpace::reset_coherence() {
     const ItemState previous = std::exchange(item.state, {.is_owned = item.state.is_owned});
     item.state.move_count = previous.move_count;
     item.body_handle.reset();
-    table_.mark_changed(item, ItemTable::kState);
+    item.parked_messages.clear();
+    table_.mark_changed(item, ItemTable::kState | ItemTable::kParked);
     if (!previous.is_owned) {
       clear_value(item);
       continue;

@@ -70,6 +70,8 @@ class ItemSpaceHost {
   virtual void handle_service_end() {}
   /// Deltas from different shards conflict.
   virtual void handle_race(const ItemId& /*item*/, const Race& /*race*/) {}
+  /// Deltas from different shards together exceed DeltaSet::kMaxRangeCount.
+  virtual void handle_delta_overflow(const ItemId& /*item*/) {}
 };
 
 /// Waiters are called only from handle_message(), serve_scheduled_items() and a timer, so the other functions are safe

@@ -17,6 +17,20 @@ std::optional<Message> encode_part(const Item& item, ItemTable::Part part) {
   return item.deltas.empty() ? std::nullopt : std::optional(encode(item.deltas));
 }
 
+void collect_parked_messages(Item& item, const std::string& key_prefix, std::vector<Mutation>& mutations) {
+  if ((item.saved_parts & ItemTable::kParked) != 0) {
+    mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(key_prefix, item.id, ItemTable::kParked)});
+    item.saved_parts ^= ItemTable::kParked;
+  }
+  for (size_t index = 0; index < item.parked_messages.size(); ++index) {
+    // Every key ends with its part.
+    mutations.push_back({Mutation::Kind::kPut,
+                         make_record_key(key_prefix, item.id, ItemTable::kParked, index, ItemTable::kParked),
+                         encode(item.parked_messages[index])});
+    item.saved_parts |= ItemTable::kParked;
+  }
+}
+
 }  // namespace
 
 ItemTable::ItemTable(Shard& shard, std::string key_prefix, const RecordMap& records)
@@ -29,6 +43,10 @@ ItemTable::ItemTable(Shard& shard, std::string key_prefix, const RecordMap& reco
       item.state = decode<ItemState>(value);
     } else if (part == kBody) {
       item.body = decode<Buffer>(value);
+    } else if (part == kParked) {
+      const auto index = read_key_part<size_t>(key, key_prefix_.size() + sizeof(ItemId) + sizeof part);
+      item.parked_messages.resize(std::max(item.parked_messages.size(), index + 1));
+      item.parked_messages[index] = decode<OwnerMessage>(value);
     } else {
       item.deltas = decode<DeltaSet>(value);
     }
@@ -92,6 +110,9 @@ void ItemTable::collect_changes(std::vector<Mutation>& mutations) {
         mutations.push_back({Mutation::Kind::kErase, make_record_key(key_prefix_, id, part)});
         item->saved_parts ^= part;
       }
+    }
+    if ((item->changed_parts & kParked) != 0) {
+      collect_parked_messages(*item, key_prefix_, mutations);
     }
     item->changed_parts = 0;
   }

@@ -11,10 +11,11 @@
 namespace neap {
 
 /// The item entries under one key prefix of a shard, and their records. The state, the body and the deltas of an entry
-/// are separate records, so a batch carries only the parts that changed.
+/// are separate records, so a batch carries only the parts that changed. So is each parked message, since their
+/// total size has no bound.
 class ItemTable {
  public:
-  enum Part : uint8_t { kState = 1, kBody = 2, kDeltas = 4, kAllParts = 7 };
+  enum Part : uint8_t { kState = 1, kBody = 2, kDeltas = 4, kParked = 8, kAllParts = 15 };
 
   ItemTable(Shard& shard, std::string key_prefix, const RecordMap& records);
 

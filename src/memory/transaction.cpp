@@ -260,6 +260,9 @@ bool Transaction::check_write(const ItemWrite& write) {
     // At its directory, a kSingle item with no entry counts as freed.
     return item.is_freed || fail_access(write.item, "creates", "whose handle is not valid in this program");
   }
+  if (item.state.value.is_manifest) {
+    return fail_access(write.item, "writes", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
+  }
   if (item.state.value.is_sealed && write.body && !write.is_freed) {
     return fail_access(write.item, "writes", "which is sealed");
   }
@@ -276,6 +279,12 @@ bool Transaction::check_delta(const ItemDelta& delta) {
     return fail_access(delta.item,
                        fmt::format("changes bytes {} to {} of", delta.offset, delta.offset + delta.data.size()),
                        fmt::format("which has {} bytes", value.size));
+  }
+  // Each range write can split an earlier one.
+  if (delta.mode == AccessMode::kWriteRange &&
+      item.deltas.get_range_count() + 2 * result_->deltas.size() > DeltaSet::kMaxRangeCount) {
+    return fail_access(delta.item, "changes a range of",
+                       "which has too many separate range writes since its last read");
   }
   return check_depth(item, get_access(delta));
 }

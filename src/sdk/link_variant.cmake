@@ -14,6 +14,11 @@ if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
   set(symbol neap_omitted_variant_${LEVEL})
 endif()
 
+# The sandbox cannot trap these instructions, whose results depend on the time or on the CPU model.
+if(disassembly MATCHES "\t(rdtscp?|rdrand|rdseed|rdpid|cpuid|v?rcp[ps]s|v?rsqrt[ps]s)[ \n]")
+  message(FATAL_ERROR "The module contains ${CMAKE_MATCH_1}, whose result differs between runs or between machines.")
+endif()
+
 # objcopy makes GNU unique symbols (inline variables, for example) local only if an earlier pass has weakened them.
 execute_process(COMMAND nm ${OUTPUT}.partial COMMAND sed -n "s/.* u /--weaken-symbol=/p" OUTPUT_FILE ${OUTPUT}.options
                 COMMAND_ERROR_IS_FATAL ANY)

@@ -62,6 +62,12 @@ size_t ClientService::get_open_call_count() const {
   return call_count;
 }
 
+void ClientService::announce_leave() {
+  for (const auto& [client, connection] : connections_) {
+    handle_ping(client, {.member_sample_seed = platform_.loop.generate_random()});
+  }
+}
+
 void ClientService::handle_message(const Address& client, const Message& message) {
   std::visit(Overloaded{[&](const client_protocol::Ping& ping) { handle_ping(client, ping); },
                         [&](client_protocol::Call&& call) { handle_call(client, std::move(call)); },
@@ -70,6 +76,7 @@ void ClientService::handle_message(const Address& client, const Message& message
 }
 
 void ClientService::handle_ping(const Address& client, const client_protocol::Ping& ping) {
+  connections_.try_emplace(client);  // For announce_leave().
   client_protocol::Pong pong{
       .readiness = Readiness::kDegraded,
       .unix_time_ms = platform_.loop.get_unix_time_ms(),

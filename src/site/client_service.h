@@ -30,6 +30,8 @@ class ClientService {
 
   /// Counts the calls of all clients.
   size_t get_open_call_count() const;
+  /// Sends each client a pong with current members, since those that an idle client knows may be leaving too.
+  void announce_leave();
 
  private:
   using CallId = client_protocol::CallId;

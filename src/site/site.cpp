@@ -38,6 +38,7 @@ void Site::begin_leave() {
   platform_.logger.info("leaving the cluster");
   platform_.reach_fault_point("site.leave_begun");
   engine_->stop_workers();
+  client_service_.announce_leave();
   leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });
   schedule_wait_log();
   membership_service_.begin_leave([this] { finish_leave("left the cluster"); });

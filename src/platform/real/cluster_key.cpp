@@ -40,7 +40,11 @@ ClusterKey create_key_file(const std::filesystem::path& path) {
 ClusterKey load_key_file(const std::filesystem::path& path) {
   std::string text(kMaxKeyFileBytes, ' ');
   const FileDescriptor file(path, O_RDONLY);
-  if (!file.is_open() || ::read(file.get_number(), text.data(), text.size()) < 0) {
+  ssize_t read_count = file.is_open() ? 1 : -1;
+  for (size_t offset = 0; read_count > 0; offset += read_count) {  // A pipe may return the key in parts.
+    read_count = TEMP_FAILURE_RETRY(::read(file.get_number(), text.data() + offset, text.size() - offset));
+  }
+  if (read_count < 0) {
     throw fmt::system_error(errno, "cannot read key file {}", path.string());
   }
   text.erase(text.find_last_not_of(" \t\r\n") + 1);

@@ -37,6 +37,17 @@ inline bool sync_directory_entry(const std::filesystem::path& path) {
   return directory.is_open() && ::fsync(directory.get_number()) == 0;
 }
 
+/// Creates `path` and its missing parents so that they survive a power loss. Throws std::system_error.
+inline void create_synced_directories(const std::filesystem::path& path) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& part : std::filesystem::absolute(path)) {
+    prefix /= part;
+    if (std::filesystem::create_directory(prefix) && !sync_directory_entry(prefix)) {
+      throw std::system_error(errno, std::generic_category(), "cannot sync " + prefix.string());
+    }
+  }
+}
+
 /// Raises the soft limit on open descriptors, usually 1,024, to the hard limit.
 inline void raise_descriptor_limit() {
   rlimit limit{};

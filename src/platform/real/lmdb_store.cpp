@@ -56,12 +56,10 @@ std::optional<Message> parse_record(std::string_view key, std::span<const std::b
 }
 
 const std::filesystem::path& create_data_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error) && !sync_directory_entry(path)) {
-    error.assign(errno, std::generic_category());
-  }
-  if (error) {
-    throw StorageError(fmt::format("cannot create data directory {}: {}", path.string(), error.message()));
+  try {
+    create_synced_directories(path);
+  } catch (const std::system_error& error) {
+    throw StorageError(fmt::format("cannot create data directory {}: {}", path.string(), error.code().message()));
   }
   return path;
 }

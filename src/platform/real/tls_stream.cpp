@@ -116,7 +116,9 @@ size_t TlsStream::read_bytes(std::span<std::byte> destination) {
 void TlsStream::write_bytes(std::span<const std::byte> bytes) {
   NEAP_ASSERT(is_authenticated_);
   size_t byte_count = 0;
-  if (SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &byte_count) != 1) {
+  const bool is_key_due = ++write_count_ % kWritesPerKey == 0;
+  if ((is_key_due && SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
+      SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &byte_count) != 1) {
     throw_error(SSL_get_error(ssl_.get(), 0));
   }
 }

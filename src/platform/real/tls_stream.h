@@ -27,6 +27,9 @@ class TlsContext {
 /// TLS on a non-blocking socket that the caller owns. A failure throws ConnectionError.
 class TlsStream {
  public:
+  /// RFC 8446, section 5.5, allows 2^24.5 records for one AES-GCM key, and OpenSSL does not replace it by itself.
+  static constexpr uint64_t kWritesPerKey = uint64_t{1} << 18U;
+
   TlsStream(const TlsContext& context, int socket, bool is_outbound);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
@@ -51,6 +54,7 @@ class TlsStream {
   bool is_authenticated_ = false;
   std::string output_;
   size_t output_offset_ = 0;
+  uint64_t write_count_ = 0;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 

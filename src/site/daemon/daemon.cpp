@@ -68,7 +68,7 @@ void initialize_cluster(const std::filesystem::path& data_directory, const std::
     throw std::runtime_error(fmt::format("data directory {} already exists and is not empty", data_directory.string()));
   }
   // The key file may be in the data directory, or beside it in a new parent directory.
-  std::filesystem::create_directories(std::filesystem::absolute(key_file).parent_path());
+  create_synced_directories(std::filesystem::absolute(key_file).parent_path());
   create_key_file(key_file);
   try {
     RealEventLoop loop;
@@ -97,6 +97,8 @@ SiteExit run_site(const DaemonOptions& options) {
   mask_stop_signals(SIG_UNBLOCK);
   // A closed log pipe must not end the site.
   std::signal(SIGPIPE, SIG_IGN);
+  // An ignored SIGCHLD is inherited, and would keep waitpid() from reporting how a worker ended.
+  std::signal(SIGCHLD, SIG_DFL);
   // A file size limit is reported like a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
   raise_descriptor_limit();

@@ -1,4 +1,5 @@
 neap_add_module(random_program SOURCES random_program.cpp)
+neap_add_module(edge_cases SOURCES edge_cases.cpp)
 neap_add_module(invalid_programs SOURCES invalid_programs.cpp)
 neap_add_module(named_item_programs SOURCES named_item_programs.cpp)
 neap_add_module(grid_stencil SOURCES grid_stencil.cpp)

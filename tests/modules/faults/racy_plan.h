@@ -44,8 +44,22 @@ inline std::string compute_output(const std::vector<Access>& accesses, const std
   return output + std::to_string(value);
 }
 
-/// Returns the output if the accesses take effect in depth order. Returns nothing
-/// if that depends on the order of accesses of equal depth, so that every run must fail.
+/// Returns whether two accesses of equal depth conflict in a way that every schedule detects. Two range writes do not,
+/// since a deeper one may supersede either before they meet.
+inline bool has_certain_race(const std::vector<Access>& accesses) {
+  for (auto first = accesses.begin(); first != accesses.end(); ++first) {
+    if (std::any_of(first + 1, accesses.end(), [first](const Access& second) {
+          return first->delay_depth == second.delay_depth &&
+                 (first->mode != second.mode || second.mode == Mode::kWrite);
+        })) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Returns the output if the accesses take effect in depth order. Returns nothing if every run must fail: there is a
+/// certain race, or the output depends on the order of accesses of equal depth.
 inline std::optional<std::string> compute_ordered_output(uint64_t seed) {
   const std::vector<Access> accesses = list_accesses(seed);
   std::vector<size_t> order(accesses.size());
@@ -56,7 +70,7 @@ inline std::optional<std::string> compute_ordered_output(uint64_t seed) {
       outputs.insert(compute_output(accesses, order));
     }
   } while (std::ranges::next_permutation(order).found);
-  return outputs.size() == 1 ? std::optional(*outputs.begin()) : std::nullopt;
+  return outputs.size() == 1 && !has_certain_race(accesses) ? std::optional(*outputs.begin()) : std::nullopt;
 }
 
 }  // namespace racy_plan

@@ -9,8 +9,9 @@ using Code = ClientError::Code;
 
 class OperationsTest : public ClusterFixture {
  public:
-  /// Counts chunks too.
+  /// Counts chunks too, after their deletions have had time to cross the channels.
   size_t count_stored_items() {
+    cluster.get_simulator().run_for(1s);
     size_t item_count = 0;
     for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
       item_count += client.run_request<catalog::ItemList>(catalog::ListItems{shard}).entries.size();
@@ -150,6 +151,53 @@ TEST_P(OperationsTest, WaitOutlastsAnOutageOfAllSites) {
     }
   };
   wait_for_program(client, program, limit_wait, std::nullopt);
+  expect_fibonacci_output(program);
+}
+
+TEST_P(OperationsTest, IdleClientFollowsThePoolThroughThreeDisjointSetsOfSites) {
+  client.put_item("name", "value");
+  for (size_t first_index = 0; first_index < 2 * kSiteCount; first_index += kSiteCount) {
+    for (size_t count = 0; count < kSiteCount; ++count) {
+      cluster.add_site();
+    }
+    ASSERT_TRUE(cluster.wait_until_stable());
+    for (size_t index = first_index; index < first_index + kSiteCount; ++index) {
+      cluster.stop_site(index);
+    }
+    cluster.get_simulator().run_for(1min);
+  }
+  EXPECT_EQ(get_item(client, "name"), "value");
+}
+
+TEST_P(OperationsTest, ChunksOfAStalledUploadExpireAndItsManifestIsRefused) {
+  for (size_t index = 0; index < kSiteCount; ++index) {
+    cluster.get_host(index).set_options({.limits = {.upload_timeout = 60s}});
+    cluster.restart_site(index);
+  }
+  const std::string value = make_chunked_value('a');
+  client.put_item("name", value);
+  int part_count = 0;
+  const auto read_part = [&](size_t max_byte_count) {
+    if (++part_count < 3) {
+      return Buffer::copy_from(std::string(max_byte_count, 'x'));
+    }
+    EXPECT_GT(count_stored_items(), 6);
+    cluster.restart_site(1);
+    cluster.get_simulator().run_for(90s);
+    EXPECT_EQ(count_stored_items(), 6);
+    return Buffer();
+  };
+  EXPECT_THROW(put_item(client, "name", read_part, {1, 2}), ClientError);
+  EXPECT_TRUE(get_item(client, "name") == value);
+}
+
+TEST_P(OperationsTest, ClocksThatJumpAYearDeleteNoResult) {
+  const ProgramUid program = submit_fibonacci();
+  expect_fibonacci_output(program);
+  for (size_t index = 0; index < kSiteCount; ++index) {
+    cluster.get_host(index).set_options({.clock_offset = std::chrono::days(365)});
+  }
+  cluster.get_simulator().run_for(30min);
   expect_fibonacci_output(program);
 }
 

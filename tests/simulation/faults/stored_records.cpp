@@ -32,7 +32,7 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
   if (!state.is_owned || !state.holders.empty() || !state.awaited_releases.empty()) {
     return "a copy of " + describe_item(id);
   }
-  if (!state.queue.empty() || !state.parked_messages.empty()) {
+  if (!state.queue.empty()) {
     return "a request for " + describe_item(id);
   }
   return state.marks.empty() ? "" : "depth marks of " + describe_item(id);

@@ -25,7 +25,7 @@ uint64_t compute_checksum(const std::string& key, const Value& value) {
 
 }  // namespace
 
-CheckingStateMachine::CheckingStateMachine(Shard& shard, const RecordMap& records, WriteHistory& history,
+CheckingStateMachine::CheckingStateMachine(Shard& shard, const RecordMap& records, WriteLineage& history,
                                            Registry& registry, SavedHandler on_saved)
     : shard_(shard), history_(history), registry_(registry), on_saved_(std::move(on_saved)) {
   EXPECT_TRUE(registry.emplace(shard.get_id(), this).second) << "two state machines of one shard on one site";

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "replication/shard.h"
-#include "write_history.h"
+#include "write_lineage.h"
 
 namespace neap {
 
@@ -25,7 +25,7 @@ class CheckingStateMachine final : public StateMachine {
   };
 
   /// It is in `registry` while it exists. `on_saved` learns each write that is shown to be saved.
-  CheckingStateMachine(Shard& shard, const RecordMap& records, WriteHistory& history, Registry& registry,
+  CheckingStateMachine(Shard& shard, const RecordMap& records, WriteLineage& history, Registry& registry,
                        SavedHandler on_saved);
   CheckingStateMachine(const CheckingStateMachine&) = delete;
   CheckingStateMachine& operator=(const CheckingStateMachine&) = delete;
@@ -46,7 +46,7 @@ class CheckingStateMachine final : public StateMachine {
   void record_saved_write(ShardId shard, WriteId write);
 
   Shard& shard_;
-  WriteHistory& history_;
+  WriteLineage& history_;
   Registry& registry_;
   SavedHandler on_saved_;
   Summary summary_;

@@ -75,7 +75,7 @@ class ReplicatedCluster {
   void check_holders(ShardId shard, WriteId write) const;
   void poll_leave(Site& site);
 
-  WriteHistory history_;
+  WriteLineage history_;
   View view_;
   std::deque<Site> sites_;
   /// Last, so that the processes end first.

@@ -67,7 +67,7 @@ TEST(Churn, AStencilSpreadsOverAStormAndSurvivesADrain) {
   add_sites(fixture, 400);
   EXPECT_LT(measure_first_commits(fixture), 2);
   EXPECT_GT(fixture.measure_utilization(15s), 0.85);
-  EXPECT_LT(measure_drain(fixture, 3, 200), 3);
+  EXPECT_LT(measure_drain(fixture, 0, 200), 3);
   EXPECT_GT(fixture.measure_utilization(15s), 0.85);
   EXPECT_EQ(fixture.client.wait_for_program(program).task_count, 80 * 80 * 50 + 1);
   const std::vector<uint64_t> counts = fixture.list_message_counts();

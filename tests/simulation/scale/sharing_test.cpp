@@ -53,6 +53,8 @@ TEST(Sharing, ASlowSiteDoesNotHoldBackAStencil) {
   fixture.submit_stencil(32, 100'000, 1024);
   fixture.simulator.run_for(10s);
   EXPECT_GT(fixture.measure_utilization(10s), 0.9);
+  // A slow site that never received a tile would pass that check too. It can run 200 tasks in this time.
+  EXPECT_GT(fixture.read_counter(&EngineCounters::committed_frame_count).back(), 100);
 }
 
 TEST(Sharing, ASlowLinkDoesNotHoldBackAStencil) {

@@ -11,7 +11,7 @@ namespace neap {
 using WriteId = uint64_t;
 
 /// Every write that any primary made. The writes form a tree, which branches where a failover drops unsaved writes.
-class WriteHistory {
+class WriteLineage {
  public:
   WriteId add_write(WriteId parent) {
     parents_.push_back(parent);

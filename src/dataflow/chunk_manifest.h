@@ -1,0 +1,34 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <optional>
+
+#include "base/codec.h"
+#include "base/hash.h"
+
+namespace neap {
+
+/// Users cannot put, get or list the names with this prefix.
+inline constexpr std::string_view kReservedNamePrefix = ".neap/";
+
+/// The metadata of a named item whose value is stored in chunks.
+struct ChunkManifest {
+  Uid upload_id;
+  uint64_t byte_count = 0;
+};
+
+/// Returns nothing for the empty metadata of an ordinary value.
+inline std::optional<ChunkManifest> parse_manifest(const std::string& metadata) {
+  if (metadata.empty()) {
+    return std::nullopt;
+  }
+  return decode<ChunkManifest>({.header = Buffer::copy_from(metadata)});
+}
+
+/// The name of a chunk is this prefix and the chunk's index.
+inline std::string make_chunk_prefix(const Uid& upload_id) {
+  return fmt::format("{}chunk/{}/", kReservedNamePrefix, format_uid(upload_id));
+}
+
+}  // namespace neap
