@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kReadBudgetBytes = size_t{256} << 10;
 constexpr int kMaxWriteCountPerStep = 4;
 constexpr size_t kWriteBytes = size_t{64} << 10;
+constexpr Duration kRetransmissionCheckInterval = std::chrono::milliseconds(500);
 
 Duration get_link_rtt(const NetworkOptions& options) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double, std::milli>(options.link_rtt_ms));
@@ -45,6 +46,16 @@ void Connection::send_message(Port port, Priority priority, Message message) {
     fail_connection({DisconnectReason::kReset, fmt::format("the send queue exceeds {} bytes", limit)});
   } else if (state_ == State::kEstablished) {
     schedule_write();
+  }
+}
+
+void Connection::check_retransmissions() {
+  const TimePoint now = context_.loop.get_time();
+  if (state_ == State::kEstablished && now >= retransmission_check_time_) {
+    retransmission_check_time_ = now + kRetransmissionCheckInterval;
+    if (const unsigned count = get_retransmission_count(socket_); count >= context_.options.max_retransmission_count) {
+      fail_connection({DisconnectReason::kReset, fmt::format("{} retransmissions were not acknowledged", count)});
+    }
   }
 }
 

@@ -57,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Requires !is_closing(). Fails the connection if the send queue overflows.
   void send_message(Port port, Priority priority, Message message);
+  /// Fails the connection if it has reached NetworkOptions::max_retransmission_count. It is cheap to call often.
+  void check_retransmissions();
   /// Starts a close without loss.
   void start_closing();
   /// Closes at once and tells the observer. Does nothing if the connection is closed.
@@ -97,6 +99,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<ConnectionHello> peer_hello_;
   Duration emulated_latency_{};
   TimePoint last_activity_time_;
+  TimePoint retransmission_check_time_;
 
   std::shared_ptr<TcpDialer> dialer_;
   TcpSocket socket_;

@@ -59,4 +59,12 @@ void configure_socket(TcpSocket& socket, Duration dead_peer_timeout) {
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
+unsigned get_retransmission_count(TcpSocket& socket) {
+  tcp_info info{};
+  socklen_t byte_count = sizeof(info);
+  const int status = ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &byte_count);
+  NEAP_ASSERT(status == 0);
+  return info.tcpi_retransmits;
+}
+
 }  // namespace neap

@@ -33,4 +33,7 @@ std::error_code open_socket(Socket& socket, const asio::ip::tcp& protocol) {
 /// Sets the options for low latency and for dead-peer detection.
 void configure_socket(TcpSocket& socket, Duration dead_peer_timeout);
 
+/// Returns how often in a row the retransmission timer of `socket` has expired. A full receive window does not count.
+unsigned get_retransmission_count(TcpSocket& socket);
+
 }  // namespace neap

@@ -48,6 +48,9 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
       ++counters->sent_count;
       counters->sent_bytes += message.get_byte_count();
     }
+    if (const auto peer = peers_.find(receiver); peer != peers_.end() && peer->second.sender != nullptr) {
+      peer->second.sender->check_retransmissions();
+    }
     if (is_client_name(receiver) && !peers_.contains(receiver)) {
       post_disconnect(receiver, {DisconnectReason::kReset, "the client's connection has ended"});
     } else {

@@ -1,3 +1,7 @@
+#include <linux/filter.h>
+
+#include <asio/ip/tcp.hpp>
+
 #include "test_environment.h"
 
 namespace neap {
@@ -63,6 +67,37 @@ TEST_F(TlsNetworkTest, NewProcessAtAnAddressReplacesASilentOne) {
   transfer_text(*this, new_process, site, "new");
   expect_disconnect(*this, site, kReset, "another process");
   transfer_text(*this, site, new_process, "reply");
+}
+
+/// Makes the sockets that this process has accepted at `address` discard all incoming packets.
+void drop_incoming_packets(const Address& address) {
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    asio::ip::tcp::endpoint endpoint;
+    socklen_t byte_count = endpoint.capacity();
+    if (getpeername(descriptor, endpoint.data(), &byte_count) == 0 &&
+        getsockname(descriptor, endpoint.data(), &byte_count) == 0 &&
+        address.ends_with(":" + std::to_string(endpoint.port()))) {
+      ASSERT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+    }
+  }
+}
+
+TEST_F(TlsNetworkTest, ANewMessageReplacesAConnectionInRetransmissionBackoff) {
+  options.dead_peer_timeout = 1h;
+  options.max_retransmission_count = 2;
+  auto& sender = start_site();
+  auto& receiver = start_site();
+  transfer_text(*this, sender, receiver, "before");
+  drop_incoming_packets(receiver.get_address());
+  const auto has_arrived = [&] { return receiver.texts.size() > 1; };
+  for (int count = 0; count < 300 && !loop.run_until(has_arrived, 100ms); ++count) {
+    sender.send_text(receiver.get_address(), "after");
+  }
+  EXPECT_TRUE(has_arrived());
+  expect_disconnect(*this, sender, kReset, "retransmissions");
 }
 
 TEST_F(TlsNetworkTest, SendQueueIsBounded) {
