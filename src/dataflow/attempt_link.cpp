@@ -82,7 +82,8 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
       is_state_changed_ = true;
     }
     if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
-      throttle_.send_message(catalog_shard, encode_shard_message(NameRegistration{std::move(name)}));
+      throttle_.send_message(catalog_shard, encode_shard_message(NameRegistration{id_, std::move(name)}));
+      ++counts_.sent_count;
     }
   }
   AttemptTotals& totals = counts_.totals;

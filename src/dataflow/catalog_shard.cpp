@@ -112,7 +112,11 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                      coordinator->handle_stopped(sender, stopped.peers);
                    }
                  },
-                 [&](NameRegistration& registration) { names_.register_name(registration.name); },
+                 [&](NameRegistration& registration) {
+                   names_.register_name(registration.name);
+                   const AttemptEnvelope answer{registration.attempt, std::nullopt, std::vector<ReadyFrame>()};
+                   context_.shard.send_message(sender, encode_shard_message(answer));
+                 },
                  [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
                  [&](ProgramEnd& end) {
                    ended_programs_.insert({end.program});

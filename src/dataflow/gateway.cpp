@@ -7,6 +7,7 @@
 #include "dataflow/catalog_shard.h"
 #include "dataflow/explanation.h"
 #include "dataflow/request_routing.h"
+#include "replication/shard_health.h"
 
 namespace neap {
 namespace {
@@ -103,7 +104,19 @@ void Gateway::handle_interruption(SiteId peer) {
 
 std::string Gateway::explain_request(RequestId id) const {
   const auto found = outgoing_requests_.find(id);
-  return found == outgoing_requests_.end() ? "" : explain_shard(membership_.get_view(), found->second.shard);
+  if (found == outgoing_requests_.end()) {
+    return "";
+  }
+  const View& view = membership_.get_view();
+  if (std::string reason = explain_shard(view, found->second.shard); !reason.empty()) {
+    return reason;
+  }
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind != ShardKind::kCatalog && get_shard_health(view, config).is_unavailable) {
+      return "the request may need an item or a task in a work shard, and " + explain_shard(view, shard);
+    }
+  }
+  return "";
 }
 
 void Gateway::handle_request(SiteId sender, ForwardedRequest& request) {

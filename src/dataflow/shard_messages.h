@@ -123,8 +123,10 @@ struct AttemptStopped {
   std::set<ShardId> peers;  ///< All shards that it has sent to, which may still run tasks.
 };
 
-/// To the catalog shard of a name that a durable program may write, so that it can be listed.
+/// To the catalog shard of a name that a durable program may write, so that it can be listed. Termination detection
+/// counts it as in flight until its answer arrives, an AttemptEnvelope with no frames.
 struct NameRegistration {
+  AttemptId attempt;
   std::string name;
 };
 

@@ -1,5 +1,5 @@
-// Programs that share named items with clients. Arguments: "await NAME", "increment NAME COUNT", "loop" or
-// "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists, and then fails.
+// Programs that share named items with clients. Arguments: "await NAME", "store NAME", "increment NAME COUNT", "loop"
+// or "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists, and then fails.
 #include <neap/neap.h>
 
 namespace {
@@ -26,6 +26,9 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   const std::string name = arguments.get(1, std::string());
   if (action == "await") {
     return context.spawn<print_item>(context.get_named_item(name));
+  }
+  if (action == "store") {
+    return context.assign(context.get_named_item(name), name);
   }
   if (action == "overwrite") {
     context.spawn<fail_program>(context.get_named_item("fail"));

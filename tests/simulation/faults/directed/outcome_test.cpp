@@ -48,6 +48,30 @@ INSTANTIATE_TEST_SUITE_P(Seeds, OutcomeTest,
                          testing::Combine(testing::Values(State::kCancelled, State::kFailed),
                                           testing::Range<uint64_t>(1, 7)));
 
+TEST(Listing, HasTheItemsOfAProgramThatHasSucceeded) {
+  MonitoredCluster cluster(make_cluster_options(kSiteCount, 50ms));
+  for (size_t count = 1; count <= kItemCount; ++count) {
+    const std::string name = "key" + std::to_string(count);
+    const size_t primary = cluster.get_holders(make_named_item_id(name).directory_shard)[0];
+    SimulatedClient& client = cluster.add_client({primary});
+    const auto count_migrations = [&cluster](size_t index) {
+      return cluster.get_site(index).get_report().engine.migrated_item_count;
+    };
+    const size_t writer = (primary + 1 + count % (kSiteCount - 1)) % kSiteCount;
+    const uint64_t initial_count = count_migrations(writer);
+    const ProgramCase program = cluster.start_program("named_item_programs", {"store", name}, true);
+    // If the task runs on `writer`, it commits while the name's shard is out of reach.
+    if (cluster.get_simulator().run_until([&] { return count_migrations(writer) > initial_count; }, 1s)) {
+      cluster.get_simulator().block_link(cluster.get_host(writer), cluster.get_host(primary));
+    }
+    ASSERT_EQ(cluster.get_client().wait_for_program(program.id).state, State::kSucceeded);
+    const auto list =
+        client.run_request<catalog::ItemList>(catalog::ListItems{make_named_item_id(name).directory_shard});
+    EXPECT_THAT(list.entries, testing::Contains(testing::Truly([&](const auto& entry) { return entry.name == name; })));
+    cluster.get_simulator().heal_network();
+  }
+}
+
 TEST(Gateway, RequestsAreRelayedAroundALinkThatNoFailureDetectorWatches) {
   constexpr size_t kLargeSiteCount = 24;
   for (const bool is_one_way : {false, true}) {
