@@ -36,18 +36,29 @@ double measure_drain(ScaleFixture& fixture, size_t first_index, size_t count) {
                       [&] { return fixture.read_counter(&EngineCounters::frame_count).size() == remaining_count; });
 }
 
+size_t find_leader_index(ScaleFixture& fixture) {
+  for (size_t index = 0;; ++index) {
+    if (fixture.cluster.is_running(index)) {
+      const View& view = fixture.cluster.get_site(index).get_view();
+      if (view.number > 0 && view.sites.at(view.leader).address == fixture.cluster.get_host(index).get_address()) {
+        return index;
+      }
+    }
+  }
+}
+
 class JoinStorm : public testing::TestWithParam<size_t> {};
 
-TEST_P(JoinStorm, NewcomersAreBusyWithinTwoSeconds) {
+TEST_P(JoinStorm, NewcomersAreBusyWithinOneSecond) {
   ScaleFixture fixture(20, 20ms);
   fixture.submit_tree(100'000'000, 4, 65536);
   fixture.simulator.run_for(1s);
   add_sites(fixture, GetParam() - 20);
-  EXPECT_LT(measure_first_commits(fixture), 2);
+  EXPECT_LT(measure_first_commits(fixture), 1);
   EXPECT_GT(fixture.measure_utilization(3s), 0.95);
   const std::vector<uint64_t> counts = fixture.list_message_counts();
-  EXPECT_LT(counts[counts.size() / 2], 400);
-  EXPECT_LT(counts.back(), 20 * counts.size());
+  EXPECT_LT(counts[counts.size() / 2], 250);
+  EXPECT_LT(counts.back(), 12 * counts.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, JoinStorm, testing::Values(420, 1000));
@@ -72,6 +83,37 @@ TEST(Churn, AStencilSpreadsOverAStormAndSurvivesADrain) {
   EXPECT_EQ(fixture.client.wait_for_program(program).task_count, 80 * 80 * 50 + 1);
   const std::vector<uint64_t> counts = fixture.list_message_counts();
   EXPECT_LT(counts[counts.size() / 2], 20'000);
+  EXPECT_LT(counts.back(), 10 * counts[counts.size() / 2]);
+}
+
+TEST(Churn, AJoinStormSurvivesCrashesOfTheLeaderAndOfASeed) {
+  ScaleFixture fixture(20, 50ms);
+  const ProgramUid program = fixture.submit_tree(60'000, 4);
+  fixture.simulator.run_for(1s);
+  add_sites(fixture, 200);
+  fixture.simulator.run_for(30ms);
+  const size_t leader_index = find_leader_index(fixture);
+  fixture.cluster.kill_site(leader_index);
+  EXPECT_LT(measure_first_commits(fixture), 2);
+  fixture.cluster.get_host(leader_index == 1 ? 2 : 1).cut_power();
+  add_sites(fixture, 200);
+  EXPECT_LT(measure_first_commits(fixture), 4);  // A silent site is detected within 3 s.
+  EXPECT_EQ(fixture.wait_for_output(program), "60000");
+  EXPECT_EQ(get_program(fixture.client, program).attempt_number, 1);
+}
+
+TEST(Churn, ADrainSurvivesCrashesOfTheLeaderAndOfASilentSite) {
+  ScaleFixture fixture(420, 50ms);
+  const ProgramUid program = fixture.submit_tree(60'000, 4);
+  fixture.simulator.run_for(1s);
+  const size_t leader_index = find_leader_index(fixture);
+  const size_t first_index = leader_index < 210 ? 210 : 5;
+  fixture.cluster.kill_site(leader_index);
+  EXPECT_LT(measure_drain(fixture, first_index, 100), 3);
+  fixture.cluster.get_host(first_index + 200).cut_power();
+  EXPECT_LT(measure_drain(fixture, first_index + 100, 100), 5);  // A silent site is detected within 3 s.
+  EXPECT_EQ(fixture.wait_for_output(program), "60000");
+  EXPECT_EQ(get_program(fixture.client, program).attempt_number, 1);
 }
 
 TEST(Churn, LeavesFinishDuringAJoinStorm) {
