@@ -6,6 +6,8 @@ namespace neap {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(250);
+/// A handshake takes milliseconds of CPU time, so hundreds in one pass of the loop would delay probes for too long.
+constexpr int kMaxAcceptCountPerPass = 4;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void TcpListener::wait_for_connection() {
 }
 
 void TcpListener::accept_connections() {
-  while (is_accepting_) {
+  for (int count = 0; is_accepting_ && count < kMaxAcceptCountPerPass; ++count) {
     TcpEndpoint origin;
     auto size = static_cast<socklen_t>(origin.capacity());
     const int descriptor = ::accept4(acceptor_->native_handle(), origin.data(), &size, SOCK_CLOEXEC | SOCK_NONBLOCK);
@@ -58,8 +60,7 @@ void TcpListener::accept_connections() {
       on_accepted_(TcpSocket(acceptor_->get_executor(), origin.protocol(), descriptor),
                    format_address({origin.address().to_string(), origin.port()}));
     } else if (errno == EAGAIN || errno == ECONNABORTED) {
-      wait_for_connection();
-      return;
+      break;
     } else {
       // Without a free descriptor the socket stays readable, so waiting on it would spin.
       logger_.warn("cannot accept a connection on {}: {}", address_, std::generic_category().message(errno));
@@ -67,6 +68,7 @@ void TcpListener::accept_connections() {
       return;
     }
   }
+  wait_for_connection();
 }
 
 }  // namespace neap
