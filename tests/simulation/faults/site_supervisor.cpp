@@ -21,6 +21,16 @@ SiteSupervisor::SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& moni
       is_disk_loss_unlimited_(is_disk_loss_unlimited),
       poll_timer_(simulator_) {
   poll_sites();
+  copy_first_disk();
+}
+
+void SiteSupervisor::copy_first_disk() {
+  if (!cluster_.is_running(0) || cluster_.get_site(0).get_view().number == 0) {
+    first_disk_timer_.start(1ms, [this] { copy_first_disk(); });
+  } else if (cluster_.get_site(0).get_view().voters.size() == 1) {
+    sites_[0].old_disk = SimulatedDisk{cluster_.get_host(0).get_disk().records};
+    ++counters_["scenario.sole_voter_disk_copied"];
+  }
 }
 
 void SiteSupervisor::poll_sites() {

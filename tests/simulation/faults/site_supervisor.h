@@ -50,6 +50,8 @@ class SiteSupervisor {
   /// Returns whether the site is down, and certainly no member of the newest view.
   bool is_released(size_t index);
   void destroy_disk(size_t index);
+  /// Takes the first site's old disk while it is the only voter, which is too brief for poll_sites() to notice.
+  void copy_first_disk();
 
   SimulatedCluster& cluster_;
   Simulator& simulator_;
@@ -64,6 +66,7 @@ class SiteSupervisor {
   bool is_repairing_loss_ = false;
   TimePoint last_unstable_time_;
   Timer poll_timer_;
+  Timer first_disk_timer_{simulator_};
 };
 
 }  // namespace neap::faults

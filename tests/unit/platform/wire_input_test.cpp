@@ -2,6 +2,8 @@
 #include <asio/io_context.hpp>
 #include <asio/write.hpp>
 
+#include <deque>
+
 #include "base/codec.h"
 #include "platform/real/connection_error.h"
 #include "platform/real/frame.h"
@@ -23,6 +25,11 @@ class MockPeer {
     socket_.connect({asio::ip::address_v4::loopback(), parse_address(site.get_address()).port});
     socket_.non_blocking(true);
     tls_.emplace(context_, socket_.native_handle(), true);
+  }
+
+  void start_handshake() {
+    tls_->continue_handshake();
+    tls_->flush_output();
   }
 
   void complete_handshake(uint64_t serial_number = 1) {
@@ -123,6 +130,27 @@ TEST_F(WireInputTest, PlaintextIsRefused) {
   MockPeer peer(*this, start_site());
   asio::write(peer.get_socket(), asio::buffer("GET / HTTP/1.1\r\n\r\n"));
   EXPECT_TRUE(wait_for_log("TLS error"));
+}
+
+TEST_F(WireInputTest, BurstOfConnectionsIsSpreadOverPassesOfTheLoop) {
+  constexpr size_t kPeerCount = 64;
+  const auto& site = start_site();
+  std::deque<MockPeer> peers;
+  while (peers.size() < kPeerCount) {
+    peers.emplace_back(*this, site).start_handshake();
+  }
+  std::vector<size_t> answered_counts{0};
+  Timer timer(loop);
+  std::function<void()> count_answers = [&] {
+    answered_counts.push_back(
+        std::ranges::count_if(peers, [](MockPeer& peer) { return peer.get_socket().available() > 0; }));
+    timer.start(0s, count_answers);
+  };
+  count_answers();
+  ASSERT_TRUE(run_until([&] { return answered_counts.back() == kPeerCount; }));
+  for (size_t pass = 1; pass < answered_counts.size(); ++pass) {
+    EXPECT_LE(answered_counts[pass] - answered_counts[pass - 1], kPeerCount / 2);
+  }
 }
 
 TEST_F(WireInputTest, SilentConnectionHoldsItsSlotOnlyUntilTheHandshakeTimeout) {
