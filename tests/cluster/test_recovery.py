@@ -111,6 +111,39 @@ def test_data_waits_for_the_disks_of_both_replicas(start_cluster):
     load.finish_and_verify(may_restart=True)
 
 
+def find_stalled_programs(cluster, program_ids):
+    """Returns the programs that wait for a shard whose replicas are both down."""
+    readers = {program_id: cluster.start_command(NEAP, "explain", program_id) for program_id in program_ids}
+    return [program_id for program_id, reader in readers.items() if b"the return of" in finish_command(reader).stdout]
+
+
+def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
+    cluster = start_cluster(7)
+    # These take over the catalog shards, which thus stay available.
+    start_cluster(3, "--always-on", join=cluster)
+    program_ids = [cluster.submit_program(get_module_path("scripted_actions"), "--", "await", "go") for _ in range(40)]
+    for pair in itertools.combinations(range(7), 2):
+        for program_id in program_ids:
+            wait_until(lambda: b"'go' to exist" in cluster.run_neap("explain", program_id).stdout, "the program waits")
+        addresses = [cluster.addresses[index] for index in pair]
+        stop_sites(cluster, pair, signal.SIGKILL)
+        wait_until(lambda: cluster.get_active_addresses().isdisjoint(addresses), "both sites are suspect")
+        if cluster.get_status()["awaited_addresses"] and (stalled_ids := find_stalled_programs(cluster, program_ids)):
+            break
+        cluster.restart_stopped_sites()
+    else:
+        pytest.fail("no pair of sites held both replicas of a program's shard")
+    attempt_numbers = {program_id: cluster.get_program(program_id)["attempt_number"] for program_id in stalled_ids}
+    # The put must revoke the shard's copy of the item. The shard is lost after 3 minutes.
+    error = cluster.run_neap("put", "go", "-", "--timeout", 10, stdin=b"done", expected_exit_code=4).stderr
+    assert all(address in error for address in addresses), error
+    cluster.run_neap("put", "go", "-", "--timeout", 280, stdin=b"done")
+    for program_id in stalled_ids:
+        result = cluster.run_json("result", program_id)
+        assert result["attempt_number"] > attempt_numbers[program_id]
+        assert result["output"] == [{"key": "", "value": "done"}]
+
+
 def test_recovery_reports_the_names_of_a_lost_shard(start_cluster):
     cluster = start_cluster(5)
     program_id = cluster.submit_program("--durable", get_module_path("scripted_actions"), "--", "await", "absent")
