@@ -23,7 +23,7 @@ The load ran throughout. About 11 of the minutes had no planned fault.
 - No write was lost, no read was stale, and no increment was skipped or repeated.
 - Operations with a long timeout took 11 ms at the median, 47 ms at p99 and 371 ms at p99.9. The five longest took 30, 30,
   32, 35 and 51 s. The three longest each began with a partial partition, which relaying should have bridged, and lasted
-  until the end of a later two-way partition, through healed intervals of 4 to 6 s. The cause is unknown.
+  until the end of a later two-way partition, through healed intervals of 4 to 6 s. See [partition-stalls.md](partition-stalls.md).
 - **The check failed for 3 programs:** the removal of a finished program answered "no program has the id". That is what a
   retry after a lost reply did before commit 5486c9a made removal idempotent. The long run has not been repeated since.
 
@@ -37,4 +37,8 @@ version searched `/proc/net/tcp`. With 37,529 sockets in TIME_WAIT from other te
 handshakes timed out. An exact `sock_diag` query replaced it.
 
 A test that killed both replicas of a shard assumed that the only site of a second zone backs up every other site. The
-limit on backups for each site takes precedence, so the test now finds a pair by pausing sites.
+limit on backups for each site takes precedence, so the test now finds a pair by pausing sites. That test restarts
+the pair, and allows a program restart without requiring one. `test_a_program_restarts_while_both_its_replicas_stay_dead`
+requires it. Its first version expected the restart within 15 s, but the grace period is 3 minutes. It also showed that a
+put waits as long for the dead shard's copy of the item, with the message "site has not answered". The message now names
+the awaited sites.
