@@ -147,10 +147,13 @@ def test_failed_scenarios_leave_no_summary_and_do_not_stop_others(tmp_path, mode
         write_scenario(tmp_path, "negative", rain_rows="0,-5", terrain=format_generated_terrain(30, 30)),
         write_scenario(tmp_path, "valid", terrain=format_generated_terrain(30, 30)),
     ]
+    (tmp_path / "output" / "negative").mkdir(parents=True)
+    (tmp_path / "output" / "negative" / "summary.json").write_text("earlier")
     result = run_command(*list_run_arguments(scenarios, tmp_path / "output", *mode), expected_exit_code=1)
     assert "exceeds the limit of 200 m" in result.stderr
     assert 'negative.csv:2: rain_mm_per_h "-5" is negative' in result.stderr
-    assert [path.parent.name for path in tmp_path.rglob("summary.json")] == ["valid"]
+    assert [path.parent.name for path in tmp_path.glob("output/*/summary.json")] == ["valid"]
+    assert (tmp_path / "output" / "negative" / ".previous" / "summary.json").read_text() == "earlier"
 
 
 def test_dry_tiles_cost_no_tasks(tmp_path):

@@ -22,6 +22,7 @@ from test_flood import (
     read_members,
     run_forecasts,
     write_scenario,
+    write_shaft_scenario,
     write_terrain,
 )
 
@@ -78,6 +79,19 @@ def test_boundaries_roughness_and_gauges_do_not_depend_on_the_tiling(tmp_path):
         rows = read_rows(tmp_path / "local" / scenario.stem / "gauges.csv")
         assert max(float(row["depth_m"]) for row in rows) > 0.1
         assert max(abs(float(row["discharge_m3_per_s"])) for row in rows) > 1
+
+
+def test_restarted_member_counts_its_inflow_and_gauge_samples_once(tmp_path):
+    (tmp_path / "river.csv").write_text("time_s,discharge_m3_per_s\n0,2\n1200,2\n")
+    scenario = write_shaft_scenario(tmp_path, 30)
+    tables = "[[inflow]]\npoint = [200, 200]\nfile = 'river.csv'\n[[gauge]]\nname = 'shaft'\npoint = [315, 205]"
+    scenario.write_text(f"{scenario.read_text()}\n{tables}")
+    compare_local_with_sequential([scenario], tmp_path)
+    members = read_members(tmp_path / "local")
+    assert all(member["restart_count"] > 0 for member in members)
+    assert [member["inflow_volume_m3"] for member in members] == pytest.approx([2400] * 3)
+    gauge_peak_m = float(read_rows(tmp_path / "local" / "warnings.csv")[0]["max_depth_m"])
+    assert gauge_peak_m == pytest.approx(max(member["max_depth_m"] for member in members), abs=1e-4)
 
 
 def test_gauge_names_stay_text_in_csv_and_in_the_self_contained_report(tmp_path):

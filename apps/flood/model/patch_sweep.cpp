@@ -50,8 +50,8 @@ inline PredictedRow Patch::get_predicted(const Sweep& sweep, int column, int row
   return {first, first + stride, first + 2 * stride, first + 3 * stride, first + 4 * stride};
 }
 
-inline void Patch::advance_sweep(const RoundPlan& plan, const StepCoefficients& coefficients, const Sweep& sweep,
-                                 int row, RoundResult& result) {
+[[gnu::always_inline]] inline void Patch::advance_sweep(const RoundPlan& plan, const StepCoefficients& coefficients,
+                                                        const Sweep& sweep, int row, RoundResult& result) {
   if (const Interval columns = get_sweep_columns(sweep, row); !columns.is_empty()) {
     kernels_.predict(coefficients, get_cells(columns.begin, row), get_predicted(sweep, columns.begin, row),
                      columns.get_length());

@@ -73,9 +73,13 @@ int Batch::run_jobs(const std::vector<BatchJob>& jobs) {
   check_job_names(jobs);
   std::vector<int> exit_codes(jobs.size(), EXIT_SUCCESS);
   std::vector<nlohmann::ordered_json> reports(jobs.size());
+  std::vector<std::future<void>> preparations(jobs.size());
+  std::ranges::transform(jobs, preparations.begin(),
+                         [](const BatchJob& job) { return std::async(std::launch::async, job.prepare); });
   schedule_jobs(jobs, [&](size_t index, const std::function<void()>& on_submitted) {
     reports[index]["name"] = jobs[index].name;
     try {
+      preparations[index].get();
       add_progress(0);
       reports[index].update(jobs[index].execute(on_submitted));
     } catch (const std::exception& error) {

@@ -19,6 +19,8 @@ struct BatchJob {
   /// Returns the forecast's JSON fields, or throws. It calls `on_submitted` when it only has to wait, so that another
   /// job can start.
   std::function<nlohmann::ordered_json(const std::function<void()>& on_submitted)> execute;
+  /// Runs before `execute`, as soon as the batch starts.
+  std::function<void()> prepare = [] {};
 };
 
 class Batch {

@@ -51,8 +51,8 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   return report;
 }
 
-/// Loads each scenario, and calls `run_scenario(batch, scenario, on_submitted)`.
-int run_scenario_jobs(const CommandOptions& options, const auto& run_scenario) {
+/// For each scenario, calls `prepare_output(name)`, loads it, and calls `run_scenario(batch, scenario, on_submitted)`.
+int run_scenario_jobs(const CommandOptions& options, const auto& prepare_output, const auto& run_scenario) {
   Batch batch(options.arguments.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
@@ -64,7 +64,8 @@ int run_scenario_jobs(const CommandOptions& options, const auto& run_scenario) {
       }
       return run_scenario(batch, scenario, on_submitted);
     };
-    jobs.push_back({fs::path(path).stem(), estimate_cell_count(path), execute});
+    const std::string name = fs::path(path).stem();
+    jobs.push_back({name, estimate_cell_count(path), execute, [&, name] { prepare_output(name); }});
   }
   return batch.run_jobs(jobs);
 }
@@ -130,24 +131,33 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
 }  // namespace
 
 int run_forecasts(const CommandOptions& options, Backend& backend) {
-  return run_scenario_jobs(options, [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
+  std::map<std::string, std::optional<OutputDirectory>> outputs;
+  for (const std::string& path : options.arguments) {
+    outputs.try_emplace(fs::path(path).stem());
+  }
+  // An earlier result must not pass for this one, even if the scenario is invalid or the command ends before its turn.
+  const auto open_output = [&](const std::string& name) { outputs.at(name).emplace(get_output_path(options, name)); };
+  const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const fs::path output_path = get_output_path(options, scenario.name);
-    const OutputDirectory output(output_path);
+    const OutputDirectory& output = *outputs.at(scenario.name);
     const ForecastRun run =
         backend.run_forecast(scenario, on_submitted, [&](double fraction) { batch.add_progress(fraction); });
     write_result_files(output.get_staging_path(), scenario, run.result);
     output.publish_files();
     return report_run(batch, scenario, run, output_path, Deadline::clock::now());
-  });
+  };
+  return run_scenario_jobs(options, open_output, run_scenario);
 }
 
 int detach_forecasts(const CommandOptions& options, neap::Client client, const fs::path& module_path) {
-  return run_scenario_jobs(options, [&](Batch& batch, const Scenario& scenario, const auto& /*on_submitted*/) {
+  const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& /*on_submitted*/) {
     const std::string program_id =
         submit_forecast(client, module_path, std::string(kDetachedPrefix) + scenario.name, scenario);
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
     return Json{{"program_id", program_id}};
-  });
+  };
+  const auto skip_output = [](const std::string&) {};
+  return run_scenario_jobs(options, skip_output, submit_scenario);
 }
 
 int collect_forecasts(const CommandOptions& options, neap::Client client) {

@@ -17,7 +17,9 @@ namespace flood {
 namespace {
 
 uint64_t sum_outflow(const MemberTotals& member) {
-  return std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), int64_t{0}) / kOutflowShareCount;
+  // No input limit bounds the water that flows through a stage boundary.
+  return std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), __int128_t{0}) /
+         kOutflowShareCount;
 }
 
 double compute_volume_error(const MemberTotals& member) {
