@@ -232,6 +232,16 @@ def test_each_member_gets_its_own_rainfall_file(tmp_path):
     assert volumes_m3 == pytest.approx([100, 300, 100, 300], rel=1e-4)
 
 
+def test_sidecar_files_are_published_and_replaced_with_their_rasters(tmp_path):
+    source = write_terrain(tmp_path / "level.asc", 20, 20, lambda *_: 100)
+    gdal.Translate(str(tmp_path / "terrain.vrt"), str(source), outputSRS="+proj=eqearth +lon_0=7 +datum=WGS84")
+    output = tmp_path / "output"
+    run_forecasts([write_scenario(tmp_path, "first", terrain=Path("terrain.vrt"))], output, *SEQUENTIAL)
+    assert "Equal Earth" in (output / "depth_max.tif.aux.xml").read_text()
+    run_forecasts([write_scenario(tmp_path, "second", terrain=source)], output, *SEQUENTIAL)
+    assert list(output.glob("*.aux.xml")) == []
+
+
 def test_input_errors_name_the_file_and_the_position(tmp_path):
     minutes = [0, 30, 60, 90]
     write_netcdf(tmp_path / "amount.nc", AMOUNTS_MM, "mm", minutes)
@@ -259,6 +269,12 @@ def test_input_errors_name_the_file_and_the_position(tmp_path):
         assert_rejected(
             write_grid_scenario(tmp_path, f"rainfall_grid = {{file = {names}, variable = 'rain'}}"), expected_text
         )
+    gdal.Translate(
+        str(tmp_path / "image.tif"),
+        str(tmp_path / "terrain.tif"),
+        options="-ot Byte -b 1 -b 1 -b 1 -colorinterp red,green,blue",
+    )
+    assert_rejected(write_scenario(tmp_path, "image", terrain=Path("image.tif")), "image.tif: band 1 holds the colours")
     inflow = "[[inflow]]\nfile = 'short.csv'\n"
     for settings, expected_text in [
         ("", "grid.toml: the scenario has no water"),

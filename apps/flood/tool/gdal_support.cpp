@@ -48,7 +48,12 @@ GDALRasterBand& get_first_band(GDALDataset& dataset) {
   if (dataset.GetRasterCount() == 0) {
     throw_error("the file has no raster band; extract one with gdal_translate");
   }
-  return *dataset.GetRasterBand(1);
+  GDALRasterBand& band = *dataset.GetRasterBand(1);
+  if (band.GetColorInterpretation() == GCI_RedBand ||
+      (band.GetColorInterpretation() == GCI_PaletteIndex && band.GetRasterDataType() == GDT_Byte)) {
+    throw_error("band 1 holds the colours of an image; supply the raster of values from which it was drawn");
+  }
+  return band;
 }
 
 std::array<double, 6> get_transform(GDALDataset& dataset) {

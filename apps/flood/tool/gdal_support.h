@@ -16,6 +16,7 @@ void initialize_gdal();
 void check_gdal(bool is_successful);
 
 GDALDatasetUniquePtr open_raster(const std::string& name);
+/// Refuses a colour image.
 GDALRasterBand& get_first_band(GDALDataset& dataset);
 std::array<double, 6> get_transform(GDALDataset& dataset);
 
