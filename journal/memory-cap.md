@@ -4,7 +4,7 @@ Nothing bounded a site's memory, and a drain concentrates all data on the sites 
 
 ## Spilling below Buffer
 
-Dropping copies and moving items would leave backups, record maps and outboxes uncovered, so neither was built. All of
+Dropping copies and moving items would leave backups, record maps and outboxes uncovered, so spilling came first. All of
 them hold Buffers, so new buffers come from a mapped file under pressure. `fallocate` turns a full disk into an error
 instead of SIGBUS. Workers receive spilled buffers through their ring, as they do heap buffers.
 
@@ -31,4 +31,20 @@ Peak resident MiB of three daemons, one run each, with 64-byte items:
 | The same with 3 million, stopped after 12 s | 16, 15, 16 |
 | Pipeline of 300,000 collection elements | 149, 40, 302 |
 
-Freed elements keep their depth marks and directory entries. This is not solved.
+Freed elements kept their depth marks and directory entries; see element-reclamation.md.
+
+`neap bench fork-join --task-ms 0 --sites 6`, one run each on a loaded machine. Peak resident MiB of a daemon and its worker:
+
+| Tasks | Minimum | Median | Maximum |
+|---|---|---|---|
+| 8 million | 28.3 | 30.1 | 31.0 |
+| 80 million | 33.6 | 35.0 | 37.5 |
+
+The cause of the further 5 MiB was not found. In the simulator, the records and entries of a pipeline peak at 603 with
+2,000 tasks and 604 with 20,000.
+
+## Memory pressure
+
+Copies are evicted by a second-chance scan that the arrival of a copy triggers, so an idle site does not poll. With only
+the "full" fault and scans 500 ms apart, 1,000 fault seeds never evicted a copy. With pressure in a fifth of the
+scenarios and no minimum interval, 65 do. The cost in speed of not stealing anchors has not been measured.
