@@ -1,5 +1,6 @@
 #include "platform/real/tcp_listener.h"
 
+#include <poll.h>
 #include <asio/ip/host_name.hpp>
 
 namespace neap {
@@ -8,6 +9,11 @@ namespace {
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(250);
 /// A handshake takes milliseconds of CPU time, so hundreds in one pass of the loop would delay probes for too long.
 constexpr int kMaxAcceptCountPerPass = 4;
+
+bool has_peer_closed(int descriptor) {
+  pollfd entry{.fd = descriptor, .events = POLLRDHUP};
+  return ::poll(&entry, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -52,11 +58,14 @@ void TcpListener::wait_for_connection() {
 }
 
 void TcpListener::accept_connections() {
-  for (int count = 0; is_accepting_ && count < kMaxAcceptCountPerPass; ++count) {
+  for (int count = 0; is_accepting_ && count < kMaxAcceptCountPerPass;) {
     TcpEndpoint origin;
     auto size = static_cast<socklen_t>(origin.capacity());
     const int descriptor = ::accept4(acceptor_->native_handle(), origin.data(), &size, SOCK_CLOEXEC | SOCK_NONBLOCK);
-    if (descriptor >= 0) {
+    if (descriptor >= 0 && has_peer_closed(descriptor)) {
+      ::close(descriptor);  // It timed out in the backlog, and its handshake would make the next ones time out too.
+    } else if (descriptor >= 0) {
+      ++count;
       on_accepted_(TcpSocket(acceptor_->get_executor(), origin.protocol(), descriptor),
                    format_address({origin.address().to_string(), origin.port()}));
     } else if (errno == EAGAIN || errno == ECONNABORTED) {
