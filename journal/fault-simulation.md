@@ -39,7 +39,7 @@ move while a program ends, and the join race needs a round trip longer than a pr
 ## Where the test was wrong
 
 - **An old disk of the sole voter** made two different views with one number in 3 of 20,000 seeds (one was traced). Nothing
-  can outvote a sole voter, and docs/membership.md excludes such a disk. Snapshots are now taken only with two voters.
+  can outvote a sole voter, so such disks were excluded at first. They are back: see sole-voter.md.
 - **Two range writes of equal depth** were expected to fail in every run, but passed in 3 of 20,000 seeds. A deeper write
   had replaced one before the two were merged, and the output was the same in either order, as promised. The oracle now
   tries every order of equal depths, and demands a failure if their outputs differ.

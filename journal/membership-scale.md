@@ -32,9 +32,9 @@ backoff. These changes were measured together. Time until all 420 sites list eac
 On the quiet host, all sites knew of a killed site in 18 to 37 ms and of a killed leader in 68 to 80 ms (four runs each),
 and of a stopped one in 2 s. An idle site used 0.07% of a core.
 
-Not solved: 200 simultaneous leaves took 3.1 s (quiet) and 5.7 s (busy), against 0.5 s for 500 in the simulator. Leadership
+At that point, 200 simultaneous leaves took 3.1 s (quiet) and 5.7 s (busy), against 0.5 s for 500 in the simulator. Leadership
 moved two and five times, and every site with a request connects to each new leader. The likely cause is those handshakes;
-merging requests up the dissemination tree would remove them.
+merging requests up the dissemination tree was the next step: see storms-and-drains.md.
 
 ## Who decides that a site is dead
 

@@ -30,6 +30,19 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
   }
 }
 
+void InvariantMonitor::forget_private_views(size_t site_index) {
+  if (view_.voters.size() != 1 || find_site_index(view_.voters[0]) != site_index ||
+      std::ranges::any_of(view_.shards, [](const auto& entry) { return entry.second.epoch > 0; })) {
+    return;
+  }
+  view_ = {};
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    if (cluster_.is_running(index) && cluster_.get_site(index).get_view().number > view_.number) {
+      view_ = cluster_.get_site(index).get_view();
+    }
+  }
+}
+
 void InvariantMonitor::handle_disk_replacement(size_t site_index) {
   std::erase_if(site_indexes_, [site_index](const auto& entry) { return entry.second == site_index; });
 }

@@ -23,6 +23,9 @@ class InvariantMonitor {
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Exempts the disk of a site's earlier processes from the checks.
   void handle_disk_replacement(size_t site_index);
+  /// Call it when a stopped site gets an old disk. If that is the only voter and no shard has acknowledged a write, the
+  /// views that no running site holds are gone, and their numbers may be used again.
+  void forget_private_views(size_t site_index);
 
   /// Returns the newest view that any site has had.
   const View& get_newest_view() const { return view_; }

@@ -82,8 +82,9 @@ void SiteSupervisor::restart_if_due(size_t index) {
 void SiteSupervisor::restart_all_sites() {
   pending_loss_index_.reset();
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
-    // The first sites stay, because they are all that some clients know.
-    if (index >= 3 && damaged_index_ != index && is_released(index) && random_.draw_chance(0.5)) {
+    // The first sites stay, because they are all that some clients know. A sole voter waits for all its seeds.
+    if (index >= 3 && monitor_.get_newest_view().voters.size() > 1 && damaged_index_ != index && is_released(index) &&
+        random_.draw_chance(0.5)) {
       sites_[index].is_destroyed = true;
     }
     set_downtime(index, {});
@@ -118,6 +119,7 @@ void SiteSupervisor::restore_old_disk(size_t index) {
   cluster_.kill_site(index);
   cluster_.get_host(index).get_logger().info("fault: old disk");
   cluster_.get_host(index).get_disk() = *old_disk;
+  monitor_.forget_private_views(index);
   monitor_.handle_disk_replacement(index);
   damaged_index_ = index;
   last_unstable_time_ = simulator_.get_time();
