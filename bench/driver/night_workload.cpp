@@ -62,8 +62,10 @@ class NightWorkload final : public Workload {
 
   bool verify_answers(const ReadyCluster& /*cluster*/) override {
     run_in_parallel(scenarios_.size(), context_.options.core_count, [this](size_t index) {
-      if (hash_forecast_output(result_.forecasts.at(index)) != references_[index].output_digest) {
-        print_progress(scenarios_[index].name + " differs from the sequential program's output");
+      if (const std::string digest = hash_forecast_output(result_.forecasts.at(index));
+          digest != references_[index].output_digest) {
+        print_progress(fmt::format("{} differs from the sequential program's output: its digest is {}",
+                                   scenarios_[index].name, digest));
         ++wrong_forecast_count_;
       }
     });

@@ -11,8 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using Status = Transaction::Status;
 
-/// The run time to fetch for in parallel, which is a few round trips. Fetching frames cannot be stolen.
-constexpr Duration kFetchHorizon = 20ms;
+/// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
+/// cannot be stolen.
+constexpr Duration kFetchHorizon = 120ms;
 constexpr size_t kMinFetchCountPerWorker = 2;
 constexpr size_t kMaxFetchCountPerWorker = 512;
 constexpr size_t kMaxDescribedRunCount = 3;

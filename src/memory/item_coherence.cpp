@@ -8,6 +8,18 @@ namespace {
 
 /// The number of releases that one shard merges. It bounds the delta bytes that arrive over any one link.
 constexpr size_t kRevocationFanOut = 8;
+/// Sending a body of this size takes about as long as opening a connection.
+constexpr uint32_t kMaxQuickBodyBytes = 256U << 10U;
+
+/// Returns the holder from which the one at `index` fetches the body. For a large body they form a binary tree. For a
+/// small one it is the earlier holder with the nearest id, so that the same few connections serve every round.
+ShardId choose_body_source(const ItemState& state, size_t index, ShardId requester) {
+  if (state.value.size > kMaxQuickBodyBytes) {
+    return state.holders[index / 2 - 1];
+  }
+  return std::ranges::min(std::span(state.holders).first(index), {},
+                          [requester](ShardId holder) { return holder ^ requester; });
+}
 
 }  // namespace
 
@@ -76,6 +88,7 @@ void ItemSpace::serve_queue(Item& item) {
         state.holders.clear();
       }
       if (state.shared_permission && !state.holders.empty()) {
+        std::ranges::sort(state.holders);  // The same tree in every round needs no new connections.
         revoke_holders(item, *state.shared_permission, std::exchange(state.holders, {}));
       }
       if (item.has_remote_holders() || item.delta_pin_count > 0) {
@@ -127,7 +140,8 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
   host_.send_item_message(
       request.requester,
       PermissionGrant{item.id, request.permission, state.value, state.marks.select_conflicting(request.permission),
-                      has_small_body ? item.body : Buffer(), index < 2 ? shard_id_ : state.holders[index / 2 - 1]});
+                      has_small_body ? item.body : Buffer(),
+                      index < 2 ? shard_id_ : choose_body_source(state, index, request.requester)});
   services_.platform.reach_fault_point("permission.granted");
 }
 

@@ -16,7 +16,7 @@
 namespace neap {
 namespace {
 
-constexpr int kExcessIdleTimeoutDivisor = 60;
+constexpr int kExcessIdleTimeoutDivisor = 6;
 constexpr Duration kMinWarningInterval = std::chrono::seconds(1);
 
 class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {

@@ -43,8 +43,8 @@ struct NetworkOptions {
   unsigned max_retransmission_count = 5;
   /// A connection between two sites closes, without loss, after this long with no message.
   Duration idle_timeout = std::chrono::seconds(60);
-  /// Above this count, the least recently used connections between sites close after 1/60 of `idle_timeout`.
-  size_t soft_max_connection_count = 128;
+  /// Above this count, the least recently used connections between sites close after 1/6 of `idle_timeout`.
+  size_t soft_max_connection_count = 256;
   /// At this count of incomplete inbound handshakes, further connections wait in the listen backlog.
   size_t max_unauthenticated_count = 256;
   /// A peer's connection is reset when more than this is queued for it.
