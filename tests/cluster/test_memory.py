@@ -74,9 +74,21 @@ def test_site_that_cannot_spill_exits_with_an_error(start_cluster):
     resource.prlimit(cluster.pids[2], resource.RLIMIT_FSIZE, (32 * MIB, 32 * MIB))
     run = start_holding_program(cluster, 512, MIB)
     assert cluster.wait_for_exit(2) > 0
-    assert any("cannot spill" in log.read_text() for log in cluster.directory.glob("*.log"))
+    # The limit also applies to a new worker's shared memory, which comes first if this site gets the entry frame.
+    assert any(re.search("cannot (spill|start)", log.read_text()) for log in cluster.directory.glob("*.log"))
     cluster.put_item("resume", b"1")
     assert finish_command(run).stdout == compute_expected_output(512, MIB)
+
+
+def test_site_that_cannot_start_workers_exits_and_fails_no_program(start_cluster):
+    cluster = start_cluster(3, "--workers", "0")
+    broken = start_cluster(1, join=cluster)
+    resource.prlimit(broken.pids[0], resource.RLIMIT_FSIZE, (32 * MIB, 32 * MIB))
+    run = cluster.start_command(NEAP, "run", get_module_path("fibonacci"), "--", 10)
+    assert broken.wait_for_exit(0) > 0
+    assert any("cannot start" in log.read_text() for log in broken.directory.glob("*.log"))
+    start_cluster(1, join=cluster)
+    assert finish_command(run).stdout == b"55\n"
 
 
 def test_pipeline_that_frees_its_items_never_spills(start_cluster):

@@ -107,7 +107,8 @@ SiteExit run_site(const DaemonOptions& options) {
   const ClusterKey key = load_key_file(options.key_file);
   check_join_options(options);
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
-  const std::unique_ptr<Executor> executor = create_worker_pool(loop, {.worker_count = worker_count});
+  const std::unique_ptr<Executor> executor =
+      create_worker_pool(loop, {.worker_count = worker_count, .is_start_failure_fatal = true});
   MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
                        options.memory_cap_bytes.value_or(get_default_memory_cap(read_memory_limit_bytes())));
   MessageCounters message_counters;

@@ -21,6 +21,9 @@ struct WorkerPoolOptions {
   uint64_t module_cache_bytes = 256U << 20U;
   /// Sends what modules print to the standard error stream of this process, instead of discarding it.
   bool shows_module_output = false;
+  /// If no worker has started for 10 s, the pool throws from the event loop instead of failing the program. A site then
+  /// exits, and other machines run its frames.
+  bool is_start_failure_fatal = false;
 };
 
 /// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws

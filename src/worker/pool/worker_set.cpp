@@ -31,6 +31,9 @@ Worker* WorkerSet::acquire_idle_worker(Program& program) {
     next_start_time_ = loop_.get_time() + kStartRetryInterval;
     if (++start_failure_count_ >= kMaxStartFailureCount) {
       program.error = fmt::format("cannot start {}: {}", options_.worker_executable.string(), error.what());
+      if (options_.is_start_failure_fatal) {
+        throw std::runtime_error(program.error);
+      }
     }
     return nullptr;
   }
