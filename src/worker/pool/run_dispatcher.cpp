@@ -9,14 +9,19 @@ namespace {
 
 /// Up to this weight, runs share one worker, because waking another would take longer than running them.
 constexpr uint64_t kMinBatchNs = 50'000;
-/// The site spends about this long on each task, so a second worker does not speed up shorter ones.
-constexpr uint64_t kSiteTaskCostNs = 4'000;
+/// The site spends at least this long on each task, so it cannot feed N workers with tasks under N times as long.
+constexpr uint64_t kSiteTaskCostNs = 2'000;
 /// A move costs its task's run time and at least kMinReplayNs. The limit keeps a task with many requests linear.
 constexpr uint64_t kMinReplayNs = 200'000;
 constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
 
 bool can_hold_run(const Worker& worker, const Run& run) {
   return worker.weight_ns + run.weight_ns <= kWorkerCapacityNs;
+}
+
+/// A weight is capped, so the task of a run with the largest weight can take milliseconds.
+bool may_hold_long_run(const Worker& worker) {
+  return std::max(worker.runs.front().weight_ns, worker.runs.back().weight_ns) >= kWorkerCapacityNs / 2;
 }
 
 bool may_delay_reports(const Worker* worker) {
@@ -137,7 +142,8 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
     }
   }
   const bool can_share = least_loaded != nullptr && can_hold_run(*least_loaded, run);
-  if (may_wake_worker && !(can_share && run.weight_ns <= kSiteTaskCostNs)) {
+  const bool is_site_saturated = run.weight_ns <= kSiteTaskCostNs * (busy_workers_.size() + 1);
+  if (may_wake_worker && !(can_share && is_site_saturated && !may_hold_long_run(*least_loaded))) {
     return workers_.acquire_idle_worker(*task.program);
   }
   return can_share ? least_loaded : nullptr;

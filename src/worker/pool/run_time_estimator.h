@@ -21,7 +21,8 @@ class RunTimeEstimator {
     const uint64_t sample_ns = std::min(run_time_ns, 2 * kLongTaskNs);
     uint64_t& estimate_ns =
         estimates_ns_.try_emplace(microthread, std::max<uint64_t>(sample_ns, kWorkerCapacityNs / 2)).first->second;
-    estimate_ns = sample_ns > estimate_ns ? (estimate_ns + sample_ns) / 2 : (31 * estimate_ns + sample_ns) / 32;
+    estimate_ns = sample_ns > std::max(estimate_ns, kMaxNoiseNs) ? (estimate_ns + sample_ns) / 2
+                                                                 : (31 * estimate_ns + sample_ns) / 32;
   }
 
   /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
@@ -35,6 +36,9 @@ class RunTimeEstimator {
   }
 
  private:
+  /// A page fault or a cold cache stretches a tiny task up to this long, which must not wake all workers.
+  static constexpr uint64_t kMaxNoiseNs = 1'000'000;
+
   absl::flat_hash_map<uint32_t, uint64_t> estimates_ns_;
 };
 
