@@ -103,6 +103,20 @@ void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
   }
 }
 
+void AnchorTable::record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens) {
+  const auto found = anchors_.find(anchor);
+  if (found == anchors_.end()) {
+    return;
+  }
+  std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
+  for (const KeyedToken& token : sent_tokens) {
+    if (indexes.size() < kMaxNeighbourCount && token.anchor.low == anchor.low && token.anchor != anchor &&
+        std::ranges::count(indexes, token.anchor.index) == 0) {
+      indexes.push_back(token.anchor.index);
+    }
+  }
+}
+
 void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
   measured_run_time_ += sign * anchor.run_time;
   unmeasured_count_ += anchor.run_time == Duration() ? sign : 0;
@@ -117,6 +131,10 @@ std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
   loads.reserve(live_anchors_.size());
   for (const auto& [id, live] : live_anchors_) {
     loads.push_back({id, live.run_time == Duration() ? get_default_run_time() : live.run_time});
+    if (const auto found = anchors_.find(id); found != anchors_.end()) {
+      const std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
+      loads.back().neighbour_indexes.assign(indexes.begin(), indexes.end());
+    }
   }
   return loads;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <ranges>
@@ -22,10 +23,15 @@ struct FiredKeys {
   void insert(uint32_t microthread, uint64_t key);
 };
 
+inline constexpr size_t kMaxNeighbourCount = 8;
+/// The first other anchors of the same collection to which an anchor's frames have sent tokens.
+using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
+
 /// What moves with an anchor's item.
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
+  std::vector<uint64_t> neighbour_indexes;
 };
 
 /// For each anchor that a shard owns: its fired keys, which are replicated, its waiting frames, and the measured run
@@ -35,6 +41,7 @@ class AnchorTable {
   struct Load {
     ItemId id;
     Duration run_time{};
+    NeighbourIndexes neighbour_indexes;
   };
 
   struct Anchor {
@@ -54,6 +61,7 @@ class AnchorTable {
   void add_live_frame(const ItemId& anchor);
   void remove_live_frame(const ItemId& anchor);
   void record_run_time(const ItemId& anchor, Duration run_time);
+  void record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
 
   bool is_live(const ItemId& anchor) const { return live_anchors_.contains(anchor); }
   /// Returns a view of the owned anchors that have fired keys or waiting frames.

@@ -74,6 +74,9 @@ void Dispatcher::request_dispatch() {
 }
 
 void Dispatcher::dispatch_tasks() {
+  for (FrameRunner* runner : runners_) {
+    runner->start_frees();
+  }
   if (!is_stopped_ && executor_.has_capacity()) {
     for (FrameRunner* runner : list_backlogged_runners()) {
       if (runner->get_link().is_throttled()) {

@@ -12,6 +12,7 @@ enum class FrameKind : uint8_t {
   kContinuation,  ///< Waits in the shard that created it.
   kKeyed,         ///< Waits at the owner of its anchor.
   kUpdate,        ///< Runs at the owner of its anchor, and goes there once its slots are filled.
+  kFree,  ///< Frees its anchor at the owner, on behalf of a frame that has committed elsewhere. It runs no task.
 };
 
 /// The part of a frame that is fixed when it is created.

@@ -90,6 +90,7 @@ void FrameGraph::erase_frame(Frame& frame) {
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   if (frame.header.kind == FrameKind::kKeyed) {
     ++frames_since_remote_token_;
+    anchors_.record_neighbours(frame.header.anchor, result.keyed_tokens);
     anchors_.record_run_time(
         frame.header.anchor,
         congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()));
@@ -148,12 +149,12 @@ void FrameGraph::accept_payload(const ItemId& anchor, AnchorPayload payload) {
 }
 
 void FrameGraph::handle_undeliverable_payload(const ItemId& item, const Message& payload) {
-  const uint32_t microthread =
-      std::visit(Overloaded{[](const KeyedSlotToken& token) { return token.spec.microthread; },
-                            [](const ReadyFrame& frame) { return frame.header.spec.microthread; }},
-                 decode<AnchorPayload>(payload));
-  link_.fail_program(fmt::format("a frame of {} is anchored on {}, which has been freed or was never created",
-                                 link_.get_microthread_name(microthread), describe_item(item)));
+  const auto content = decode<AnchorPayload>(payload);
+  const auto* frame = std::get_if<ReadyFrame>(&content);
+  const FrameSpec& spec = frame != nullptr ? frame->header.spec : std::get<KeyedSlotToken>(content).spec;
+  link_.fail_program(fmt::format(
+      "a frame of {} {} {}, which has been freed or was never created", link_.get_microthread_name(spec.microthread),
+      frame != nullptr && frame->header.kind == FrameKind::kFree ? "frees" : "is anchored on", describe_item(item)));
 }
 
 void FrameGraph::add_frame(FrameHeader header, std::vector<SlotValue> slots) {
@@ -231,6 +232,14 @@ void FrameGraph::mark_ready(Frame& frame) {
   frame.ready_time = last_ready_time_ = platform_.loop.get_time();
   ready_queue_.push_frame(frame);
   on_ready_();
+}
+
+void FrameGraph::send_free(const Frame& frame, const ItemId& item) {
+  const FrameHeader& parent = frame.header;
+  // The depth rule identifies a frame by the low word of its id, and `frame` may have read the item.
+  const FrameId id{make_keyed_frame_id(item, 0, parent.id.high).high, parent.id.low};
+  send_to_anchor(item, ReadyFrame{{id, {.microthread = parent.spec.microthread}, frame.depth, FrameKind::kFree, item}});
+  platform_.reach_fault_point("free.sent");
 }
 
 bool FrameGraph::forward_update(Frame& frame) {

@@ -26,6 +26,8 @@ class FrameGraph : private ItemSpaceHost {
   void handle_message(ShardId sender, AttemptMessage message);
   /// Replaces `frame`, which has run, by the frames and tokens of its result.
   void complete_frame(Frame& frame, TaskResult& result);
+  /// Has the owner of `item` free it as an access of `frame`. A deeper access that comes first fails the depth rule.
+  void send_free(const Frame& frame, const ItemId& item);
   /// Sends an update on if its item has moved away, and returns whether it did.
   bool forward_update(Frame& frame);
   /// Turns a continuation frame into an update that declares `write`, and sends it to the owner of that item.

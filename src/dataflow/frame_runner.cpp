@@ -120,6 +120,18 @@ bool FrameRunner::submit_next_task() {
   return true;
 }
 
+void FrameRunner::start_frees() {
+  std::deque<Frame*>& frees = graph_.get_ready_queue().get_frees();
+  while (!frees.empty() && !link_.has_failed()) {
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, *frees.front(), id).first->second;
+    frees.pop_front();
+    run.stage = Stage::kCommitting;
+    run.result.writes = {{.item = run.frame.header.anchor, .is_freed = true}};
+    advance_run(run, run.transaction.commit_result(run.result));
+  }
+}
+
 void FrameRunner::submit_task(Run& run) {
   const FrameHeader& header = run.frame.header;
   Task task{
@@ -198,7 +210,24 @@ void FrameRunner::handle_task_result(TaskResult result) {
   }
   run.result = std::move(result);
   record_run_time(run);
+  defer_remote_frees(run);
   advance_run(run, run.transaction.commit_result(run.result));
+}
+
+void FrameRunner::defer_remote_frees(Run& run) {
+  // An invalid free then fails the program after the commit, by when a durable program may have written named items.
+  if (memory_.is_durable) {
+    return;
+  }
+  std::erase_if(run.result.writes, [&](const ItemWrite& write) {
+    const bool is_deferred = write.is_freed && !write.is_created && write.item.kind == ItemKind::kSingle &&
+                             !graph_.get_items().is_owned(write.item) &&
+                             !run.transaction.has_acquired_for_write(write.item);
+    if (is_deferred) {
+      run.remote_frees.push_back(write.item);
+    }
+    return is_deferred;
+  });
 }
 
 void FrameRunner::record_run_time(const Run& run) {
@@ -220,8 +249,9 @@ void FrameRunner::advance_run(Run& run, Status status) {
   fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
   if (status == Status::kWaiting) {
     // A frame that awaits a named item may wait for any length of time, so it must not hold back the others.
-    run.is_fetching = run.stage != Stage::kAcquiring ||
-                      std::ranges::count(run.frame.header.spec.accesses, AccessMode::kAwait, &abi::Access::mode) == 0;
+    run.is_fetching = run.stage == Stage::kAcquiring ? std::ranges::count(run.frame.header.spec.accesses,
+                                                                          AccessMode::kAwait, &abi::Access::mode) == 0
+                                                     : run.frame.header.kind != FrameKind::kFree;
     fetching_count_ += run.is_fetching ? 1 : 0;
   } else if (status != Status::kDone) {
     if (status == Status::kFailed) {
@@ -242,6 +272,9 @@ void FrameRunner::advance_run(Run& run, Status status) {
 void FrameRunner::commit_run(Run& run) {
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
+  }
+  for (const ItemId& item : run.remote_frees) {
+    graph_.send_free(run.frame, item);
   }
   commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
   for (size_t index = 0; index < run.followers.size(); ++index) {
@@ -270,9 +303,11 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
 }
 
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
-  link_.record_result(frame, result, has_read_named_item);
+  if (frame.header.kind != FrameKind::kFree) {
+    link_.record_result(frame, result, has_read_named_item);
+    dispatcher_.count_commit();
+  }
   graph_.complete_frame(frame, result);
-  dispatcher_.count_commit();
 }
 
 void FrameRunner::cancel_run(Run& run) {

@@ -27,6 +27,8 @@ class FrameRunner {
 
   /// Submits one task, starting to fetch for the frames before it that cannot run yet. Returns false if there is none.
   bool submit_next_task();
+  /// Starts the ready frames of kind kFree.
+  void start_frees();
   void handle_task_result(TaskResult result);
   void handle_access_request(TaskId task, const abi::Access& access);
   /// Returns to the ready queue the frame of a task that the executor has dropped.
@@ -65,6 +67,7 @@ class FrameRunner {
     bool is_fetching = false;
     bool has_requested_access = false;
     std::vector<Frame*> followers;  ///< See update_queue.h.
+    std::vector<ItemId> remote_frees;
     TaskResult result;
     Transaction transaction;
   };
@@ -77,6 +80,8 @@ class FrameRunner {
   bool should_move_to_owner(const Run& run, const abi::Access& access) const;
   void move_to_owner(Run& run, abi::Access access);
   void move_suspended_runs();
+  /// Takes out of the result the frees that would fetch an item only to discard it.
+  void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);

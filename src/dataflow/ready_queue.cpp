@@ -9,6 +9,7 @@ namespace {
 
 /// A longer queue may be a backlog of similar frames instead of the stack of a recursion.
 constexpr size_t kMaxRecursionStackSize = 64;
+constexpr size_t kMinJoinBacklogSize = 5;
 
 /// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
 /// its oldest quarter would be nearly all of the work.
@@ -30,6 +31,8 @@ void ReadyQueue::push_frame(Frame& frame) {
     collection_turns_.push_back(anchor.low);
   } else if (frame.header.kind == FrameKind::kUpdate) {
     updates_.push_frame(frame);
+  } else if (frame.header.kind == FrameKind::kFree) {
+    frees_.push_back(&frame);
   } else {
     (frame.slots.empty() ? spawned_ : joins_).push_back(&frame);
   }
@@ -39,7 +42,7 @@ Frame& ReadyQueue::pop_frame() {
   Frame* frame = nullptr;
   if (updates_.size() > 0) {
     frame = &updates_.pop_frame();
-  } else if (!joins_.empty()) {
+  } else if (!joins_.empty() && !should_finish_join()) {
     frame = joins_.front();
     joins_.pop_front();
   } else if (!keyed_.empty()) {
@@ -75,13 +78,22 @@ std::vector<Frame*> ReadyQueue::take_keyed_frames(std::span<const ItemId> anchor
   return frames;
 }
 
+bool ReadyQueue::is_oldest_a_join() const {
+  return spawned_.empty() || (!joins_.empty() && joins_.front()->ready_time < spawned_.front()->ready_time);
+}
+
+bool ReadyQueue::should_finish_join() const {
+  return joins_.size() >= kMinJoinBacklogSize && keyed_.empty() && !spawned_.empty() &&
+         spawned_.back()->ready_time > joins_.back()->ready_time;
+}
+
 const Frame* ReadyQueue::get_oldest_continuation() const {
-  const auto& frames = spawned_.empty() ? joins_ : spawned_;
+  const auto& frames = is_oldest_a_join() ? joins_ : spawned_;
   return frames.empty() ? nullptr : frames.front();
 }
 
 std::vector<Frame*> ReadyQueue::take_continuation_share() {
-  auto& frames = spawned_.empty() ? joins_ : spawned_;
+  auto& frames = is_oldest_a_join() ? joins_ : spawned_;
   // In a recursion, the siblings at the bottom of the stack are as much work as all that is above them.
   const auto is_sibling = [&frames](const Frame* frame) { return frame->depth == frames.front()->depth; };
   const ptrdiff_t count = (std::ranges::find_if_not(frames, is_sibling) - frames.begin() + 1) / 2;

@@ -22,6 +22,8 @@ class ReadyQueue {
   size_t size() const { return updates_.size() + joins_.size() + keyed_.size() + spawned_.size(); }
   bool empty() const { return size() == 0; }
 
+  /// Frames of kind kFree need no worker, so size() and pop_frame() ignore them.
+  std::deque<Frame*>& get_frees() { return frees_; }
   UpdateQueue& get_updates() { return updates_; }
 
   /// Returns the continuation frame that a thief would get first, or null.
@@ -40,7 +42,12 @@ class ReadyQueue {
   using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t, FrameId>, Frame*>;
 
   KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
+  /// Thieves get a backlog of joins before the frames that those spawn, whose tokens would all come back here.
+  bool is_oldest_a_join() const;
+  /// Returns whether a spawned frame is newer than a backlog of joins. It runs first, so that the joins stay stealable.
+  bool should_finish_join() const;
 
+  std::deque<Frame*> frees_;
   UpdateQueue updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;

@@ -1,5 +1,7 @@
 #include "dataflow/steal_policy.h"
 
+#include "dataflow/anchor_selection.h"
+
 namespace neap {
 namespace {
 
@@ -102,7 +104,7 @@ std::vector<AnchorGroup> list_groups(std::span<FrameRunner* const> runners) {
   return groups;
 }
 
-/// Gives anchors of `group`, from its high end, for as long as that brings the time given closer to `quota`.
+/// Gives anchors of `group` for as long as that brings the time given closer to `quota`.
 Duration give_anchors(const AnchorGroup& group, Duration quota, const StealRequest& request) {
   if (!request.accepts_anchors) {
     return {};
@@ -112,12 +114,14 @@ Duration give_anchors(const AnchorGroup& group, Duration quota, const StealReque
   runner.cancel_runnable_runs();
   std::vector<ItemId> anchors;
   Duration time{};
-  for (auto anchor = group.anchors.rbegin(); anchor != group.anchors.rend(); ++anchor) {
-    if (time + anchor->run_time * 3 / 4 > quota) {
-      break;
-    }
-    anchors.push_back(anchor->id);
-    time += anchor->run_time;
+  const auto is_at_receiver = [&](uint64_t index) {
+    ItemId id = group.anchors.front().id;
+    id.index = index;
+    return runner.get_graph().get_items().get_probable_owner(id) == receiver;
+  };
+  for (const AnchorTable::Load& anchor : select_anchors(group.anchors, quota, is_at_receiver)) {
+    anchors.push_back(anchor.id);
+    time += anchor.run_time;
   }
   if (!anchors.empty()) {
     runner.give_anchors(receiver, anchors);

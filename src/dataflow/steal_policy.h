@@ -27,7 +27,7 @@ Urgency find_highest_urgency(std::span<FrameRunner* const> runners);
 Duration get_min_victim_load(const StealRequest& request);
 
 /// Sends the thief of `request` a share of the work in `runners`, and returns whether there was one worth moving. It
-/// prefers frames with no data, then whole collections, then one end of a collection, since each cut between
+/// prefers frames with no data, then whole collections, then a part of a collection, since each cut between
 /// neighbouring elements turns local tokens into messages.
 bool share_frames(std::span<FrameRunner* const> runners, const StealRequest& request, TimePoint now,
                   uint32_t worker_count);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr const char* kAttemptKeyPrefix = "a";
 constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
+/// About the time that a token takes on an office link anyway (journal/stencil-cost.md).
+constexpr Duration kMaxTokenDelay = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -24,6 +26,12 @@ WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordM
 bool WorkShard::Attempt::has_short_task_backlog() {
   return graph.get_ready_queue().get_continuation_count() > 0 && !graph.is_coupled() &&
          runner.get_mean_run_time().value_or(kShortTaskTime) < kShortTaskTime;
+}
+
+Duration WorkShard::Attempt::compute_token_delay() {
+  // A site with a short backlog sends at once, since its neighbours are probably about to wait too.
+  const auto backlog_count = static_cast<int64_t>(graph.is_coupled() ? runner.get_backlog_count() : 0);
+  return std::min(runner.get_mean_run_time().value_or(Duration()) * backlog_count, kMaxTokenDelay);
 }
 
 void WorkShard::Attempt::inspect_state(AttemptReport& report) {
@@ -76,10 +84,13 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     const auto checkpoint = std::span(mutations).subspan(first_index);
     attempt.checkpoint_timer.record_checkpoint(checkpoint);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
-    if (may_defer && attempts_.size() == 1 && attempt.has_short_task_backlog()) {
-      batch_delay_ = compute_checkpoint_delay(checkpoint);
-      services_.platform.reach_fault_point("checkpoint.delayed");
+    if (may_defer && attempts_.size() == 1) {
+      batch_delay_ =
+          attempt.has_short_task_backlog() ? compute_checkpoint_delay(checkpoint) : attempt.compute_token_delay();
     }
+  }
+  if (batch_delay_ > Duration()) {
+    services_.platform.reach_fault_point("checkpoint.delayed");
   }
 }
 

@@ -26,9 +26,14 @@ class WorkShard : public StateMachine {
   struct Attempt {
     Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records);
 
-    bool is_passive() { return graph.get_ready_queue().empty() && runner.get_run_count() == 0; }
+    bool is_passive() {
+      return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() &&
+             runner.get_run_count() == 0;
+    }
     /// Returns whether the attempt has a backlog of tasks so short that checkpoints would take most of the site's time.
     bool has_short_task_backlog();
+    /// Returns how long the tokens of a stencil may collect, so that several frames share one batch and its messages.
+    Duration compute_token_delay();
     void inspect_state(AttemptReport& report);
 
     AttemptLink link;

@@ -16,6 +16,17 @@ void ItemSpace::count_request(const ItemId& id, std::string_view name) {
   services_.counters.hot_items.record_request(id, services_.platform.loop.get_time(), name);
 }
 
+ShardId ItemSpace::get_probable_owner(const ItemId& id) {
+  if (is_owned(id)) {
+    return shard_id_;
+  }
+  if (const Item* item = is_directory(id) ? find_item(id) : nullptr) {
+    return item->state.registered_owner;
+  }
+  const auto hint = owner_hints_.find(id);
+  return hint == owner_hints_.end() ? id.directory_shard : hint->second;
+}
+
 void ItemSpace::send_routed(OwnerMessage message) {
   if (const auto hint = owner_hints_.find(message.item); hint != owner_hints_.end()) {
     host_.send_item_message(hint->second, std::move(message));

@@ -113,6 +113,8 @@ class ItemSpace {
   void send_to_owner(const ItemId& id, Message payload);
   /// Counts a request towards the site's hot items.
   void count_request(const ItemId& id, std::string_view name = {});
+  /// Returns the shard to which a message for the owner of `id` would go first.
+  ShardId get_probable_owner(const ItemId& id);
 
   // Coherence (item_coherence.cpp).
 

@@ -1,5 +1,6 @@
 // Each writer alternates between a task of its own and a change of one shared array, and waits for each change.
 // Arguments: method, writer count, round count, item count, element count. Prints the sum of all elements.
+// With the further argument "joins", all writers start as joins in one shard.
 #include <neap/neap.h>
 
 #include <numeric>
@@ -139,6 +140,11 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   }
   const auto slots = context.create_frame<print_sum>(program, neap::SlotCount(program.writer_count));
   for (uint32_t writer = 0; writer < program.writer_count; ++writer) {
-    context.spawn<start_writer>(Step{program, slots[writer], writer, 0});
+    const Step step{program, slots[writer], writer, 0};
+    if (arguments.get(5, std::string()) == "joins") {
+      start_writer(context, step);
+    } else {
+      context.spawn<start_writer>(step);
+    }
   }
 }

@@ -8,6 +8,17 @@ neap::Done write_second(neap::Write<int> values) { return values[0] = 2, neap::D
 int read_value(neap::Read<int> values) { return values[0]; }
 void add_value(neap::Accumulate<int> values, size_t index) { values.apply(index, 1); }
 void await_pair(int /*first*/, int /*second*/) {}
+void do_nothing() {}
+void free_item(neap::Context& context, neap::Item<int> item) { context.free(item); }
+
+void free_and_reuse(neap::Context& context, neap::Read<int> values, bool frees_again) {
+  context.free(values.get_item());
+  if (frees_again) {
+    context.spawn<free_item>(values.get_item());
+  } else {
+    context.spawn<read_value>(std::nullopt, values.get_item());
+  }
+}
 
 }  // namespace
 
@@ -26,6 +37,11 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   } else if (fault == "read_freed") {
     context.spawn<read_value>(std::nullopt, item);
     context.free(item);
+  } else if (fault == "remote_read_freed" || fault == "remote_double_free") {
+    for (int index = 0; index < 1000; ++index) {
+      context.spawn<do_nothing>();
+    }
+    context.spawn<free_and_reuse>(item, fault == "remote_double_free");  // The last frame is stolen first.
   } else if (fault == "out_of_range") {
     context.spawn<add_value>(item, size_t{4});
   } else if (fault == "write_named") {

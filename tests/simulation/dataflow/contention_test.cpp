@@ -19,10 +19,12 @@ struct Workload {
   size_t writer_count = 300;
   size_t round_count = 20;
   size_t item_count = 1;
+  bool starts_as_joins = false;
   TradeOffs trade_offs;
 
   std::vector<std::string> get_arguments() const {
-    return {method, std::to_string(writer_count), std::to_string(round_count), std::to_string(item_count), "4096"};
+    return {method, std::to_string(writer_count),        std::to_string(round_count), std::to_string(item_count),
+            "4096", starts_as_joins ? "joins" : "spawns"};
   }
 };
 
@@ -85,6 +87,10 @@ TEST(Contention, DeltasNeedNoOwner) {
     EXPECT_GT(measurement.changes_per_s, 40'000) << method;  // The 16 workers allow 80,000.
     EXPECT_EQ(measurement.migration_count, 0) << method;
   }
+}
+
+TEST(Contention, WritersThatStartAsJoinsSpreadOverTheSites) {
+  EXPECT_GT(run_workload({.method = "accumulate", .round_count = 200, .starts_as_joins = true}).changes_per_s, 40'000);
 }
 
 TEST(Contention, ItemsWithQueuedUpdatesSpreadOverTheSites) {

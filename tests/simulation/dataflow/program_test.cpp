@@ -42,6 +42,9 @@ TEST(Program, InvalidProgramsFailWithTheCause) {
               AllOf(HasSubstr("data race"), HasSubstr("read_value"), HasSubstr("add_value")));
   EXPECT_THAT(run_program("write_sealed"), AllOf(HasSubstr("write_first"), HasSubstr("sealed")));
   EXPECT_THAT(run_program("read_freed"), AllOf(HasSubstr("read_value"), HasSubstr("freed")));
+  EXPECT_THAT(run_program("remote_read_freed"), AllOf(HasSubstr("read_value"), HasSubstr("free_and_reuse")));
+  EXPECT_THAT(run_program("remote_double_free"), AllOf(HasSubstr("free_item"), HasSubstr("freed")));
+  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("free.sent"), 3);
   EXPECT_THAT(run_program("out_of_range"), HasSubstr("bytes 16 to 20"));
   EXPECT_THAT(run_program("write_named"), HasSubstr("--durable"));
   EXPECT_THAT(run_program("deadlock"), AllOf(HasSubstr("deadlock"), HasSubstr("await_pair"), HasSubstr("slot 1")));

@@ -1,0 +1,38 @@
+#include "dataflow/anchor_selection.h"
+#include "scale_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Locality, AThiefGetsTheTilesNextToItsOwn) {
+  std::vector<AnchorTable::Load> chain;
+  for (uint64_t index = 10; index < 20; ++index) {
+    chain.push_back({{.index = index}, 1ms, {index - 1, index + 1}});
+  }
+  const auto select_indexes = [&chain](uint64_t thief_index) {
+    std::vector<uint64_t> indexes;
+    for (const auto& anchor : select_anchors(chain, 3ms, [&](uint64_t index) { return index == thief_index; })) {
+      indexes.push_back(anchor.id.index);
+    }
+    return indexes;
+  };
+  EXPECT_THAT(select_indexes(9), testing::ElementsAre(10, 11, 12));
+  EXPECT_THAT(select_indexes(20), testing::ElementsAre(19, 18, 17));
+}
+
+TEST(Locality, ShortStencilTasksShareTheirMessages) {
+  constexpr int kSide = 16;
+  constexpr int kStepCount = 200;
+  ScaleFixture fixture(16, 1ms);
+  const TimePoint start_time = fixture.simulator.get_time();
+  const ProgramInfo program = fixture.client.wait_for_program(fixture.submit_stencil(kSide, kStepCount, 16384));
+  EXPECT_EQ(program.task_count, kSide * kSide * kStepCount + 1);
+  EXPECT_LT(fixture.measure_seconds_since("makespan_s", start_time), 4.4);  // The work takes 3.2 s.
+  const std::vector<uint64_t> counts = fixture.list_message_counts();
+  EXPECT_LT(std::reduce(counts.begin(), counts.end()), program.task_count * 9 / 2);
+}
+
+}  // namespace
+}  // namespace neap
