@@ -51,7 +51,7 @@ These include the changes of [task-cost.md](task-cost.md).
   each fetched the item: 216 migrations and 3,832 changes a second. Converting them too gave 55 and 6,393.
 - A version of the workload that started its writers as joins reached 11,661 accumulations a second, with 3 messages
   each, against 57,088 and 0.12 with spawned writers. Joins run before thieves can take them, so the writers most likely
-  stayed on one site and every change was stolen. The scheduler still has this weakness.
+  stayed on one site and every change was stolen. [other-shapes.md](other-shapes.md) has the fix.
 - The worker and the memory layer each defined a different class `neap::DeltaSet`, which violates the one-definition
   rule. The worker's is now `TaskDeltas`. They stay apart, and share only the operators: one keeps exact ranges for the
   depth rule, and the other merges sets by depth.

@@ -37,7 +37,7 @@ All four end at 98 to 100% steady, with no tile moving. What is lost is the firs
 about five times, and every first token for a tile passes through the collection's directory shard.
 
 With 1 ms tasks the steady figure is 76 to 91%: a token takes 4 ms between sites, and single tiles that were moved to even
-out the load have all their neighbours elsewhere. Choosing the tiles next to the thief's own is untried.
+out the load have all their neighbours elsewhere. See [stencil-cost.md](stencil-cost.md) for the next step.
 
 Fork-join (Fibonacci of 23, 10 ms tasks, 100 sites) reaches 95% under either design. A thief takes half of the frames at
 the bottom of the stack, not half of the stack, which would be nearly all the work.

@@ -5,11 +5,16 @@ namespace neap {
 /// Switches to the other side of three design choices. Each affects only speed, and sites may differ in them.
 /// journal/trade-offs.md has the measurements.
 struct TradeOffs {
-  /// Ships every change to the backup at once, instead of the net effect of a batch.
+  /// Ships every change to the backup at once, instead of the net effect of a batch. A crash then repeats almost no
+  /// work. Off because a night sends 1.7 times the bytes and is no faster. Turn it on if links are idle and crashes
+  /// frequent.
   bool ships_each_write = false;
   /// Sends a new frame to the owner of the first private item that it declares a write of, instead of fetching that.
+  /// Frames that contend for one item and also write another run 9 times as fast. Off because it gathers work at the
+  /// creator of a collection, and a night takes 31% longer. Turn it on for programs with such contention.
   bool moves_frames_to_items = false;
-  /// Compresses bulk traffic, which is mostly item bodies, with LZ4.
+  /// Compresses bulk traffic, which is mostly item bodies, with LZ4. Off because a night gains no time even at 100
+  /// Mbit/s, and its daemons use up to a fifth more CPU. Turn it on for compressible items on slow links.
   bool compresses_bodies = false;
 };
 
