@@ -1,7 +1,7 @@
 file(GLOB_RECURSE test_lists CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(test_list IN LISTS test_lists)
   cmake_path(GET test_list PARENT_PATH directory)
-  if(directory MATCHES "/tests/(chaos|(modules|support|unit|simulation)/[^/]+)$")
+  if(directory MATCHES "/tests/(chaos|models|(modules|support|unit|simulation)/[^/]+)$")
     add_subdirectory(${directory})
   endif()
 endforeach()
