@@ -19,7 +19,8 @@ After the first change, membership opened 10% of a storm's 19,134 connections, s
 bodies 14%.
 
 With the host's load average above 100, 1,000 sites needed 63 s, and a storm with two crashes passed its 80 s timeout.
-Connections timed out in the seed's backlog, and the seed still ran their handshakes. It now closes them at once.
+Connections timed out in the seed's backlog, and the seed still ran their handshakes. It now closes them at once; the
+next run, at a load average of 95, was ready in 15 s.
 
 ## One mechanism off at a time
 
