@@ -74,3 +74,7 @@ The busiest site still handles 16 to 35 times the median on real processes, and 
 It is no longer the leader that matters: in the simulated storm, 98% of the busiest site's messages were replication and
 shard channels. About three sites of each program get a channel from almost every shard. They are probably the owners of
 the module and of the shared items, and the coordinator; grants and reports would need a tree, as bodies have.
+
+The 420-site storm with one kill and one freeze gave the right answer, but took 94 s and 1,029 daemon CPU seconds, with a
+first commit p95 of 25 s and a stall of 30 s, at a load average of up to 267. The cause was not found. The kill hits the
+submitter's site, so every shard may be connecting to its successor at once.
