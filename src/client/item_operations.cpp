@@ -12,6 +12,8 @@ namespace {
 using Code = ClientError::Code;
 
 constexpr size_t kReadAheadChunkCount = 4;
+constexpr size_t kRangeBytes = size_t{512} << 10;
+constexpr size_t kReadAheadRangeCount = 16;
 static_assert(abi::kMaxItemBytes % kItemChunkBytes == 0);
 
 uint64_t get_chunk_count(const ChunkManifest& manifest) {
@@ -81,6 +83,30 @@ std::optional<catalog::ItemReply> await_optional_item(ReplyFuture future) {
   }
 }
 
+/// Reads a large value in ranges, since a site forwards only whole replies: the transfers to and from it then overlap.
+/// If the item changes meanwhile, it reads the value in one request.
+catalog::ItemReply download_item(RequestChannel& channel, const std::string& name) {
+  auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{name, 0, kRangeBytes});
+  if (item.value.size() >= item.byte_count) {
+    return item;
+  }
+  Buffer value = Buffer::allocate(item.byte_count);
+  std::byte* end = std::ranges::copy(item.value.as_span(), value.get_mutable_data()).out;
+  std::deque<ReplyFuture> downloads;
+  for (uint64_t offset = kRangeBytes; offset < item.byte_count || !downloads.empty(); downloads.pop_front()) {
+    for (; offset < item.byte_count && downloads.size() < kReadAheadRangeCount; offset += kRangeBytes) {
+      downloads.push_back(channel.start_request(catalog::GetItem{name, offset, kRangeBytes}));
+    }
+    const std::optional<catalog::ItemReply> range = await_optional_item(std::move(downloads.front()));
+    if (!range || range->version != item.version) {
+      return channel.run_request<catalog::ItemReply>(catalog::GetItem{name});
+    }
+    end = std::ranges::copy(range->value.as_span(), end).out;
+  }
+  item.value = std::move(value);
+  return item;
+}
+
 /// Returns false if a chunk no longer exists.
 bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, ValueSink& sink) {
   sink.begin_value(manifest.byte_count);
@@ -112,7 +138,7 @@ void append_list_page(RequestChannel& channel, const catalog::ItemList& page, st
     }
     if (entry.is_remote) {
       lookups.emplace_back(entry.name,
-                           channel.start_request(catalog::GetItem{.name = entry.name, .is_value_omitted = true}));
+                           channel.start_request(catalog::GetItem{.name = entry.name, .max_byte_count = 0}));
     } else {
       items.push_back(make_item_info(entry.name, entry.byte_count, entry.metadata));
     }
@@ -162,7 +188,7 @@ void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
   std::optional<Uid> incomplete_upload_id;
   std::optional<TimePoint> first_retry_time;
   while (!first_retry_time || channel.get_time() - *first_retry_time < channel.get_default_timeout()) {
-    const auto item = channel.run_request<catalog::ItemReply>(catalog::GetItem{std::string(name)});
+    const catalog::ItemReply item = download_item(channel, std::string(name));
     const std::optional<ChunkManifest> manifest = parse_manifest(item.metadata);
     if (!manifest) {
       sink.begin_value(item.value.size());

@@ -43,7 +43,9 @@ struct OpenUpload {  // -> Done
 
 struct GetItem {  // -> ItemReply, or kNotFound
   std::string name;
-  bool is_value_omitted = false;
+  /// The reply holds the part of the value that is in this range.
+  uint64_t offset = 0;
+  uint64_t max_byte_count = UINT64_MAX;
 };
 
 struct ListItems {  // -> ItemList
@@ -122,6 +124,7 @@ struct ItemReply {
   uint64_t byte_count = 0;
   Buffer value;
   std::string metadata;
+  Uid version;  ///< Ranges with equal versions belong to one value.
 };
 
 struct ItemListEntry {

@@ -101,8 +101,10 @@ void NameTable::read_item(const catalog::GetItem& request, Responder responder) 
   run_with_permission(
       request.name, Permission::kRead, [this, request, responder = std::move(responder)](Item& item) mutable {
         if (item.state.value.exists) {
-          responder(catalog::ItemReply{item.body.size(), request.is_value_omitted ? Buffer() : item.body,
-                                       get_metadata(request.name, item)});
+          const size_t offset = std::min(request.offset, item.body.size());
+          const size_t byte_count = std::min(request.max_byte_count, item.body.size() - offset);
+          responder(catalog::ItemReply{item.body.size(), item.body.get_slice(offset, byte_count),
+                                       get_metadata(request.name, item), item.state.value.version});
         } else if (item.state.value.is_lost) {
           responder(
               Failure{Failure::Code::kLost,

@@ -112,6 +112,24 @@ TEST_P(OperationsTest, FailedChunkUploadChangesNothing) {
   EXPECT_EQ(count_stored_items(), 1);
 }
 
+TEST_P(OperationsTest, RangesOfAReadBelongToOneValue) {
+  std::string value;
+  while (value.size() < 20'000'000) {
+    value += std::to_string(value.size()) + std::string(1000, 'a');
+  }
+  client.put_item("name", value);
+  const TimePoint start_time = client.get_time();
+  EXPECT_TRUE(get_item(client, "name") == value);
+  const Duration read_time = client.get_time() - start_time;
+  EXPECT_LT(read_time, 200ms);  // 80% of the link.
+
+  SimulatedClient& writer = cluster.add_client();
+  cluster.get_simulator().schedule_timer(read_time / 8, [&writer] {
+    writer.start_request(catalog::PutItem{.name = "name", .value = Buffer::copy_from(std::string_view("new"))});
+  });
+  EXPECT_TRUE(get_item(client, "name") == "new");
+}
+
 TEST_P(OperationsTest, ReadRestartsAfterAConcurrentOverwrite) {
   struct OverwritingSink final : ValueSink {
     void begin_value(uint64_t /*byte_count*/) override { values.emplace_back(); }
