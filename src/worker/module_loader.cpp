@@ -11,7 +11,6 @@
 #include "worker/inspection/module_inspection.h"
 
 namespace neap {
-namespace {
 
 uint32_t get_cpu_level() {
 #ifdef __clang__  // Clang 16 lacks the level names; these features imply their levels on all existing processors.
@@ -23,8 +22,6 @@ uint32_t get_cpu_level() {
 #endif
   return 1 + static_cast<uint32_t>(std::ranges::find(supports_level, false) - supports_level);
 }
-
-}  // namespace
 
 void check_module_code(const Sha256Digest& digest, const Buffer& code) {
   if (compute_sha256(code.as_span()) != digest) {

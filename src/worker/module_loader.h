@@ -15,6 +15,9 @@ class ModuleError : public std::runtime_error {
   explicit ModuleError(const std::string& reason) : std::runtime_error("cannot load the module: " + reason) {}
 };
 
+/// Returns the highest x86-64 microarchitecture level (1 to 4) that this CPU supports.
+uint32_t get_cpu_level();
+
 /// Throws ModuleError if `code` does not match `digest` or fails inspect_module().
 void check_module_code(const Sha256Digest& digest, const Buffer& code);
 

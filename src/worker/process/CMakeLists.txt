@@ -1,6 +1,8 @@
-add_executable(neap-worker main.cpp command_loop.cpp fault_handler.cpp sandbox.cpp)
+add_executable(neap-worker main.cpp arithmetic_check.cpp command_loop.cpp fault_handler.cpp sandbox.cpp)
 target_link_libraries(neap-worker PRIVATE neap_worker_ring PkgConfig::seccomp neap_warnings)
 # Each shared library adds to the time that a worker takes to start.
 target_link_options(neap-worker PRIVATE LINKER:--as-needed)
 # A sanitizer's runtime would make forbidden system calls inside the signal handlers.
 set_source_files_properties(fault_handler.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
+# As in a module, the loops are vectorized and no operations are fused.
+set_source_files_properties(arithmetic_check.cpp PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-math-errno")

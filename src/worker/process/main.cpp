@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "worker/module_loader.h"
+#include "worker/process/arithmetic_check.h"
 #include "worker/process/command_loop.h"
 #include "worker/process/fault_handler.h"
 #include "worker/process/sandbox.h"
@@ -46,11 +47,12 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   }
 }
 
-[[noreturn]] void check_sandbox() {
+[[noreturn]] void check_machine() {
   FaultReport fault_report;
   try {
+    check_arithmetic();
     enter_sandbox(fault_report, {});
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     fmt::print(stderr, "neap-worker: {}\n", error.what());
     ::_exit(EXIT_FAILURE);
   }
@@ -62,7 +64,7 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
 
 int main(int argument_count, char** arguments) {
   if (argument_count == 2 && arguments[1] == neap::kWorkerProtocolArgument) {
-    neap::check_sandbox();
+    neap::check_machine();
   }
   // The parent is checked afterwards, in case it has died already.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);

@@ -1,0 +1,2 @@
+add_library(faulty_arithmetic MODULE faulty_arithmetic.cpp)
+set_target_properties(faulty_arithmetic PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
