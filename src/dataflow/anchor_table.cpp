@@ -139,6 +139,13 @@ std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
   return loads;
 }
 
+void AnchorTable::append_collections(std::vector<uint64_t>& collections, size_t max_count) const {
+  for (auto live = live_anchors_.begin(); live != live_anchors_.end() && collections.size() < max_count;
+       live = live_anchors_.upper_bound({live->first.high, live->first.low, UINT64_MAX, ItemKind::kInput})) {
+    collections.push_back(live->first.low);
+  }
+}
+
 void AnchorTable::mark_changed(const ItemId& anchor) {
   changed_ids_.insert(anchor);
   shard_.mark_changed();

@@ -74,6 +74,8 @@ class AnchorTable {
   /// Returns the sum over list_loads(), in constant time.
   Duration get_total_run_time() const { return measured_run_time_ + get_default_run_time() * unmeasured_count_; }
   bool has_measured_anchor() const { return measured_run_time_ > Duration(); }
+  /// Appends the low id word of each collection with a live anchor, until `collections` has `max_count` entries.
+  void append_collections(std::vector<uint64_t>& collections, size_t max_count) const;
   size_t get_live_count() const { return live_anchors_.size(); }
 
   void collect_changes(std::vector<Mutation>& mutations);

@@ -61,6 +61,7 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
 }
 
 void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
+  const bool was_waiting = ready_queue_.empty();
   std::visit(Overloaded{[&](ItemMessage& content) { items_.handle_message(sender, std::move(content)); },
                         [&](SlotToken& token) { accept_token(std::move(token)); },
                         [&](std::vector<ReadyFrame>& frames) {
@@ -69,6 +70,9 @@ void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
                           }
                         }},
              message);
+  if (was_waiting && !ready_queue_.empty()) {
+    last_waking_shard_ = sender;
+  }
 }
 
 Frame* FrameGraph::insert_frame(FrameHeader header) {

@@ -45,6 +45,8 @@ class FrameGraph : private ItemSpaceHost {
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
   TimePoint get_last_ready_time() const { return last_ready_time_; }
+  /// Returns the shard whose message last made a frame ready when none was.
+  ShardId get_last_waking_shard() const { return last_waking_shard_; }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -85,6 +87,7 @@ class FrameGraph : private ItemSpaceHost {
   ItemSpace items_;
   ElementReclaimer reclaimer_;
   CongestionMeter congestion_;
+  ShardId last_waking_shard_ = kNoShard;
   TimePoint last_ready_time_ = platform_.loop.get_time();
   uint64_t frames_since_remote_token_ = UINT32_MAX;
 };

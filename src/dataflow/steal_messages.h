@@ -24,6 +24,7 @@ struct LoadHint {
   int64_t load_ns = 0;                   ///< SiteLoad::surplus_time for each worker.
   int64_t deadline_unix_ms = INT64_MAX;  ///< Of its most urgent backlog. An earlier one outweighs any load.
   int64_t age_ns = 0;
+  uint64_t program_tag = 0;  ///< Of the program that has most of the load.
 };
 
 struct StealRequest {
@@ -41,7 +42,8 @@ struct StealRequest {
   int64_t round_trip_ns = 0;
   Urgency urgency;  ///< Of the program that a busy thief runs.
   LoadHint hint;
-  bool accepts_anchors = true;  ///< False under memory pressure, since an anchor brings data that stays.
+  bool accepts_anchors = true;        ///< False under memory pressure, since an anchor brings data that stays.
+  std::vector<uint64_t> collections;  ///< Some of those of which the thief has a part.
 };
 
 struct StealReply {

@@ -17,6 +17,8 @@ constexpr Duration kDormantTime = 30s;
 constexpr Duration kNewAnchorDormantTime = 500ms;
 constexpr Duration kFreshHintAge = 100ms;
 constexpr int kBetterVictimRatio = 8;
+constexpr int kLargerProgramRatio = 3;
+constexpr size_t kMaxListedCollectionCount = 32;
 /// A program takes over busy sites from one that has this many times as many cores.
 constexpr float kUnfairShareRatio = 1.25F;
 /// Cutting a collection costs throughput, so that needs a larger ratio.
@@ -51,6 +53,11 @@ bool is_dormant(const FrameRunner& runner, TimePoint now) {
 /// Returns whether the program of `runner` should displace the one that a busy thief runs.
 bool has_precedence(const FrameRunner& runner, const StealRequest& request, float share_ratio) {
   const Urgency urgency = runner.get_link().get_urgency();
+  // Among stencils, equal loads are fair enough: moving tiles for an equal number of cores would scatter them all.
+  if (!request.collections.empty() && runner.get_graph().get_anchors().get_live_count() > 0 &&
+      runner.get_graph().get_ready_queue().get_continuation_count() == 0) {
+    return request.kind == Kind::kBusy && urgency.deadline_unix_ms < request.urgency.deadline_unix_ms;
+  }
   return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
          Urgency{urgency.deadline_unix_ms, urgency.core_share * share_ratio, UINT64_MAX} < request.urgency;
 }
@@ -129,17 +136,37 @@ Duration give_anchors(const AnchorGroup& group, Duration quota, const StealReque
   return time;
 }
 
+/// Returns whether to start a new part of `group` on the thief. All its parts then wait for each other in every round,
+/// so a new one must be large, and come from one of the largest groups in the pool.
+bool is_worth_cutting(const AnchorGroup& group, Duration quota, const StealRequest& request) {
+  const LoadHint& hint = request.hint;
+  // While one collection spreads, its hints are outdated within milliseconds.
+  const bool has_better_victim =
+      hint.program_tag == group.runner->get_link().get_urgency().program_tag
+          ? Duration(hint.age_ns) < kFreshHintAge && Duration(hint.load_ns) > kBetterVictimRatio * group.time
+          : hint.program_tag != 0 && Duration(hint.load_ns) > kLargerProgramRatio * group.time;
+  // Each half must have work for as long as a token takes to cross the cut.
+  const Duration token_latency = 2 * Duration(request.round_trip_ns) + kTokenProcessingTime;
+  return 3 * quota >= group.time && group.time >= 2 * token_latency &&
+         (!has_better_victim || has_precedence(*group.runner, request, kStarvedShareRatio));
+}
+
 bool share_groups(std::span<FrameRunner* const> runners, Duration quota, bool may_cut, const StealRequest& request) {
   const std::vector<AnchorGroup> groups = list_groups(runners);
+  // Adding to a part that the thief has makes no new one, and may dissolve the smallest part here.
+  for (auto group = groups.rbegin(); group != groups.rend(); ++group) {
+    if (std::ranges::count(request.collections, group->collection) > 0 &&
+        give_anchors(*group, quota, request) > Duration()) {
+      return true;
+    }
+  }
   Duration given_time{};
   for (const AnchorGroup& group : groups) {
     if (group.time * 3 / 4 <= quota - given_time && !group.is_running) {
       given_time += give_anchors(group, group.time, request);
     }
   }
-  // Each half of a cut collection must have work for as long as a token takes to cross the cut.
-  const Duration token_latency = 2 * Duration(request.round_trip_ns) + kTokenProcessingTime;
-  if (may_cut && given_time == Duration() && !groups.empty() && groups.front().time >= 2 * token_latency) {
+  if (may_cut && given_time == Duration() && !groups.empty() && is_worth_cutting(groups.front(), quota, request)) {
     given_time = give_anchors(groups.front(), quota, request);
   }
   return given_time > Duration();
@@ -183,12 +210,25 @@ SiteLoad measure_load(std::span<FrameRunner* const> runners, TimePoint now) {
 LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now) {
   const Duration surplus_time = measure_load(dispatcher.get_runners(), now).surplus_time;
   LoadHint hint{local_site, surplus_time.count() / std::max(dispatcher.get_worker_count(), 1U)};
+  Duration largest_time{};
   for (const FrameRunner* runner : dispatcher.get_runners()) {
+    if (const Duration time = runner->get_graph().get_anchors().get_total_run_time(); time > largest_time) {
+      largest_time = time;
+      hint.program_tag = runner->get_link().get_urgency().program_tag;
+    }
     if (runner->get_backlog_count() > 0) {
       hint.deadline_unix_ms = std::min(hint.deadline_unix_ms, runner->get_link().get_urgency().deadline_unix_ms);
     }
   }
   return hint;
+}
+
+std::vector<uint64_t> list_collections(std::span<FrameRunner* const> runners) {
+  std::vector<uint64_t> collections;
+  for (const FrameRunner* runner : runners) {
+    runner->get_graph().get_anchors().append_collections(collections, kMaxListedCollectionCount);
+  }
+  return collections;
 }
 
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners) {
@@ -232,11 +272,7 @@ bool share_frames(std::span<FrameRunner* const> runners, const StealRequest& req
   if (!is_overloaded) {
     return request.kind != Kind::kBusy && share_independent_group(candidates, request, worker_count);
   }
-  // Small pieces would scatter the collection, when the thief can have one large piece elsewhere.
-  const bool has_better_victim = Duration(request.hint.age_ns) < kFreshHintAge &&
-                                 Duration(request.hint.load_ns) * worker_count > kBetterVictimRatio * load.time;
-  return share_groups(candidates, (load.time - Duration(request.load_ns) * worker_count) / 2, !has_better_victim,
-                      request);
+  return share_groups(candidates, (load.time - Duration(request.load_ns) * worker_count) / 2, true, request);
 }
 
 ShardId choose_working_shard(const View& view, ShardKind kind, uint64_t random) {

@@ -20,6 +20,9 @@ struct SiteLoad {
 SiteLoad measure_load(std::span<FrameRunner* const> runners, TimePoint now);
 LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now);
 
+/// Returns the value for StealRequest::collections.
+std::vector<uint64_t> list_collections(std::span<FrameRunner* const> runners);
+
 /// Returns the claim of the most urgent program that is running or ready in `runners`.
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners);
 

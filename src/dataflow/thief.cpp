@@ -68,6 +68,7 @@ StealRequest Thief::make_request(Kind kind) const {
                     std::max(dispatcher_.get_worker_count(), 1U);
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
+  request.collections = list_collections(dispatcher_.get_runners());
   request.hint = gossip_.get_hint();
   request.accepts_anchors = !platform_.is_under_memory_pressure();
   return request;
@@ -97,6 +98,20 @@ const std::vector<ProcessId>& Thief::get_neighbours() {
   return neighbours;
 }
 
+/// Returns the site whose token last ended a wait of one of the stencils here, or kNoSite.
+SiteId Thief::find_slowest_peer() const {
+  const auto& shards = membership_.get_view().shards;
+  std::vector<SiteId> sites;
+  for (const FrameRunner* runner : dispatcher_.get_runners()) {
+    const FrameGraph& graph = runner->get_graph();
+    const auto config = graph.is_coupled() ? shards.find(graph.get_last_waking_shard()) : shards.end();
+    if (config != shards.end() && config->second.primary != membership_.get_local_process()) {
+      sites.push_back(config->second.primary.site);
+    }
+  }
+  return sites.empty() ? kNoSite : sites[platform_.loop.generate_random() % sites.size()];
+}
+
 SiteId Thief::choose_victim(const StealRequest& request) {
   const LoadHint& hint = request.hint;
   const bool is_refused =
@@ -105,6 +120,9 @@ SiteId Thief::choose_victim(const StealRequest& request) {
       (Duration(hint.load_ns) > get_min_victim_load(request) || hint.deadline_unix_ms < urgency_.deadline_unix_ms)) {
     refused_hint_ = hint;
     return hint.site;
+  }
+  if (const SiteId site = find_slowest_peer(); idle_start_time_ && refusal_count_ == 1 && site != kNoSite) {
+    return site;
   }
   const std::vector<ProcessId>& neighbours = get_neighbours();
   return neighbours.empty() ? kNoSite : neighbours[platform_.loop.generate_random() % neighbours.size()].site;

@@ -30,6 +30,7 @@ class Thief {
  private:
   void schedule_probe(Duration delay);
   void send_probe();
+  SiteId find_slowest_peer() const;
   SiteId choose_victim(const StealRequest& request);
   void handle_refusal();
   void register_lifelines();

@@ -85,7 +85,11 @@ void Victim::push_surplus() {
   if (dispatcher_.get_executor().get_worker_count() == 0) {
     evacuate_frames();
   } else {
-    std::erase_if(lifeline_requests_, [this](const auto& entry) { return serve_request(entry.first, entry.second); });
+    std::erase_if(lifeline_requests_, [this](const auto& entry) {
+      StealRequest request = entry.second;
+      request.hint = gossip_.get_hint();
+      return serve_request(entry.first, request);
+    });
   }
 }
 
