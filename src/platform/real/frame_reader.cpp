@@ -1,7 +1,10 @@
 #include "platform/real/frame_reader.h"
 
+#include <fmt/core.h>
+
 #include <cstring>
 
+#include "base/codec.h"
 #include "platform/real/frame_compression.h"
 
 namespace neap {
@@ -43,6 +46,9 @@ FrameReader::Event FrameReader::commit_header_bytes(size_t byte_count, TimePoint
     return header_;
   }
   remaining_payload_bytes_ = header_.get_value();
+  if (remaining_payload_bytes_ > kMaxFrameBytes) {
+    throw DecodeError(fmt::format("frame of {} bytes exceeds the limit of {}", header_.get_value(), kMaxFrameBytes));
+  }
   payload_ = std::vector<std::byte>(is_compressed() ? remaining_payload_bytes_ : 0);
   frame_arrival_ =
       ingress_.reserve_transmission(now, get_priority(), sizeof(WireFrameHeader) + remaining_payload_bytes_);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "platform/real/lmdb_page_check.h"
 #include "platform/real/message_stream.h"
 
 namespace neap {
@@ -147,8 +148,8 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
         errno == EWOULDBLOCK ? "it is in use by another process" : std::generic_category().message(errno);
     throw StorageError(fmt::format("cannot lock data directory {}: {}", data_directory.string(), cause));
   }
+  check_lmdb_pages(path_);
   open_environment();
-  check_file_size();
   resize_map(get_information().me_mapsize);
   check_format_version();
   verify_records();
@@ -248,15 +249,6 @@ MDB_stat LmdbStore::get_statistics() const {
 void LmdbStore::resize_map(size_t map_bytes) {
   check_status(::truncate(path_.c_str(), static_cast<off_t>(map_bytes)) == 0 ? MDB_SUCCESS : errno, "write");
   check_status(mdb_env_set_mapsize(environment_.get(), map_bytes), "map");
-}
-
-// Reading a mapped page beyond the end of the file would raise SIGBUS.
-void LmdbStore::check_file_size() {
-  const size_t expected_bytes = (get_information().me_last_pgno + 1) * get_statistics().ms_psize;
-  if (const size_t file_bytes = std::filesystem::file_size(path_); file_bytes < expected_bytes) {
-    throw StorageError(fmt::format("{} is truncated: it has {} bytes, expected at least {}", path_.string(), file_bytes,
-                                   expected_bytes));
-  }
 }
 
 // A record whose key is damaged would be missing from the scan of its prefix, so all records are checked once.

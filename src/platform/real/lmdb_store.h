@@ -37,7 +37,6 @@ class LmdbStore {
   MDB_envinfo get_information() const;
   MDB_stat get_statistics() const;
   void resize_map(size_t map_bytes);
-  void check_file_size();
   void check_format_version();
   void verify_records();
 

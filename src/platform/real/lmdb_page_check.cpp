@@ -1,0 +1,217 @@
+// The structures are those of LMDB's data format 1 on x86-64: MDB_page, MDB_node, MDB_db and MDB_meta in mdb.c.
+#include "platform/real/lmdb_page_check.h"
+
+#include <fmt/core.h>
+#include <lmdb.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "platform/real/file_descriptor.h"
+#include "platform/storage.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kPageBytes = 4096;
+constexpr size_t kMetaPageCount = 2;
+constexpr size_t kMaxTreeDepth = 31;
+constexpr size_t kMaxNodeKeyBytes = 511;
+constexpr uint64_t kNoPage = UINT64_MAX;
+constexpr uint16_t kOverflowNodeFlag = 1;
+
+enum class PageType : uint16_t { kBranch = 1, kLeaf = 2, kOverflow = 4 };
+
+struct PageHeader {
+  uint64_t number;
+  uint16_t padding;
+  PageType type;
+  /// The bounds of the free space. In an overflow page, they are the halves of the page count.
+  uint16_t lower;
+  uint16_t upper;
+};
+
+struct NodeHeader {
+  uint32_t value_size;  ///< In a branch page, this and `flags` are the child's page number.
+  uint16_t flags;
+  uint16_t key_size;
+};
+
+struct Tree {
+  uint32_t page_bytes;
+  uint16_t flags;
+  uint16_t depth;
+  std::array<uint64_t, 4> statistics;
+  uint64_t root;
+};
+
+struct MetaPage {
+  PageHeader header;
+  std::array<uint64_t, 3> format_and_mapping;
+  Tree free_tree;
+  Tree record_tree;
+  uint64_t last_page;
+  uint64_t transaction_id;
+};
+
+class PageChecker {
+ public:
+  explicit PageChecker(const std::filesystem::path& path) : path_(path), file_(path, O_RDONLY) {}
+
+  void check_file() {
+    const size_t file_bytes = file_.is_open() ? std::filesystem::file_size(path_) : 0;
+    if (file_bytes == 0) {
+      return;
+    }
+    const std::array metas{parse_value<MetaPage>(read_bytes(0, kPageBytes), 0),
+                           parse_value<MetaPage>(read_bytes(1, kPageBytes), 0)};
+    const size_t newest = metas[0].transaction_id < metas[1].transaction_id ? 1 : 0;
+    meta_ = metas.at(newest);
+    require_valid(metas[0].free_tree.page_bytes == kPageBytes && meta_.free_tree.page_bytes == kPageBytes, "page size");
+    require_valid(meta_.transaction_id % kMetaPageCount == newest && meta_.transaction_id < INT64_MAX,
+                  "transaction id");
+    require_valid((meta_.free_tree.flags & ~MDB_NOSUBDIR) == MDB_INTEGERKEY && meta_.record_tree.flags == 0,
+                  "tree type");
+    if (meta_.last_page >= file_bytes / kPageBytes) {
+      fail_truncated(meta_.last_page);
+    }
+    require_valid(meta_.last_page + 1 >= kMetaPageCount, "page count");
+    is_page_used_.resize(meta_.last_page + 1);
+    claim_pages(0, kMetaPageCount);
+    for (const Tree* tree : {&meta_.free_tree, &meta_.record_tree}) {
+      require_valid(tree->depth <= kMaxTreeDepth && (tree->depth == 0) == (tree->root == kNoPage), "tree depth");
+      is_free_tree_ = tree == &meta_.free_tree;
+      min_key_.clear();
+      if (tree->depth > 0) {
+        check_subtree(tree->root, tree->depth);
+      }
+    }
+  }
+
+ private:
+  [[noreturn]] void fail_truncated(uint64_t page) const {
+    throw StorageError(fmt::format("{} is truncated: it ends before page {} does", path_.string(), page));
+  }
+
+  void require_valid(bool is_valid, std::string_view field) const {
+    if (!is_valid) {
+      throw StorageError(fmt::format("{} is corrupt: a page has an invalid {}", path_.string(), field));
+    }
+  }
+
+  std::string read_bytes(uint64_t page, size_t size) const {
+    std::string bytes(size, '\0');
+    const ssize_t read_count = ::pread(file_.get_number(), bytes.data(), size, static_cast<off_t>(page * kPageBytes));
+    if (read_count < 0) {
+      throw StorageError(fmt::format("cannot read {}: {}", path_.string(), std::generic_category().message(errno)));
+    }
+    if (read_count < std::ssize(bytes)) {
+      fail_truncated(page);
+    }
+    return bytes;
+  }
+
+  std::string_view get_range(std::string_view bytes, size_t offset, size_t size) const {
+    require_valid(offset + size <= bytes.size(), "offset or size");
+    return bytes.substr(offset, size);
+  }
+
+  template <class T>
+  T parse_value(std::string_view bytes, size_t offset) const {
+    T value;
+    std::memcpy(&value, get_range(bytes, offset, sizeof value).data(), sizeof value);
+    return value;
+  }
+
+  /// Each page has one use, so the trees have no cycle and no live page is listed as free.
+  void claim_pages(uint64_t first_page, uint64_t count) {
+    for (uint64_t page = first_page; page - first_page < count; ++page) {
+      require_valid(page < is_page_used_.size() && !is_page_used_[page], "page reference");
+      is_page_used_[page] = true;
+    }
+  }
+
+  void check_subtree(uint64_t page, size_t depth) {
+    claim_pages(page, 1);
+    const std::string bytes = read_bytes(page, kPageBytes);
+    const auto header = parse_value<PageHeader>(bytes, 0);
+    const bool is_leaf = depth == 1;
+    require_valid(header.number == page && header.type == (is_leaf ? PageType::kLeaf : PageType::kBranch), "header");
+    const size_t min_lower = sizeof header + (is_leaf || is_free_tree_ ? 1 : 2) * sizeof(uint16_t);
+    require_valid(min_lower <= header.lower && header.lower <= header.upper && header.lower % 2 == 0, "node count");
+    std::vector<std::pair<size_t, size_t>> node_ranges;
+    for (size_t position = sizeof header; position < header.lower; position += sizeof(uint16_t)) {
+      const size_t offset = parse_value<uint16_t>(bytes, position);
+      const auto node = parse_value<NodeHeader>(bytes, offset);
+      const std::string_view key = get_range(bytes, offset + sizeof node, node.key_size);
+      size_t end = offset + sizeof node + key.size();
+      if (is_leaf || !node_ranges.empty()) {  // The first key of a branch page is unused.
+        check_key(std::string(key), is_leaf);
+      }
+      if (is_leaf) {
+        const size_t stored_size = node.flags == kOverflowNodeFlag ? sizeof page : node.value_size;
+        check_value(node, get_range(bytes, end, stored_size));
+        end += stored_size;
+      } else {
+        check_subtree(uint64_t{node.flags} << 32U | node.value_size, depth - 1);
+      }
+      node_ranges.emplace_back(offset, end + end % 2);
+    }
+    std::ranges::sort(node_ranges);
+    size_t previous_end = header.upper;
+    for (const auto& [begin, end] : node_ranges) {
+      require_valid(begin >= previous_end && begin % 2 == 0 && previous_end % 2 == 0, "node offset");
+      previous_end = end;
+    }
+  }
+
+  void check_key(std::string key, bool is_leaf) {
+    if (is_free_tree_) {
+      const auto transaction_id = parse_value<uint64_t>(key, 0);
+      require_valid(key.size() == sizeof transaction_id && transaction_id <= meta_.transaction_id, "free list key");
+      std::ranges::reverse(key);
+    }
+    require_valid(!key.empty() && key.size() <= kMaxNodeKeyBytes && key >= min_key_, "key order");
+    min_key_ = is_leaf ? key + '\0' : key;
+  }
+
+  void check_value(const NodeHeader& node, std::string_view value) {
+    require_valid(node.flags <= kOverflowNodeFlag, "node type");
+    std::string overflow_value;
+    if (node.flags == kOverflowNodeFlag) {
+      const auto page = parse_value<uint64_t>(value, 0);
+      claim_pages(page, 1);
+      const auto header = parse_value<PageHeader>(read_bytes(page, sizeof(PageHeader)), 0);
+      const size_t page_count = size_t{header.upper} << 16U | header.lower;
+      const size_t byte_count = sizeof header + node.value_size;
+      require_valid(
+          header.number == page && header.type == PageType::kOverflow && byte_count <= page_count * kPageBytes,
+          "overflow header");
+      claim_pages(page + 1, page_count - 1);
+      if (is_free_tree_) {
+        value = overflow_value = read_bytes(page, byte_count).substr(sizeof header);
+      }
+    }
+    // A value of the free tree is a count and that many page numbers, in descending order.
+    uint64_t previous_page = kNoPage;
+    for (uint64_t index = 1; is_free_tree_ && index <= parse_value<uint64_t>(value, 0); ++index) {
+      const auto page = parse_value<uint64_t>(value, index * sizeof index);
+      require_valid(page < previous_page, "free list order");
+      claim_pages(previous_page = page, 1);
+    }
+  }
+
+  const std::filesystem::path& path_;
+  FileDescriptor file_;
+  MetaPage meta_{};
+  std::vector<bool> is_page_used_;
+  bool is_free_tree_ = false;
+  std::string min_key_;  ///< The lower bound of the next key in the traversal.
+};
+
+}  // namespace
+
+void check_lmdb_pages(const std::filesystem::path& path) { PageChecker(path).check_file(); }
+
+}  // namespace neap
