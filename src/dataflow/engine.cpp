@@ -5,6 +5,7 @@
 #include "dataflow/catalog_shard.h"
 #include "dataflow/gateway.h"
 #include "dataflow/salvage.h"
+#include "dataflow/shard_checking_executor.h"
 #include "dataflow/thief.h"
 #include "dataflow/victim.h"
 #include "dataflow/work_shard.h"
@@ -35,7 +36,8 @@ class SiteEngine final : public Engine {
   SiteEngine(Platform& platform, Membership& membership, Messenger& messenger, Executor& executor)
       : membership_(membership),
         memory_{platform, membership, {platform, membership, messenger}},
-        dispatcher_(platform, executor,
+        executor_(executor, membership),
+        dispatcher_(platform, executor_,
                     [this] {
                       thief_.update_search();
                       victim_.schedule_push();
@@ -152,6 +154,7 @@ class SiteEngine final : public Engine {
   std::map<ShardId, CatalogShard*> catalog_shards_;
   std::map<ShardId, WorkShard*> work_shards_;
   size_t lost_shard_count_ = 0;
+  ShardCheckingExecutor executor_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
   Thief thief_;

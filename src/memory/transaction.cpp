@@ -19,6 +19,14 @@ abi::Access get_access(const ItemDelta& delta) {
   return {delta.item, delta.mode, delta.offset, static_cast<uint32_t>(delta.offset + delta.data.size())};
 }
 
+bool has_valid_directory(const ItemId& id) {
+  if (!is_shared_item(id)) {
+    return id.directory_shard > kCatalogShardCount;
+  }
+  const Uid uid{id.high, id.low};
+  return id.directory_shard == get_catalog_shard(id.kind == ItemKind::kNamed ? uid : derive_uid(uid, id.index));
+}
+
 /// The entry of an absent item may be erased and recreated, so absence has one version.
 Uid get_version(const Item& item) { return item.state.value.exists ? item.state.value.version : Uid{}; }
 
@@ -226,8 +234,7 @@ Transaction::Status Transaction::apply_result() {
 
 bool Transaction::check_handle(const abi::Access& access) {
   const ItemId& id = access.item;
-  if (id.directory_shard == kNoShard || is_shared_item(id) != (id.directory_shard <= kCatalogShardCount) ||
-      (id.kind == ItemKind::kInput && Uid{id.high, id.low} != memory_.program)) {
+  if (!has_valid_directory(id) || (id.kind == ItemKind::kInput && Uid{id.high, id.low} != memory_.program)) {
     return fail_access(id, "accesses", "whose handle is not valid in this program");
   }
   if (access.mode == AccessMode::kAwait && id.kind != ItemKind::kNamed) {

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "task/executor.h"
+
+namespace neap {
+
+/// The base of an Executor decorator: it forwards every call to `executor`, which outlives it.
+class ForwardingExecutor : public Executor {
+ public:
+  explicit ForwardingExecutor(Executor& executor) : executor_(executor) {}
+
+  void set_listener(ExecutorListener* listener) override { executor_.set_listener(listener); }
+  uint32_t get_worker_count() const override { return executor_.get_worker_count(); }
+  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override {
+    return executor_.open_program(program, module_digest);
+  }
+  void add_module(const Sha256Digest& digest, const Buffer& code) override { executor_.add_module(digest, code); }
+  void close_program(const ProgramUid& program) override { executor_.close_program(program); }
+  bool has_capacity() const override { return executor_.has_capacity(); }
+  void submit_task(Task task) override { executor_.submit_task(std::move(task)); }
+  void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
+  void cancel_task(TaskId task) override { executor_.cancel_task(task); }
+  std::optional<std::string> check_commit(const TaskResult& result) override { return executor_.check_commit(result); }
+
+ private:
+  Executor& executor_;
+};
+
+}  // namespace neap
