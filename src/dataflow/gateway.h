@@ -31,7 +31,6 @@ class Gateway {
   void handle_view_change();
   void handle_interruption(SiteId peer);
 
- private:
   struct ForwardedRequest {
     uint64_t incarnation = 0;
     RequestId id = 0;
@@ -52,6 +51,7 @@ class Gateway {
 
   using GatewayMessage = std::variant<ForwardedRequest, ForwardedReply, RequestPoll>;
 
+ private:
   struct OutgoingRequest {
     explicit OutgoingRequest(EventLoop& loop) : timer(loop) {}
 

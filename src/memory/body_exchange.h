@@ -48,7 +48,6 @@ class BodyExchange {
   std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, ShardId source, ShardId owner,
                                      Callback on_complete);
 
- private:
   struct ChunkRequest {
     Uid version;
     uint32_t offset = 0;
@@ -63,6 +62,7 @@ class BodyExchange {
 
   using BodyMessage = std::variant<ChunkRequest, ChunkReply>;
 
+ private:
   struct Entry {
     Entry(EventLoop& loop, const Uid& body_version) : version(body_version), timer(loop) {}
 

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "membership/raft_log.h"
+#include "site/site_messages.h"
 
 namespace neap {
 namespace {
@@ -11,23 +11,7 @@ namespace {
 constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
 constexpr int kRoundCount = 10;
 
-struct Query {
-  uint64_t survey_id = 0;
-  LogPosition known_position;
-};
-
-struct Response {
-  uint64_t survey_id = 0;
-  CopyEpochs copies;
-  std::optional<View> newer_view;
-};
-
-struct Execution {
-  RecoveryOrder order;
-  std::optional<View> view_without_quorum;
-};
-
-using RecoveryMessage = std::variant<Query, Response, Execution>;
+using namespace recovery_protocol;
 
 LogPosition get_position(const View& view) { return {view.term, view.number}; }
 

@@ -2,22 +2,12 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "site/site_messages.h"
 
 namespace neap {
 namespace {
 
-struct Query {
-  uint64_t collection_id = 0;
-  int64_t timeout_ns = 0;
-  std::vector<SiteId> descendants;
-};
-
-struct Response {
-  uint64_t collection_id = 0;
-  SiteReports reports;
-};
-
-using StatusMessage = std::variant<Query, Response>;
+using namespace status_protocol;
 
 void send_status_message(Messenger& messenger, SiteId receiver, const StatusMessage& message) {
   messenger.send_message(receiver, Service::kStatus, Priority::kControl, encode(message));

@@ -24,7 +24,7 @@ TEST(LmdbPageCheckTest, AcceptsEveryCommittedState) {
     if (random() % 4 == 0) {
       mutations.push_back({Mutation::Kind::kErasePrefix, std::string(random() % 3, '1')});
     }
-    sync_batch(environment, storage, std::move(mutations));
+    sync_batch(environment, storage, mutations);
     ASSERT_NO_THROW(check_lmdb_pages(environment.directory.get_path() / "store.mdb")) << "batch " << batch;
   }
 }

@@ -1,0 +1,11 @@
+neap_add_layer(fuzz USES neap_simulation_support neap_platform_real neap_worker_ring)
+add_subdirectory(driver)
+
+if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+  add_executable(neap_fuzzer libfuzzer/entry_point.cpp)
+  set_target_properties(neap_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+  target_link_options(neap_fuzzer PRIVATE -fsanitize=fuzzer)
+else()
+  add_library(neap_fuzzer OBJECT libfuzzer/entry_point.cpp)
+endif()
+target_link_libraries(neap_fuzzer PRIVATE neap_fuzz neap_warnings)

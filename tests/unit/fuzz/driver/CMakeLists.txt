@@ -1,0 +1,1 @@
+neap_add_test(fuzz_test USES neap_fuzz)
