@@ -20,6 +20,15 @@ The throttle belongs to an attempt and a channel, since a bound on the whole out
 stop unrelated programs. In the simulator, a chain of 512 tasks that emits 64 MiB over 50 Mbit/s commits all tasks within
 2 s without the throttle, and fewer than 200 with a bound of 1 MiB.
 
+A channel that is consumed can still fill its receiver with frames. A hard bound on frames could deadlock, since the
+frames may wait for the producer, so a consumer sends timed pauses instead, and only while it has something to run.
+Peak frames on one of three simulated sites, for a chain of 1,000 producers that feeds 8,000 consumers:
+
+| Consumers | No limit | Limit of 100 |
+|---|---|---|
+| Spawned | 3,757 | 108 |
+| Keyed on one anchor | 6,975 | 143 |
+
 ## What grows with the task count
 
 Peak resident MiB of three daemons, one run each, with 64-byte items:

@@ -88,6 +88,11 @@ void AnchorTable::remove_live_frame(const ItemId& anchor) {
   }
 }
 
+uint32_t AnchorTable::get_frame_count(const ItemId& anchor) const {
+  const auto live = live_anchors_.find(anchor);
+  return live == live_anchors_.end() ? 0 : live->second.frame_count;
+}
+
 void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
   // A preempted task seems long, so one sample can raise an estimate only a little.
   const auto smooth = [run_time](Duration mean) {

@@ -63,7 +63,7 @@ class AnchorTable {
   void record_run_time(const ItemId& anchor, Duration run_time);
   void record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
 
-  bool is_live(const ItemId& anchor) const { return live_anchors_.contains(anchor); }
+  uint32_t get_frame_count(const ItemId& anchor) const;
   /// Returns a view of the owned anchors that have fired keys or waiting frames.
   auto list_ids() const { return std::views::keys(anchors_); }
   Anchor take_anchor(const ItemId& anchor);

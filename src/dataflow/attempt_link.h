@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "dataflow/backlog_throttle.h"
 #include "dataflow/channel_throttle.h"
 #include "dataflow/shard_messages.h"
 #include "membership/membership.h"
@@ -44,7 +45,8 @@ class AttemptLink {
   /// Fails the program. The shard runs no more of its frames.
   void fail_program(std::string error);
   bool has_failed() const { return has_failed_; }
-  bool is_throttled() { return throttle_.is_throttled(); }
+  bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
+  BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
 
   /// To be called after every change of the attempt's frames or counts.
   void schedule_report(bool is_passive);
@@ -74,6 +76,7 @@ class AttemptLink {
   const Membership& membership_;
   Shard& shard_;
   ChannelThrottle throttle_{shard_};
+  BacklogThrottle backlog_throttle_{loop_};
   AttemptId id_;
   std::string state_key_;
   std::string counts_key_;

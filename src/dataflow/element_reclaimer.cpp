@@ -26,7 +26,7 @@ void ElementReclaimer::reclaim_candidates() {
     return;
   }
   for (const ItemId& id : std::exchange(old_candidates_, std::exchange(young_candidates_, {}))) {
-    if (anchors_.is_live(id) || is_reclaimed(id)) {
+    if (anchors_.get_frame_count(id) > 0 || is_reclaimed(id)) {
       continue;
     }
     if (const std::optional<AbsentElement> state = items_.release_element(id)) {

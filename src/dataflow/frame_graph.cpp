@@ -54,6 +54,7 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
     }
     if (frame->empty_slot_count == 0) {
       ready_queue_.push_frame(*frame);
+      count_ready_frame(*frame, 1);
     } else if (frame->header.kind == FrameKind::kKeyed) {
       anchors_.add_waiting_frame(frame->header.anchor, frame->header.id);
     }
@@ -62,17 +63,36 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
 
 void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
   const bool was_waiting = ready_queue_.empty();
-  std::visit(Overloaded{[&](ItemMessage& content) { items_.handle_message(sender, std::move(content)); },
-                        [&](SlotToken& token) { accept_token(std::move(token)); },
-                        [&](std::vector<ReadyFrame>& frames) {
-                          for (ReadyFrame& frame : frames) {
-                            add_frame(std::move(frame.header), std::move(frame.slots));
-                          }
-                        }},
-             message);
+  std::visit(
+      Overloaded{[&](ItemMessage& content) { handle_item_message(sender, std::move(content)); },
+                 [&](ProducerPause& pause) { link_.get_backlog_throttle().start_pause(Duration(pause.duration_ns)); },
+                 [&](SlotToken& token) { accept_token(std::move(token)); },
+                 [&](std::vector<ReadyFrame>& frames) {
+                   for (ReadyFrame& frame : frames) {
+                     add_frame(std::move(frame.header), std::move(frame.slots));
+                   }
+                 }},
+      message);
   if (was_waiting && !ready_queue_.empty()) {
     last_waking_shard_ = sender;
   }
+}
+
+void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
+  const auto limit = static_cast<int64_t>(platform_.limits->max_backlog_frame_count);
+  const auto* payload = std::get_if<OwnerMessage>(&message);
+  // With no ready frame here, the backlog may be waiting for the producer.
+  if (std::ssize(frames_) > limit && ready_frame_count_ > 0 && payload != nullptr &&
+      std::holds_alternative<Message>(payload->content) && payload->origin != link_.get_shard().get_id()) {
+    const int64_t excess_count =
+        std::max<int64_t>(ready_update_count_, anchors_.get_frame_count(payload->item)) - limit;
+    if (const auto pause =
+            excess_count > 0 ? link_.get_backlog_throttle().plan_pause(payload->origin, excess_count) : std::nullopt) {
+      link_.send_to_peer(payload->origin, ProducerPause{pause->count()});
+      platform_.reach_fault_point("attempt.producer_paused");
+    }
+  }
+  items_.handle_message(sender, std::move(message));
 }
 
 Frame* FrameGraph::insert_frame(FrameHeader header) {
@@ -88,7 +108,15 @@ void FrameGraph::erase_frame(Frame& frame) {
     anchors_.remove_live_frame(frame.header.anchor);
     reclaimer_.add_candidate(frame.header.anchor);
   }
+  if (frame.empty_slot_count == 0) {
+    count_ready_frame(frame, -1);
+  }
   frames_.erase_frame(frame);
+}
+
+void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
+  ready_frame_count_ += sign;
+  ready_update_count_ += frame.header.kind == FrameKind::kUpdate ? sign : 0;
 }
 
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
@@ -101,6 +129,8 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
+  ready_queue_.record_fan_out(microthread, result.frames.size() + result.keyed_tokens.size());
+  link_.get_backlog_throttle().record_run_time(Duration(result.run_time_ns));
   erase_frame(frame);
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
@@ -235,6 +265,7 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
 void FrameGraph::mark_ready(Frame& frame) {
   frame.ready_time = last_ready_time_ = platform_.loop.get_time();
   ready_queue_.push_frame(frame);
+  count_ready_frame(frame, 1);
   on_ready_();
 }
 

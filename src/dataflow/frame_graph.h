@@ -76,6 +76,8 @@ class FrameGraph : private ItemSpaceHost {
   void accept_keyed_token(const ItemId& anchor, KeyedSlotToken token);
   void fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot);
   void mark_ready(Frame& frame);
+  void count_ready_frame(const Frame& frame, int64_t sign);
+  void handle_item_message(ShardId sender, ItemMessage message);
   std::string describe_frame(const FrameHeader& header) const;
 
   Platform& platform_;
@@ -83,10 +85,12 @@ class FrameGraph : private ItemSpaceHost {
   std::function<void()> on_ready_;
   FrameTable frames_;
   AnchorTable anchors_;
-  ReadyQueue ready_queue_;
+  ReadyQueue ready_queue_{platform_.limits->max_backlog_frame_count};
   ItemSpace items_;
   ElementReclaimer reclaimer_;
   CongestionMeter congestion_;
+  int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
+  int64_t ready_update_count_ = 0;
   ShardId last_waking_shard_ = kNoShard;
   TimePoint last_ready_time_ = platform_.loop.get_time();
   uint64_t frames_since_remote_token_ = UINT32_MAX;

@@ -9,6 +9,9 @@ namespace {
 
 /// A longer queue may be a backlog of similar frames instead of the stack of a recursion.
 constexpr size_t kMaxRecursionStackSize = 64;
+constexpr ptrdiff_t kConsumerSearchLength = 16;
+/// Consumers overtake only this many other frames, which they might otherwise turn into the next backlog.
+constexpr size_t kMaxOvertakenCount = 16;
 constexpr size_t kMinJoinBacklogSize = 5;
 
 /// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
@@ -38,7 +41,29 @@ void ReadyQueue::push_frame(Frame& frame) {
   }
 }
 
+void ReadyQueue::record_fan_out(uint32_t microthread, size_t frame_count) {
+  is_producer_[microthread % is_producer_.size()] = frame_count > 1;
+}
+
+Frame* ReadyQueue::take_consumer() {
+  const auto end = spawned_.rbegin() + std::min(std::ssize(spawned_), kConsumerSearchLength);
+  const auto found = std::find_if(spawned_.rbegin(), end, [this](const Frame* frame) {
+    return !is_producer_[frame->header.spec.microthread % is_producer_.size()];
+  });
+  if (found == end) {
+    return nullptr;
+  }
+  Frame* consumer = *found;
+  spawned_.erase(std::next(found).base());
+  return consumer;
+}
+
 Frame& ReadyQueue::pop_frame() {
+  if (Frame* consumer = spawned_.size() > max_spawned_count_ && size() - spawned_.size() < kMaxOvertakenCount
+                            ? take_consumer()
+                            : nullptr) {
+    return *consumer;
+  }
   Frame* frame = nullptr;
   if (updates_.size() > 0) {
     frame = &updates_.pop_frame();

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <bitset>
 #include <deque>
 #include <tuple>
 #include <vector>
@@ -14,8 +15,13 @@ namespace neap {
 ///   1. updates and joins, oldest first: others wait for them, and they release memory;
 ///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
+/// Above `max_spawned_count` spawned frames, one that does not increase their number runs first.
 class ReadyQueue {
  public:
+  explicit ReadyQueue(size_t max_spawned_count = SIZE_MAX) : max_spawned_count_(max_spawned_count) {}
+
+  /// A task of `microthread` has created or fed `frame_count` frames.
+  void record_fan_out(uint32_t microthread, size_t frame_count);
   void push_frame(Frame& frame);
   /// The queue is not empty.
   Frame& pop_frame();
@@ -48,6 +54,11 @@ class ReadyQueue {
   bool should_finish_join() const;
 
   std::deque<Frame*> frees_;
+  /// Removes one of the newest spawned frames that is not a producer, or returns null.
+  Frame* take_consumer();
+
+  size_t max_spawned_count_;
+  std::bitset<256> is_producer_;  ///< By microthread modulo its size: whether the last task fed several frames.
   UpdateQueue updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;

@@ -64,7 +64,12 @@ struct ReadyFrame {
 /// What the memory layer carries to the owner of an anchor.
 using AnchorPayload = std::variant<KeyedSlotToken, ReadyFrame>;
 
-using AttemptMessage = std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>>;
+/// See BacklogThrottle.
+struct ProducerPause {
+  int64_t duration_ns = 0;
+};
+
+using AttemptMessage = std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>, ProducerPause>;
 
 /// The only message that can give a shard work, and so the only one that termination detection counts.
 struct AttemptEnvelope {

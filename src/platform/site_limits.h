@@ -13,6 +13,8 @@ struct SiteLimits {
   size_t absent_element_batch_size = 1024;
   /// Under memory pressure, a read copy that has not been used for this long may be evicted.
   Duration copy_eviction_interval = std::chrono::milliseconds(500);
+  /// Above this many spawned frames, updates or frames of one anchor in a shard, consumers run before producers.
+  size_t max_backlog_frame_count = 32768;
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -1,2 +1,3 @@
 neap_add_module(memory_load SOURCES memory_load.cpp OPTIONS -Wall -Wextra -Wshadow)
 neap_add_module(element_reuse SOURCES element_reuse.cpp OPTIONS -Wall -Wextra -Wshadow)
+neap_add_module(fast_producer SOURCES fast_producer.cpp OPTIONS -Wall -Wextra -Wshadow)

@@ -95,5 +95,27 @@ TEST(Limits, MemoryPressureEvictsUnusedCopies) {
   EXPECT_GT(sum_counter_after_run(true, "memory_load", arguments, &EngineCounters::invalidation_count), 500);
 }
 
+/// Returns the largest number of frames on one site while 1,000 producers feed 8,000 consumers.
+uint64_t measure_peak_backlog(const std::string& mode, size_t max_backlog_frame_count) {
+  DataflowFixture fixture({.host = {.limits = {.max_backlog_frame_count = max_backlog_frame_count}},
+                           .executor = {.max_task_duration = 20ms}});
+  const ProgramUid program = fixture.submit_module("fast_producer", {mode, "1000"});
+  uint64_t peak_count = 0;
+  while (get_program(fixture.client, program).state == ProgramInfo::State::kRunning) {
+    peak_count = std::max(peak_count, std::ranges::max(fixture.read_counter(&EngineCounters::frame_count)));
+    fixture.cluster.get_simulator().run_for(50ms);
+  }
+  EXPECT_EQ(fixture.wait_for_output(program), "8000\n");
+  fmt::print("peak backlog: {} frames\n", peak_count);
+  return peak_count;
+}
+
+TEST(Limits, ProducerDoesNotOutrunItsConsumers) {
+  for (const std::string mode : {"spawned", "keyed"}) {
+    EXPECT_GT(measure_peak_backlog(mode, 1'000'000), 2000) << mode;
+    EXPECT_LT(measure_peak_backlog(mode, 100), 300) << mode;
+  }
+}
+
 }  // namespace
 }  // namespace neap

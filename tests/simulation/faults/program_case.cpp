@@ -60,8 +60,8 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"contended_writers", "element_reuse", "fibonacci", "hot_items", "invalid_programs", "named_item_programs",
-        "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+       {"contended_writers", "element_reuse", "fast_producer", "fibonacci", "hot_items", "invalid_programs",
+        "named_item_programs", "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -98,7 +98,7 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
          &Self::draw_hot_items, &Self::draw_named_operations, &Self::draw_named_operations,
          &Self::draw_named_operations, &Self::draw_shared_array, &Self::draw_shared_array, &Self::draw_fork_join,
          &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program,
-         &Self::draw_contended_writers, &Self::draw_element_reuse}));
+         &Self::draw_contended_writers, &Self::draw_element_reuse, &Self::draw_fast_producer}));
   }
 }
 
@@ -168,6 +168,11 @@ ProgramCase ProgramGenerator::draw_element_reuse() {
   }
   program.check_result = [](const ProgramResult& result) { return expect_error(result, "after it has fired"); };
   return program;
+}
+
+ProgramCase ProgramGenerator::draw_fast_producer() {
+  const std::string mode = random_.draw_value({"spawned", "keyed", "keyed"});
+  return compare_with_single_machine(make_case("fast_producer", mode, random_.draw_count(2, 12)));
 }
 
 ProgramCase ProgramGenerator::draw_fork_join() {

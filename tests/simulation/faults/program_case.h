@@ -70,6 +70,7 @@ class ProgramGenerator {
   ProgramCase draw_shared_array();
   ProgramCase draw_contended_writers();
   ProgramCase draw_element_reuse();
+  ProgramCase draw_fast_producer();
   ProgramCase draw_fork_join();
   ProgramCase draw_stencil();
   ProgramCase draw_named_operations();

@@ -44,6 +44,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.absent_element_batch_size = trade_off_random.draw_value({0, 1, 4, 1024});
   options.host.is_under_memory_pressure = trade_off_random.draw_chance(0.2);
   options.host.limits.copy_eviction_interval = {};
+  options.host.limits.max_backlog_frame_count = trade_off_random.draw_value({2, 8, 32768, 32768});
   options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
   return options;
 }
