@@ -75,6 +75,19 @@ jemalloc, so it stays out.
 
 ## Client latency and large items
 
-One run of `neap bench items --sites 5 --link-mbit 1000 --link-rtt-ms 2` on a loaded host had a p99 of 9.5 ms for `get`
-and 13.2 ms for `put`, against 8 ms plus an fsync. An item of 64 MiB reached 410 Mbit/s for `get` and 268 for `put`,
-against 800: each hop between the client, its site, the primary and the backup forwards only a whole value.
+`neap bench items --sites 5 --link-mbit 1000 --link-rtt-ms 2`, three alternating runs on an idle host. "After" includes
+the other commits of the same half hour.
+
+| | Target | Before | After |
+|---|---|---|---|
+| `get` of 64 MiB, Mbit/s | 800 | 468 to 475 | 855 to 880 |
+| `get` of 8 MiB | | 475 to 476 | 744 to 753 |
+| `get` of 1 MiB | | 369 to 372 | 290 to 296 |
+| `put` of 64 MiB | 800 | 280 to 308 | 305 to 307 |
+| p99 of a small `get`, ms | 8 | 9.5 to 9.9 | 10.5 to 11.7 |
+| p99 of a small `put`, ms | 8 and an fsync | 11.0 to 14.6 | 12.8 to 13.5 |
+
+A site forwards only whole values, so a `get` over two hops had half of the link. The client now requests ranges of
+512 KiB in a window, and checks that their versions are equal. That costs one more round trip, which shows at 1 MiB.
+A `put` still makes three hops in sequence. The p99 of a small `get` became worse; the larger batches of
+[stencil-cost.md](stencil-cost.md) are the likely cause, but that was not isolated.

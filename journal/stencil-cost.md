@@ -32,11 +32,14 @@ a site, one seed. Each cell has the efficiency of the whole run and the messages
 | **A, and the whole backlog up to 4 ms (kept)** | 86%, 3.4 | 79%, 3.9 | 70%, 4.7 |
 | A, and the whole backlog up to 8 ms | 86%, 3.0 | 79%, 3.9 | 64%, 4.8 |
 
-The delay applies only to an attempt that is alone in its shard.
+The delay applies only to an attempt that is alone in its shard. On the real host, the kept setting, with the other
+commits of the same half hour, raised the efficiency at 1 ms from 45.0 to 46.6% to 47.9 to 49.2%, and cut the daemons'
+time from 1,012 to 1,061 us a task to 905 to 920. At 0.4 ms the efficiency stayed at 28 to 30%.
 
 ## The guess was mostly wrong
 
-A quarter fewer messages saved about an eighth of the CPU time, and the targets of 80% at 1 ms and 50% at 0.4 ms are
+On a loaded host, A and B cut the messages of the median site from about 11.5 a task to 9.
+That saved about an eighth of the CPU time, and the targets of 80% at 1 ms and 50% at 0.4 ms are
 still missed. A profile of the daemons on a loaded host has 36% in the kernel, 32% in OpenSSL, 16% in copies and the
 allocator, and 15% in Neap's own code. Most of that follows the bytes: each tile reaches the backup once in every step,
 because a token leaves only when the state that produced it is saved. A large gain needs fewer bytes, for example by
