@@ -56,6 +56,9 @@ struct ConnectOptions {
 
 struct LocalOptions {
   uint32_t worker_count = 0;  ///< 0 means one for each available core.
+  /// Fails a program with conflicting accesses that no chain of frame creations and tokens orders, even if the depth
+  /// rule allows them. A checked program makes at most 4,194,304 item accesses.
+  bool checks_races = false;
 };
 
 struct NamedItemInfo {

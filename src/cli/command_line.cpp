@@ -259,6 +259,7 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
   run.add_option("--workers", invocation.local.worker_count, "Cores to use (default: all)")
       ->check(make_range_validator(1, kMaxWorkerCount))
       ->needs(local);
+  run.add_flag("--check", invocation.local.checks_races, "Fail on any data race, whatever the schedule")->needs(local);
   CLI::App& submit = add_client_command(app, client, "submit", "Start a program and print its id",
                                         [&] { submit_program(client, invocation.submission); });
   add_submission_options(submit, invocation.submission);

@@ -13,11 +13,6 @@ constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
 constexpr size_t kMaxKeyRangeCount = size_t{2} << 20U;
 constexpr size_t kMaxDescribedFrameCount = 3;
 
-FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
-  const std::array<uint64_t, 5> words{anchor.high, anchor.low, anchor.index, microthread, key};
-  return hash_bytes(std::as_bytes(std::span(words)));
-}
-
 size_t estimate_message_bytes(const Frame& frame) {
   return sizeof frame + frame.byte_count + frame.slots.size() * sizeof(SlotValue) +
          frame.header.spec.accesses.size() * sizeof(abi::Access);
@@ -38,6 +33,11 @@ std::optional<ItemId> select_anchor(const FrameSpec& spec, bool is_update, const
 }
 
 }  // namespace
+
+FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
+  const std::array<uint64_t, 5> words{anchor.high, anchor.low, anchor.index, microthread, key};
+  return hash_bytes(std::as_bytes(std::span(words)));
+}
 
 FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix,
                        const RecordMap& records, std::function<void()> on_ready)

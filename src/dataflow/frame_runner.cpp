@@ -270,6 +270,9 @@ void FrameRunner::advance_run(Run& run, Status status) {
 }
 
 void FrameRunner::commit_run(Run& run) {
+  if (auto error = dispatcher_.get_executor().check_commit(run.result)) {
+    link_.fail_program(std::move(*error));
+  }
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }

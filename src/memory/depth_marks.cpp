@@ -14,22 +14,6 @@ constexpr size_t kMaxMarkCount = size_t{2} << 20U;
 /// This offset, past every body, stands for the existence of the item, which even a read of no bytes observes.
 constexpr uint32_t kExistenceOffset = abi::kMaxItemBytes;
 
-bool is_conflict(AccessMode first, AccessMode second) {
-  return first != second || first == AccessMode::kWrite || first == AccessMode::kWriteRange;
-}
-
-/// An awaiting access is a read, and a write covers the whole item.
-abi::Access normalize_access(const abi::Access& access) {
-  if (is_write(access.mode)) {
-    return {access.item, access.mode, 0, kExistenceOffset + 1};
-  }
-  const AccessMode mode = access.mode == AccessMode::kAwait ? AccessMode::kRead : access.mode;
-  if (access.begin >= std::min(access.end, kExistenceOffset)) {
-    return {access.item, mode, kExistenceOffset, kExistenceOffset + 1};
-  }
-  return {access.item, mode, access.begin, access.end};
-}
-
 std::string_view describe_mode(AccessMode mode) {
   switch (mode) {
     case AccessMode::kRead:
@@ -46,6 +30,21 @@ std::string_view describe_mode(AccessMode mode) {
 }
 
 }  // namespace
+
+bool is_conflict(AccessMode first, AccessMode second) {
+  return first != second || first == AccessMode::kWrite || first == AccessMode::kWriteRange;
+}
+
+abi::Access normalize_access(const abi::Access& access) {
+  if (is_write(access.mode)) {
+    return {access.item, access.mode, 0, kExistenceOffset + 1};
+  }
+  const AccessMode mode = access.mode == AccessMode::kAwait ? AccessMode::kRead : access.mode;
+  if (access.begin >= std::min(access.end, kExistenceOffset)) {
+    return {access.item, mode, kExistenceOffset, kExistenceOffset + 1};
+  }
+  return {access.item, mode, access.begin, access.end};
+}
 
 DepthMarks::DepthMarks(const WriteMark& mark) {
   if (mark.writer.depth > 0) {

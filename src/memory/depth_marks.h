@@ -17,6 +17,11 @@
 
 namespace neap {
 
+/// An awaiting access is a read, and a write covers the whole item.
+abi::Access normalize_access(const abi::Access& access);
+/// Returns whether normalized accesses of two frames conflict if their ranges overlap.
+bool is_conflict(AccessMode first, AccessMode second);
+
 /// The frame that makes an access.
 struct Accessor {
   /// The value of `frame_tag` in a mark that several frames of equal depth have made.

@@ -102,9 +102,10 @@ Client Client::connect(const ConnectOptions& options) try {
 }
 
 Client Client::start_local(const LocalOptions& options) try {
-  const uint32_t worker_count = options.worker_count == 0 ? count_available_cores() : options.worker_count;
-  const auto create_network = [worker_count](RealEventLoop& loop, spdlog::logger& logger) {
-    return start_local_site(loop, logger, worker_count);
+  LocalOptions site_options = options;
+  site_options.worker_count = options.worker_count == 0 ? count_available_cores() : options.worker_count;
+  const auto create_network = [site_options](RealEventLoop& loop, spdlog::logger& logger) {
+    return start_local_site(loop, logger, site_options);
   };
   return Client(std::make_unique<Implementation>(create_network, std::vector<Address>{kLocalSiteAddress}, kMaxTimeout));
 } catch (const std::runtime_error& error) {

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/assert.h"
+#include "dataflow/race_checking_executor.h"
 #include "membership/local_membership.h"
 #include "replication/local_shard_host.h"
 #include "site/client_service.h"
@@ -16,6 +17,13 @@ std::filesystem::path locate_worker_executable() {
   const int status = ::dladdr(reinterpret_cast<void*>(&locate_worker_executable), &library);
   NEAP_ASSERT(status != 0);
   return std::filesystem::canonical(library.dli_fname).parent_path().parent_path() / "bin" / "neap-worker";
+}
+
+std::unique_ptr<Executor> create_local_executor(RealEventLoop& loop, const LocalOptions& options) {
+  std::unique_ptr<Executor> pool = create_worker_pool(loop, {.worker_count = options.worker_count,
+                                                             .worker_executable = locate_worker_executable(),
+                                                             .shows_module_output = true});
+  return options.checks_races ? create_race_checking_executor(std::move(pool)) : std::move(pool);
 }
 
 /// One end of a link that carries Port::kClient and never breaks.
@@ -52,15 +60,13 @@ class AbsentStorage final : public Storage {
 
 class LocalSite final : public LoopbackNetwork, private SiteLifeCycle {
  public:
-  LocalSite(RealEventLoop& loop, spdlog::logger& logger, uint32_t worker_count)
+  LocalSite(RealEventLoop& loop, spdlog::logger& logger, const LocalOptions& options)
       : LoopbackNetwork(loop, nullptr),
         site_network_(loop, this),
         platform_{loop, site_network_, storage_, logger},
-        membership_(loop, worker_count),
+        membership_(loop, options.worker_count),
         messenger_(loop),
-        executor_(create_worker_pool(loop, {.worker_count = worker_count,
-                                            .worker_executable = locate_worker_executable(),
-                                            .shows_module_output = true})),
+        executor_(create_local_executor(loop, options)),
         engine_(create_engine(platform_, membership_, messenger_, *executor_)),
         shard_host_(loop, membership_.get_view(), *engine_),
         status_service_(loop, membership_, membership_.get_view(), messenger_, kLocalSiteAddress,
@@ -91,8 +97,8 @@ class LocalSite final : public LoopbackNetwork, private SiteLifeCycle {
 
 }  // namespace
 
-std::unique_ptr<Network> start_local_site(RealEventLoop& loop, spdlog::logger& logger, uint32_t worker_count) {
-  return std::make_unique<LocalSite>(loop, logger, worker_count);
+std::unique_ptr<Network> start_local_site(RealEventLoop& loop, spdlog::logger& logger, const LocalOptions& options) {
+  return std::make_unique<LocalSite>(loop, logger, options);
 }
 
 }  // namespace neap
