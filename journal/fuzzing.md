@@ -23,6 +23,12 @@ transaction id can still select the previous commit, which is the old-disk fault
 - A handle of a named item could name any catalog shard, and so read an existing item as absent.
 - A compressed frame could claim 16 MiB, which the reader allocated. Frames over 16 KiB are now refused.
 
+## Coverage-guided runs
+
+libFuzzer with ASan and UBSan ran each target for 5 minutes after these fixes, and found nothing: 226,916 inputs for
+`frames`, 1,762,088 for `messages`, 4,889 for `requests`, 29,114 for `disk` and 332,858 for `ring`. LMDB and LZ4 were not
+instrumented.
+
 ## Mistakes
 
 The first `frames` target made a TLS handshake for each input, and did not finish 5,000 inputs in 40 s on a loaded
