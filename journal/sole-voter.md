@@ -13,11 +13,14 @@ elected itself after 0.2 s and committed a second sequence of views. The fault s
 The simulation now copies the first site's disk while it is the only voter. Without the two chosen rules, seeds 160, 599
 and 836 of the first 1,000 failed with two views of one number; with them, none of those 1,000 did.
 
-Two later seeds showed where the simulation's model had to change:
+Three later seeds showed where the simulation's model had to change:
 
 - In seed 1264, the disk was rolled back while the site was still the only voter, and it used a view number again. The
-  monitor now allows that only if no running site holds the view and every shard is in epoch 0.
+  monitor then allowed that only if no running site held the view and every shard was in epoch 0.
 - In seed 1401, a seed was retired for ever before there was a second voter, so the first site waited and named the
   address. That is the price of the rule: an operator removes the address. The simulation no longer retires a seed then.
+- In seed 5165838, all sites lost power just after the rollback, when views 7 to 9 were only in their memory. At the next
+  election, no memory or disk had a view after 6, but the monitor had sampled the holders at the rollback. It now samples
+  them at that election, includes disks and unpublished views, and fails if any is newer than the voter's.
 
 A copy made before the first start, or one with no seeds and no members, cannot be told from a new cluster.

@@ -28,6 +28,8 @@ class Site final : public SiteLifeCycle {
   void close_replicas();
 
   const View& get_view() { return membership_service_.get_membership().get_view(); }
+  /// Unlike get_view(), it is not empty before this process is admitted.
+  const View& get_last_known_view() const { return membership_service_.get_last_known_view(); }
   SiteReport get_report();
   const ReplicaManager& get_replica_manager() const { return replica_manager_; }
   size_t get_open_call_count() const { return client_service_.get_open_call_count(); }

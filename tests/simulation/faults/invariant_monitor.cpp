@@ -22,7 +22,9 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
   }
   const size_t site_index = get_site_index(host);
   record_view(site_index);
-  if (name == "replication.batch_saved") {
+  if (name == "membership.elected") {
+    forget_private_views(site_index);
+  } else if (name == "replication.batch_saved") {
     check_saved_batches(site_index);
   } else if ((name == "ownership.received" || name == "replication.state_machine_restored") &&
              ++ownership_event_count_ % kEventsPerOwnerScan == 0) {
@@ -30,16 +32,37 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
   }
 }
 
-void InvariantMonitor::forget_private_views(size_t site_index) {
-  if (view_.voters.size() != 1 || find_site_index(view_.voters[0]) != site_index ||
-      std::ranges::any_of(view_.shards, [](const auto& entry) { return entry.second.epoch > 0; })) {
+void InvariantMonitor::handle_disk_rollback(size_t site_index) {
+  if (view_.voters.size() == 1 && find_site_index(view_.voters[0]) == site_index) {
+    rolled_back_voter_ = view_.voters[0];
+  }
+}
+
+bool InvariantMonitor::is_sole_voter_without_writes(SiteId site) const {
+  return view_.voters == std::vector{site} &&
+         std::ranges::all_of(view_.shards, [](const auto& entry) { return entry.second.epoch == 0; });
+}
+
+void InvariantMonitor::forget_private_views(size_t leader_index) {
+  if (!is_sole_voter_without_writes(std::exchange(rolled_back_voter_, kNoSite))) {
     return;
   }
-  view_ = {};
+  const View& leader_view = cluster_.get_site(leader_index).get_last_known_view();
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
-    if (cluster_.is_running(index) && cluster_.get_site(index).get_view().number > view_.number) {
-      view_ = cluster_.get_site(index).get_view();
+    const uint64_t memory_view_number =
+        cluster_.is_running(index) ? cluster_.get_site(index).get_last_known_view().number : 0;
+    const uint64_t disk_view_number = read_disk_view_number(cluster_.get_host(index).get_disk());
+    cluster_.get_host(index).get_logger().debug("holds view {} in memory and view {} on disk", memory_view_number,
+                                                disk_view_number);
+    if (std::max(memory_view_number, disk_view_number) > leader_view.number) {
+      fail_check(
+          "agreed_views",
+          fmt::format("sole voter {} is elected in view {}, but site {} holds view {} in memory and view {} on disk",
+                      leader_index, leader_view.number, index, memory_view_number, disk_view_number));
     }
+  }
+  if (leader_view.number < view_.number) {
+    view_ = leader_view;
   }
 }
 

@@ -1,6 +1,7 @@
 // Checks the invariants of a running cluster against the replicas in its sites' memory and on their disks.
 //
-//   agreed_views  Views with the same number are equal.
+//   agreed_views  Views with the same number are equal. A sole voter with an old disk may reuse a number only if no
+//                 shard has left epoch 0, and no site holds that view in memory or on disk when the voter is elected.
 //   two_holders   When a batch is saved, both replicas of the newest configuration hold it, on disk if it is durable.
 //   one_owner     No two shards own the same item. Each named replica includes every saved batch, and an item arrives
 //                 only after its departure was saved, so this holds for any choice of one named replica of each shard.
@@ -23,9 +24,8 @@ class InvariantMonitor {
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Exempts the disk of a site's earlier processes from the checks.
   void handle_disk_replacement(size_t site_index);
-  /// Call it when a stopped site gets an old disk. If that is the only voter and no shard has acknowledged a write, the
-  /// views that no running site holds are gone, and their numbers may be used again.
-  void forget_private_views(size_t site_index);
+  /// Call it when a stopped site gets an old disk, before handle_disk_replacement().
+  void handle_disk_rollback(size_t site_index);
 
   /// Returns the newest view that any site has had.
   const View& get_newest_view() const { return view_; }
@@ -36,6 +36,10 @@ class InvariantMonitor {
   size_t get_site_index(const SimulatedHost& host) const;
 
  private:
+  /// Returns whether `site` is the only voter of the newest view, and no shard can have acknowledged a write.
+  bool is_sole_voter_without_writes(SiteId site) const;
+  /// At the first election of `rolled_back_voter_`, forgets the views after its own. Fails if any site holds one.
+  void forget_private_views(size_t leader_index);
   void record_view(size_t site_index);
   /// Returns null unless `process` is running.
   Site* find_process(const ProcessId& process) const;
@@ -47,6 +51,7 @@ class InvariantMonitor {
   uint64_t& checked_batch_count_;
   uint64_t& checked_owner_count_;
   View view_;
+  SiteId rolled_back_voter_ = kNoSite;  ///< A sole voter that has got an old disk since the last election.
   std::map<size_t, uint64_t> checked_view_numbers_;
   /// Of the processes that have been members, and whose disk has not been replaced.
   std::map<ProcessId, size_t> site_indexes_;

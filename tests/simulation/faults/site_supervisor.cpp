@@ -119,7 +119,7 @@ void SiteSupervisor::restore_old_disk(size_t index) {
   cluster_.kill_site(index);
   cluster_.get_host(index).get_logger().info("fault: old disk");
   cluster_.get_host(index).get_disk() = *old_disk;
-  monitor_.forget_private_views(index);
+  monitor_.handle_disk_rollback(index);
   monitor_.handle_disk_replacement(index);
   damaged_index_ = index;
   last_unstable_time_ = simulator_.get_time();

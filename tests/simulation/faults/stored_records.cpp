@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "dataflow/shard_messages.h"
+#include "membership/site_record.h"
 #include "memory/item_table.h"
 #include "memory/record_key.h"
 #include "replication/record_key.h"
@@ -82,6 +83,11 @@ std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard) {
 std::optional<replication::LogPosition> read_disk_position(const SimulatedDisk& disk, ShardId shard) {
   const auto record = disk.records.find(replication::make_key("replica/", shard) + 'p');
   return record == disk.records.end() ? std::nullopt : decode<std::optional<replication::LogPosition>>(record->second);
+}
+
+uint64_t read_disk_view_number(const SimulatedDisk& disk) {
+  const auto record = disk.records.find("membership/site");
+  return record == disk.records.end() ? 0 : decode<SiteRecord>(record->second).view.number;
 }
 
 }  // namespace neap::faults

@@ -19,4 +19,7 @@ std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard);
 
 std::optional<replication::LogPosition> read_disk_position(const SimulatedDisk& disk, ShardId shard);
 
+/// Returns the number of the view that is stored on `disk`, or 0 if there is none.
+uint64_t read_disk_view_number(const SimulatedDisk& disk);
+
 }  // namespace neap::faults
