@@ -1,7 +1,8 @@
 # neap_add_module(<target> SOURCES <file>... [INCLUDE_DIRECTORIES <directory>...] [DEFINITIONS <definition>...]
-#                 [OPTIONS <compiler option>...] [OUTPUT_NAME <name>])
+#                 [OPTIONS <compiler option>...] [OUTPUT_NAME <name>] [DEBUG] [SANITIZE])
 #
-# Builds the module <name>.so, in NEAP_MODULE_OUTPUT_DIRECTORY if that is set. <name> defaults to <target>.
+# Builds the module <name>.so, in NEAP_MODULE_OUTPUT_DIRECTORY if that is set. <name> defaults to <target>. DEBUG turns
+# optimization off, and SANITIZE adds the address and undefined behavior sanitizers of g++. Both add debug information.
 #
 # The sources are compiled for x86-64, x86-64-v3 and x86-64-v4. Each variant is partially linked into one object whose
 # symbols are then made local, so the final link cannot merge an inline function of one variant into another.
@@ -26,7 +27,8 @@ function(_neap_add_objects target level)
 endfunction()
 
 function(neap_add_module target)
-  cmake_parse_arguments(PARSE_ARGV 1 module "" "OUTPUT_NAME" "SOURCES;INCLUDE_DIRECTORIES;DEFINITIONS;OPTIONS")
+  cmake_parse_arguments(PARSE_ARGV 1 module "DEBUG;SANITIZE" "OUTPUT_NAME"
+                        "SOURCES;INCLUDE_DIRECTORIES;DEFINITIONS;OPTIONS")
   if(NOT module_SOURCES OR module_UNPARSED_ARGUMENTS)
     message(FATAL_ERROR "neap_add_module(${target}): expected SOURCES <file>..., but got: ${ARGN}")
   endif()
@@ -40,6 +42,13 @@ function(neap_add_module target)
   foreach(level IN ITEMS v1 v3 v4)
     set(variant ${target}_${level})
     _neap_add_objects(${variant} ${level} SOURCES ${module_SOURCES} OPTIONS ${module_OPTIONS})
+    if(module_DEBUG)
+      target_compile_options(${variant} PRIVATE "SHELL:-g -O0")
+    endif()
+    if(module_SANITIZE)
+      target_compile_options(${variant} PRIVATE
+        "SHELL:-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
+    endif()
     target_include_directories(${variant} PRIVATE ${module_INCLUDE_DIRECTORIES})
     target_compile_definitions(${variant} PRIVATE ${module_DEFINITIONS})
     set(inputs $<TARGET_OBJECTS:${variant}> $<TARGET_OBJECTS:neap_sdk_variant>)
@@ -57,6 +66,9 @@ function(neap_add_module target)
   # Without libm, a math function that math.o lacks is a link error.
   target_link_options(${target} PRIVATE -nodefaultlibs -fno-sanitize=all
     LINKER:--no-undefined,--gc-sections,-z,now,-z,noexecstack LINKER:--version-script=${support_directory}/exports.map)
+  if(module_SANITIZE)
+    target_link_libraries(${target} PRIVATE -lasan -lubsan)
+  endif()
   target_link_libraries(${target} PRIVATE -lstdc++ -lc -lgcc_s -lgcc)
   set_target_properties(${target} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX INTERPROCEDURAL_OPTIMIZATION OFF)
   if(module_OUTPUT_NAME)

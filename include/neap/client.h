@@ -59,6 +59,11 @@ struct LocalOptions {
   /// Fails a program with conflicting accesses that no chain of frame creations and tokens orders, even if the depth
   /// rule allows them. A checked program makes at most 4,194,304 item accesses.
   bool checks_races = false;
+  /// Runs tasks one at a time in this process, for debuggers and sanitizers. There is no sandbox: a module has the
+  /// caller's privileges, and its crash ends the process. `worker_count` is ignored.
+  bool is_in_process = false;
+  /// If not empty, receives the first 500,000 tasks in the Chrome trace format. It is complete once the client is gone.
+  std::string trace_file;
 };
 
 struct NamedItemInfo {

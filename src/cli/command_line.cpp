@@ -260,6 +260,13 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
       ->check(make_range_validator(1, kMaxWorkerCount))
       ->needs(local);
   run.add_flag("--check", invocation.local.checks_races, "Fail on any data race, whatever the schedule")->needs(local);
+  run.add_flag("--in-process", invocation.local.is_in_process,
+               "Run tasks in this process, with no sandbox, for debugging")
+      ->needs(local)
+      ->excludes("--workers");
+  run.add_option("--trace", invocation.local.trace_file, "Write a timeline of the tasks, which Perfetto opens")
+      ->type_name("FILE")
+      ->needs(local);
   CLI::App& submit = add_client_command(app, client, "submit", "Start a program and print its id",
                                         [&] { submit_program(client, invocation.submission); });
   add_submission_options(submit, invocation.submission);

@@ -8,9 +8,14 @@
 #include "base/assert.h"
 #include "base/system_call.h"
 
-#ifdef __SANITIZE_ADDRESS__
-#include <sanitizer/asan_interface.h>
-#endif
+// Null unless AddressSanitizer is linked, or preloaded for a sanitized module.
+// NOLINTBEGIN
+extern "C" {
+[[gnu::weak]] void __asan_unpoison_memory_region(const volatile void* address, size_t size);
+[[gnu::weak]] void __sanitizer_start_switch_fiber(void** fake_stack, const void* bottom, size_t size);
+[[gnu::weak]] void __sanitizer_finish_switch_fiber(void* fake_stack, const void** old_bottom, size_t* old_size);
+}
+// NOLINTEND
 
 namespace neap {
 namespace {
@@ -46,12 +51,12 @@ struct PooledStackAllocator {
     return context;
   }
 
-  void deallocate([[maybe_unused]] boost::context::stack_context& context) {
-#ifdef __SANITIZE_ADDRESS__
-    // The outermost frames never return, so their red zones stay poisoned.
-    constexpr size_t kOutermostFrameBytes = 8192;
-    __asan_unpoison_memory_region(static_cast<std::byte*>(context.sp) - kOutermostFrameBytes, kOutermostFrameBytes);
-#endif
+  void deallocate(boost::context::stack_context& context) {
+    if (__asan_unpoison_memory_region != nullptr) {
+      // The outermost frames never return, so their red zones stay poisoned.
+      constexpr size_t kOutermostFrameBytes = 8192;
+      __asan_unpoison_memory_region(static_cast<std::byte*>(context.sp) - kOutermostFrameBytes, kOutermostFrameBytes);
+    }
     if (pooled_stacks.size() < kMaxPooledStackCount) {
       pooled_stacks.push_back(std::move(stack));
     }
@@ -93,15 +98,15 @@ void Fiber::swap_exception_state() {
 }
 
 void Fiber::begin_stack_switch() {
-#ifdef __SANITIZE_ADDRESS__
-  __sanitizer_start_switch_fiber(nullptr, other_stack_bottom_, other_stack_bytes_);
-#endif
+  if (__sanitizer_start_switch_fiber != nullptr) {
+    __sanitizer_start_switch_fiber(nullptr, other_stack_bottom_, other_stack_bytes_);
+  }
 }
 
 void Fiber::end_stack_switch() {
-#ifdef __SANITIZE_ADDRESS__
-  __sanitizer_finish_switch_fiber(nullptr, &other_stack_bottom_, &other_stack_bytes_);
-#endif
+  if (__sanitizer_finish_switch_fiber != nullptr) {
+    __sanitizer_finish_switch_fiber(nullptr, &other_stack_bottom_, &other_stack_bytes_);
+  }
 }
 
 }  // namespace neap

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <deque>
+#include <filesystem>
 #include <map>
 #include <mutex>
 
@@ -35,7 +36,8 @@ const abi::Module& load_module_once(const Sha256Digest& digest, const Buffer& co
     check_module_code(digest, code);
     entry = files.emplace(digest, ModuleFile{code, create_module_file(code)}).first;
   }
-  return load_module(entry->second.file.get_path());
+  // A debugger opens this path too, and would resolve /proc/self to its own process.
+  return load_module(std::filesystem::canonical("/proc/self/fd") / std::to_string(entry->second.file.get_number()));
 }
 
 class TimerDrivenExecutor final : public InProcessExecutor {

@@ -3,10 +3,12 @@
 #include <dlfcn.h>
 
 #include "base/assert.h"
+#include "client/library/tracing_executor.h"
 #include "dataflow/race_checking_executor.h"
 #include "membership/local_membership.h"
 #include "replication/local_shard_host.h"
 #include "site/client_service.h"
+#include "worker/in_process_executor.h"
 #include "worker/pool/worker_pool.h"
 
 namespace neap {
@@ -20,10 +22,18 @@ std::filesystem::path locate_worker_executable() {
 }
 
 std::unique_ptr<Executor> create_local_executor(RealEventLoop& loop, const LocalOptions& options) {
-  std::unique_ptr<Executor> pool = create_worker_pool(loop, {.worker_count = options.worker_count,
-                                                             .worker_executable = locate_worker_executable(),
-                                                             .shows_module_output = true});
-  return options.checks_races ? create_race_checking_executor(std::move(pool)) : std::move(pool);
+  std::unique_ptr<Executor> executor;
+  if (options.is_in_process) {
+    executor = create_in_process_executor(loop, {});
+  } else {
+    executor = create_worker_pool(loop, {.worker_count = options.worker_count,
+                                         .worker_executable = locate_worker_executable(),
+                                         .shows_module_output = true});
+  }
+  if (!options.trace_file.empty()) {
+    executor = create_tracing_executor(std::move(executor), options.trace_file);
+  }
+  return options.checks_races ? create_race_checking_executor(std::move(executor)) : std::move(executor);
 }
 
 /// One end of a link that carries Port::kClient and never breaks.
