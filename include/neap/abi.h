@@ -135,6 +135,8 @@ struct Host {
   bool (*add_progress)(Task*, uint64_t completed_units, uint64_t total_units);
   /// Fails the program. The host adds the microthread's name to `message`.
   void (*fail_task)(Task*, Bytes message);
+  /// Adds a line to the program's log, which is not part of its output.
+  bool (*add_log_line)(Task*, Bytes line);
 };
 
 struct Invocation {

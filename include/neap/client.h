@@ -108,6 +108,9 @@ struct ProgramInfo {
   uint64_t completed_units = 0;  ///< Progress, as the program reports it.
   uint64_t total_units = 0;
   uint32_t shard_count = 0;
+  /// The last lines of Context::log(), and the number of lines before them. list_programs() omits both.
+  uint64_t dropped_log_line_count = 0;
+  std::vector<std::string> log_lines;
 
   bool has_ended() const { return state >= State::kSucceeded; }
 };

@@ -192,6 +192,14 @@ class Context {
     emit_text("", parts...);
   }
 
+  /// Adds a line of strings and numbers to the program's log, once the task commits or fails. The log is not part of
+  /// the output. It keeps the first 500 bytes of each of the last 200 lines.
+  template <class... Parts>
+  void log(const Parts&... parts) {
+    const std::string line = internal::concatenate_text(parts...);
+    host_.call<&abi::Host::add_log_line>(abi::Bytes{line.data(), line.size()});
+  }
+
   /// Adds to the program's counts of completed and total work units, which clients display.
   void add_progress(uint64_t completed_units, uint64_t total_units = 0) {
     host_.call<&abi::Host::add_progress>(completed_units, total_units);

@@ -16,10 +16,25 @@ namespace {
 
 using State = ProgramInfo::State;
 
-/// Shows progress until the program ends, and cancels it once is_interrupted().
+/// Prints the log lines of `program` from `next_index` on to stderr, and advances `next_index`.
+void print_new_log_lines(const ProgramInfo& program, uint64_t& next_index, ProgressLine& progress_line) {
+  const uint64_t first_index = program.dropped_log_line_count;
+  for (; next_index < first_index + program.log_lines.size(); ++next_index) {
+    progress_line.set_text("");
+    if (next_index < first_index) {
+      print_message(fmt::format("{} log lines were dropped", first_index - next_index));
+      next_index = first_index;
+    }
+    std::cerr << escape_text(program.log_lines.at(next_index - first_index)) + '\n';
+  }
+}
+
+/// Shows progress and the log until the program ends, and cancels it once is_interrupted().
 ProgramInfo wait_until_ended(Client& client, const ClientOptions& options, const std::string& program_id) {
   ProgressLine progress_line;
+  uint64_t next_log_index = 0;
   const auto on_progress = [&](const ProgramInfo& program) {
+    print_new_log_lines(program, next_log_index, progress_line);
     progress_line.set_text(fmt::format("{}: {}", get_state_name(program.state), format_progress(program)));
     if (is_interrupted() && !program.has_ended()) {
       client.cancel_program(program_id);

@@ -34,7 +34,9 @@ ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
           .run_time_ns = status.run_time_ns,
           .completed_units = status.completed_units,
           .total_units = status.total_units,
-          .shard_count = status.shard_count};
+          .shard_count = status.shard_count,
+          .dropped_log_line_count = status.log.dropped_line_count,
+          .log_lines = status.log.lines};
 }
 
 void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {

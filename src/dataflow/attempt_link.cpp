@@ -86,6 +86,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
       ++counts_.sent_count;
     }
   }
+  unreported_log_.add_tail(result.log);
   AttemptTotals& totals = counts_.totals;
   ++totals.task_count;
   totals.run_time_ns += result.run_time_ns;
@@ -111,9 +112,10 @@ void AttemptLink::mark_counts_changed() {
   }
 }
 
-void AttemptLink::fail_program(std::string error) {
+void AttemptLink::fail_program(std::string error, const LogTail& task_log) {
   if (!std::exchange(has_failed_, true)) {
-    send_to_catalog(AttemptFailure{id_, std::move(error)});
+    unreported_log_.add_tail(task_log);
+    send_to_catalog(AttemptFailure{id_, std::move(error), std::exchange(unreported_log_, {})});
   }
 }
 
@@ -140,6 +142,7 @@ void AttemptLink::send_report(uint64_t probe_id) {
   }
   report.local_core_share = report.activity.is_passive ? 0 : local_core_share_;
   report.totals = counts_.totals;
+  report.log = std::exchange(unreported_log_, {});
   report.new_peers = std::exchange(state_.unreported_peers, {});
   is_state_changed_ |= !report.new_peers.empty();
   passive_timer_.cancel();

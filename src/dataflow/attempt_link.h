@@ -43,7 +43,7 @@ class AttemptLink {
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
 
   /// Fails the program. The shard runs no more of its frames.
-  void fail_program(std::string error);
+  void fail_program(std::string error, const LogTail& task_log = {});
   bool has_failed() const { return has_failed_; }
   bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
@@ -83,6 +83,7 @@ class AttemptLink {
   Inspector inspector_;
   State state_;
   Counts counts_;
+  LogTail unreported_log_;  ///< Not replicated.
   bool is_state_changed_ = false;
   bool are_counts_changed_ = false;
   bool is_exposed_ = false;

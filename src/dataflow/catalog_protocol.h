@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "task/item_id.h"
+#include "task/log_tail.h"
 
 namespace neap::catalog {
 
@@ -157,6 +158,7 @@ struct ProgramStatus {
   uint64_t completed_units = 0;
   uint64_t total_units = 0;
   uint32_t shard_count = 0;
+  LogTail log;  ///< In the reply to GetProgram and CancelProgram only.
 };
 
 struct Explanation {

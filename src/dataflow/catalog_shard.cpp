@@ -104,6 +104,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  },
                  [&](AttemptFailure& failure) {
                    if (ProgramCoordinator* coordinator = find_coordinator(failure.attempt)) {
+                     coordinator->handle_log(failure.log);
                      coordinator->handle_failure(std::move(failure.error));
                    }
                  },

@@ -202,7 +202,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
   run.stage = Stage::kCommitting;
   if (!result.error.empty() || link_.has_failed()) {
     if (run.followers.empty()) {
-      link_.fail_program(std::move(result.error));
+      link_.fail_program(std::move(result.error), result.log);
     }
     batch_sizer_.record_failure(run.frame.header.spec.microthread);
     cancel_run(run);

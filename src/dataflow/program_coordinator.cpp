@@ -57,6 +57,12 @@ catalog::ProgramStatus ProgramCoordinator::get_status() const {
   return status;
 }
 
+catalog::ProgramStatus ProgramCoordinator::get_status_with_log() const {
+  catalog::ProgramStatus status = get_status();
+  status.log = record_.log;
+  return status;
+}
+
 Duration ProgramCoordinator::advance_age(Duration elapsed) {
   const Duration age(std::exchange(record_.age_ns, record_.age_ns + elapsed.count()));
   save_record();
@@ -127,7 +133,16 @@ void ProgramCoordinator::handle_view_change() {
   }
 }
 
+void ProgramCoordinator::handle_log(const LogTail& log) {
+  // Later lines would displace those of the task that failed.
+  if (!log.lines.empty() && !record_.pending_outcome && !record_.stop) {
+    record_.log.add_tail(log);
+    save_record();
+  }
+}
+
 void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
+  handle_log(std::exchange(report.log, {}));
   if (record_.stop) {
     return;
   }
@@ -285,7 +300,7 @@ catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
 
 void ProgramCoordinator::wait_for_end(std::optional<Duration> timeout, Responder responder) {
   if (has_ended()) {
-    responder(get_status());
+    responder(get_status_with_log());
   } else {
     add_pending_request(timeout, std::move(responder));
   }
@@ -308,7 +323,7 @@ ProgramCoordinator::PendingIterator ProgramCoordinator::add_pending_request(std:
 
 void ProgramCoordinator::answer_request(PendingIterator request) {
   if (request->probe_id == 0) {
-    request->responder(get_status());
+    request->responder(get_status_with_log());
   } else {
     catalog::Explanation explanation =
         build_explanation(context_.membership.get_view(), get_status(), record_.participants, request->details,

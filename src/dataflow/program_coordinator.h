@@ -47,6 +47,7 @@ class ProgramCoordinator {
     std::optional<std::string> pending_outcome;
     int64_t age_ns = 0;  ///< Of the upload, and later of the result.
     std::optional<ProgramStop> stop;
+    LogTail log;  ///< Of all attempts.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -71,6 +72,7 @@ class ProgramCoordinator {
   // Messages of the current attempt.
   void handle_report(ShardId sender, AttemptReport report);
   void handle_output(AttemptOutput output) { output_.add_entry(std::move(output)); }
+  void handle_log(const LogTail& log);
   void handle_failure(std::string error) { propose_outcome(std::move(error)); }
   void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
   void handle_view_change();
@@ -88,6 +90,7 @@ class ProgramCoordinator {
   using PendingIterator = std::list<PendingRequest>::iterator;
 
   AttemptId get_attempt() const { return {record_.status.program, record_.status.attempt_number}; }
+  catalog::ProgramStatus get_status_with_log() const;
   void send_entry_frame();
   void end_attempt();
   uint64_t probe_participants();

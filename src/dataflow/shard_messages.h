@@ -107,6 +107,7 @@ struct AttemptReport {
   float local_core_share = 0;  ///< The part of it in the sender's shard.
   AttemptTotals totals;
   std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
+  LogTail log;                       ///< The lines since the last report.
 };
 
 struct AttemptOutput {
@@ -120,6 +121,7 @@ struct AttemptOutput {
 struct AttemptFailure {
   AttemptId attempt;
   std::string error;
+  LogTail log;  ///< The lines since the last report.
 };
 
 /// Answers AttemptStop: the shard commits no more tasks of the attempt.

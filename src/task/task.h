@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "task/item_id.h"
+#include "task/log_tail.h"
 
 namespace neap {
 
@@ -124,6 +125,7 @@ struct TaskResult {
   uint64_t total_units = 0;
   uint64_t run_time_ns = 0;
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
+  LogTail log;                            ///< Also of a failed task. Its limits are not checked.
 };
 
 }  // namespace neap

@@ -94,6 +94,11 @@ class TaskHost {
     result_.total_units += total_units;
   }
 
+  void add_log_line(abi::Bytes line) {
+    result_.log.add_line(fmt::format("[{}] {}", module_.microthread_names[task_.microthread],
+                                     as_text(line).substr(0, LogTail::kMaxLineBytes)));
+  }
+
   bool has_failed() const { return error_.has_value(); }
 
   /// Keeps only the first error, since later ones are its consequences.
@@ -105,7 +110,9 @@ class TaskHost {
 
   TaskResult take_result() {
     if (error_) {
-      return make_failed_result(task_, get_microthread_names(module_), *error_);
+      TaskResult failure = make_failed_result(task_, get_microthread_names(module_), *error_);
+      failure.log = std::move(result_.log);
+      return failure;
     }
     result_.id = task_.id;
     items_.move_changes(result_);
@@ -179,6 +186,7 @@ constexpr abi::Host kHost{
     .emit_output = call_host<&TaskHost::emit_output>,
     .add_progress = call_host<&TaskHost::add_progress>,
     .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
+    .add_log_line = call_host<&TaskHost::add_log_line>,
 };
 
 TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
@@ -242,6 +250,7 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
     batch.followers.push_back({std::move(result.frames), std::move(result.tokens), std::move(result.keyed_tokens),
                                std::move(result.outputs)});
     std::ranges::move(result.resolved_names, std::back_inserter(batch.resolved_names));
+    batch.log.add_tail(result.log);
     batch.completed_units += result.completed_units;
     batch.total_units += result.total_units;
   }

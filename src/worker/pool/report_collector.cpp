@@ -18,7 +18,10 @@ void accept_load_report(Worker& worker, LoadReport report) {
 /// Checks `result`, and replaces the parts that the site knows better than the worker.
 void validate_result(TaskResult& result, const Task& task, const Program& program) {
   if (!result.error.empty()) {
-    result = {.id = result.id, .error = std::move(result.error), .run_time_ns = result.run_time_ns};
+    result = {.id = result.id,
+              .error = std::move(result.error),
+              .run_time_ns = result.run_time_ns,
+              .log = std::move(result.log)};
     return;
   }
   check_task_result(result, program.microthread_names.size());
