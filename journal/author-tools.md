@@ -3,7 +3,7 @@
 ## The arithmetic test
 
 The check runs in the worker's start-up probe, not in the site: with `--local`, the site is the client's process, whose
-floating-point mode is its own affair. The expected digest comes from NumPy, so it does not repeat a mistake of the C++
+floating-point mode may differ. The expected digest comes from NumPy, so it does not repeat a mistake of the C++
 code. The disassembly has `sqrtps` and `sqrtpd` on xmm, ymm and zmm registers. Rounding up, flush-to-zero and
 denormals-are-zero each fail it. It runs once on one core, so it misses an intermittent fault or one of another core.
 
