@@ -20,6 +20,7 @@ endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Layers.cmake)
+include(cmake/Sanitizers.cmake)
 enable_testing()
 
 foreach(directory IN ITEMS src/sdk src/base src/platform src/membership src/replication src/task src/memory
