@@ -11,7 +11,7 @@ print_usage() {
 Usage: ./run.sh [COMMAND]
   (none)   build, then run the demo forecast on a local cluster while sites join, leave and crash
   build    install missing Debian packages, and build build/bin/neap and build/bin/neap-flood
-  test     run the linters and all tests
+  test     run the linters and all tests, and repeat some tests with sanitizers
   lint     run only the linters
   package  build a relocatable archive and a Debian package in build/package
 END
@@ -66,6 +66,7 @@ case ${1:-demo} in
     ctest --test-dir build --parallel "$(nproc)" --timeout 1200 --no-tests=error --output-on-failure --progress
     # Each test runs several sites with their workers.
     "$python" -m pytest -ra --numprocesses "$((($(nproc) + 3) / 4))"
+    printf '%s\n' address thread | xargs -n 1 -P "$(($(nproc) >= 16 ? 2 : 1))" scripts/run_sanitizers.sh
     "$python" scripts/lint.py
     ;;
   package)

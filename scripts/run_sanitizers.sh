@@ -22,7 +22,7 @@ readonly cluster_tests=(
 case $variant in
   address)
     sanitizers=address,undefined
-    unit_tests=(base_test cli_test client_test membership_test memory_test operations_test platform_test
+    unit_tests=(base_test cli_test client_test fuzz_test membership_test memory_test operations_test platform_test
       replication_test worker_test)
     programs=(neap simulate_faults)
     ;;
@@ -61,7 +61,8 @@ trap check_reports EXIT
 readonly common_options="halt_on_error=1:exitcode=66:log_path='$report_directory/report'"
 export ASAN_OPTIONS=$common_options UBSAN_OPTIONS=$common_options:print_stacktrace=1 TSAN_OPTIONS=$common_options
 
-printf '%s\0' "${unit_tests[@]/#/$build_directory/test_bin/}" | xargs -0 -P "$job_count" -I{} timeout 1200 {} --gtest_brief=1
+printf '%s\0' "${unit_tests[@]/#/$build_directory/test_bin/}" |
+  xargs -0 -P "$job_count" -I{} timeout 1200 {} --gtest_brief=1
 if [[ $variant == address ]]; then
   "$build_directory/test_bin/simulate_faults" --seed-count 150 --jobs "$job_count" >"$build_directory/simulation.json"
 fi
