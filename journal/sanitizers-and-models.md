@@ -1,0 +1,32 @@
+# Sanitizers and protocol models
+
+The fault simulation has one thread and samples its schedules. Sanitizers cover memory errors and real threads, and the
+models cover every schedule of a small configuration.
+
+## Sanitizers
+
+The first runs gave no report: ASan and UBSan on the unit tests, 150 fault seeds and 10 cluster tests, and TSan on 57
+unit tests and the same cluster tests. There are no suppressions. With most sources to compile, the ASan run took 33
+CPU-minutes and the TSan run 24. A fault seed takes about 0.8 CPU-seconds under ASan.
+
+- A `neap-worker` built with TSan exits with status 1 at startup. It has one thread, so the run uses the normal one.
+  The ASan worker runs inside the sandbox.
+- Under TSan, three single-threaded tests of the simulator and of TLS took over 20 s each, so those suites are excluded.
+- A site's stderr goes to its log, and a test may kill it, so reports go to a directory that must stay empty.
+
+## Models
+
+Neither model found a violation, and all 17 mutations are caught. Each event handler is one `d_step`, as it is one turn
+of the event loop in the code.
+
+| Model | Reconfigurations, batches, restarts | States | In CI |
+|---|---|---|---|
+| `shard_failover` | 2, 1, 1 | 1,054,441 | yes |
+| | 1, 1, 2 | 827,745 | yes |
+| | 2, 2, 0 | 525,070 | yes |
+| | 3, 2, 0 | 3,826,867 | no |
+| | 2, 1, 2; 1, 2, 2; 1, 1, 3 | stopped after 60 s on a loaded machine | no |
+| `ownership_transfer` | | 285,733 | yes |
+
+No mutation covers the rule that a position's epoch outranks its sequence number. It matters only when two disks hold
+divergent batches after two restarts, which is beyond these bounds.
