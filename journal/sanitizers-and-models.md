@@ -5,7 +5,7 @@ models cover every schedule of a small configuration.
 
 ## Sanitizers
 
-The first runs gave no report: ASan and UBSan on the unit tests, 150 fault seeds and 10 cluster tests, and TSan on 57
+The first runs gave no report: ASan and UBSan on the unit tests, 150 fault seeds and 10 cluster tests, and TSan on 58
 unit tests and the same cluster tests. There are no suppressions. With most sources to compile, the ASan run took 33
 CPU-minutes and the TSan run 24. A fault seed takes about 0.8 CPU-seconds under ASan.
 
@@ -13,6 +13,8 @@ CPU-minutes and the TSan run 24. A fault seed takes about 0.8 CPU-seconds under 
   The ASan worker runs inside the sandbox.
 - Under TSan, three single-threaded tests of the simulator and of TLS took over 20 s each, so those suites are excluded.
 - A site's stderr goes to its log, and a test may kill it, so reports go to a directory that must stay empty.
+  A write moved before its lock in `StatusCache::get_documents` was reported as a data race, and failed the run.
+- `fuzz_test` passed under ASan and UBSan, but took 148 s, so the script leaves it out.
 
 ## Models
 

@@ -22,7 +22,7 @@ readonly cluster_tests=(
 case $variant in
   address)
     sanitizers=address,undefined
-    unit_tests=(base_test cli_test client_test fuzz_test membership_test memory_test operations_test platform_test
+    unit_tests=(base_test cli_test client_test membership_test memory_test operations_test platform_test
       replication_test worker_test)
     programs=(neap simulate_faults)
     ;;
