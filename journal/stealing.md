@@ -77,3 +77,15 @@ machines** (seven, of eight cores):
 
 The tail got no shorter, and more was sent. The three changes were not measured separately, and a run has some 15 faults, so
 this shows only that there was no gain.
+
+## The full night scattered its members
+
+The first full night (420 sites, **separate machines**) was abandoned after two minutes. Its median site was busy for half of
+the time, and the largest forecast had touched 392 shards. The simulations had shown nothing, because each ran one stencil.
+With 480, evening out two sites' loads by a tile or two started a new part of some member each time, and the fairness rule cut
+the small members. Every part must replicate its tiles in each round, and waits for the slowest of the others.
+
+A thief now names its collections. A victim adds to those first, and starts a new part only by giving at least a third of a
+group that is among the pool's largest. Stencils make no fairness steals from each other, and a waiting site probes the peer
+whose token came last. These changes were measured only together: 100 s into the second night, the median site ran tasks for
+4.2 s of a sample of about 6.3 s, against 3.0 s.
