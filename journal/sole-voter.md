@@ -23,4 +23,13 @@ Three later seeds showed where the simulation's model had to change:
   election, no memory or disk had a view after 6, but the monitor had sampled the holders at the rollback. It now samples
   them at that election, includes disks and unpublished views, and fails if any is newer than the voter's.
 
+Two seeds with unlimited disk loss destroyed the second voter's disk, and then rolled back the first site's:
+
+- Seed 7014931 was a bug. The old view listed the second site, but the guard awaited only its address, so the new site
+  there confirmed. The first guess was that the monitor was wrong; without its check, an acknowledged submission was
+  answered with "no program has the id". A member must now confirm under its own site id. The price: if a member loses
+  its disk before there is a second voter, and the first site restarts then, the cluster needs `neap recover`.
+- In seed 7044309, the old view 2 listed no other site, every shard was in epoch 0, and a power loss had erased views 3
+  to 8 everywhere. The monitor now ignores voters whose disk was destroyed. Its other conditions are unchanged.
+
 A copy made before the first start, or one with no seeds and no members, cannot be told from a new cluster.

@@ -22,15 +22,15 @@ SoleVoterGuard::SoleVoterGuard(Platform& platform, const std::vector<Address>& s
   }
   // The seeds of a recovered cluster are likely to be the sites that were lost.
   if (view.recovery.excluded_sites.empty()) {
-    awaited_addresses_.insert(seed_addresses.begin(), seed_addresses.end());
+    awaited_seeds_.insert(seed_addresses.begin(), seed_addresses.end());
   }
   for (const auto& [site, info] : view.sites) {
     if (site != local_site && info.is_live()) {
-      awaited_addresses_.insert(info.address);
+      awaited_members_.emplace(site, info.address);
     }
   }
-  awaited_addresses_.erase(platform.network.get_local_address());
-  if (!awaited_addresses_.empty()) {
+  awaited_seeds_.erase(platform.network.get_local_address());
+  if (is_waiting()) {
     replica_.set_sole_election_allowed(false);
     query_timer_.start(Duration::zero(), [this] { send_queries(); });
   }
@@ -47,15 +47,28 @@ void SoleVoterGuard::handle_query(const Origin& origin, const SoleVoterQuery& qu
 }
 
 void SoleVoterGuard::handle_confirmation(const Origin& origin, const SoleVoterConfirmation& confirmation) {
-  if (confirmation.query.incarnation == replica_.get_process().incarnation &&
-      origin.view_number <= replica_.get_view().number && awaited_addresses_.erase(confirmation.query.address) > 0 &&
-      awaited_addresses_.empty()) {
+  if (!is_waiting() || confirmation.query.incarnation != replica_.get_process().incarnation ||
+      origin.view_number > replica_.get_view().number) {
+    return;
+  }
+  awaited_seeds_.erase(confirmation.query.address);
+  awaited_members_.erase(origin.process.site);
+  if (!is_waiting()) {
     allow_election();
   }
 }
 
+std::set<Address> SoleVoterGuard::get_awaited_addresses() const {
+  std::set<Address> addresses = awaited_seeds_;
+  for (const auto& [site, address] : awaited_members_) {
+    addresses.insert(address);
+  }
+  return addresses;
+}
+
 void SoleVoterGuard::allow_election() {
-  awaited_addresses_.clear();
+  awaited_seeds_.clear();
+  awaited_members_.clear();
   query_timer_.cancel();
   replica_.set_sole_election_allowed(true);
 }
@@ -65,9 +78,15 @@ void SoleVoterGuard::send_queries() {
     allow_election();
     return;
   }
-  for (const Address& address : awaited_addresses_) {
+  for (const Address& address : awaited_seeds_) {
     const SoleVoterQuery query{.address = address, .incarnation = replica_.get_process().incarnation};
     transport_.send_to_address(address, kNoSite, encode_membership_message(query));
+  }
+  // The query names no address, because a member that has moved must not answer for the seed at its stored one.
+  const SoleVoterQuery member_query{.incarnation = replica_.get_process().incarnation};
+  for (const auto& [site, address] : awaited_members_) {
+    transport_.send_message(site, kNoSite, Service::kMembership, Priority::kControl,
+                            encode_membership_message(member_query));
   }
   query_timer_.start(kQueryInterval, [this] { send_queries(); });
 }

@@ -33,21 +33,34 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
 }
 
 void InvariantMonitor::handle_disk_rollback(size_t site_index) {
-  if (view_.voters.size() == 1 && find_site_index(view_.voters[0]) == site_index) {
-    rolled_back_voter_ = view_.voters[0];
+  for (const SiteId voter : view_.voters) {
+    if (find_site_index(voter) == site_index) {
+      rolled_back_voter_ = voter;
+    }
   }
 }
 
-bool InvariantMonitor::is_sole_voter_without_writes(SiteId site) const {
-  return view_.voters == std::vector{site} &&
+void InvariantMonitor::handle_disk_loss(size_t site_index) {
+  for (const auto& [process, index] : site_indexes_) {
+    if (index == site_index) {
+      destroyed_sites_.insert(process.site);
+    }
+  }
+  handle_disk_replacement(site_index);
+}
+
+bool InvariantMonitor::is_newest_view_erased(SiteId rolled_back_voter) const {
+  const auto is_erased = [&](SiteId site) { return site == rolled_back_voter || destroyed_sites_.contains(site); };
+  return std::ranges::all_of(view_.voters, is_erased) &&
          std::ranges::all_of(view_.shards, [](const auto& entry) { return entry.second.epoch == 0; });
 }
 
 void InvariantMonitor::forget_private_views(size_t leader_index) {
-  if (!is_sole_voter_without_writes(std::exchange(rolled_back_voter_, kNoSite))) {
+  const SiteId voter = std::exchange(rolled_back_voter_, kNoSite);
+  const View& leader_view = cluster_.get_site(leader_index).get_last_known_view();
+  if (leader_view.voters != std::vector{voter} || !is_newest_view_erased(voter)) {
     return;
   }
-  const View& leader_view = cluster_.get_site(leader_index).get_last_known_view();
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
     const uint64_t memory_view_number =
         cluster_.is_running(index) ? cluster_.get_site(index).get_last_known_view().number : 0;

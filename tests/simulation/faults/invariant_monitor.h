@@ -1,7 +1,8 @@
 // Checks the invariants of a running cluster against the replicas in its sites' memory and on their disks.
 //
 //   agreed_views  Views with the same number are equal. A sole voter with an old disk may reuse a number only if no
-//                 shard has left epoch 0, and no site holds that view in memory or on disk when the voter is elected.
+//                 shard has left epoch 0, any later voter has lost its disk, and no site holds that view in memory or
+//                 on disk when the voter is elected.
 //   two_holders   When a batch is saved, both replicas of the newest configuration hold it, on disk if it is durable.
 //   one_owner     No two shards own the same item. Each named replica includes every saved batch, and an item arrives
 //                 only after its departure was saved, so this holds for any choice of one named replica of each shard.
@@ -26,6 +27,8 @@ class InvariantMonitor {
   void handle_disk_replacement(size_t site_index);
   /// Call it when a stopped site gets an old disk, before handle_disk_replacement().
   void handle_disk_rollback(size_t site_index);
+  /// Call it instead of handle_disk_replacement() when a site's disk is destroyed.
+  void handle_disk_loss(size_t site_index);
 
   /// Returns the newest view that any site has had.
   const View& get_newest_view() const { return view_; }
@@ -36,8 +39,8 @@ class InvariantMonitor {
   size_t get_site_index(const SimulatedHost& host) const;
 
  private:
-  /// Returns whether `site` is the only voter of the newest view, and no shard can have acknowledged a write.
-  bool is_sole_voter_without_writes(SiteId site) const;
+  /// Returns whether every other voter has lost its disk, and no shard can have acknowledged a write.
+  bool is_newest_view_erased(SiteId rolled_back_voter) const;
   /// At the first election of `rolled_back_voter_`, forgets the views after its own. Fails if any site holds one.
   void forget_private_views(size_t leader_index);
   void record_view(size_t site_index);
@@ -51,7 +54,8 @@ class InvariantMonitor {
   uint64_t& checked_batch_count_;
   uint64_t& checked_owner_count_;
   View view_;
-  SiteId rolled_back_voter_ = kNoSite;  ///< A sole voter that has got an old disk since the last election.
+  SiteId rolled_back_voter_ = kNoSite;  ///< A voter that has got an old disk since the last election.
+  std::set<SiteId> destroyed_sites_;
   std::map<size_t, uint64_t> checked_view_numbers_;
   /// Of the processes that have been members, and whose disk has not been replaced.
   std::map<ProcessId, size_t> site_indexes_;

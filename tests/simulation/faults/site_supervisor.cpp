@@ -173,7 +173,7 @@ void SiteSupervisor::destroy_disk(size_t index) {
   host.cut_power();
   host.get_logger().info("fault: {} destroyed", site.is_destroyed ? "machine" : "disk");
   host.get_disk() = {};
-  monitor_.handle_disk_replacement(index);
+  monitor_.handle_disk_loss(index);
   if (site.is_destroyed) {
     cluster_.add_site();
   }
