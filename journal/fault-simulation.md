@@ -36,6 +36,12 @@ learner from the draft of the admitting view, so the site had qualified as a vot
 Each directed regression test was run with its fix undone. Two of the four passed at first: the marks leak needs items that
 move while a program ends, and the join race needs a round trip longer than a process's exit. All four now fail.
 
+Seed 7031619 failed `progress`: one of four voters was destroyed as the other three began to leave. The leader removed a
+leaving voter before the dead one was suspect, so the restart needed the dead one. It first looked like a deadlock of three
+running voters, because the last view listed the destroyed site as active. The leader now probes the voters before it
+removes a live one or records one as offline, and removes suspect voters before offline ones. The seed exceeds the
+supervisor's own rule that no process ends during a disk loss: `is_stable` misses a leave that is scheduled but not begun.
+
 ## Where the test was wrong
 
 - **An old disk of the sole voter** made two different views with one number in 3 of 20,000 seeds (one was traced). Nothing

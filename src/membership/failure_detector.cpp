@@ -55,7 +55,9 @@ void FailureDetector::handle_view(const ViewChange& change) {
 }
 
 void FailureDetector::record_contact(const ProcessId& process) {
-  verification_ticks_.erase(process);
+  if (verification_ticks_.erase(process) != 0) {
+    handlers_.on_refuted_failure();
+  }
   if (const auto entry = watches_.find(process.site); entry != watches_.end() && entry->second.process == process) {
     entry->second = {.process = process, .has_answered = true};
   }

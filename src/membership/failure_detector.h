@@ -20,6 +20,7 @@ class FailureDetector {
   struct Handlers {
     std::function<void()> on_new_report;
     std::function<void(const ProcessId& process)> on_verified_failure;
+    std::function<void()> on_refuted_failure;
   };
 
   FailureDetector(EventLoop& loop, SiteId site, const View& view, RoutingMessenger& messenger, Handlers handlers);
@@ -31,8 +32,9 @@ class FailureDetector {
 
   /// Returns the watched processes that appear dead now.
   std::vector<FailureReport> get_reports() const;
-  /// Probes `process`, and calls on_verified_failure unless it answers soon.
+  /// Probes `process`, and calls on_verified_failure unless it answers soon, and on_refuted_failure if it does.
   void verify_failure(const ProcessId& process);
+  bool is_verifying(const ProcessId& process) const { return verification_ticks_.contains(process); }
 
  private:
   struct Watch {

@@ -58,7 +58,8 @@ class MembershipService::Components final : public Membership {
         disseminator_(platform.loop, replica_, transport_, messenger_),
         detector_(platform.loop, replica_.get_process().site, view_, messenger_,
                   {.on_new_report = [this] { sender_.schedule_send(); },
-                   .on_verified_failure = std::bind_front(&Components::handle_verified_failure, this)}),
+                   .on_verified_failure = std::bind_front(&Components::handle_verified_failure, this),
+                   .on_refuted_failure = std::bind_front(&Components::handle_refuted_failure, this)}),
         guard_(platform, options.seed_addresses, replica_, transport_),
         forwarder_(platform, replica_.get_process().site, view_, messenger_),
         dialer_(platform, std::move(options.seed_addresses), view_, transport_),
@@ -229,6 +230,12 @@ class MembershipService::Components final : public Membership {
   void handle_verified_failure(const ProcessId& process) {
     if (coordinator_) {
       coordinator_->handle_verified_failure(process);
+    }
+  }
+
+  void handle_refuted_failure() {
+    if (coordinator_) {
+      coordinator_->handle_refuted_failure();
     }
   }
 

@@ -53,11 +53,19 @@ ViewCoordinator::ViewCoordinator(Platform& platform, ViewReplica& replica, Routi
       next_view_time_ = next_routine_view_time_ = platform_.loop.get_time();
     }
   }
+  for (const SiteId voter : view.voters) {
+    if (view.is_site_live(voter)) {
+      verify_voters_on_departure(view.sites.at(voter));
+    }
+  }
 }
 
 void ViewCoordinator::handle_change_request(uint64_t sender_view_number, ChangeRequest request) {
   for (const FailureReport& report : request.failures) {
     handle_failure_report(report);
+  }
+  if (request.announcement) {
+    verify_voters_on_departure(*request.announcement);
   }
   if ((request.announcement || !request.proposals.empty()) && requests_.size() < kMaxQueuedRequests) {
     // The workers of a leaving site have stopped already.
@@ -81,6 +89,12 @@ void ViewCoordinator::handle_verified_failure(const ProcessId& process) {
   request_plan();
 }
 
+void ViewCoordinator::handle_refuted_failure() {
+  if (are_departures_deferred_ && !has_unverified_voter(replica_.get_view())) {
+    request_plan();
+  }
+}
+
 void ViewCoordinator::handle_recovery_order(RecoveryOrder order) {
   recovery_order_ = std::move(order);
   request_plan();
@@ -102,6 +116,25 @@ void ViewCoordinator::handle_failure_report(const FailureReport& report) {
   } else {
     detector_.verify_failure(report.process);
   }
+}
+
+void ViewCoordinator::verify_voters_on_departure(const SiteInfo& info) {
+  const View& view = replica_.get_view();
+  if (info.state == SiteState::kActive || !view.is_voter(info.process.site) ||
+      !voter_departures_.emplace(info.process, info.state).second) {
+    return;
+  }
+  for (const SiteId voter : view.voters) {
+    if (voter != site_ && voter != info.process.site && view.is_site_live(voter)) {
+      detector_.verify_failure(view.sites.at(voter).process);
+    }
+  }
+}
+
+bool ViewCoordinator::has_unverified_voter(const View& view) const {
+  return std::ranges::any_of(view.voters, [&](SiteId voter) {
+    return view.is_site_live(voter) && detector_.is_verifying(view.sites.at(voter).process);
+  });
 }
 
 void ViewCoordinator::request_plan() {
@@ -179,8 +212,12 @@ void ViewCoordinator::propose_view() {
   remove_lost_shards(draft, find_expired_sites(kShardLossGracePeriod));
   plan_placement(draft);
   voter_change_ = plan_voter_change(draft);
+  const bool are_voters_final = !are_departures_deferred_ && voter_change_ == VoterChange{};
+  if (are_departures_deferred_ && draft.is_site_live(voter_change_.removed)) {
+    voter_change_ = {};
+  }
   // Sites are removed before the voters change, so a voter stays a member until its removal is committed.
-  remove_unused_sites(draft, find_expired_sites(kSiteRemovalGracePeriod), voter_change_ == VoterChange{});
+  remove_unused_sites(draft, find_expired_sites(kSiteRemovalGracePeriod), are_voters_final);
   apply_voter_change(draft);
 
   const ViewDelta delta = compute_delta(view, draft);
@@ -206,14 +243,21 @@ void ViewCoordinator::apply_requests(View& draft) {
   for (const ProcessId& process : std::exchange(failures_, {})) {
     apply_failure(draft, process);
   }
+  are_departures_deferred_ = has_unverified_voter(draft);
   for (const auto& [sender_view_number, request, is_urgent] : std::exchange(requests_, {})) {
-    if (request.announcement) {
+    if (are_departures_deferred_ && request.announcement && request.announcement->state == SiteState::kOffline &&
+        draft.is_voter(request.announcement->process.site)) {
+      requests_.push_back({.sender_view_number = sender_view_number,
+                           .request = {.announcement = request.announcement},
+                           .is_urgent = is_urgent});
+    } else if (request.announcement) {
       apply_announcement(draft, *request.announcement, sender_view_number);
     }
     for (const ShardProposal& proposal : request.proposals) {
       apply_proposal(draft, proposal, sender_view_number);
     }
   }
+  std::erase_if(voter_departures_, [&](const auto& departure) { return !draft.is_voter(departure.first.site); });
   std::erase_if(refused_processes_, [&](const ProcessId& process) { return !draft.has_process(process); });
 }
 

@@ -2,6 +2,10 @@
 //
 // It keeps nothing that a successor needs: senders repeat their requests when a view shows a new term, and the periods
 // after which suspect sites expire start again.
+//
+// A voter's departure makes the leader probe the live voters. Until each has answered or is suspect, no live voter is
+// removed or recorded as offline. Otherwise a dead voter could stay among the last three, and a restart needs all
+// three.
 #pragma once
 
 #include <map>
@@ -27,6 +31,7 @@ class ViewCoordinator {
   void handle_change_request(uint64_t sender_view_number, ChangeRequest request);
   void handle_read_request(SiteId sender, const ReadRequest& request);
   void handle_verified_failure(const ProcessId& process);
+  void handle_refuted_failure();
   void handle_recovery_order(RecoveryOrder order);
   /// Continues with whatever waited for the Raft node.
   void schedule_step();
@@ -44,6 +49,9 @@ class ViewCoordinator {
   };
 
   void handle_failure_report(const FailureReport& report);
+  /// Probes the live voters if `info` shows a voter's departure for the first time in this term.
+  void verify_voters_on_departure(const SiteInfo& info);
+  bool has_unverified_voter(const View& view) const;
   void request_plan();
   void run_step();
   bool is_failover() const;
@@ -69,6 +77,8 @@ class ViewCoordinator {
   /// A refusal is believed once for each process: one that outlives it is behind a firewall, and must not flap.
   std::set<ProcessId> refused_processes_;
   std::map<SiteId, Suspicion> suspicions_;
+  std::set<std::pair<ProcessId, SiteState>> voter_departures_;  ///< Those for which the voters were probed.
+  bool are_departures_deferred_ = false;                        ///< The last draft had an unverified voter.
   VoterChange voter_change_;
   uint64_t planned_view_number_ = 0;  ///< The view for which planning has nothing left to do, or 0.
 

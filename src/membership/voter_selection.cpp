@@ -70,7 +70,9 @@ VoterChange plan_voter_change(const View& view) {
     if (info.state == SiteState::kActive) {
       active_voters.push_back(&info);
     } else if (!info.is_live()) {
-      dead_voter = dead_voter == kNoSite || dead_voter == view.leader ? voter : dead_voter;
+      // An offline voter is expected to return with its disk; a suspect one may have lost it.
+      const bool is_suspect = info.state == SiteState::kSuspect && voter != view.leader;
+      dead_voter = dead_voter == kNoSite || dead_voter == view.leader || is_suspect ? voter : dead_voter;
     } else if (leaving_voter == kNoSite || leaving_voter == view.leader) {
       leaving_voter = voter;
     }

@@ -190,6 +190,23 @@ TEST(MembershipLifecycle, AllSitesLeaveTogetherAndReturnInReverseOrder) {
   }
 }
 
+TEST(MembershipLifecycle, LeavingVotersRemoveAnUndetectedDeadVoterFirst) {
+  for (const size_t site_count : {4, 5}) {
+    for (size_t dead_index = 0; dead_index < site_count; ++dead_index) {
+      SCOPED_TRACE(testing::Message() << site_count << " sites, dead_index " << dead_index);
+      MembershipCluster cluster(dead_index, site_count);
+      ASSERT_TRUE(cluster.wait_until_stable());
+      cluster.get_host(dead_index).cut_power();
+      const std::vector<size_t> indexes = cluster.get_running_indexes();
+      std::ranges::for_each(indexes, [&](size_t index) { cluster.stop_site(index); });
+      ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_running_indexes().empty(); }));
+      EXPECT_FALSE(cluster.get_latest_view().is_voter(cluster.get_site_id(dead_index)));
+      std::ranges::for_each(indexes, [&](size_t index) { cluster.start_site(index); });
+      EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_service(indexes.front()).is_member(); }));
+    }
+  }
+}
+
 TEST(MembershipLifecycle, LeaveWithNoQuorumEndsAsOffline) {
   MembershipCluster cluster(8, 9);
   ASSERT_TRUE(cluster.wait_until_stable());
