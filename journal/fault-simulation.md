@@ -63,3 +63,16 @@ A comparison with exhaustive search on 30,000 small histories found two false al
 an unread write just before another write: a later delete can make that write necessary again. The search also did not
 finish a history with 12 concurrent operations, because it alternated writes and deletes of unknown outcome without using
 them. It now applies one only together with the operation that needs it, and takes about 1 ms an operation there.
+
+## A replaced primary can receive answers to its successor
+
+Seed 9024545 aborted a site. A catalog shard had failed over, and its new primary asked a work shard to stop. That shard's site
+had an older view, and sent the answer to the old primary, which still ran and asserted that it had asked. The old primary can
+save nothing, so no answer was wrong, but the abort is a further crash. `handle_stopped` now ignores such an answer.
+
+**The kind is not closed.** The assertions on grants, releases and transfers in `item_coherence.cpp` can be reached in the same
+way, although no seed has done so. The general fix is to deliver a channel segment only once the receiver's view is as new as the
+sender's. Its cost in a storm of views has not been measured.
+
+A run of 100,000 fresh seeds from 7,000,000 had three other failures (7014931, 7031619 and 7044309). Seed 9024545 came from the
+next run, from 9,000,000. No run of 100,000 has been clean yet.

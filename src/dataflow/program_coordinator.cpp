@@ -247,7 +247,9 @@ void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
 }
 
 void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>& peers) {
-  NEAP_ASSERT(record_.stop);
+  if (!record_.stop) {
+    return;  // This primary has been replaced without knowing it, and the answer is for its successor.
+  }
   ProgramStop& stop = *record_.stop;
   stop.stopped_shards.insert(sender);
   record_.participants.erase(sender);
