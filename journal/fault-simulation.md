@@ -74,5 +74,16 @@ save nothing, so no answer was wrong, but the abort is a further crash. `handle_
 way, although no seed has done so. The general fix is to deliver a channel segment only once the receiver's view is as new as the
 sender's. Its cost in a storm of views has not been measured.
 
-A run of 100,000 fresh seeds from 7,000,000 had three other failures (7014931, 7031619 and 7044309). Seed 9024545 came from the
-next run, from 9,000,000. No run of 100,000 has been clean yet.
+## Runs of 100,000 fresh seeds
+
+None has been clean yet.
+
+| First seed | Failures | State |
+|---|---|---|
+| 7,000,000 | 7014931, 7031619, 7044309 | Fixed; see [sole-voter.md](sole-voter.md) |
+| 9,000,000 | 9024545, 9097029 | Fixed, as above |
+| 11,000,000, at commit e6c5aed | 11002120, 11049640 | **Open.** The first site gets an old disk, two other disks are destroyed, and it elects itself. That exceeds P1, but in 11002120 an acknowledged submission is then reported as absent, where it should stall |
+| | 11079975 | **Open**, and not diagnosed: a catalog shard keeps a copy of a named item |
+
+The open seeds are not in `failed_seeds.txt`, and reproduce only at that commit. [fault-point-counts.md](fault-point-counts.md)
+has the last run's fault points.

@@ -45,3 +45,9 @@ Not exercised: `neap recover`, machines that never return, memory caps, values o
   period. The recovery guide mentioned neither the wait nor the period. It does now; the wait remains.
 
 The preparation found the bugs in [program-end.md](program-end.md) and [partition-stalls.md](partition-stalls.md).
+
+## Repeat at commit f40aa6d
+
+After two membership fixes, the same check ran for 225 s on 112 separate machines: 8 joins, 47 leaves, 24 kills, 8 pauses, power
+loss on 12 and then 104 sites, 2 old and 2 empty disks, and 5 partitions. All 204,377 operations were linearizable, and all 8,621
+programs and 16 runs of the forecasts had the expected outcome. The stall of 8 s under a partial partition recurred.
