@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "dataflow/chunk_manifest.h"
+#include "dataflow/catalog/chunk_manifest.h"
 
 namespace neap {
 namespace {

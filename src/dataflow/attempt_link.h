@@ -3,8 +3,8 @@
 #include <set>
 #include <string>
 
-#include "dataflow/backlog_throttle.h"
-#include "dataflow/channel_throttle.h"
+#include "dataflow/frames/backlog_throttle.h"
+#include "dataflow/frames/channel_throttle.h"
 #include "dataflow/shard_messages.h"
 #include "membership/membership.h"
 #include "platform/platform.h"

@@ -2,12 +2,12 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
-#include "dataflow/catalog_shard.h"
-#include "dataflow/gateway.h"
+#include "dataflow/catalog/catalog_shard.h"
+#include "dataflow/catalog/gateway.h"
+#include "dataflow/checking/shard_checking_executor.h"
 #include "dataflow/salvage.h"
-#include "dataflow/shard_checking_executor.h"
-#include "dataflow/thief.h"
-#include "dataflow/victim.h"
+#include "dataflow/scheduling/thief.h"
+#include "dataflow/scheduling/victim.h"
 #include "dataflow/work_shard.h"
 #include "replication/shard_reset.h"
 

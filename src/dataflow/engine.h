@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "dataflow/catalog_protocol.h"
+#include "dataflow/catalog/catalog_protocol.h"
 #include "dataflow/engine_counters.h"
 #include "membership/membership.h"
 #include "membership/messenger.h"

@@ -8,7 +8,7 @@
 #include <variant>
 #include <vector>
 
-#include "dataflow/frame.h"
+#include "dataflow/frames/frame.h"
 #include "memory/item_messages.h"
 
 namespace neap {

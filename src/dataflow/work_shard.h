@@ -3,8 +3,8 @@
 #include <map>
 
 #include "dataflow/checkpoint_timer.h"
-#include "dataflow/dispatcher.h"
-#include "dataflow/frame_runner.h"
+#include "dataflow/frames/frame_runner.h"
+#include "dataflow/scheduling/dispatcher.h"
 #include "dataflow/shared_items.h"
 #include "dataflow/tombstone_set.h"
 

@@ -1,4 +1,4 @@
-#include "dataflow/anchor_selection.h"
+#include "dataflow/scheduling/anchor_selection.h"
 #include "scale_fixture.h"
 
 namespace neap {

@@ -1,9 +1,9 @@
 // The decoders of the protocols. The first byte of an input selects the message type.
 #include "base/assert.h"
 #include "client/client_protocol.h"
-#include "dataflow/gateway.h"
+#include "dataflow/catalog/gateway.h"
+#include "dataflow/scheduling/steal_messages.h"
 #include "dataflow/shard_messages.h"
-#include "dataflow/steal_messages.h"
 #include "fuzz/random_value.h"
 #include "membership/site_transport.h"
 #include "membership/view_delta.h"

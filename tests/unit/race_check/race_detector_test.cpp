@@ -1,4 +1,4 @@
-#include "dataflow/race_detector.h"
+#include "dataflow/checking/race_detector.h"
 
 #include <gmock/gmock.h>
 

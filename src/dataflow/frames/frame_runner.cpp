@@ -1,0 +1,400 @@
+#include "dataflow/frames/frame_runner.h"
+
+#include <fmt/core.h>
+
+#include "base/assert.h"
+#include "dataflow/scheduling/dispatcher.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using Status = Transaction::Status;
+
+/// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
+/// cannot be stolen.
+constexpr Duration kFetchHorizon = 120ms;
+constexpr size_t kMinFetchCountPerWorker = 2;
+constexpr size_t kMaxFetchCountPerWorker = 512;
+constexpr size_t kMaxDescribedRunCount = 3;
+
+Accessor get_accessor(const Frame& frame) {
+  return {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread};
+}
+
+std::vector<Buffer> list_slot_values(const Frame& frame) {
+  std::vector<Buffer> values;
+  values.reserve(frame.slots.size());
+  for (const SlotValue& slot : frame.slots) {
+    values.push_back(slot.value);
+  }
+  return values;
+}
+
+}  // namespace
+
+FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
+    : frame(ready_frame), id(task_id), transaction(runner.memory_, get_accessor(frame), [this, &runner](Status status) {
+        runner.dispatcher_.request_dispatch();
+        runner.advance_run(*this, status);
+      }) {}
+
+FrameRunner::FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
+                         std::function<void()> on_frame_removed)
+    : dispatcher_(dispatcher),
+      link_(link),
+      graph_(graph),
+      on_frame_removed_(std::move(on_frame_removed)),
+      memory_{graph.get_items(), shared_items, link.get_id().program,
+              link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names} {
+  dispatcher_.add_runner(*this);
+}
+
+FrameRunner::~FrameRunner() {
+  cancel_runs();
+  dispatcher_.remove_runner(*this);
+}
+
+size_t FrameRunner::get_backlog_count() const {
+  return link_.has_failed() ? 0 : graph_.get_ready_queue().size() + runnable_runs_.size();
+}
+
+bool FrameRunner::load_module() {
+  if (!is_program_open_ && !module_read_) {
+    is_program_open_ = dispatcher_.open_program(memory_.program, link_.get_info().module_digest);
+    if (!is_program_open_) {
+      module_read_ =
+          std::make_unique<Transaction>(memory_, Accessor{}, [this](Status status) { install_module(status); });
+      install_module(module_read_->acquire_undeclared({make_input_item_id(memory_.program, "")}));
+    }
+  }
+  return is_program_open_;
+}
+
+void FrameRunner::install_module(Status status) {
+  if (status == Status::kWaiting) {
+    return;
+  }
+  const Sha256Digest& digest = link_.get_info().module_digest;
+  const ItemSnapshot module = module_read_->take_snapshots().at(0);
+  module_read_.reset();
+  if (!module.exists) {
+    link_.fail_program("the program was started without a module");
+    return;
+  }
+  dispatcher_.get_executor().add_module(digest, module.body);
+  is_program_open_ = dispatcher_.open_program(memory_.program, digest);
+  NEAP_ASSERT(is_program_open_);
+  dispatcher_.request_dispatch();
+}
+
+size_t FrameRunner::get_fetch_limit() const {
+  const size_t count = mean_run_time_ ? kFetchHorizon / (*mean_run_time_ + 1ns) : 0;
+  return std::clamp(count, kMinFetchCountPerWorker, kMaxFetchCountPerWorker) *
+         dispatcher_.get_executor().get_worker_count();
+}
+
+bool FrameRunner::submit_next_task() {
+  if (get_backlog_count() == 0 || !load_module()) {
+    return false;
+  }
+  ReadyQueue& ready_queue = graph_.get_ready_queue();
+  while (runnable_runs_.empty()) {
+    if (ready_queue.empty() || link_.has_failed() || (fetching_count_ > 0 && fetching_count_ >= get_fetch_limit())) {
+      return false;
+    }
+    Frame& frame = ready_queue.pop_frame();
+    if (graph_.forward_update(frame)) {
+      on_frame_removed_();
+      continue;
+    }
+    if (is_batchable(frame.header)) {
+      ready_queue.get_updates().block_group(frame);
+    }
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
+    advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
+  }
+  submit_task(*runnable_runs_.front());
+  runnable_runs_.pop_front();
+  return true;
+}
+
+void FrameRunner::start_frees() {
+  std::deque<Frame*>& frees = graph_.get_ready_queue().get_frees();
+  while (!frees.empty() && !link_.has_failed()) {
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, *frees.front(), id).first->second;
+    frees.pop_front();
+    run.stage = Stage::kCommitting;
+    run.result.writes = {{.item = run.frame.header.anchor, .is_freed = true}};
+    advance_run(run, run.transaction.commit_result(run.result));
+  }
+}
+
+void FrameRunner::submit_task(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  Task task{
+      run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
+  task.slots = list_slot_values(run.frame);
+  task.items = run.transaction.take_snapshots();
+  if (is_batchable(header)) {
+    run.followers = graph_.get_ready_queue().get_updates().take_followers(
+        run.frame, batch_sizer_.get_frame_limit(task.microthread) - 1);
+    task.followers.reserve(run.followers.size());
+    for (const Frame* follower : run.followers) {
+      task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
+    }
+  }
+  run.stage = Stage::kRunning;
+  dispatcher_.submit_task(*this, std::move(task));
+}
+
+void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kSuspended;
+  run.has_requested_access = true;
+  if (should_move_to_owner(run, access)) {
+    move_to_owner(run, access);
+  } else {
+    advance_run(run, run.transaction.acquire_undeclared(access));
+  }
+}
+
+bool FrameRunner::should_move_to_owner(const Run& run, const abi::Access& access) const {
+  const FrameHeader& header = run.frame.header;
+  // After reading a named item, another run of the frame might write a different item.
+  if (access.mode != AccessMode::kCommutativeWrite || is_shared_item(access.item) ||
+      header.kind != FrameKind::kContinuation || run.transaction.has_read_named_item() ||
+      std::ranges::any_of(header.spec.accesses, abi::is_write, &abi::Access::mode) ||
+      !batch_sizer_.is_cheap_to_repeat(header.spec.microthread)) {
+    return false;
+  }
+  const Item* item = graph_.get_items().find_item(access.item);
+  return !graph_.get_items().is_owned(access.item) || (item != nullptr && item->is_write_pinned);
+}
+
+void FrameRunner::move_to_owner(Run& run, abi::Access access) {
+  Frame& frame = run.frame;
+  discard_run(run);
+  graph_.convert_to_update(frame, access);
+  on_frame_removed_();
+}
+
+void FrameRunner::move_suspended_runs() {
+  for (const TaskId id : list_run_ids()) {
+    Run& run = runs_.at(id);
+    const abi::Access* access = run.stage == Stage::kSuspended ? run.transaction.get_awaited_access() : nullptr;
+    if (access != nullptr && should_move_to_owner(run, *access)) {
+      move_to_owner(run, *access);
+    }
+  }
+}
+
+void FrameRunner::take_back_task(TaskId task) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kAcquiring;
+  cancel_run(run);
+}
+
+void FrameRunner::handle_task_result(TaskResult result) {
+  Run& run = runs_.at(result.id);
+  run.stage = Stage::kCommitting;
+  if (!result.error.empty() || link_.has_failed()) {
+    if (run.followers.empty()) {
+      link_.fail_program(std::move(result.error), result.log);
+    }
+    batch_sizer_.record_failure(run.frame.header.spec.microthread);
+    cancel_run(run);
+    return;
+  }
+  run.result = std::move(result);
+  record_run_time(run);
+  defer_remote_frees(run);
+  advance_run(run, run.transaction.commit_result(run.result));
+}
+
+void FrameRunner::defer_remote_frees(Run& run) {
+  // An invalid free then fails the program after the commit, by when a durable program may have written named items.
+  if (memory_.is_durable) {
+    return;
+  }
+  std::erase_if(run.result.writes, [&](const ItemWrite& write) {
+    const bool is_deferred = write.is_freed && !write.is_created && write.item.kind == ItemKind::kSingle &&
+                             !graph_.get_items().is_owned(write.item) &&
+                             !run.transaction.has_acquired_for_write(write.item);
+    if (is_deferred) {
+      run.remote_frees.push_back(write.item);
+    }
+    return is_deferred;
+  });
+}
+
+void FrameRunner::record_run_time(const Run& run) {
+  const TaskResult& result = run.result;
+  const Duration frame_time(result.run_time_ns / (1 + run.followers.size()));
+  mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
+      result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
+    const uint32_t microthread = run.frame.header.spec.microthread;
+    const bool was_cheap = batch_sizer_.is_cheap_to_repeat(microthread);
+    batch_sizer_.record_success(microthread, 1 + run.followers.size(), Duration(result.run_time_ns));
+    if (!was_cheap && batch_sizer_.is_cheap_to_repeat(microthread)) {
+      move_suspended_runs();  // Each of them would otherwise fetch the item once more.
+    }
+  }
+}
+
+void FrameRunner::advance_run(Run& run, Status status) {
+  fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
+  if (status == Status::kWaiting) {
+    // A frame that awaits a named item may wait for any length of time, so it must not hold back the others.
+    run.is_fetching = run.stage == Stage::kAcquiring ? std::ranges::count(run.frame.header.spec.accesses,
+                                                                          AccessMode::kAwait, &abi::Access::mode) == 0
+                                                     : run.frame.header.kind != FrameKind::kFree;
+    fetching_count_ += run.is_fetching ? 1 : 0;
+  } else if (status != Status::kDone) {
+    if (status == Status::kFailed) {
+      link_.fail_program(run.transaction.get_error());
+    }
+    cancel_run(run);
+  } else if (run.stage == Stage::kAcquiring) {
+    run.stage = Stage::kRunnable;
+    runnable_runs_.push_back(&run);
+  } else if (run.stage == Stage::kSuspended) {
+    run.stage = Stage::kRunning;
+    dispatcher_.resume_task(*this, run.id, std::move(run.transaction.take_snapshots().at(0)));
+  } else {
+    commit_run(run);
+  }
+}
+
+void FrameRunner::commit_run(Run& run) {
+  if (auto error = dispatcher_.get_executor().check_commit(run.result)) {
+    link_.fail_program(std::move(*error));
+  }
+  if (is_batchable(run.frame.header)) {
+    graph_.get_ready_queue().get_updates().unblock_group(run.frame);
+  }
+  for (const ItemId& item : run.remote_frees) {
+    graph_.send_free(run.frame, item);
+  }
+  commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
+  for (size_t index = 0; index < run.followers.size(); ++index) {
+    commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
+  }
+  runs_.erase(runs_.find(run.id));
+  on_frame_removed_();
+}
+
+void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
+  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
+  TaskResult result{.frames = std::move(effects.frames),
+                    .tokens = std::move(effects.tokens),
+                    .keyed_tokens = std::move(effects.keyed_tokens),
+                    .writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}},
+                    .outputs = std::move(effects.outputs)};
+  Transaction transaction(memory_, get_accessor(frame), nullptr);
+  const Status status = transaction.commit_result(result);
+  NEAP_ASSERT(status == Status::kDone || status == Status::kFailed);
+  if (status == Status::kDone) {
+    commit_frame(frame, result, false);
+  } else {
+    link_.fail_program(transaction.get_error());
+    graph_.get_ready_queue().push_frame(frame);
+  }
+}
+
+void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
+  if (frame.header.kind != FrameKind::kFree) {
+    link_.record_result(frame, result, has_read_named_item);
+    dispatcher_.count_commit();
+  }
+  graph_.complete_frame(frame, result);
+}
+
+void FrameRunner::cancel_run(Run& run) {
+  graph_.get_ready_queue().push_frame(run.frame);
+  discard_run(run);
+}
+
+void FrameRunner::discard_run(Run& run) {
+  if (run.stage == Stage::kRunning || run.stage == Stage::kSuspended) {
+    dispatcher_.cancel_task(run.id);
+  }
+  fetching_count_ -= run.is_fetching ? 1 : 0;
+  if (is_batchable(run.frame.header)) {
+    UpdateQueue& updates = graph_.get_ready_queue().get_updates();
+    for (Frame* follower : run.followers) {
+      updates.push_frame(*follower);
+    }
+    updates.unblock_group(run.frame);
+  }
+  runs_.erase(runs_.find(run.id));
+}
+
+void FrameRunner::cancel_runnable_runs() {
+  for (; !runnable_runs_.empty(); runnable_runs_.pop_back()) {
+    cancel_run(*runnable_runs_.back());
+  }
+}
+
+void FrameRunner::cancel_runs() {
+  cancel_runnable_runs();
+  for (const TaskId id : list_run_ids()) {
+    cancel_run(runs_.at(id));
+  }
+  module_read_.reset();
+  if (std::exchange(is_program_open_, false)) {
+    dispatcher_.close_program(memory_.program);
+  }
+}
+
+void FrameRunner::give_frames(ShardId receiver, std::span<Frame* const> frames) {
+  graph_.send_frames(receiver, frames);
+  on_frame_removed_();
+}
+
+void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors) {
+  graph_.send_anchors(receiver, anchors);
+  on_frame_removed_();
+}
+
+absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
+  absl::flat_hash_set<ItemId> anchors;
+  for (const auto& [id, run] : runs_) {
+    if (run.frame.header.kind == FrameKind::kKeyed && run.stage != Stage::kRunnable) {
+      anchors.insert(run.frame.header.anchor);
+    }
+  }
+  return anchors;
+}
+
+std::vector<TaskId> FrameRunner::list_run_ids() const {
+  std::vector<TaskId> ids;
+  ids.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
+  if (const size_t count = get_backlog_count(); count > 0) {
+    lines.push_back(fmt::format("{} ready frames wait for {}", count, module_read_ ? "the module" : "a worker"));
+  }
+  const std::vector<TaskId> ids = list_run_ids();
+  for (const TaskId id : std::span(ids).first(std::min(ids.size(), kMaxDescribedRunCount))) {
+    const Run& run = runs_.at(id);
+    const std::string name = link_.get_microthread_name(run.frame.header.spec.microthread);
+    if (const abi::Access* access = run.transaction.get_awaited_access()) {
+      lines.push_back(fmt::format("{} waits for {}{}", name, link_.get_item_description(access->item),
+                                  access->mode == AccessMode::kAwait ? " to exist" : ""));
+    } else if (run.stage == Stage::kRunning) {
+      lines.push_back(fmt::format("{} is running", name));
+    }
+  }
+}
+
+}  // namespace neap

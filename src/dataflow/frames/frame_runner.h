@@ -1,0 +1,108 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "dataflow/frames/frame_graph.h"
+#include "memory/transaction.h"
+
+namespace neap {
+
+class Dispatcher;
+
+/// Runs the ready frames of one attempt in one shard. A run acquires the frame's declared accesses, executes as a task,
+/// acquires what the task asks for on the way, and commits. Runs are soft state: the frame stays in the graph until it
+/// commits, so after a failover it simply runs again.
+class FrameRunner {
+ public:
+  /// `on_frame_removed` is called when a frame has committed or left the shard.
+  FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
+              std::function<void()> on_frame_removed);
+  FrameRunner(const FrameRunner&) = delete;
+  FrameRunner& operator=(const FrameRunner&) = delete;
+  ~FrameRunner();
+
+  /// Submits one task, starting to fetch for the frames before it that cannot run yet. Returns false if there is none.
+  bool submit_next_task();
+  /// Starts the ready frames of kind kFree.
+  void start_frees();
+  void handle_task_result(TaskResult result);
+  void handle_access_request(TaskId task, const abi::Access& access);
+  /// Returns to the ready queue the frame of a task that the executor has dropped.
+  void take_back_task(TaskId task);
+
+  /// Returns all runs to the ready queue.
+  void cancel_runs();
+  /// Returns to the ready queue the runs that have their items but no worker, so that they can be stolen.
+  void cancel_runnable_runs();
+  /// Moves frames that were taken from the ready queue to `receiver`.
+  void give_frames(ShardId receiver, std::span<Frame* const> frames);
+  void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
+  /// Returns the anchors that cannot move now, because a frame of theirs is fetching or running.
+  absl::flat_hash_set<ItemId> list_running_anchors() const;
+
+  AttemptLink& get_link() const { return link_; }
+  FrameGraph& get_graph() const { return graph_; }
+  size_t get_run_count() const { return runs_.size(); }
+  /// Returns the number of runs that wait for other shards.
+  size_t get_fetching_count() const { return fetching_count_; }
+  /// Returns the number of frames that wait for a worker.
+  size_t get_backlog_count() const;
+  /// Returns a moving average, or nullopt before the first task has ended.
+  std::optional<Duration> get_mean_run_time() const { return mean_run_time_; }
+  void describe_runs(std::vector<std::string>& lines) const;
+
+ private:
+  enum class Stage : uint8_t { kAcquiring, kRunnable, kRunning, kSuspended, kCommitting };
+
+  struct Run {
+    Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id);
+
+    Frame& frame;
+    TaskId id;
+    Stage stage = Stage::kAcquiring;
+    bool is_fetching = false;
+    bool has_requested_access = false;
+    std::vector<Frame*> followers;  ///< See update_queue.h.
+    std::vector<ItemId> remote_frees;
+    TaskResult result;
+    Transaction transaction;
+  };
+
+  bool load_module();
+  void install_module(Transaction::Status status);
+  size_t get_fetch_limit() const;
+  void submit_task(Run& run);
+  void advance_run(Run& run, Transaction::Status status);
+  bool should_move_to_owner(const Run& run, const abi::Access& access) const;
+  void move_to_owner(Run& run, abi::Access access);
+  void move_suspended_runs();
+  /// Takes out of the result the frees that would fetch an item only to discard it.
+  void defer_remote_frees(Run& run);
+  void record_run_time(const Run& run);
+  void commit_run(Run& run);
+  void commit_follower(Frame& frame, FollowerResult effects);
+  void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
+  /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
+  void discard_run(Run& run);
+  void cancel_run(Run& run);
+  std::vector<TaskId> list_run_ids() const;
+
+  Dispatcher& dispatcher_;
+  AttemptLink& link_;
+  FrameGraph& graph_;
+  std::function<void()> on_frame_removed_;
+  ProgramMemory memory_;
+  bool is_program_open_ = false;
+  std::unique_ptr<Transaction> module_read_;
+  absl::node_hash_map<TaskId, Run> runs_;
+  std::deque<Run*> runnable_runs_;
+  size_t fetching_count_ = 0;
+  std::optional<Duration> mean_run_time_;
+  BatchSizer batch_sizer_;
+};
+
+}  // namespace neap

@@ -1,0 +1,133 @@
+#include "dataflow/frames/ready_queue.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace neap {
+namespace {
+
+/// A longer queue may be a backlog of similar frames instead of the stack of a recursion.
+constexpr size_t kMaxRecursionStackSize = 64;
+constexpr ptrdiff_t kConsumerSearchLength = 16;
+/// Consumers overtake only this many other frames, which they might otherwise turn into the next backlog.
+constexpr size_t kMaxOvertakenCount = 16;
+constexpr size_t kMinJoinBacklogSize = 5;
+
+/// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
+/// its oldest quarter would be nearly all of the work.
+std::vector<Frame*> take_alternate_frames(std::deque<Frame*>& frames, size_t count) {
+  std::vector<Frame*> share(count);
+  for (size_t index = 0; index < count; ++index) {
+    share[index] = std::exchange(frames[2 * index], nullptr);
+  }
+  std::erase(frames, nullptr);
+  return share;
+}
+
+}  // namespace
+
+void ReadyQueue::push_frame(Frame& frame) {
+  if (frame.header.kind == FrameKind::kKeyed) {
+    const ItemId& anchor = frame.header.anchor;
+    keyed_[{anchor.low, frame.depth, anchor.index, frame.header.id}] = &frame;
+    collection_turns_.push_back(anchor.low);
+  } else if (frame.header.kind == FrameKind::kUpdate) {
+    updates_.push_frame(frame);
+  } else if (frame.header.kind == FrameKind::kFree) {
+    frees_.push_back(&frame);
+  } else {
+    (frame.slots.empty() ? spawned_ : joins_).push_back(&frame);
+  }
+}
+
+void ReadyQueue::record_fan_out(uint32_t microthread, size_t frame_count) {
+  is_producer_[microthread % is_producer_.size()] = frame_count > 1;
+}
+
+Frame* ReadyQueue::take_consumer() {
+  const auto end = spawned_.rbegin() + std::min(std::ssize(spawned_), kConsumerSearchLength);
+  const auto found = std::find_if(spawned_.rbegin(), end, [this](const Frame* frame) {
+    return !is_producer_[frame->header.spec.microthread % is_producer_.size()];
+  });
+  if (found == end) {
+    return nullptr;
+  }
+  Frame* consumer = *found;
+  spawned_.erase(std::next(found).base());
+  return consumer;
+}
+
+Frame& ReadyQueue::pop_frame() {
+  if (Frame* consumer = spawned_.size() > max_spawned_count_ && size() - spawned_.size() < kMaxOvertakenCount
+                            ? take_consumer()
+                            : nullptr) {
+    return *consumer;
+  }
+  Frame* frame = nullptr;
+  if (updates_.size() > 0) {
+    frame = &updates_.pop_frame();
+  } else if (!joins_.empty() && !should_finish_join()) {
+    frame = joins_.front();
+    joins_.pop_front();
+  } else if (!keyed_.empty()) {
+    for (; frame == nullptr; collection_turns_.pop_front()) {
+      if (const auto first = find_keyed_frame(collection_turns_.front()); first != keyed_.end()) {
+        frame = first->second;
+        keyed_.erase(first);
+      }
+    }
+  } else {
+    frame = spawned_.back();
+    spawned_.pop_back();
+  }
+  return *frame;
+}
+
+ReadyQueue::KeyedFrames::const_iterator ReadyQueue::find_keyed_frame(uint64_t collection) const {
+  const auto first = keyed_.lower_bound({collection, 0, 0, {}});
+  return first != keyed_.end() && std::get<0>(first->first) == collection ? first : keyed_.end();
+}
+
+std::vector<Frame*> ReadyQueue::take_keyed_frames(std::span<const ItemId> anchors) {
+  const absl::flat_hash_set<ItemId> anchor_set(anchors.begin(), anchors.end());
+  std::vector<Frame*> frames;
+  for (auto entry = keyed_.begin(); entry != keyed_.end();) {
+    if (anchor_set.contains(entry->second->header.anchor)) {
+      frames.push_back(entry->second);
+      entry = keyed_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+  return frames;
+}
+
+bool ReadyQueue::is_oldest_a_join() const {
+  return spawned_.empty() || (!joins_.empty() && joins_.front()->ready_time < spawned_.front()->ready_time);
+}
+
+bool ReadyQueue::should_finish_join() const {
+  return joins_.size() >= kMinJoinBacklogSize && keyed_.empty() && !spawned_.empty() &&
+         spawned_.back()->ready_time > joins_.back()->ready_time;
+}
+
+const Frame* ReadyQueue::get_oldest_continuation() const {
+  const auto& frames = is_oldest_a_join() ? joins_ : spawned_;
+  return frames.empty() ? nullptr : frames.front();
+}
+
+std::vector<Frame*> ReadyQueue::take_continuation_share() {
+  auto& frames = is_oldest_a_join() ? joins_ : spawned_;
+  // In a recursion, the siblings at the bottom of the stack are as much work as all that is above them.
+  const auto is_sibling = [&frames](const Frame* frame) { return frame->depth == frames.front()->depth; };
+  const ptrdiff_t count = (std::ranges::find_if_not(frames, is_sibling) - frames.begin() + 1) / 2;
+  if (frames.size() > kMaxRecursionStackSize && count < std::ssize(frames) / 4) {
+    return take_alternate_frames(frames, frames.size() / 4);
+  }
+  std::vector<Frame*> share(frames.begin(), frames.begin() + count);
+  frames.erase(frames.begin(), frames.begin() + count);
+  return share;
+}
+
+}  // namespace neap

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <bitset>
+#include <deque>
+#include <tuple>
+#include <vector>
+
+#include "dataflow/frames/update_queue.h"
+
+namespace neap {
+
+/// The ready frames of one attempt in one shard, in the order in which they run there:
+///   1. updates and joins, oldest first: others wait for them, and they release memory;
+///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind;
+///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
+/// Above `max_spawned_count` spawned frames, one that does not increase their number runs first.
+class ReadyQueue {
+ public:
+  explicit ReadyQueue(size_t max_spawned_count = SIZE_MAX) : max_spawned_count_(max_spawned_count) {}
+
+  /// A task of `microthread` has created or fed `frame_count` frames.
+  void record_fan_out(uint32_t microthread, size_t frame_count);
+  void push_frame(Frame& frame);
+  /// The queue is not empty.
+  Frame& pop_frame();
+  size_t size() const { return updates_.size() + joins_.size() + keyed_.size() + spawned_.size(); }
+  bool empty() const { return size() == 0; }
+
+  /// Frames of kind kFree need no worker, so size() and pop_frame() ignore them.
+  std::deque<Frame*>& get_frees() { return frees_; }
+  UpdateQueue& get_updates() { return updates_; }
+
+  /// Returns the continuation frame that a thief would get first, or null.
+  const Frame* get_oldest_continuation() const;
+  size_t get_continuation_count() const { return joins_.size() + spawned_.size(); }
+  /// Removes about half of the work that the continuation frames stand for.
+  std::vector<Frame*> take_continuation_share();
+
+  /// `collection` is the low word of the anchors' id.
+  bool has_keyed_frame(uint64_t collection) const { return find_keyed_frame(collection) != keyed_.end(); }
+  /// Removes the keyed frames whose anchor is in `anchors`.
+  std::vector<Frame*> take_keyed_frames(std::span<const ItemId> anchors);
+
+ private:
+  /// By collection, depth, index and frame id.
+  using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t, FrameId>, Frame*>;
+
+  KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
+  /// Thieves get a backlog of joins before the frames that those spawn, whose tokens would all come back here.
+  bool is_oldest_a_join() const;
+  /// Returns whether a spawned frame is newer than a backlog of joins. It runs first, so that the joins stay stealable.
+  bool should_finish_join() const;
+
+  std::deque<Frame*> frees_;
+  /// Removes one of the newest spawned frames that is not a producer, or returns null.
+  Frame* take_consumer();
+
+  size_t max_spawned_count_;
+  std::bitset<256> is_producer_;  ///< By microthread modulo its size: whether the last task fed several frames.
+  UpdateQueue updates_;
+  std::deque<Frame*> joins_;
+  KeyedFrames keyed_;
+  /// One entry for each keyed frame pushed, so a collection's share of the turns is its share of the frames.
+  std::deque<uint64_t> collection_turns_;
+  std::deque<Frame*> spawned_;
+};
+
+}  // namespace neap

@@ -1,0 +1,168 @@
+#include "dataflow/scheduling/dispatcher.h"
+
+#include "dataflow/frames/frame_runner.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Shorter than the time that a 10 Gbit/s link needs to empty a full channel.
+constexpr Duration kThrottlePollInterval = 5ms;
+/// A program keeps the workers for this long, since a switch changes the worker process and cools the caches.
+constexpr Duration kTimeSlice = 50ms;
+/// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
+constexpr Duration kTaskOverhead = 2us;
+/// Delaying a stencil that spans sites idles all of them, so it gets a larger share. The other programs here make up
+/// for that by spreading to more sites.
+constexpr float kCoupledChargeRate = 0.125F;
+constexpr float kMaxChargeRate = 16;
+
+/// Returns the weight of a runner's run time. A program that has more cores in the pool gets less of this site.
+float get_charge_rate(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
+  if (runner.get_graph().is_coupled()) {
+    return kCoupledChargeRate;
+  }
+  float ratio = 1;
+  for (const FrameRunner* other : runners) {
+    if (other != &runner && other->get_backlog_count() > 0) {
+      ratio = std::max(ratio, runner.get_link().get_info().core_share / other->get_link().get_info().core_share);
+    }
+  }
+  return std::min(ratio * ratio, kMaxChargeRate);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Platform& platform, Executor& executor, std::function<void()> on_dispatched)
+    : platform_(platform),
+      executor_(executor),
+      on_dispatched_(std::move(on_dispatched)),
+      dispatch_timer_(platform.loop) {
+  executor.set_listener(this);
+}
+
+void Dispatcher::add_runner(FrameRunner& runner) {
+  runners_.push_back(&runner);
+  ++programs_[runner.get_link().get_id().program].runner_count;
+  request_dispatch();
+}
+
+void Dispatcher::remove_runner(FrameRunner& runner) {
+  std::erase(runners_, &runner);
+  if (const ProgramUid& program = runner.get_link().get_id().program; --programs_.at(program).runner_count == 0) {
+    programs_.erase(program);
+  }
+  request_dispatch();
+}
+
+std::vector<FrameRunner*> Dispatcher::list_backlogged_runners() const {
+  std::vector<FrameRunner*> backlogged;
+  std::ranges::copy_if(runners_, std::back_inserter(backlogged),
+                       [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
+  std::ranges::stable_sort(backlogged, {}, [this](const FrameRunner* runner) {
+    const AttemptLink& link = runner->get_link();
+    return std::pair(link.get_urgency().deadline_unix_ms, programs_.at(link.get_id().program).run_time / kTimeSlice);
+  });
+  return backlogged;
+}
+
+void Dispatcher::request_dispatch() {
+  if (!dispatch_timer_.is_pending()) {
+    dispatch_timer_.start({}, [this] { dispatch_tasks(); });
+  }
+}
+
+void Dispatcher::dispatch_tasks() {
+  for (FrameRunner* runner : runners_) {
+    runner->start_frees();
+  }
+  if (!is_stopped_ && executor_.has_capacity()) {
+    for (FrameRunner* runner : list_backlogged_runners()) {
+      if (runner->get_link().is_throttled()) {
+        throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
+        platform_.reach_fault_point("attempt.throttled");
+        continue;
+      }
+      while (executor_.has_capacity() && runner->submit_next_task()) {
+      }
+    }
+  }
+  on_dispatched_();
+}
+
+void Dispatcher::stop_workers() {
+  is_stopped_ = true;
+  for (FrameRunner* runner : runners_) {
+    runner->cancel_runs();
+  }
+  request_dispatch();
+}
+
+void Dispatcher::fill_counters(EngineCounters& counters) const {
+  counters.committed_frame_count = committed_frame_count_;
+  counters.run_time_ns = total_run_time_.count();
+  counters.program_count = programs_.size();
+  counters.running_task_count = running_tasks_.size();
+  for (const FrameRunner* runner : runners_) {
+    counters.frame_count += runner->get_graph().get_frame_count();
+    counters.private_item_count += runner->get_graph().get_items().get_item_count();
+  }
+}
+
+bool Dispatcher::open_program(const ProgramUid& program, const Sha256Digest& module_digest) {
+  uint32_t& open_count = programs_.at(program).open_count;
+  if (open_count == 0 && !executor_.open_program(program, module_digest)) {
+    return false;
+  }
+  ++open_count;
+  return true;
+}
+
+void Dispatcher::close_program(const ProgramUid& program) {
+  if (--programs_.at(program).open_count == 0) {
+    executor_.close_program(program);
+  }
+}
+
+void Dispatcher::submit_task(FrameRunner& runner, Task task) {
+  running_tasks_[task.id] = &runner;
+  executor_.submit_task(std::move(task));
+}
+
+void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) {
+  running_tasks_[task] = &runner;
+  executor_.resume_task(task, std::move(snapshot));
+}
+
+void Dispatcher::cancel_task(TaskId task) {
+  running_tasks_.erase(task);
+  executor_.cancel_task(task);
+}
+
+void Dispatcher::count_commit() {
+  ++committed_frame_count_;
+  platform_.reach_fault_point("frame.committed");
+}
+
+void Dispatcher::handle_task_result(TaskResult result) {
+  FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
+  const Duration task_time(result.run_time_ns);
+  Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
+  run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice);
+  run_time_floor_ = std::max(run_time_floor_, run_time);
+  run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * get_charge_rate(runner, runners_));
+  total_run_time_ += task_time;
+  runner.handle_task_result(std::move(result));
+}
+
+bool Dispatcher::take_back_task(TaskId task) {
+  running_tasks_.extract(task).mapped()->take_back_task(task);
+  return true;
+}
+
+void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
+  running_tasks_.extract(task).mapped()->handle_access_request(task, access);
+}
+
+}  // namespace neap
