@@ -2,12 +2,14 @@
 
 #include <utility>
 
+#include "replication/staging.h"
+
 namespace neap {
 
 class LocalShardHost::LocalShard final : public Shard {
  public:
   LocalShard(LocalShardHost& host, EventLoop& loop, ShardId id, ShardKind kind)
-      : host_(host), id_(id), kind_(kind), release_timer_(loop), age_timer_(loop) {}
+      : host_(host), loop_(loop), id_(id), kind_(kind), release_timer_(loop), age_timer_(loop) {}
 
   void start(StateMachineFactory& factory) { state_machine_ = factory.restore_state_machine(*this, {}); }
 
@@ -43,8 +45,13 @@ class LocalShardHost::LocalShard final : public Shard {
     }
   }
 
+  std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> /*mutations*/, Callback on_staged) override {
+    return std::make_unique<replication::ImmediateStaging>(loop_, std::move(on_staged));
+  }
+
  private:
   LocalShardHost& host_;
+  EventLoop& loop_;
   ShardId id_;
   ShardKind kind_;
   std::vector<Callback> callbacks_;

@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/overloaded.h"
 #include "replication/shard_health.h"
+#include "replication/staging.h"
 
 namespace neap::replication {
 
@@ -46,6 +47,10 @@ void Primary::send_message(ShardId receiver, Message message) {
 void Primary::call_when_saved(Callback on_saved) {
   next_batch_callbacks_.push_back(std::move(on_saved));
   scheduler_.request_prompt_cut();
+}
+
+std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> /*mutations*/, Callback on_staged) {
+  return std::make_unique<ImmediateStaging>(context_.get_platform().loop, std::move(on_staged));
 }
 
 void Primary::stop_state_machine() {

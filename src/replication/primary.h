@@ -26,6 +26,7 @@ class Primary final : public Shard {
   bool is_channel_full(ShardId receiver) const override { return outbox_.is_channel_full(receiver); }
   void send_message(ShardId receiver, Message message) override;
   void call_when_saved(Callback on_saved) override;
+  std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations, Callback on_staged) override;
   Duration get_congested_time() const override { return congested_time_; }
 
   /// Puts the last changes into the store and destroys the state machine, if it still runs.

@@ -10,6 +10,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,14 @@ inline constexpr Duration kBatchAgeLimit = std::chrono::milliseconds(100);
 inline constexpr size_t kMaxRecordBytes = kMaxValueBytes - (size_t{2} << 20);
 
 using RecordMap = absl::btree_map<std::string, Message>;
+
+/// The handle of a Shard::stage_changes() call. Destroy it inside the collect_changes() call that reports the
+/// mutations, or at any other time to cancel. The staged buffers are released after the next batch. It must not outlive
+/// the StateMachine.
+class StagedChanges {
+ public:
+  virtual ~StagedChanges() = default;
+};
 
 /// The primary's handle on its shard. It outlives the StateMachine, and never calls it from inside these functions.
 class Shard {
@@ -50,6 +59,12 @@ class Shard {
   /// Calls `on_saved` once a batch cut after this call is saved, even an empty one: this also proves that the site was
   /// still the primary at the time of the call. Callbacks run in order, and never after the StateMachine is destroyed.
   virtual void call_when_saved(Callback on_saved) = 0;
+  /// Streams the attachments of the values in `mutations` to the followers in the background, behind all batches. A
+  /// later batch whose values hold the same buffers (by address and size) refers to them instead of resending them.
+  /// Calls `on_staged` from the event loop once the followers hold them, unless the handle was destroyed. This is only
+  /// an optimization: nothing is saved by it, and a follower that lacks a buffer receives it with the batch.
+  [[nodiscard]] virtual std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations,
+                                                                     Callback on_staged) = 0;
   /// Returns the total time for which batches have been overdue: a measure of what the link has cost beyond its
   /// latency.
   virtual Duration get_congested_time() const { return {}; }
