@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap::bench {
 namespace {

@@ -22,7 +22,7 @@ size_t round_to_size_class(size_t size) {
 
 }  // namespace
 
-SharedArena::SharedArena(Descriptor file, size_t capacity_bytes, Backing backing)
+SharedArena::SharedArena(FileDescriptor file, size_t capacity_bytes, Backing backing)
     : file_(std::move(file)),
       backing_(backing),
       mapping_(capacity_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()),

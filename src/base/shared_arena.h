@@ -28,7 +28,7 @@ class SharedArena {
   enum class Backing : uint8_t { kMemory, kDisk };
 
   /// `file` is an untouched file of `capacity_bytes`, or with kDisk an empty one. The arena must outlive its buffers.
-  SharedArena(Descriptor file, size_t capacity_bytes, Backing backing = Backing::kMemory);
+  SharedArena(FileDescriptor file, size_t capacity_bytes, Backing backing = Backing::kMemory);
 
   /// Returns `size` uninitialized bytes, or nothing if the arena is full. `size` is not 0.
   std::optional<Buffer> allocate_buffer(size_t size);
@@ -45,7 +45,7 @@ class SharedArena {
   size_t get_used_bytes() const;
   /// Returns the sum of used and retained bytes, without locking.
   size_t get_committed_bytes() const { return committed_bytes_; }
-  const Descriptor& get_file() const { return file_; }
+  const FileDescriptor& get_file() const { return file_; }
 
  private:
   struct SizeClass {
@@ -61,7 +61,7 @@ class SharedArena {
   void free_block(std::byte* block, size_t block_bytes);
   void release_block(std::byte* block, size_t block_bytes);
 
-  Descriptor file_;
+  FileDescriptor file_;
   Backing backing_;
   MemoryMapping mapping_;
   mutable std::mutex mutex_;

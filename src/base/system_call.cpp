@@ -6,16 +6,21 @@
 
 namespace neap {
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) {
+FileDescriptor::FileDescriptor(const std::filesystem::path& path, int flags)
+    : number_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+
+FileDescriptor::~FileDescriptor() {
+  if (is_open()) {
     ::close(number_);
   }
 }
 
-Descriptor Descriptor::reopen_read_only() const { return {::open(get_path().c_str(), O_RDONLY | O_CLOEXEC), "open"}; }
+FileDescriptor FileDescriptor::reopen_read_only() const {
+  return {::open(get_path().c_str(), O_RDONLY | O_CLOEXEC), "open"};
+}
 
-Descriptor create_memory_file(const char* name, size_t size) {
-  Descriptor file(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create");
+FileDescriptor create_memory_file(const char* name, size_t size) {
+  FileDescriptor file(::memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create");
   check_system_call(::ftruncate(file.get_number(), static_cast<off_t>(size)), "ftruncate");
   check_system_call(::fcntl(file.get_number(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW), "fcntl");
   return file;

@@ -1,8 +1,12 @@
-// Owners of kernel resources. Every failure throws std::system_error.
+// Owners of kernel resources. A failure throws std::system_error unless a contract says otherwise.
 #pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstddef>
+#include <filesystem>
 #include <span>
 #include <string>
 #include <system_error>
@@ -20,30 +24,36 @@ Result check_system_call(Result result, const char* call_name) {
 }
 
 /// Owns a file descriptor.
-class Descriptor {
+class FileDescriptor {
  public:
-  Descriptor() = default;
+  FileDescriptor() = default;
+  /// Takes ownership of `number`. If it is negative, as after a failed system call, is_open() is false.
+  explicit FileDescriptor(int number) : number_(number) {}
+  /// Opens `path` with O_CLOEXEC, and with mode 0600 if it creates it. On failure, is_open() is false and errno is set.
+  FileDescriptor(const std::filesystem::path& path, int flags);
   /// Takes the result of the system call `call_name`.
-  Descriptor(long result, const char* call_name) : number_(static_cast<int>(check_system_call(result, call_name))) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
+  FileDescriptor(long result, const char* call_name)
+      : number_(static_cast<int>(check_system_call(result, call_name))) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(number_, other.number_);
     return *this;
   }
-  ~Descriptor();
+  ~FileDescriptor();
 
+  bool is_open() const { return number_ >= 0; }
   int get_number() const { return number_; }
   /// Returns a path by which this process can open the file again.
   std::string get_path() const { return "/proc/self/fd/" + std::to_string(number_); }
   /// Returns a descriptor with its own file offset, through which the file can be neither written nor mapped writable.
-  Descriptor reopen_read_only() const;
+  FileDescriptor reopen_read_only() const;
 
  private:
   int number_ = -1;
 };
 
 /// Returns an anonymous in-memory file of a fixed `size`. It reads as zeros, and only touched pages use memory.
-Descriptor create_memory_file(const char* name, size_t size);
+FileDescriptor create_memory_file(const char* name, size_t size);
 
 /// Owns a memory mapping.
 class MemoryMapping {

@@ -18,6 +18,7 @@
 #include "cli/text_output.h"
 #include "daemon/daemon.h"
 #include "platform/real/cluster_key.h"
+#include "platform/real/file_system.h"
 
 namespace neap::cli {
 namespace {

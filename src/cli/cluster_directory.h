@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
+#include "base/system_call.h"
 #include "cli/site_config.h"
 #include "cli/site_process.h"
-#include "platform/real/file_descriptor.h"
 
 namespace neap::cli {
 

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "platform/real/file_descriptor.h"
+#include "platform/real/file_system.h"
 
 namespace neap::cli {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <list>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap::cli {
 

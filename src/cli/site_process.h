@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap::cli {
 

@@ -2,7 +2,7 @@
 
 #include <poll.h>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap {
 namespace {

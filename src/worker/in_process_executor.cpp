@@ -24,7 +24,7 @@ struct LoadedModule {
 const abi::Module& load_module_once(const Sha256Digest& digest, const Buffer& code) {
   struct ModuleFile {
     Buffer code;
-    Descriptor file;
+    FileDescriptor file;
   };
   // The files stay open: the dynamic loader identifies a library by its path, which holds the descriptor's number.
   static std::map<Sha256Digest, ModuleFile> files;

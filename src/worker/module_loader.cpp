@@ -32,8 +32,8 @@ void check_module_code(const Sha256Digest& digest, const Buffer& code) {
   }
 }
 
-Descriptor create_module_file(const Buffer& code) {
-  Descriptor file = create_memory_file("neap-module", code.size());
+FileDescriptor create_module_file(const Buffer& code) {
+  FileDescriptor file = create_memory_file("neap-module", code.size());
   for (auto bytes = code.as_span(); !bytes.empty();) {
     bytes = bytes.subspan(check_system_call(::write(file.get_number(), bytes.data(), bytes.size()), "write"));
   }

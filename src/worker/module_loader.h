@@ -22,7 +22,7 @@ uint32_t get_cpu_level();
 void check_module_code(const Sha256Digest& digest, const Buffer& code);
 
 /// Returns an immutable in-memory file that holds `code`. Throws std::system_error.
-Descriptor create_module_file(const Buffer& code);
+FileDescriptor create_module_file(const Buffer& code);
 
 /// Loads the shared object at `path` for the life of the process, and returns its variant for this CPU. Throws
 /// ModuleError.

@@ -5,7 +5,7 @@
 #include <openssl/rand.h>
 
 #include "base/assert.h"
-#include "platform/real/file_descriptor.h"
+#include "platform/real/file_system.h"
 
 namespace neap {
 namespace {

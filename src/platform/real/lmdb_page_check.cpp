@@ -8,7 +8,7 @@
 #include <array>
 #include <cstring>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 #include "platform/storage.h"
 
 namespace neap {

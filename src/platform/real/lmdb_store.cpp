@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "platform/real/file_system.h"
 #include "platform/real/lmdb_page_check.h"
 #include "platform/real/message_stream.h"
 

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 #include "platform/storage.h"
 
 namespace neap {

@@ -88,7 +88,7 @@ SharedArena& MemoryCap::open_spill_arena() {
   const std::scoped_lock lock(mutex_);
   if (spill_arena_ == nullptr) {
     std::string path = data_directory_ / "spill-XXXXXX";
-    Descriptor file(::mkostemp(path.data(), O_CLOEXEC), "mkostemp");
+    FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC), "mkostemp");
     check_system_call(::unlink(path.c_str()), "unlink");
     spill_arena_ = new SharedArena(std::move(file), kMaxSpillFileBytes, SharedArena::Backing::kDisk);
   }

@@ -8,7 +8,7 @@
 #include "daemon/memory_size.h"
 #include "daemon/stop_signals.h"
 #include "platform/real/disk_storage.h"
-#include "platform/real/file_descriptor.h"
+#include "platform/real/file_system.h"
 #include "platform/real/memory_cap.h"
 #include "platform/real/process_memory.h"
 #include "platform/real/tcp_socket.h"

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap {
 

@@ -60,7 +60,7 @@ pid_t spawn_process(std::vector<std::string> arguments, std::span<const int> des
 ChildProcess::ChildProcess(std::vector<std::string> arguments, std::span<const int> descriptors)
     : pid_(spawn_process(std::move(arguments), descriptors)) {
   try {
-    exit_descriptor_ = Descriptor(::syscall(SYS_pidfd_open, pid_, 0), "pidfd_open");
+    exit_descriptor_ = FileDescriptor(::syscall(SYS_pidfd_open, pid_, 0), "pidfd_open");
   } catch (const std::system_error&) {
     kill_process();
     wait_for_exit();

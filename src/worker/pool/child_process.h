@@ -28,7 +28,7 @@ class ChildProcess {
 
  private:
   pid_t pid_ = 0;
-  Descriptor exit_descriptor_;
+  FileDescriptor exit_descriptor_;
   std::optional<int> wait_status_;
 };
 

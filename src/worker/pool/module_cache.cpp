@@ -15,7 +15,7 @@ CachedModule::CachedModule(const Sha256Digest& digest, const Buffer& code) : dig
   }
 }
 
-const Descriptor& CachedModule::open_file() {
+const FileDescriptor& CachedModule::open_file() {
   if (!code_.empty()) {
     file_ = create_module_file(code_);
     code_ = {};

@@ -17,14 +17,14 @@ class CachedModule {
   /// Returns why the code was refused, or an empty string.
   const std::string& get_error() const { return error_; }
   /// Moves the code into a file on first use. Throws std::system_error, and may then be called again.
-  const Descriptor& open_file();
+  const FileDescriptor& open_file();
 
  private:
   Sha256Digest digest_;
   size_t byte_count_;
   std::string error_;
   Buffer code_;
-  Descriptor file_;
+  FileDescriptor file_;
 };
 
 /// Keeps every module that is in use (held by a pointer from find_module()), the one added last, and the most recently

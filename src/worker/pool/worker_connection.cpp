@@ -49,13 +49,13 @@ SharedArena& get_site_arena() {
   return *arena;
 }
 
-WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file)
+WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file)
     : WorkerConnection(options, module_file.reopen_read_only(),
                        create_memory_file("neap-worker-state", sizeof(SharedWorkerState)),
                        create_memory_file("neap-worker-arena", kWorkerArenaBytes)) {}
 
-WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file,
-                                   const Descriptor& state_file, const Descriptor& arena_file)
+WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
+                                   const FileDescriptor& state_file, const FileDescriptor& arena_file)
     : state_mapping_(sizeof(SharedWorkerState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file.get_number()),
       arena_mapping_(kWorkerArenaBytes, PROT_READ, MAP_SHARED, arena_file.get_number()),
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
@@ -65,8 +65,8 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const Descr
   static const double kTimestampTickNs = measure_timestamp_tick_ns();
   shared_state_.timestamp_tick_ns = kTimestampTickNs;
 
-  const Descriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
-  const Descriptor site_arena_file = get_site_arena().get_file().reopen_read_only();
+  const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
+  const FileDescriptor site_arena_file = get_site_arena().get_file().reopen_read_only();
   std::array<int, kModuleDescriptor + 1> descriptors{};
   descriptors[STDIN_FILENO] = null_device.get_number();
   descriptors[STDOUT_FILENO] = options.shows_module_output ? STDERR_FILENO : null_device.get_number();

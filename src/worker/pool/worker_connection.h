@@ -15,7 +15,7 @@ SharedArena& get_site_arena();
 class WorkerConnection {
  public:
   /// Starts the process. Throws std::system_error.
-  WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file);
+  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file);
 
   /// The handlers may destroy the connection.
   void watch_events(RealEventLoop& loop, std::function<void()> on_report, std::function<void()> on_exit);
@@ -44,8 +44,8 @@ class WorkerConnection {
   std::unique_ptr<ChildProcess> release_process();
 
  private:
-  WorkerConnection(const WorkerPoolOptions& options, const Descriptor& module_file, const Descriptor& state_file,
-                   const Descriptor& arena_file);
+  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
+                   const FileDescriptor& state_file, const FileDescriptor& arena_file);
 
   void wake_worker(WaitState satisfied_wait);
 
@@ -54,7 +54,7 @@ class WorkerConnection {
   SharedWorkerState& shared_state_;
   RingChannel channel_;
   uint64_t command_count_ = 0;
-  Descriptor report_event_;
+  FileDescriptor report_event_;
   std::unique_ptr<ChildProcess> process_;
   RealEventLoop::Watch report_watch_;
   RealEventLoop::Watch exit_watch_;

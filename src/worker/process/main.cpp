@@ -18,14 +18,14 @@ namespace neap {
 namespace {
 
 MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
-  const Descriptor file(descriptor, "inherited descriptor");
+  const FileDescriptor file(descriptor, "inherited descriptor");
   return {size, protection, MAP_SHARED, file.get_number()};
 }
 
 [[noreturn]] void run_worker() {
   const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
   const MemoryMapping site_arena = map_and_close(kSiteArenaDescriptor, kSiteArenaBytes, PROT_READ);
-  SharedArena arena(Descriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
+  SharedArena arena(FileDescriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
   set_process_arena(arena);
   auto& shared_state = *reinterpret_cast<SharedWorkerState*>(state.get_bytes().data());
   CommandLoop command_loop(shared_state, arena, site_arena.get_bytes());

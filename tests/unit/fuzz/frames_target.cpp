@@ -2,8 +2,8 @@
 #include <sys/socket.h>
 
 #include "base/assert.h"
+#include "base/system_call.h"
 #include "fuzz/random_value.h"
-#include "platform/real/file_descriptor.h"
 #include "platform/real/frame_reader.h"
 #include "platform/real/frame_writer.h"
 

@@ -6,7 +6,7 @@
 
 #include <thread>
 
-#include "platform/real/file_descriptor.h"
+#include "base/system_call.h"
 
 namespace neap {
 namespace {

@@ -108,7 +108,7 @@ TEST_F(WorkerPoolTest, AllowsPrintingAndSorting) {
 TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasIdlePriority) {
   std::array<int, 2> pipe_ends{};
   ASSERT_EQ(::pipe2(pipe_ends.data(), O_NONBLOCK), 0);
-  const Descriptor read_end(pipe_ends[0], "pipe2");
+  const FileDescriptor read_end(pipe_ends[0], "pipe2");
   start_pool();
   const pid_t pid = get_worker_pid();
   ::close(pipe_ends[1]);

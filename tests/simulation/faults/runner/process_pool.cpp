@@ -11,7 +11,7 @@
 namespace neap::faults {
 namespace {
 
-std::string read_file(const Descriptor& file) {
+std::string read_file(const FileDescriptor& file) {
   std::ifstream input(file.get_path());
   return {std::istreambuf_iterator<char>(input), {}};
 }

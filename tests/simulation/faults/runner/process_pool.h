@@ -32,8 +32,8 @@ class ProcessPool {
 
  private:
   struct RunningJob {
-    Descriptor result_file;
-    Descriptor error_file;
+    FileDescriptor result_file;
+    FileDescriptor error_file;
     OutcomeHandler on_outcome;
   };
 

@@ -6,30 +6,9 @@
 
 #include <filesystem>
 
+#include "base/system_call.h"
+
 namespace neap {
-
-/// An open file that child processes do not inherit. A file that it creates has mode 0600.
-class FileDescriptor {
- public:
-  /// On failure, is_open() is false and errno has the cause.
-  FileDescriptor(const std::filesystem::path& path, int flags)
-      : number_(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
-  /// Takes ownership of `number`, which is negative after a failed system call.
-  explicit FileDescriptor(int number) : number_(number) {}
-  FileDescriptor(const FileDescriptor&) = delete;
-  FileDescriptor& operator=(const FileDescriptor&) = delete;
-  ~FileDescriptor() {
-    if (is_open()) {
-      ::close(number_);
-    }
-  }
-
-  bool is_open() const { return number_ >= 0; }
-  int get_number() const { return number_; }
-
- private:
-  int number_;
-};
 
 /// Makes the directory entry of the existing `path` survive a power loss. Returns false and sets errno on failure.
 inline bool sync_directory_entry(const std::filesystem::path& path) {
