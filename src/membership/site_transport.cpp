@@ -65,7 +65,7 @@ void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteI
 
 void SiteTransport::handle_message(const Address& sender, Message message) {
   auto envelope = decode<Envelope>(message);
-  if (envelope.priority > Priority::kBulk) {
+  if (envelope.priority > Priority::kBackground) {
     throw DecodeError("envelope has an unknown priority");
   }
   if (envelope.view_number != 0 && view_.number != 0 && envelope.cluster_id != view_.cluster_id) {

@@ -12,7 +12,7 @@ TimePoint LinkShaper::reserve_transmission(TimePoint now, Priority priority, siz
   const auto duration = std::chrono::ceil<Duration>(
       std::chrono::duration<double, std::micro>(static_cast<double>(byte_count * CHAR_BIT) / link_mbit_));
   total_end_ = std::max(total_end_, now) + duration;
-  if (priority == Priority::kBulk) {
+  if (priority != Priority::kControl) {
     return total_end_;
   }
   control_end_ = std::max(control_end_, now) + duration;

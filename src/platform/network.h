@@ -19,8 +19,9 @@ using Address = std::string;
 /// Selects the receiving handler.
 enum class Port : uint8_t { kSite, kClient };
 
-/// Control messages are never queued behind bulk messages.
-enum class Priority : uint8_t { kControl, kBulk };
+/// No message is queued behind one of another priority. Control messages go first, and the others share what is left.
+enum class Priority : uint8_t { kControl, kBulk, kBackground };
+inline constexpr size_t kPriorityCount = 3;
 
 enum class DisconnectReason : uint8_t {
   kRefused,      ///< The host answered that nothing listens on the port.

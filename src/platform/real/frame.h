@@ -17,6 +17,8 @@ enum class WireFrameKind : uint8_t {
   kClose,               ///< No data frame follows.
   kCloseAck,            ///< All messages before the peer's kClose were handled.
   kCompressedBulkData,  ///< As kBulkData; see frame_compression.h.
+  kBackgroundData,
+  kCompressedBackgroundData,
 };
 
 class WireFrameHeader {

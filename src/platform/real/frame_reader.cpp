@@ -42,7 +42,8 @@ FrameReader::Event FrameReader::commit_header_bytes(size_t byte_count, TimePoint
   if (header_offset_ != 0) {
     return {};
   }
-  if (header_.get_kind() > WireFrameKind::kBulkData && !is_compressed()) {
+  if (header_.get_kind() > WireFrameKind::kBulkData && header_.get_kind() != WireFrameKind::kBackgroundData &&
+      !is_compressed()) {
     return header_;
   }
   remaining_payload_bytes_ = header_.get_value();

@@ -33,14 +33,20 @@ class FrameReader {
   Event commit_payload_bytes(size_t byte_count);
   Event take_decompressed_bytes();
   Event commit_stream_bytes(size_t byte_count);
-  bool is_compressed() const { return header_.get_kind() == WireFrameKind::kCompressedBulkData; }
+  bool is_compressed() const {
+    return header_.get_kind() == WireFrameKind::kCompressedBulkData ||
+           header_.get_kind() == WireFrameKind::kCompressedBackgroundData;
+  }
   Priority get_priority() const {
+    if (header_.get_kind() >= WireFrameKind::kBackgroundData) {
+      return Priority::kBackground;
+    }
     return is_compressed() ? Priority::kBulk : static_cast<Priority>(header_.get_kind());
   }
   MessageStreamReader& get_stream() { return streams_.at(static_cast<size_t>(get_priority())); }
 
   LinkShaper& ingress_;
-  std::array<MessageStreamReader, 2> streams_;
+  std::array<MessageStreamReader, kPriorityCount> streams_;
   WireFrameHeader header_;
   size_t header_offset_ = 0;
   size_t remaining_payload_bytes_ = 0;

@@ -30,7 +30,10 @@ class FrameWriter {
 
   LinkShaper& egress_;
   bool compresses_bulk_;
-  std::array<Stream, 2> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk}};
+  std::array<Stream, kPriorityCount> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk},
+                                              Stream{Priority::kBackground}};
+  /// The last two alternate, so that neither starves.
+  std::array<Priority, kPriorityCount> order_{Priority::kControl, Priority::kBulk, Priority::kBackground};
 };
 
 }  // namespace neap

@@ -161,6 +161,7 @@ bool SimulatedSocket::try_handshake() {
   }
   transmit_when_ready(Priority::kControl);
   transmit_when_ready(Priority::kBulk);
+  transmit_when_ready(Priority::kBackground);
   return true;
 }
 

@@ -62,7 +62,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   SimulatedHost* peer_host_;
   Address peer_name_;
   std::weak_ptr<SimulatedSocket> peer_;
-  std::array<Stream, 2> streams_;
+  std::array<Stream, kPriorityCount> streams_;
   std::optional<TimePoint> blocked_since_;
   TimePoint reset_arrival_ = TimePoint::max();
   bool is_open_ = true;

@@ -49,6 +49,16 @@ TYPED_TEST(PlatformContractTest, MessagesOfAllShapesArriveIntact) {
   EXPECT_THAT(receiver.senders, testing::Each(sender.get_address()));
 }
 
+TYPED_TEST(PlatformContractTest, BulkMessageOvertakesABackgroundMessage) {
+  auto& sender = this->start_site();
+  auto& receiver = this->start_site();
+  const std::vector<Message> expected{{make_pattern_buffer(100), {}}, {make_pattern_buffer(8'000'000), {}}};
+  sender.network.send_message(receiver.get_address(), Port::kSite, Priority::kBackground, expected[1]);
+  sender.network.send_message(receiver.get_address(), Port::kSite, Priority::kBulk, expected[0]);
+  ASSERT_TRUE(this->run_until([&] { return receiver.messages.size() == expected.size(); }));
+  EXPECT_TRUE(receiver.messages == expected);
+}
+
 TYPED_TEST(PlatformContractTest, SimultaneousDialsKeepOrder) {
   auto& first = this->start_site();
   auto& second = this->start_site();
