@@ -16,6 +16,23 @@ CPU-minutes and the TSan run 24. A fault seed takes about 0.8 CPU-seconds under 
   A write moved before its lock in `StatusCache::get_documents` was reported as a data race, and failed the run.
 - `fuzz_test` passed under ASan and UBSan, but took 148 s, so the script leaves it out.
 
+### A false report inside cpp-httplib
+
+One CI run reported a race between `memcmp` and `memcpy` in the uninstrumented `libcpp-httplib.so`. The disassembly puts
+both under `Server::parse_request_line`, at its `static const std::set` of methods. The first thread calls
+`__cxa_guard_release`, which TSan intercepts; later ones test the guard with an inlined `movzbl`, which it does not see.
+The report was rare because TSan orders any socket read after any earlier socket write, so it needed a second request to be
+parsed before the first was answered. `test_first_http_requests_overlap` forces that order.
+
+| Option | Result |
+|---|---|
+| No change | The same report in 20 of 20 runs |
+| The suppression `race:libcpp-httplib` | Rejected: the library is on the stack of every handler, so it hides our races too |
+| The suppression `called_from_lib` | Rejected: it also hides the library's copies from our buffers |
+| Serve one request from memory before the threads start (chosen) | No report in 100 runs, and still no suppression |
+
+With the change, an unlocked write added to the request handler failed the concurrent clients test in 3 of 3 runs.
+
 ## Models
 
 Neither model found a violation, and all 17 mutations are caught. Each event handler is one `d_step`, as it is one turn

@@ -75,10 +75,20 @@ BoundedHttpServer::BoundedHttpServer() {
     const int is_enabled = 1;
     ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
   });
+  // The library initializes its function-local statics (the set of methods, the Range patterns) on first use. That is
+  // thread-safe, but TSan cannot see the guard checks in uninstrumented code, so do it before any thread starts.
+  constexpr std::string_view kRequest = "GET / HTTP/1.1\r\nRange: bytes=0-0\r\n\r\n";
+  httplib::detail::BufferStream stream;
+  stream.write(kRequest.data(), kRequest.size());
+  serve_request(stream);
 }
 
 bool BoundedHttpServer::process_and_close_socket(int socket) {
   BoundedStream stream(socket);
+  return serve_request(stream);
+}
+
+bool BoundedHttpServer::serve_request(httplib::Stream& stream) {
   bool is_closed = false;
   return process_request(stream, /*close_connection=*/true, is_closed,
                          [](httplib::Request& request) { request.ranges.clear(); });

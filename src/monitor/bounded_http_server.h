@@ -13,6 +13,7 @@ class BoundedHttpServer final : public httplib::Server {
 
  private:
   bool process_and_close_socket(int socket) override;
+  bool serve_request(httplib::Stream& stream);
 };
 
 }  // namespace neap
