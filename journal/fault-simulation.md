@@ -68,11 +68,9 @@ them. It now applies one only together with the operation that needs it, and tak
 
 Seed 9024545 aborted a site. A catalog shard had failed over, and its new primary asked a work shard to stop. That shard's site
 had an older view, and sent the answer to the old primary, which still ran and asserted that it had asked. The old primary can
-save nothing, so no answer was wrong, but the abort is a further crash. `handle_stopped` now ignores such an answer.
-
-**The kind is not closed.** The assertions on grants, releases and transfers in `item_coherence.cpp` can be reached in the same
-way, although no seed has done so. The general fix is to deliver a channel segment only once the receiver's view is as new as the
-sender's. Its cost in a storm of views has not been measured.
+save nothing, so no answer was wrong, but the abort is a further crash. The first fix made `handle_stopped` ignore such an
+answer, which left the assertions on grants, releases and transfers reachable. [channel-view-fence.md](channel-view-fence.md)
+has the general fix.
 
 ## Runs of 100,000 fresh seeds
 

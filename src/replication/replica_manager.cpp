@@ -141,7 +141,7 @@ class ReplicaManager::Implementation {
     }
     const auto entry = replicas_.find(message.envelope.shard);
     Replica* replica = entry != replicas_.end() ? &entry->second : nullptr;
-    if (state_ == State::kAwaitingAdmission || needs_newer_view(message.envelope, replica)) {
+    if (state_ == State::kAwaitingAdmission || needs_newer_view(message.envelope)) {
       defer_message(std::move(message));
     } else if (replica != nullptr && !crosses_reset(message.envelope)) {
       replica->handle_payload(message.sender, message.envelope.payload);
@@ -154,17 +154,14 @@ class ReplicaManager::Implementation {
             std::holds_alternative<replication::ChannelReceipt>(envelope.payload));
   }
 
-  /// Established streams and channels never wait for a view, so views that spread unevenly do not delay commits.
-  bool needs_newer_view(const Envelope& envelope, const Replica* replica) const {
-    const View& view = site_.membership.get_view();
-    if (envelope.view_number <= view.number) {
-      return false;
-    }
-    if (const auto* segment = std::get_if<ChannelSegment>(&envelope.payload)) {
-      return replica == nullptr || !replica->has_state_machine() || segment->sender >= view.next_shard_id;
-    }
-    return std::holds_alternative<replication::OpenLog>(envelope.payload) ||
-           std::holds_alternative<replication::DiskReport>(envelope.payload);
+  /// A channel segment waits for its sender's view, so views never get older along a chain of messages. A replaced
+  /// primary thus learns of its successor before any consequence of the successor's messages reaches it, such as the
+  /// answer to a request that it never made. An established log stream never waits, so commits are not delayed.
+  bool needs_newer_view(const Envelope& envelope) const {
+    return envelope.view_number > site_.membership.get_view().number &&
+           (std::holds_alternative<ChannelSegment>(envelope.payload) ||
+            std::holds_alternative<replication::OpenLog>(envelope.payload) ||
+            std::holds_alternative<replication::DiskReport>(envelope.payload));
   }
 
   void defer_message(IncomingMessage message) {

@@ -12,6 +12,7 @@ struct Value {
   WriteId write = 0;
   uint64_t message_index = 0;
   Buffer padding;
+  std::map<ShardId, WriteId> causal_writes;
 };
 
 Buffer get_padding(size_t byte_count) {
@@ -77,8 +78,9 @@ void CheckingStateMachine::erase_records(Mutation::Kind kind, const std::string&
 
 void CheckingStateMachine::send_message(ShardId receiver, size_t byte_count) {
   record_write();
-  shard_.send_message(receiver,
-                      encode(Value{summary_.write, summary_.sent_counts[receiver]++, get_padding(byte_count)}));
+  Value value{summary_.write, summary_.sent_counts[receiver]++, get_padding(byte_count), summary_.causal_writes};
+  value.causal_writes[shard_.get_id()] = summary_.write;
+  shard_.send_message(receiver, encode(value));
 }
 
 void CheckingStateMachine::confirm_state(Callback on_confirmed) {
@@ -103,6 +105,11 @@ void CheckingStateMachine::handle_message(ShardId sender, const Message& message
   EXPECT_EQ(value.message_index, summary_.received_counts[sender])
       << "on the channel from shard " << sender << " to shard " << shard_.get_id();
   ++summary_.received_counts[sender];
+  for (const auto& [shard, write] : value.causal_writes) {
+    EXPECT_TRUE(shard != shard_.get_id() || history_.includes_write(summary_.write, write))
+        << "a replaced primary of shard " << shard << " received a consequence of its successor's write " << write;
+    summary_.causal_writes[shard] = std::max(summary_.causal_writes[shard], write);
+  }
   record_saved_write(sender, value.write);
   record_write();
 }

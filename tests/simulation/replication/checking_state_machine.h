@@ -8,7 +8,7 @@
 namespace neap {
 
 /// A state machine that fails the test if a batch is torn, a saved write is lost, a stale state is confirmed, or a
-/// message arrives twice, out of order or before its batch is saved.
+/// message arrives twice, out of order, before its batch is saved, or at a state that lacks one of its causes.
 class CheckingStateMachine final : public StateMachine {
  public:
   using Registry = std::map<ShardId, CheckingStateMachine*>;
@@ -22,6 +22,8 @@ class CheckingStateMachine final : public StateMachine {
     uint64_t data_checksum = 0;
     std::map<ShardId, uint64_t> sent_counts;
     std::map<ShardId, uint64_t> received_counts;
+    /// A vector clock: each shard's latest write that has led to a message received here.
+    std::map<ShardId, WriteId> causal_writes;
   };
 
   /// It is in `registry` while it exists. `on_saved` learns each write that is shown to be saved.

@@ -42,6 +42,36 @@ TEST_F(FailoverTest, MessagesInFlightReachAndLeaveTheNewPrimaryPromptly) {
   EXPECT_EQ(cluster.find_state_machine(peer)->get_summary().received_counts.at(shard), 1);
 }
 
+TEST_F(FailoverTest, AReplacedPrimaryReceivesNoAnswerToItsSuccessor) {
+  // Both replicas of `peer` are cut off with the old primary, so they keep the old view and can still commit.
+  const auto peer_entry = std::ranges::find_if(cluster.get_view().shards, [&](const auto& entry) {
+    return entry.second.backup == primary->process && entry.second.primary != backup->process;
+  });
+  ASSERT_NE(peer_entry, cluster.get_view().shards.end());
+  const ShardId peer = peer_entry->first;
+  Site& peer_site = cluster.get_site(peer_entry->second.primary.site);
+  for (Site& site : cluster.get_sites()) {
+    for (Site* isolated : {primary, &peer_site}) {
+      if (&site != primary && &site != &peer_site) {
+        simulator.block_link(*site.host, *isolated->host);
+        simulator.block_link(*isolated->host, *site.host);
+      }
+    }
+  }
+  simulator.run_for(10s);
+  ASSERT_NE(get_config().primary, primary->process);
+  get_state_machine().send_message(peer, 10);
+  SimulatedHost& successor = *cluster.get_site(get_config().primary.site).host;
+  simulator.unblock_link(successor, *peer_site.host);
+  simulator.unblock_link(*peer_site.host, successor);
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return peer_site.state_machines.at(peer)->get_summary().received_counts.contains(shard); }, 30s));
+  peer_site.state_machines.at(peer)->send_message(shard, 10);
+  simulator.run_for(1s);
+  simulator.heal_network();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.are_channels_drained(); }));
+}
+
 TEST(DrainTest, HalfOfTheSitesLeaveAtOnceWithTwoLiveCopiesThroughout) {
   constexpr size_t kSiteCount = 100;
   ReplicatedCluster cluster(1, kSiteCount);
