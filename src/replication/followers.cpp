@@ -86,7 +86,26 @@ uint64_t Followers::get_held_batch() const {
 
 bool Followers::can_accept_batch() const {
   return backup_ && backup_->get_backlog_bytes() < kWindowBytes &&
-         (!candidate_ || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
+         (!candidate_ || !candidate_->is_open() || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
+}
+
+bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers) {
+  bool is_staged = backup_ != nullptr;
+  for (LogSender* stream : get_streams()) {
+    // A candidate that is full may stay unopened for a long time.
+    if (stream != nullptr && (stream == backup_.get() || stream->is_open())) {
+      is_staged &= stream->stage_buffers(staging_id, buffers);
+    }
+  }
+  return is_staged;
+}
+
+void Followers::release_buffers(uint64_t staging_id) {
+  for (LogSender* stream : get_streams()) {
+    if (stream != nullptr) {
+      stream->release_buffers(staging_id);
+    }
+  }
 }
 
 void Followers::advance_candidate(uint64_t saved_batch) {

@@ -25,6 +25,10 @@ class Followers {
   /// Returns whether another batch may be cut: there is a backup, and no follower is too far behind.
   bool can_accept_batch() const;
 
+  /// Calls LogSender::stage_buffers() for each follower. Returns whether there is a backup and all hold `buffers`.
+  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers);
+  void release_buffers(uint64_t staging_id);
+
   /// Takes steps 2 and 3 when they are due. `saved_batch` is the last batch that was reported as saved.
   void advance_candidate(uint64_t saved_batch);
   /// Returns whether the next step towards the targets is to swap roles with the backup.

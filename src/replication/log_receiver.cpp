@@ -3,7 +3,6 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "base/injected_defect.h"
-#include "replication/shard_health.h"
 
 namespace neap::replication {
 namespace {
@@ -21,7 +20,7 @@ LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const
       store_(store),
       primary_(primary),
       stream_id_(request.stream_id),
-      needs_snapshot_(store.get_position() != request.position) {}
+      needs_snapshot_(!store.is_complete_at(request.position)) {}
 
 void LogReceiver::send_opened() const {
   LogOpened opened{stream_id_, needs_snapshot_, {}};
@@ -37,39 +36,32 @@ void LogReceiver::send_opened() const {
   context_.get_platform().reach_fault_point("replication.log_opened");
 }
 
-bool LogReceiver::should_postpone_snapshot() {
-  const Platform& platform = context_.get_platform();
-  const ShardConfig& config = context_.get_config();
-  if (config.backup == context_.get_local_process() ||
-      get_shard_health(context_.get_view(), config).is_under_replicated || !platform.get_memory_usage().is_full) {
-    return false;
-  }
-  if (!std::exchange(has_logged_postponement_, true)) {
-    platform.logger.warn("shard {} cannot move here until memory or disk space is freed", context_.get_id());
-  }
-  platform.reach_fault_point("replication.snapshot_postponed");
-  return true;
-}
-
-void LogReceiver::handle_segment(const Segment& segment) noexcept {
-  if (needs_snapshot_ && should_postpone_snapshot()) {
-    return;  // The sender's probes find the gap later.
+bool LogReceiver::handle_segment(const LogSegment& message) noexcept {
+  const Segment& segment = message.segment;
+  if (message.is_body_stream) {
+    send_receipt(bodies_.handle_segment(segment), true);
+    return true;
   }
   const auto entries = window_.accept_entries(segment);
   if (entries.empty()) {
     send_receipt(window_.answer_segment(segment));
-    return;
+    return true;
   }
   for (const Message& entry : entries) {
+    auto part = decode<LogPart>(entry);
+    if (!bodies_.resolve_references(part)) {
+      return false;
+    }
     if (needs_snapshot_) {
-      apply_snapshot_part(decode<LogPart>(entry));
+      apply_snapshot_part(std::move(part));
     } else {
-      apply_batch_part(decode<LogPart>(entry));
+      apply_batch_part(std::move(part));
     }
   }
   pending_receipts_.push_back(
       {NEAP_HAS_DEFECT("unsynced_acknowledgement") ? 0 : store_.get_write_count(), window_.received_count});
   acknowledge_synced_entries();
+  return true;
 }
 
 void LogReceiver::acknowledge_synced_entries() {
@@ -91,6 +83,7 @@ void LogReceiver::apply_batch_part(LogPart part) {
   }
   if (part.position) {
     store_.apply_batch(std::exchange(partial_batch_, {}), *part.position);
+    mark_copy_shared();
     context_.get_platform().reach_fault_point("replication.batch_applied");
   } else {
     context_.get_platform().reach_fault_point("replication.batch_part_received");
@@ -99,15 +92,16 @@ void LogReceiver::apply_batch_part(LogPart part) {
 
 void LogReceiver::apply_snapshot_part(LogPart part) {
   for (Change& change : part.changes) {
-    if (change.is_retained) {
+    if (change.value_state == ValueState::kRetained) {
       const auto held = store_.get_records().find(change.mutation.key);
       NEAP_ASSERT(held != store_.get_records().end() && held->second.version == change.version);
       change.mutation.value = held->second.value;
     }
-    apply_change(partial_snapshot_, std::move(change));
+    apply_change(partial_snapshot_, std::move(change), 0, [](const VersionedRecords::value_type&) {});
   }
   if (part.position) {
     store_.install_snapshot(std::exchange(partial_snapshot_, {}), *part.position);
+    mark_copy_shared();
     needs_snapshot_ = false;
     ++context_.get_counters().catch_up_count;
     context_.get_platform().reach_fault_point("replication.snapshot_installed");
@@ -116,8 +110,14 @@ void LogReceiver::apply_snapshot_part(LogPart part) {
   }
 }
 
-void LogReceiver::send_receipt(const Receipt& receipt) const {
-  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl, LogReceipt{stream_id_, receipt});
+void LogReceiver::mark_copy_shared() {
+  store_.mark_shared(store_.get_generation());
+  store_.release_displaced_records(store_.get_generation());
+}
+
+void LogReceiver::send_receipt(const Receipt& receipt, bool is_body_stream) const {
+  context_.send_payload(primary_.site, context_.get_id(), Priority::kControl,
+                        LogReceipt{stream_id_, receipt, is_body_stream});
 }
 
 }  // namespace neap::replication

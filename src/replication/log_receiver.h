@@ -1,7 +1,7 @@
 #pragma once
 
+#include "replication/body_stream.h"
 #include "replication/replica_store.h"
-#include "replication/sliding_window.h"
 
 namespace neap::replication {
 
@@ -12,11 +12,13 @@ class LogReceiver {
 
   const ProcessId& get_primary() const { return primary_; }
   uint64_t get_stream_id() const { return stream_id_; }
+  bool needs_snapshot() const { return needs_snapshot_; }
 
   /// Answers the OpenLog request, or a repetition of it.
   void send_opened() const;
+  /// Returns false if the stream must be closed, because an earlier receiver of it had a body that an entry names.
   /// A malformed entry ends the process, since it already counts as received.
-  void handle_segment(const Segment& segment) noexcept;
+  bool handle_segment(const LogSegment& message) noexcept;
   /// Acknowledges the entries whose disk writes, and all earlier ones, have been synced.
   void acknowledge_synced_entries();
 
@@ -26,19 +28,18 @@ class LogReceiver {
     uint64_t entry_count = 0;
   };
 
-  /// A full site postpones a planned move until it has space, but always helps to repair a shard.
-  bool should_postpone_snapshot();
   void apply_batch_part(LogPart part);
   void apply_snapshot_part(LogPart part);
-  void send_receipt(const Receipt& receipt) const;
+  void mark_copy_shared();
+  void send_receipt(const Receipt& receipt, bool is_body_stream = false) const;
 
   const ShardContext& context_;
   ReplicaStore& store_;
   ProcessId primary_;
   uint64_t stream_id_;
   ReceiveWindow window_;
+  BodyReceiver bodies_;
   bool needs_snapshot_;
-  bool has_logged_postponement_ = false;
   VersionedRecords partial_snapshot_;
   std::vector<Change> partial_batch_;
   std::deque<PendingReceipt> pending_receipts_;

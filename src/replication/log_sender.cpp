@@ -8,22 +8,6 @@ namespace {
 /// Smaller than kWindowBytes, because other shards' batches to the same site queue behind a snapshot.
 constexpr size_t kSnapshotWindowBytes = size_t{2} << 20;
 
-size_t estimate_encoded_bytes(const Change& change) {
-  constexpr size_t kFixedBytes = 22;
-  return kFixedBytes + change.mutation.key.size() + change.mutation.value.get_byte_count();
-}
-
-/// Encodes a LogPart without copying `changes` into one.
-Message encode_part(std::span<const Change> changes, const std::optional<LogPosition>& position) {
-  Encoder encoder;
-  encoder(cereal::make_size_tag(changes.size()));
-  for (const Change& change : changes) {
-    encoder(change);
-  }
-  encoder(position);
-  return encoder.take_message();
-}
-
 }  // namespace
 
 LogSender::LogSender(ShardContext& context, const ReplicaStore& store, const ProcessId& follower, uint64_t batch_number)
@@ -38,8 +22,13 @@ LogSender::LogSender(ShardContext& context, const ReplicaStore& store, const Pro
 void LogSender::open_stream() {
   stream_id_ = context_.allocate_stream_id();
   open_position_ = store_.get_position().value_or(LogPosition{});
-  held_batch_.reset();
+  applied_batch_.reset();
+  has_dropped_batches_ = false;
+  is_in_snapshot_ = false;
+  catch_up_.reset();
+  staged_bodies_.clear();
   reset_window();
+  bodies_ = std::make_unique<BodySender>(context_, make_transmitter(Priority::kBackground));
   // A follower that is at this position acknowledges it once its disk is there too.
   append_changes({}, open_position_);
   open_timer_.start();
@@ -47,13 +36,15 @@ void LogSender::open_stream() {
 }
 
 void LogSender::reset_window() {
-  window_ = std::make_unique<SendWindow>(context_, 0, [this](Segment segment) {
-    context_.send_payload(follower_.site, context_.get_id(), Priority::kBulk,
-                          LogSegment{stream_id_, std::move(segment)});
-  });
+  window_ = std::make_unique<SendWindow>(context_, 0, make_transmitter(Priority::kBulk));
   markers_.clear();
-  snapshot_.reset();
-  snapshot_bytes_ = 0;
+}
+
+SendWindow::Transmitter LogSender::make_transmitter(Priority priority) {
+  return [this, priority](Segment segment) {
+    context_.send_payload(follower_.site, context_.get_id(), priority,
+                          LogSegment{stream_id_, std::move(segment), priority == Priority::kBackground});
+  };
 }
 
 void LogSender::send_open_request() {
@@ -62,55 +53,93 @@ void LogSender::send_open_request() {
 }
 
 void LogSender::handle_opened(const LogOpened& opened) {
-  if (!open_timer_.is_waiting()) {
+  if (is_open()) {
     return;
   }
   open_timer_.stop();
   if (opened.needs_snapshot) {
     reset_window();
-    snapshot_ = Snapshot{"", {opened.held_versions.begin(), opened.held_versions.end()}};
+    catch_up_.emplace(store_, *bodies_, opened.held_versions);
+    is_in_snapshot_ = true;
+  } else if (has_dropped_batches_) {
+    open_stream();
   }
   continue_sending();
 }
 
+void LogSender::allow_incomplete_copy(bool is_allowed) {
+  if (std::exchange(is_incomplete_copy_allowed_, is_allowed) != is_allowed) {
+    continue_sending();
+  }
+}
+
 void LogSender::send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position) {
   last_batch_ = batch_number;
-  const size_t previous_bytes = window_->get_queued_bytes();
-  if (snapshot_) {
-    std::vector<Change> forwarded;
+  if (!is_open() && window_->get_queued_bytes() >= kWindowBytes) {
+    reset_window();
+    has_dropped_batches_ = true;
+  }
+  std::vector<Change> forwarded;
+  if (catch_up_) {
     for (const Change& change : changes) {
-      // This includes every erased prefix that matches a key already passed, since a prefix sorts before its keys.
-      if (change.mutation.key < snapshot_->next_key) {
+      if (catch_up_->observe_change(change)) {
         forwarded.push_back(change);
       }
     }
-    if (!forwarded.empty()) {
-      append_changes(forwarded, std::nullopt);
-    }
-  } else {
-    append_changes(changes, position);
+    changes = forwarded;
   }
+  const size_t previous_bytes = window_->get_queued_bytes();
+  append_changes(changes, is_in_snapshot_ ? std::nullopt : std::optional(position));
   context_.get_counters().sent_batch_bytes += window_->get_queued_bytes() - previous_bytes;
-  if (!open_timer_.is_waiting()) {
+  if (is_open()) {
     window_->send_entries();
   }
 }
 
-void LogSender::handle_receipt(const std::optional<Receipt>& receipt) {
-  if (!receipt || (receipt->gap_attempt && receipt->received_count == 0 && window_->get_acknowledged_count() > 0)) {
+bool LogSender::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers) {
+  // The bodies of a catch-up go first, so that staging does not delay the repair of a shard.
+  if (!is_open() || (catch_up_ && catch_up_->is_walking())) {
+    return false;
+  }
+  const auto [entry, is_new] = staged_bodies_.try_emplace(staging_id);
+  if (is_new) {
+    for (const Buffer& buffer : buffers) {
+      const BodyHandle held = bodies_->find_held_body(buffer);
+      entry->second.push_back(held ? held : bodies_->add_body(buffer, &ReplicationCounters::sent_batch_bytes));
+    }
+    bodies_->send_bodies();
+  }
+  return BodySender::are_bodies_held(entry->second);
+}
+
+void LogSender::release_buffers(uint64_t staging_id) {
+  staged_bodies_.erase(staging_id);
+  bodies_->send_bodies();
+}
+
+void LogSender::handle_receipt(const LogReceipt& message) {
+  const std::optional<Receipt>& receipt = message.receipt;
+  const SendWindow& window = message.is_body_stream ? bodies_->get_window() : *window_;
+  if (!receipt || (receipt->gap_attempt && receipt->received_count == 0 && window.get_acknowledged_count() > 0)) {
     open_stream();
     return;
   }
-  window_->handle_receipt(*receipt);
-  for (; !markers_.empty() && markers_.front().entry_count <= window_->get_acknowledged_count(); markers_.pop_front()) {
-    held_batch_ = std::max(held_batch_, markers_.front().held_batch);
-    snapshot_bytes_ -= markers_.front().snapshot_bytes;
+  if (message.is_body_stream) {
+    bodies_->handle_receipt(*receipt);
+  } else {
+    window_->handle_receipt(*receipt);
+  }
+  for (; markers_.size() > window_->get_appended_count() - window_->get_acknowledged_count(); markers_.pop_front()) {
+    if (const Marker& marker = markers_.front(); marker.applied_batch) {
+      applied_batch_ = marker.applied_batch;
+      is_follower_complete_ = marker.is_complete;
+    }
   }
   continue_sending();
 }
 
 void LogSender::handle_epoch_change() {
-  if (open_timer_.is_waiting()) {
+  if (!is_open()) {
     open_stream();
   }
 }
@@ -118,6 +147,7 @@ void LogSender::handle_epoch_change() {
 void LogSender::handle_interruption() {
   open_timer_.handle_interruption();
   window_->handle_interruption();
+  bodies_->get_window().handle_interruption();
 }
 
 void LogSender::append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position) {
@@ -125,49 +155,68 @@ void LogSender::append_changes(std::span<const Change> changes, const std::optio
   size_t part_bytes = 0;
   for (size_t index = 0; index < changes.size(); ++index) {
     if (part_bytes >= kEntryBytes) {
-      window_->append_entry(encode_part(changes.subspan(begin, index - begin), std::nullopt));
+      append_part(changes.subspan(begin, index - begin), std::nullopt);
       begin = index;
       part_bytes = 0;
     }
-    part_bytes += estimate_encoded_bytes(changes[index]);
+    part_bytes += changes[index].estimate_encoded_bytes();
   }
-  window_->append_entry(encode_part(changes.subspan(begin), position));
-  if (position) {
-    markers_.push_back({window_->get_appended_count(), last_batch_, 0});
+  if (!changes.empty() || position) {
+    append_part(changes.subspan(begin), position);
   }
 }
 
-void LogSender::append_snapshot_part(Snapshot& snapshot) {
-  const VersionedRecords& records = store_.get_records();
-  std::vector<Change> changes;
-  auto entry = records.lower_bound(snapshot.next_key);
-  for (size_t part_bytes = 0; entry != records.end() && part_bytes < kEntryBytes; ++entry) {
-    const auto& [version, value] = entry->second;
-    const bool is_retained = snapshot.held_versions.contains(version);
-    changes.push_back({{Mutation::Kind::kPut, entry->first, is_retained ? Message{} : value}, version, is_retained});
-    part_bytes += estimate_encoded_bytes(changes.back());
+// Encodes a LogPart without copying `changes` into one.
+void LogSender::append_part(std::span<const Change> changes, const std::optional<LogPosition>& position) {
+  Marker& marker = markers_.emplace_back(Marker{position ? std::optional(last_batch_) : std::nullopt, !catch_up_});
+  std::vector<BodyReference> references;
+  Encoder encoder;
+  encoder(cereal::make_size_tag(changes.size()));
+  for (uint32_t change_index = 0; change_index < changes.size(); ++change_index) {
+    const Change& change = changes[change_index];
+    std::optional<Change> reduced_change;
+    for (uint32_t index = 0; index < change.mutation.value.attachments.size(); ++index) {
+      if (BodyHandle body = bodies_->find_held_body(change.mutation.value.attachments[index])) {
+        (reduced_change ? *reduced_change : reduced_change.emplace(change)).mutation.value.attachments[index] = {};
+        references.push_back({change_index, index, body->id});
+        marker.referenced_bodies.push_back(std::move(body));
+      }
+    }
+    encoder(reduced_change ? *reduced_change : change);
   }
+  encoder(references, position);
+  window_->append_entry(encoder.take_message());
+}
 
+void LogSender::advance_catch_up(CatchUp& catch_up) {
   const size_t previous_bytes = window_->get_queued_bytes();
-  if (entry == records.end()) {
-    append_changes(changes, store_.get_position());
-    snapshot_.reset();
-  } else {
-    append_changes(changes, std::nullopt);
-    snapshot.next_key = entry->first;
+  while (catch_up.is_walking() && window_->get_queued_bytes() < kSnapshotWindowBytes) {
+    append_changes(catch_up.walk_records(), std::nullopt);
+    context_.get_platform().reach_fault_point("replication.snapshot_part_sent");
   }
-  const size_t appended_bytes = window_->get_queued_bytes() - previous_bytes;
-  markers_.push_back({window_->get_appended_count(), std::nullopt, appended_bytes});
-  snapshot_bytes_ += appended_bytes;
-  context_.get_counters().sent_catch_up_bytes += appended_bytes;
-  context_.get_platform().reach_fault_point("replication.snapshot_part_sent");
+  const auto [changes, bodies] = catch_up.take_delivered_records();
+  const bool is_finished = catch_up.is_finished();
+  const bool ends_snapshot =
+      is_in_snapshot_ && (is_finished || (is_incomplete_copy_allowed_ && catch_up.lacks_only_shared_records()));
+  is_in_snapshot_ = is_in_snapshot_ && !ends_snapshot;
+  if (is_finished) {
+    catch_up_.reset();
+  }
+  if (!changes.empty() || is_finished || ends_snapshot) {
+    append_changes(changes, is_in_snapshot_ ? std::nullopt : store_.get_position());
+  }
+  context_.get_counters().sent_catch_up_bytes += window_->get_queued_bytes() - previous_bytes;
 }
 
 void LogSender::continue_sending() {
-  while (snapshot_ && snapshot_bytes_ < kSnapshotWindowBytes) {
-    append_snapshot_part(*snapshot_);
+  if (!is_open()) {
+    return;
+  }
+  if (catch_up_) {
+    advance_catch_up(*catch_up_);
   }
   window_->send_entries();
+  bodies_->send_bodies();
 }
 
 }  // namespace neap::replication

@@ -2,19 +2,18 @@
 //
 //   1. OpenLog names the primary's position. The follower accepts it only from the primary of the epoch in its view.
 //   2. LogOpened says whether the follower is at that position. If not, it lists the versions of its large records.
-//   3. In that case the sender walks through its records in key order, omitting the values that the follower holds.
-//      Batches cut meanwhile are forwarded for the keys already passed, so the walk ends at the latest batch. The
-//      follower keeps its old copy until then.
+//   3. In that case the sender sends a snapshot (see catch_up.h). Batches cut meanwhile are forwarded for the keys
+//      already passed, so the snapshot ends at the latest batch. The follower keeps its old copy until then.
 //   4. Batches follow in order. The follower acknowledges a batch's last part when it holds the batch.
+//   5. If the snapshot was allowed to end with missing values, they arrive between the batches.
 //
 // A stream outlives epochs that keep the primary. The follower closes it for good when its view names another primary,
 // which is what fences the old one.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <map>
 
-#include "replication/replica_store.h"
-#include "replication/sliding_window.h"
+#include "replication/catch_up.h"
 
 namespace neap::replication {
 
@@ -25,37 +24,42 @@ class LogSender {
 
   const ProcessId& get_follower() const { return follower_; }
   uint64_t get_stream_id() const { return stream_id_; }
-  /// Returns the last batch that the follower holds, or nothing before it has caught up.
-  std::optional<uint64_t> get_held_batch() const { return held_batch_; }
-  /// Returns the size of the unacknowledged batches.
-  size_t get_backlog_bytes() const { return window_->get_queued_bytes() - snapshot_bytes_; }
+  bool is_open() const { return !open_timer_.is_waiting(); }
+  /// Returns the last batch that the follower holds in a complete copy, or nothing before it has caught up.
+  std::optional<uint64_t> get_held_batch() const { return is_follower_complete_ ? applied_batch_ : std::nullopt; }
+  /// As get_held_batch(), but the follower's copy may be incomplete.
+  std::optional<uint64_t> get_applied_batch() const { return applied_batch_; }
+  /// Returns the size of the unacknowledged entries.
+  size_t get_backlog_bytes() const { return window_->get_queued_bytes(); }
 
+  /// Selects whether a snapshot may end while the follower lacks shared records (see ReplicaStore::is_shared).
+  void allow_incomplete_copy(bool is_allowed);
   /// The store must apply the batch before the next call of any other function.
   void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position);
+  /// Starts or continues the transfer of `buffers` under `staging_id`, and returns whether the follower holds them.
+  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers);
+  void release_buffers(uint64_t staging_id);
+
   void handle_opened(const LogOpened& opened);
-  void handle_receipt(const std::optional<Receipt>& receipt);
+  void handle_receipt(const LogReceipt& message);
   void handle_epoch_change();
   void handle_interruption();
 
  private:
-  struct Snapshot {
-    /// The records before this key have been appended to the stream.
-    std::string next_key;
-    absl::flat_hash_set<uint64_t> held_versions;
-  };
-
-  /// What follows from the acknowledgement of `entry_count` entries.
+  /// What follows from the acknowledgement of an entry.
   struct Marker {
-    uint64_t entry_count = 0;
-    std::optional<uint64_t> held_batch;
-    size_t snapshot_bytes = 0;
+    std::optional<uint64_t> applied_batch;
+    bool is_complete = false;
+    std::vector<BodyHandle> referenced_bodies;
   };
 
   void open_stream();
   void reset_window();
+  SendWindow::Transmitter make_transmitter(Priority priority);
   void send_open_request();
   void append_changes(std::span<const Change> changes, const std::optional<LogPosition>& position);
-  void append_snapshot_part(Snapshot& snapshot);
+  void append_part(std::span<const Change> changes, const std::optional<LogPosition>& position);
+  void advance_catch_up(CatchUp& catch_up);
   void continue_sending();
 
   ShardContext& context_;
@@ -64,13 +68,20 @@ class LogSender {
   uint64_t last_batch_;
   uint64_t stream_id_ = 0;
   LogPosition open_position_;
-  /// Waits from OpenLog to LogOpened. Batches are queued meanwhile.
+  /// Waits from OpenLog to LogOpened. Batches are queued meanwhile, up to a limit.
   RetryTimer open_timer_;
+  bool has_dropped_batches_ = false;
   std::unique_ptr<SendWindow> window_;
+  /// Before the members that hold its handles.
+  std::unique_ptr<BodySender> bodies_;
+  /// One for each unacknowledged entry.
   std::deque<Marker> markers_;
-  std::optional<Snapshot> snapshot_;
-  size_t snapshot_bytes_ = 0;
-  std::optional<uint64_t> held_batch_;
+  std::map<uint64_t, std::vector<BodyHandle>> staged_bodies_;
+  std::optional<CatchUp> catch_up_;
+  bool is_in_snapshot_ = false;
+  bool is_incomplete_copy_allowed_ = false;
+  std::optional<uint64_t> applied_batch_;
+  bool is_follower_complete_ = false;
 };
 
 }  // namespace neap::replication

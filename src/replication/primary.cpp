@@ -3,7 +3,6 @@
 #include "base/assert.h"
 #include "base/overloaded.h"
 #include "replication/shard_health.h"
-#include "replication/staging.h"
 
 namespace neap::replication {
 
@@ -11,6 +10,7 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
     : context_(context),
       store_(store),
       followers_(context, store),
+      stagings_(context.get_platform(), followers_),
       outbox_(context, store),
       inbox_(context, store),
       scheduler_(context.get_platform().loop, [this] { cut_batch(); }),
@@ -49,8 +49,8 @@ void Primary::call_when_saved(Callback on_saved) {
   scheduler_.request_prompt_cut();
 }
 
-std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> /*mutations*/, Callback on_staged) {
-  return std::make_unique<ImmediateStaging>(context_.get_platform().loop, std::move(on_staged));
+std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> mutations, Callback on_staged) {
+  return stagings_.add_staging(mutations, std::move(on_staged));
 }
 
 void Primary::stop_state_machine() {
@@ -90,6 +90,7 @@ void Primary::cut_batch() {
   batch.number = followers_.send_batch(changes, position);
   batch.position = position;
   store_.apply_batch(std::move(changes), position);
+  batch.generation = store_.get_generation();
   batch.write_count = store_.get_write_count();
   update_scheduler();
   context_.get_platform().reach_fault_point("replication.batch_cut");
@@ -104,6 +105,7 @@ void Primary::advance_pipeline() {
     }
     advance_swap();
   }
+  stagings_.schedule_advance();
   update_scheduler();
 }
 
@@ -114,6 +116,8 @@ void Primary::release_saved_batches() {
     unsaved_batches_.pop_front();
     saved_batch_ = batch.number;
     saved_position_ = batch.position;
+    store_.release_displaced_records(batch.generation);
+    store_.mark_shared(batch.generation);
     ++context_.get_counters().saved_batch_count;
     const TimePoint now = context_.get_platform().loop.get_time();
     scheduler_.record_save_duration(now - batch.cut_time);
@@ -169,11 +173,12 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                  [&](const LogOpened& opened) {
                    if (LogSender* stream = followers_.find_stream(sender, opened.stream_id)) {
                      stream->handle_opened(opened);
+                     advance_pipeline();
                    }
                  },
                  [&](const LogReceipt& receipt) {
                    if (LogSender* stream = followers_.find_stream(sender, receipt.stream_id)) {
-                     stream->handle_receipt(receipt.receipt);
+                     stream->handle_receipt(receipt);
                      advance_pipeline();
                    }
                  },

@@ -12,6 +12,7 @@
 #include "replication/followers.h"
 #include "replication/inbox.h"
 #include "replication/outbox.h"
+#include "replication/staging.h"
 
 namespace neap::replication {
 
@@ -49,6 +50,7 @@ class Primary final : public Shard {
     uint64_t number = 0;
     LogPosition position;
     uint64_t write_count = 0;
+    uint64_t generation = 0;
     TimePoint cut_time;
     std::vector<Outbox::Packet> packets;
     std::vector<Inbox::ReceivedCount> received_counts;
@@ -63,6 +65,7 @@ class Primary final : public Shard {
   ShardContext& context_;
   ReplicaStore& store_;
   Followers followers_;
+  StagingTable stagings_;
   Outbox outbox_;
   Inbox inbox_;
   BatchScheduler scheduler_;

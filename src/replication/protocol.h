@@ -19,17 +19,39 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+/// Whether a kPut carries its value. Only a snapshot omits values.
+enum class ValueState : uint8_t {
+  kPresent,
+  kRetained,  ///< The follower holds this version.
+  kMissing,   ///< A later change supplies or replaces it.
+};
+
 struct Change {
   Mutation mutation;
   /// Identifies the value of a kPut among all values that the shard ever had.
   uint64_t version = 0;
-  /// In a snapshot: the value is omitted, because the follower holds this version.
-  bool is_retained = false;
+  ValueState value_state = ValueState::kPresent;
+
+  bool affects_key(std::string_view key) const {
+    return mutation.kind == Mutation::Kind::kErasePrefix ? key.starts_with(mutation.key) : key == mutation.key;
+  }
+  size_t estimate_encoded_bytes() const {
+    constexpr size_t kFixedBytes = 22;
+    return kFixedBytes + mutation.key.size() + mutation.value.get_byte_count();
+  }
+};
+
+/// Stands for an attachment that the follower has received on the body stream.
+struct BodyReference {
+  uint32_t change_index = 0;
+  uint32_t attachment_index = 0;
+  uint64_t body_id = 0;
 };
 
 /// An entry of a log stream. The changes up to and including a part with a `position` apply atomically.
 struct LogPart {
   std::vector<Change> changes;
+  std::vector<BodyReference> references;
   std::optional<LogPosition> position;
 };
 
@@ -64,12 +86,14 @@ struct LogOpened {
 struct LogSegment {
   uint64_t stream_id = 0;
   Segment segment;
+  bool is_body_stream = false;  ///< See body_stream.h.
 };
 
 struct LogReceipt {
   uint64_t stream_id = 0;
   /// Empty if the follower has closed the stream.
   std::optional<Receipt> receipt;
+  bool is_body_stream = false;
 };
 
 struct ChannelSegment {

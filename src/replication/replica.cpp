@@ -94,6 +94,20 @@ void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
   }
 }
 
+bool Replica::should_postpone_snapshot() {
+  const Platform& platform = context_.get_platform();
+  const ShardConfig& config = context_.get_config();
+  if (config.backup == context_.get_local_process() ||
+      get_shard_health(context_.get_view(), config).is_under_replicated || !platform.get_memory_usage().is_full) {
+    return false;
+  }
+  if (!std::exchange(has_logged_postponement_, true)) {
+    platform.logger.warn("shard {} cannot move here until memory or disk space is freed", context_.get_id());
+  }
+  platform.reach_fault_point("replication.snapshot_postponed");
+  return true;
+}
+
 void Replica::handle_open_request(const ProcessId& sender, const OpenLog& request) {
   const ShardConfig& config = context_.get_config();
   if (sender != config.primary || request.epoch != config.epoch || request.follower != context_.get_local_process() ||
@@ -101,6 +115,9 @@ void Replica::handle_open_request(const ProcessId& sender, const OpenLog& reques
     return;
   }
   if (!receiver_ || request.stream_id > receiver_->get_stream_id()) {
+    if (!store_.is_complete_at(request.position) && should_postpone_snapshot()) {
+      return;  // The sender repeats the request.
+    }
     receiver_ = std::make_unique<LogReceiver>(context_, store_, sender, request);
   }
   promised_epoch_ = config.epoch;
@@ -108,11 +125,14 @@ void Replica::handle_open_request(const ProcessId& sender, const OpenLog& reques
 }
 
 void Replica::handle_log_segment(const ProcessId& sender, const LogSegment& segment) {
-  if (receiver_ && receiver_->get_primary() == sender && receiver_->get_stream_id() == segment.stream_id) {
-    receiver_->handle_segment(segment.segment);
-  } else {
-    context_.send_payload(sender.site, context_.get_id(), Priority::kControl, LogReceipt{segment.stream_id, {}});
+  if (receiver_ && receiver_->get_primary() == sender && receiver_->get_stream_id() == segment.stream_id &&
+      !(receiver_->needs_snapshot() && should_postpone_snapshot())) {
+    if (receiver_->handle_segment(segment)) {
+      return;
+    }
+    receiver_.reset();
   }
+  context_.send_payload(sender.site, context_.get_id(), Priority::kControl, LogReceipt{segment.stream_id, {}});
 }
 
 void Replica::handle_disk_synced() {

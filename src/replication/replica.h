@@ -41,6 +41,8 @@ class Replica {
   void update_primary_role(const ViewChange& change, bool is_new_epoch);
   /// Returns whether other live sites hold both replicas, and this site is no target.
   bool is_surplus() const;
+  /// A full site postpones a planned move until it has space, but always helps to repair a shard.
+  bool should_postpone_snapshot();
   void handle_open_request(const ProcessId& sender, const OpenLog& request);
   void handle_log_segment(const ProcessId& sender, const LogSegment& segment);
   void handle_disk_synced();
@@ -52,6 +54,7 @@ class Replica {
   /// The last epoch in which a proposal may have named this process.
   std::optional<uint64_t> promised_epoch_;
   uint64_t reset_view_number_ = 0;
+  bool has_logged_postponement_ = false;
   std::unique_ptr<LogReceiver> receiver_;
   std::unique_ptr<Primary> primary_;
 };

@@ -11,6 +11,7 @@ namespace {
 // A disk key is kDiskPrefix, the shard id and one of the tags. kRecordTag is followed by the record's key.
 constexpr std::string_view kDiskPrefix = "replica/";
 constexpr char kClosedTag = 'c';
+constexpr char kDisplacedTag = 'd';
 constexpr char kPositionTag = 'p';
 constexpr char kRecordTag = 'r';
 static_assert(kDiskPrefix.size() + sizeof(ShardId) + 1 + kMaxRecordKeyBytes <= kMaxKeyBytes);
@@ -19,25 +20,30 @@ int64_t count_bytes(const VersionedRecords::value_type& entry) {
   return static_cast<int64_t>(entry.first.size() + entry.second.value.get_byte_count());
 }
 
+Record decode_record(const Message& value) {
+  auto record = decode<Record>(value);
+  record.generation = 0;
+  return record;
+}
+
 }  // namespace
 
-int64_t apply_change(VersionedRecords& records, Change change) {
-  const Mutation::Kind kind = change.mutation.kind;
-  std::string& key = change.mutation.key;
-  int64_t removed_bytes = 0;
-  if (kind == Mutation::Kind::kPut) {
-    const auto [entry, is_new] = records.try_emplace(std::move(key));
-    removed_bytes = is_new ? 0 : count_bytes(*entry);
-    entry->second = {change.version, std::move(change.mutation.value)};
-    return count_bytes(*entry) - removed_bytes;
+void apply_change(VersionedRecords& records, Change change, uint64_t generation,
+                  absl::FunctionRef<void(VersionedRecords::value_type&)> on_displaced) {
+  if (change.mutation.kind == Mutation::Kind::kPut) {
+    const auto [entry, is_new] = records.try_emplace(std::move(change.mutation.key));
+    if (!is_new) {
+      on_displaced(*entry);
+    }
+    entry->second = {change.version, std::move(change.mutation.value), change.value_state == ValueState::kMissing,
+                     generation};
+    return;
   }
-  auto entry = records.lower_bound(key);
-  while (entry != records.end() &&
-         (kind == Mutation::Kind::kErase ? entry->first == key : entry->first.starts_with(key))) {
-    removed_bytes += count_bytes(*entry);
+  auto entry = records.lower_bound(change.mutation.key);
+  while (entry != records.end() && change.affects_key(entry->first)) {
+    on_displaced(*entry);
     entry = records.erase(entry);
   }
-  return -removed_bytes;
 }
 
 void ReplicaStore::load_stores(Storage& storage, const std::function<ReplicaStore&(ShardId shard)>& get_store) {
@@ -57,36 +63,70 @@ void ReplicaStore::load_record(std::string_view key, const Message& value) {
     closed_by_ = decode<std::vector<ProcessId>>(value);
   } else if (key.starts_with(kPositionTag)) {
     position_ = decode<std::optional<LogPosition>>(value);
+  } else if (key.starts_with(kDisplacedTag)) {
+    displaced_records_.push_back(decode_record(value));
   } else {
-    byte_count_ += count_bytes(*records_.emplace_hint(records_.end(), key.substr(1), decode<Record>(value)));
+    const auto entry = records_.emplace_hint(records_.end(), key.substr(1), decode_record(value));
+    byte_count_ += count_bytes(*entry);
+    missing_count_ += entry->second.is_missing ? 1 : 0;
   }
 }
 
 void ReplicaStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const {
   for (auto entry = records_.lower_bound(prefix); entry != records_.end() && entry->first.starts_with(prefix);
        ++entry) {
-    visitor(std::string_view(entry->first).substr(prefix.size()), entry->second.value);
+    if (!entry->second.is_missing) {
+      visitor(std::string_view(entry->first).substr(prefix.size()), entry->second.value);
+    }
   }
 }
 
+void ReplicaStore::release_displaced_records(uint64_t generation) {
+  while (!displaced_records_.empty() && displaced_records_.front().generation <= generation) {
+    displaced_records_.pop_front();
+  }
+}
+
+const Message* ReplicaStore::find_value(std::string_view key, uint64_t version) const {
+  if (const auto entry = records_.find(key);
+      entry != records_.end() && entry->second.version == version && !entry->second.is_missing) {
+    return &entry->second.value;
+  }
+  const auto displaced = std::ranges::find(displaced_records_, version, &Record::version);
+  return displaced != displaced_records_.end() ? &displaced->value : nullptr;
+}
+
 void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& position) {
-  if (position == position_) {
-    NEAP_ASSERT(changes.empty());
+  if (position == position_ && changes.empty()) {
     return;
   }
+  NEAP_ASSERT(!is_complete_at(position));
+  ++generation_;
   position_ = position;
   if (is_durable_) {
     std::vector<Mutation> mutations;
     mutations.reserve(changes.size() + 1);
-    for (const auto& [mutation, version, is_retained] : changes) {
+    for (const auto& [mutation, version, value_state] : changes) {
       mutations.push_back(mutation.kind == Mutation::Kind::kPut
                               ? make_record_mutation(mutation.key, {version, mutation.value})
                               : Mutation{mutation.kind, key_prefix_ + kRecordTag + mutation.key});
     }
     write_with_position(std::move(mutations));
   }
+  const auto displace_record = [this](VersionedRecords::value_type& entry) {
+    Record& record = entry.second;
+    byte_count_ -= count_bytes(entry);
+    missing_count_ -= record.is_missing ? 1 : 0;
+    if (!is_durable_ && !record.value.attachments.empty()) {
+      displaced_records_.push_back({record.version, std::move(record.value), false, generation_});
+    }
+  };
   for (Change& change : changes) {
-    byte_count_ += apply_change(records_, std::move(change));
+    if (change.mutation.kind == Mutation::Kind::kPut) {
+      byte_count_ += static_cast<int64_t>(change.mutation.key.size() + change.mutation.value.get_byte_count());
+    }
+    missing_count_ += change.value_state == ValueState::kMissing ? 1 : 0;
+    apply_change(records_, std::move(change), generation_, displace_record);
   }
 }
 
@@ -99,8 +139,10 @@ void ReplicaStore::install_snapshot(VersionedRecords&& records, const LogPositio
   }
   for (auto& [key, record] : records) {
     const auto held = records_.find(key);
-    if (held == records_.end() || held->second.version != record.version) {
-      changes.push_back({{Mutation::Kind::kPut, key, std::move(record.value)}, record.version});
+    if (held == records_.end() || held->second.version != record.version || held->second.is_missing) {
+      changes.push_back({{Mutation::Kind::kPut, key, std::move(record.value)},
+                         record.version,
+                         record.is_missing ? ValueState::kMissing : ValueState::kPresent});
     }
   }
   apply_batch(std::move(changes), position);
@@ -121,6 +163,10 @@ void ReplicaStore::close(const ProcessId& process) {
     mutations.push_back({Mutation::Kind::kErasePrefix, key_prefix_});
     for (const auto& [key, record] : records_) {
       mutations.push_back(make_record_mutation(key, record));
+    }
+    for (const Record& record : displaced_records_) {
+      mutations.push_back(
+          {Mutation::Kind::kPut, make_key(key_prefix_ + kDisplacedTag, record.version), encode(record)});
     }
   }
   closed_by_.push_back(process);

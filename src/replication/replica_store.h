@@ -2,8 +2,15 @@
 //
 // The copy is always the state after some batch: a batch or a snapshot replaces it in one step, in memory and in one
 // disk transaction. A durable copy is written through. A recomputable one reaches the disk only when it is closed.
+//
+// A copy is *incomplete* while the values of some records are missing. It may lack only *shared* records: those that
+// the primary's partner, the other site with a complete copy, is known to hold. The two can differ by unsaved batches,
+// so each retains the large records that its own batches displace, until it knows that the other has those batches.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -15,12 +22,15 @@ namespace neap::replication {
 struct Record {
   uint64_t version = 0;
   Message value;
+  bool is_missing = false;
+  uint64_t generation = 0;  ///< See ReplicaStore::get_generation(). It is 0 after loading.
 };
 
 using VersionedRecords = absl::btree_map<std::string, Record, std::less<>>;
 
-/// Applies `change`, which has its value, and returns by how many bytes of keys and values `records` grew.
-int64_t apply_change(VersionedRecords& records, Change change);
+/// Applies `change`, and passes each record that it replaces or erases to `on_displaced` first.
+void apply_change(VersionedRecords& records, Change change, uint64_t generation,
+                  absl::FunctionRef<void(VersionedRecords::value_type&)> on_displaced);
 
 class ReplicaStore {
  public:
@@ -36,10 +46,24 @@ class ReplicaStore {
   /// Is empty while the site has no copy.
   const std::optional<LogPosition>& get_position() const { return position_; }
   const VersionedRecords& get_records() const { return records_; }
+  bool has_missing_values() const { return missing_count_ > 0; }
+  bool is_complete_at(const LogPosition& position) const { return position_ == position && !has_missing_values(); }
   uint64_t get_byte_count() const { return static_cast<uint64_t>(byte_count_); }
-  /// Calls `visitor` with the rest of the key and the value of each record under `prefix`, in key order.
+  /// Calls `visitor` with the rest of the key and the value of each record under `prefix`, in key order. It
+  /// skips missing values.
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const;
 
+  /// Counts the changes of the copy in this process.
+  uint64_t get_generation() const { return generation_; }
+  /// Notes that the partner holds the records up to `generation`.
+  void mark_shared(uint64_t generation) { shared_generation_ = generation; }
+  /// Forgets the records that were displaced up to `generation`.
+  void release_displaced_records(uint64_t generation);
+  bool is_shared(const Record& record) const { return record.generation <= shared_generation_; }
+  /// Returns the value of a current or displaced record, or null.
+  const Message* find_value(std::string_view key, uint64_t version) const;
+
+  /// The position stays the same if `changes` is empty, or supplies missing values.
   void apply_batch(std::vector<Change> changes, const LogPosition& position);
   /// Replaces the copy. Only the records that differ are written.
   void install_snapshot(VersionedRecords&& records, const LogPosition& position);
@@ -70,6 +94,11 @@ class ReplicaStore {
   std::optional<LogPosition> position_;
   VersionedRecords records_;
   int64_t byte_count_ = 0;
+  size_t missing_count_ = 0;
+  uint64_t generation_ = 0;
+  std::optional<uint64_t> shared_generation_;
+  /// Each has the generation that displaced it. Only a recomputable copy has them.
+  std::deque<Record> displaced_records_;
   std::vector<ProcessId> closed_by_;
   uint64_t write_count_ = 0;
   uint64_t synced_count_ = 0;

@@ -32,8 +32,8 @@ inline constexpr size_t kMaxRecordBytes = kMaxValueBytes - (size_t{2} << 20);
 using RecordMap = absl::btree_map<std::string, Message>;
 
 /// The handle of a Shard::stage_changes() call. Destroy it inside the collect_changes() call that reports the
-/// mutations, or at any other time to cancel. The staged buffers are released after the next batch. It must not outlive
-/// the StateMachine.
+/// mutations, or at any other time to cancel. The staged buffers are released after the current event loop callback. It
+/// must not outlive the StateMachine.
 class StagedChanges {
  public:
   virtual ~StagedChanges() = default;

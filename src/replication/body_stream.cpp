@@ -1,0 +1,107 @@
+#include "replication/body_stream.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace neap::replication {
+namespace {
+
+/// Bounds the queue that bodies can build in a switch. It fills 1 Gbit/s up to a round trip of 6 ms.
+constexpr size_t kBodyWindowBytes = size_t{1} << 20;
+
+struct BodyEntry {
+  std::vector<std::pair<uint64_t, Buffer>> bodies;
+  std::vector<uint64_t> released_ids;
+};
+
+}  // namespace
+
+BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter) {
+  BodyHandle handle(new Body{next_id_++, buffer, sent_bytes_counter},
+                    [this](Body* body) { release_body(*std::unique_ptr<Body>(body)); });
+  unsent_bodies_.emplace_back(handle);
+  return handle;
+}
+
+void BodySender::release_body(const Body& body) {
+  if (body.is_sent) {
+    released_ids_.push_back(body.id);
+  }
+  if (const auto entry = held_bodies_.find(make_key(body.buffer));
+      entry != held_bodies_.end() && entry->second.expired()) {
+    held_bodies_.erase(entry);
+  }
+}
+
+BodyHandle BodySender::find_held_body(const Buffer& buffer) const {
+  const auto entry = held_bodies_.find(make_key(buffer));
+  return entry != held_bodies_.end() ? entry->second.lock() : nullptr;
+}
+
+bool BodySender::are_bodies_held(std::span<const BodyHandle> bodies) {
+  // Bodies are acknowledged in order, so a search from the end fails at once.
+  return std::all_of(bodies.rbegin(), bodies.rend(), [](const BodyHandle& body) { return body->is_held; });
+}
+
+void BodySender::send_bodies() {
+  // A second entry keeps the link busy while the receipt for a body larger than the window returns.
+  while (window_.get_queued_bytes() < kBodyWindowBytes || sent_bodies_.size() < 2) {
+    BodyEntry entry{.released_ids = std::exchange(released_ids_, {})};
+    std::vector<std::weak_ptr<Body>> bodies;
+    for (size_t entry_bytes = 0; entry_bytes < kEntryBytes / 2 && !unsent_bodies_.empty(); unsent_bodies_.pop_front()) {
+      if (const BodyHandle body = unsent_bodies_.front().lock()) {
+        body->is_sent = true;
+        entry_bytes += body->buffer.size();
+        context_.get_counters().*body->sent_bytes_counter += body->buffer.size();
+        entry.bodies.emplace_back(body->id, body->buffer);
+        bodies.emplace_back(body);
+      }
+    }
+    if (entry.bodies.empty() && entry.released_ids.empty()) {
+      return;
+    }
+    sent_bodies_.push_back(std::move(bodies));
+    window_.append_entry(encode(entry));
+    window_.send_entries();
+    context_.get_platform().reach_fault_point("replication.bodies_sent");
+  }
+}
+
+void BodySender::handle_receipt(const Receipt& receipt) {
+  window_.handle_receipt(receipt);
+  for (; sent_bodies_.size() > window_.get_appended_count() - window_.get_acknowledged_count();
+       sent_bodies_.pop_front()) {
+    for (const std::weak_ptr<Body>& sent_body : sent_bodies_.front()) {
+      if (const BodyHandle body = sent_body.lock()) {
+        body->is_held = true;
+        held_bodies_[make_key(body->buffer)] = body;
+      }
+    }
+  }
+}
+
+Receipt BodyReceiver::handle_segment(const Segment& segment) noexcept {
+  for (const Message& message : window_.accept_entries(segment)) {
+    const auto entry = decode<BodyEntry>(message);
+    bodies_.insert(entry.bodies.begin(), entry.bodies.end());
+    for (const uint64_t id : entry.released_ids) {
+      bodies_.erase(id);
+    }
+  }
+  window_.acknowledged_count = window_.received_count;
+  return window_.answer_segment(segment);
+}
+
+bool BodyReceiver::resolve_references(LogPart& part) const {
+  for (const auto& [change_index, attachment_index, body_id] : part.references) {
+    const auto body = bodies_.find(body_id);
+    if (body == bodies_.end()) {
+      return false;
+    }
+    part.changes.at(change_index).mutation.value.attachments.at(attachment_index) = body->second;
+  }
+  return true;
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,73 @@
+// The background companion of a log stream: it carries large buffers, called bodies, ahead of the changes that use
+// them.
+//
+// The follower only caches a body. Once it has acknowledged one, the log stream may name it by its id. The sender holds
+// a BodyHandle for as long as an unacknowledged log entry names the body, and the follower is told to drop the body
+// after the last handle. So the two streams need no common order.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "replication/sliding_window.h"
+
+namespace neap::replication {
+
+class BodySender {
+ public:
+  struct Body {
+    uint64_t id = 0;
+    Buffer buffer;
+    uint64_t ReplicationCounters::*sent_bytes_counter = nullptr;
+    bool is_sent = false;
+    bool is_held = false;  ///< The follower has acknowledged it.
+  };
+  /// Must not outlive the sender. A body that loses its last handle before its turn is not sent.
+  using BodyHandle = std::shared_ptr<Body>;
+
+  BodySender(const ShardContext& context, SendWindow::Transmitter transmit)
+      : context_(context), window_(context, 0, std::move(transmit)) {}
+
+  /// Queues `buffer` behind all earlier bodies.
+  BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter);
+  /// Returns null unless the follower holds a body with the address and size of `buffer`.
+  BodyHandle find_held_body(const Buffer& buffer) const;
+  static bool are_bodies_held(std::span<const BodyHandle> bodies);
+
+  /// Sends the pending releases, and as many bodies as the window admits.
+  void send_bodies();
+  void handle_receipt(const Receipt& receipt);
+  SendWindow& get_window() { return window_; }
+
+ private:
+  using BufferKey = std::pair<const std::byte*, size_t>;
+
+  static BufferKey make_key(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
+  void release_body(const Body& body);
+
+  const ShardContext& context_;
+  SendWindow window_;
+  uint64_t next_id_ = 0;
+  std::deque<std::weak_ptr<Body>> unsent_bodies_;
+  /// The bodies of each unacknowledged entry.
+  std::deque<std::vector<std::weak_ptr<Body>>> sent_bodies_;
+  absl::flat_hash_map<BufferKey, std::weak_ptr<Body>> held_bodies_;
+  std::vector<uint64_t> released_ids_;
+};
+
+using BodyHandle = BodySender::BodyHandle;
+
+class BodyReceiver {
+ public:
+  /// Returns the receipt to send. A malformed entry ends the process, since it already counts as received.
+  Receipt handle_segment(const Segment& segment) noexcept;
+  /// Puts the bodies that `part` names into its changes. Returns false if one of them is unknown.
+  bool resolve_references(LogPart& part) const;
+
+ private:
+  ReceiveWindow window_;
+  absl::flat_hash_map<uint64_t, Buffer> bodies_;
+};
+
+}  // namespace neap::replication
