@@ -137,6 +137,12 @@ struct Host {
   void (*fail_task)(Task*, Bytes message);
   /// Adds a line to the program's log, which is not part of its output.
   bool (*add_log_line)(Task*, Bytes line);
+
+  /// As replace_item, but the `size` bytes are uninitialized, and views of the old value stay valid. It must be the
+  /// task's first change of the item's value.
+  bool (*allocate_item)(Task*, const ItemId* item, size_t size, ItemView* view);
+  /// Keeps the first `size` bytes of a value that the task has written. Views of them stay valid.
+  bool (*truncate_item)(Task*, const ItemId* item, size_t size);
 };
 
 struct Invocation {

@@ -125,6 +125,41 @@ using Write = ItemAccess<T, abi::AccessMode::kWrite>;
 template <class T>
 using CommutativeWrite = ItemAccess<T, abi::AccessMode::kCommutativeWrite>;
 
+/// An exclusive write that computes a new value from the old one, without the copy that Write makes. The item keeps its
+/// value unless allocate_elements is called.
+template <class T>
+class Rewrite {
+ public:
+  static constexpr abi::AccessMode kMode = abi::AccessMode::kWrite;
+  using Target = Item<T>;
+
+  static abi::Access get_access(const Target& item) { return Write<T>::get_access(item); }
+
+  Rewrite(internal::TaskHost host, const Target& item) : host_(host), old_elements_(host, item) {}
+
+  const Item<T>& get_item() const { return old_elements_.get_item(); }
+  /// They stay valid after allocate_elements.
+  const Read<T>& get_old_elements() const { return old_elements_; }
+
+  /// Returns the item's `count` new elements. They are uninitialized, so each must be written or truncated. The task
+  /// must not have written the item before.
+  std::span<T> allocate_elements(size_t count) {
+    abi::ItemView view;
+    host_.call<&abi::Host::allocate_item>(&get_item().get_id(), internal::to_item_bytes<T>("element count", count),
+                                          &view);
+    return {static_cast<T*>(view.data), count};
+  }
+
+  /// Keeps the first `count` of the new elements.
+  void truncate_elements(size_t count) {
+    host_.call<&abi::Host::truncate_item>(&get_item().get_id(), internal::to_item_bytes<T>("element count", count));
+  }
+
+ private:
+  internal::TaskHost host_;
+  Read<T> old_elements_;
+};
+
 }  // namespace sdk
 }  // namespace neap
 

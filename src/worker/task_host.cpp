@@ -42,6 +42,11 @@ class TaskHost {
 
   void replace_item(const ItemId* item, size_t size, abi::ItemView* view) { *view = items_.replace_item(*item, size); }
 
+  void allocate_item(const ItemId* item, size_t size, abi::ItemView* view) {
+    *view = items_.allocate_item(*item, size);
+  }
+  void truncate_item(const ItemId* item, size_t size) { items_.truncate_item(*item, size); }
+
   void apply_delta(const ItemId* item, AccessMode mode, size_t offset, abi::Bytes data) {
     items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
   }
@@ -187,6 +192,8 @@ constexpr abi::Host kHost{
     .add_progress = call_host<&TaskHost::add_progress>,
     .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
     .add_log_line = call_host<&TaskHost::add_log_line>,
+    .allocate_item = call_host<&TaskHost::allocate_item>,
+    .truncate_item = call_host<&TaskHost::truncate_item>,
 };
 
 TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,

@@ -135,16 +135,36 @@ void TaskItems::create_item(const ItemId& id) {
   }
 }
 
-abi::ItemView TaskItems::replace_item(const ItemId& id, size_t size) {
+abi::ItemView TaskItems::set_uninitialized_value(Item& item, size_t size) {
   check_limit("item size", size, abi::kMaxItemBytes);
-  Item& item = get_item(id);
   ItemWrite& write = record_write(item, item.write ? item.write->mode : AccessMode::kWrite);
   check_not_sealed(write);
-  Buffer body = Buffer::allocate(size);
-  std::fill_n(body.get_mutable_data(), size, std::byte{0});
-  set_value(item, std::move(body));
+  set_value(item, Buffer::allocate(size));
   write.is_freed = false;
   return make_view(*write.body);
+}
+
+abi::ItemView TaskItems::replace_item(const ItemId& id, size_t size) {
+  const abi::ItemView view = set_uninitialized_value(get_item(id), size);
+  std::fill_n(static_cast<std::byte*>(view.data), size, std::byte{0});
+  return view;
+}
+
+abi::ItemView TaskItems::allocate_item(const ItemId& id, size_t size) {
+  Item& item = get_item(id);
+  if (item.has_own_value) {
+    throw TaskError("cannot rewrite {}: this task has already written it", describe_item(id));
+  }
+  return set_uninitialized_value(item, size);
+}
+
+void TaskItems::truncate_item(const ItemId& id, size_t size) {
+  Item& item = get_item(id);
+  if (!item.write || !item.write->body || item.write->body->size() < size) {
+    throw TaskError("cannot truncate {} to {} bytes: this task has not written as many", describe_item(id), size);
+  }
+  check_not_sealed(*item.write);
+  set_value(item, item.write->body->get_slice(0, size));
 }
 
 void TaskItems::apply_delta(const ItemId& id, AccessMode mode, size_t offset, std::span<const std::byte> data) {

@@ -26,6 +26,8 @@ class TaskItems {
   abi::ItemView access_item(const abi::Access& access, RequestFunction request_snapshot);
   void create_item(const ItemId& id);
   abi::ItemView replace_item(const ItemId& id, size_t size);
+  abi::ItemView allocate_item(const ItemId& id, size_t size);
+  void truncate_item(const ItemId& id, size_t size);
   void apply_delta(const ItemId& id, AccessMode mode, size_t offset, std::span<const std::byte> data);
   void seal_item(const ItemId& id);
   void free_item(const ItemId& id);
@@ -46,6 +48,7 @@ class TaskItems {
   Item& get_item(const ItemId& id);
   ItemWrite& record_write(Item& item, AccessMode mode);
   void set_value(Item& item, std::optional<Buffer> body);
+  abi::ItemView set_uninitialized_value(Item& item, size_t size);
   ItemSnapshot& get_snapshot(Item& item, const abi::Access& access, RequestFunction request_snapshot);
 
   EffectBudget& budget_;

@@ -80,6 +80,22 @@ TEST(EffectBudgetTest, CountsOnlyNetEffects) {
               testing::ThrowsMessage<TaskError>(HasSubstr("total effect size")));
 }
 
+TEST(TaskItemsTest, RewriteKeepsTheOldViewAndCommitsTheTruncatedValue) {
+  const ItemSnapshot snapshot{.access = {kItem, AccessMode::kWrite}, .exists = true, .body = Buffer::copy_from("old")};
+  EffectBudget budget;
+  TaskItems items({&snapshot, 1}, budget);
+  const abi::ItemView old_view = items.access_item({kItem}, [](const abi::Access&) { return ItemSnapshot{}; });
+  EXPECT_THROW(items.truncate_item(kItem, 0), TaskError);
+  std::fill_n(static_cast<char*>(items.allocate_item(kItem, 100).data), 2, 'n');
+  EXPECT_EQ(std::string_view(static_cast<const char*>(old_view.data), old_view.size), "old");
+  items.truncate_item(kItem, 2);
+  EXPECT_THROW(items.truncate_item(kItem, 3), TaskError);
+  EXPECT_THROW(items.allocate_item(kItem, 1), TaskError);
+  TaskResult result;
+  items.move_changes(result);
+  EXPECT_EQ(result.writes.at(0).body, Buffer::copy_from("nn"));
+}
+
 TEST(RunTimeEstimatorTest, QueueDepthFollowsRunTime) {
   RunTimeEstimator estimator;
   const auto get_depth_after = [&](Duration run_time, int sample_count) {
