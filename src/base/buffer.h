@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -33,6 +34,10 @@ class Buffer {
   /// Returns `length` bytes from `offset` without copying. The slice keeps the whole storage alive.
   Buffer get_slice(size_t offset, size_t length) const;
 
+  /// A label that copies of this object keep, and that slices and encodings drop. It is 0 unless set.
+  uint64_t get_tag() const { return tag_; }
+  void set_tag(uint64_t tag) { tag_ = tag; }
+
   friend bool operator==(const Buffer& left, const Buffer& right) {
     return left.as_string_view() == right.as_string_view();
   }
@@ -40,6 +45,7 @@ class Buffer {
  private:
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
+  uint64_t tag_ = 0;
 };
 
 }  // namespace neap

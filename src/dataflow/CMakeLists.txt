@@ -1,1 +1,1 @@
-neap_add_layer(dataflow SUBDIRECTORIES catalog checking frames scheduling USES neap_memory)
+neap_add_layer(dataflow SUBDIRECTORIES catalog checking frames lineage scheduling USES neap_memory)

@@ -23,6 +23,9 @@ class AttemptLink {
   /// Sets `activity.is_passive`, `frame_count` and, for a probe, `details`.
   using Inspector = std::function<void(AttemptReport& report)>;
 
+  /// Follows the attempt's key prefix.
+  static constexpr char kKeyByte = 'l';
+
   AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id, std::string key,
               const RecordMap& records, Inspector inspector);
 

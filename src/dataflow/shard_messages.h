@@ -124,6 +124,11 @@ struct AttemptFailure {
   LogTail log;  ///< The lines since the last report.
 };
 
+/// The shard cannot restore its part of the attempt.
+struct AttemptLoss {
+  AttemptId attempt;
+};
+
 /// Answers AttemptStop: the shard commits no more tasks of the attempt.
 struct AttemptStopped {
   AttemptId attempt;
@@ -170,9 +175,9 @@ struct ChunkDeletion {
 };
 
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage =
-    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
-                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion>;
+using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
+                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
+                                  ProgramEnd, ChunkDeletion, AttemptLoss>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

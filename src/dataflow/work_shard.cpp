@@ -16,11 +16,13 @@ constexpr Duration kMaxTokenDelay = std::chrono::milliseconds(4);
 
 WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records)
     : link(owner.services_.platform, owner.services_.membership, owner.shard_, id,
-           make_record_key(kAttemptKeyPrefix, id, 'l'), records,
+           make_record_key(kAttemptKeyPrefix, id, AttemptLink::kKeyByte), records,
            [this](AttemptReport& report) { inspect_state(report); }),
       graph(owner.services_, link, make_record_key(kAttemptKeyPrefix, id), records,
             [&owner] { owner.dispatcher_.request_dispatch(); }),
-      runner(owner.dispatcher_, link, graph, owner.get_shared_items(), [this] { link.schedule_report(is_passive()); }),
+      lineage(owner.services_.platform, owner.shard_, make_record_key(kAttemptKeyPrefix, id), records),
+      runner(owner.dispatcher_, link, graph, lineage, owner.get_shared_items(),
+             [this] { link.schedule_report(is_passive()); }),
       checkpoint_timer(owner.services_.platform.loop, owner.shard_) {}
 
 bool WorkShard::Attempt::has_short_task_backlog() {
@@ -55,12 +57,41 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
       ended_attempts_(journal_, records),
       shared_items_(services, shard, ended_attempts_, records) {
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
-    const auto id = read_key_part<AttemptId>(key, 1);
-    attempts_.try_emplace(id, *this, id, records);
+    if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id) && !replays_.contains(id)) {
+      restore_attempt(id, records);
+    }
   }
-  for (auto& [id, attempt] : attempts_) {
-    attempt.link.send_report(0);
+}
+
+void WorkShard::restore_attempt(const AttemptId& id, const RecordMap& records) {
+  const std::string key_prefix = make_record_key(kAttemptKeyPrefix, id);
+  ReplayPlan plan(key_prefix, records);
+  if (plan.get_remaining_count() == 0) {
+    attempts_.try_emplace(id, *this, id, plan.take_records()).first->second.link.send_report(0);
+  } else {
+    replays_.try_emplace(id, AttemptReplay::Context{services_, dispatcher_, shard_, get_shared_items(), journal_}, id,
+                         key_prefix, records, std::move(plan), [this, id] { finish_replay(id); });
   }
+}
+
+void WorkShard::finish_replay(AttemptId id) {
+  const auto replay = replays_.extract(id);
+  Attempt& attempt = attempts_.try_emplace(id, *this, id, replay.mapped().take_records()).first->second;
+  attempt.link.send_report(0);
+  for (const auto& [sender, message] : replay.mapped().take_held_messages()) {
+    handle_message(sender, message);
+  }
+  services_.platform.reach_fault_point("lineage.replay_finished");
+}
+
+uint32_t WorkShard::count_logged_workers(const ShardConfig& config) const {
+  const SiteInfo* backup = services_.membership.get_view().find_site(config.backup.site);
+  const bool can_backup_replay = backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite;
+  // A checkpoint holds a further copy of each body.
+  return can_backup_replay && config.target_primary != config.backup.site &&
+                 !services_.platform.is_under_memory_pressure()
+             ? dispatcher_.get_worker_count()
+             : 0;
 }
 
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
@@ -70,9 +101,11 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   // along.
   const auto& shards = services_.membership.get_view().shards;
   const auto config = shards.find(shard_.get_id());
-  const bool may_defer = !services_.platform.trade_offs.ships_each_write &&
-                         shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
-                         config != shards.end() && config->second.target_primary == config->second.primary.site;
+  const bool may_omit_writes = !services_.platform.trade_offs.ships_each_write &&
+                               shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
+                               config != shards.end();
+  const bool may_defer = may_omit_writes && config->second.target_primary == config->second.primary.site;
+  const uint32_t logged_worker_count = may_omit_writes ? count_logged_workers(config->second) : 0;
   batch_delay_ = {};
   for (auto& [id, attempt] : attempts_) {
     if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
@@ -81,6 +114,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     const size_t first_index = mutations.size();
     attempt.link.collect_changes(mutations);
     attempt.graph.collect_changes(mutations);
+    attempt.lineage.collect_changes(mutations, first_index, logged_worker_count);
     const auto checkpoint = std::span(mutations).subspan(first_index);
     attempt.checkpoint_timer.record_checkpoint(checkpoint);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
@@ -96,7 +130,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
 
 void WorkShard::handle_message(ShardId sender, const Message& message) {
   ShardMessage decoded = decode_shard_message(message);
-  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope); },
+  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope, message); },
                         [&](ItemMessage& content) { handle_item_message(sender, content); },
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
                         [&](AttemptShare& share) {
@@ -111,7 +145,11 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
              decoded);
 }
 
-void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope) {
+void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope, const Message& message) {
+  if (const auto replay = replays_.find(envelope.attempt); replay != replays_.end()) {
+    replay->second.hold_message(sender, message);
+    return;
+  }
   auto found = attempts_.find(envelope.attempt);
   if (found == attempts_.end()) {
     if (!envelope.info || ended_attempts_.contains(envelope.attempt)) {
@@ -142,7 +180,11 @@ void WorkShard::handle_item_message(ShardId sender, ItemMessage& message) {
 
 void WorkShard::forget_program(const ProgramUid& program) {
   // A participant forgets the program when its attempt ends.
-  if (const auto next = attempts_.lower_bound({program}); next == attempts_.end() || next->first.program != program) {
+  const auto contains_program = [&program](const auto& attempts) {
+    const auto next = attempts.lower_bound({program});
+    return next != attempts.end() && next->first.program == program;
+  };
+  if (!contains_program(attempts_) && !contains_program(replays_)) {
     ended_attempts_.insert({program});
     get_shared_items().forget_program(program);
   }
@@ -151,6 +193,8 @@ void WorkShard::forget_program(const ProgramUid& program) {
 void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
   if (const auto found = attempts_.find(probe.attempt); found != attempts_.end()) {
     found->second.link.send_report(probe.probe_id);
+  } else if (const auto replay = replays_.find(probe.attempt); replay != replays_.end()) {
+    replay->second.get_link().send_report(probe.probe_id);
   } else {
     // The first message of the attempt is still on its way here.
     shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
@@ -168,7 +212,7 @@ void WorkShard::stop_attempt(ShardId sender, const AttemptId& id) {
 
 void WorkShard::end_attempt(const AttemptId& id) {
   ended_attempts_.insert(id);
-  if (attempts_.erase(id) > 0) {
+  if (attempts_.erase(id) + replays_.erase(id) > 0) {
     if (!NEAP_HAS_DEFECT("leaked_attempt")) {
       journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
     }

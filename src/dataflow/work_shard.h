@@ -4,6 +4,7 @@
 
 #include "dataflow/checkpoint_timer.h"
 #include "dataflow/frames/frame_runner.h"
+#include "dataflow/lineage/attempt_replay.h"
 #include "dataflow/scheduling/dispatcher.h"
 #include "dataflow/shared_items.h"
 #include "dataflow/tombstone_set.h"
@@ -38,11 +39,16 @@ class WorkShard : public StateMachine {
 
     AttemptLink link;
     FrameGraph graph;
+    LineageLog lineage;
     FrameRunner runner;
     CheckpointTimer checkpoint_timer;
   };
 
-  void handle_envelope(ShardId sender, AttemptEnvelope& envelope);
+  void restore_attempt(const AttemptId& id, const RecordMap& records);
+  void finish_replay(AttemptId id);
+  /// Returns the number of workers whose outputs may be logged instead of replicated: 0 unless a replay is affordable.
+  uint32_t count_logged_workers(const ShardConfig& config) const;
+  void handle_envelope(ShardId sender, AttemptEnvelope& envelope, const Message& message);
   void handle_item_message(ShardId sender, ItemMessage& message);
   void forget_program(const ProgramUid& program);
   void handle_probe(ShardId sender, const AttemptProbe& probe);
@@ -57,6 +63,8 @@ class WorkShard : public StateMachine {
   TombstoneSet ended_attempts_;
   SharedItems shared_items_;
   std::map<AttemptId, Attempt> attempts_;
+  /// The attempts that are not restored yet.
+  std::map<AttemptId, AttemptReplay> replays_;
   Duration batch_delay_{};
 };
 

@@ -15,6 +15,10 @@ struct SiteLimits {
   Duration copy_eviction_interval = std::chrono::milliseconds(500);
   /// Above this many spawned frames, updates or frames of one anchor in a shard, consumers run before producers.
   size_t max_backlog_frame_count = 32768;
+  /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
+  size_t min_lineage_bytes = size_t{16} << 10U;
+  /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
+  Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

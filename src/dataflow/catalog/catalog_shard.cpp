@@ -108,6 +108,11 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                      coordinator->handle_failure(std::move(failure.error));
                    }
                  },
+                 [&](AttemptLoss& loss) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(loss.attempt)) {
+                     coordinator->restart_program("failed over to a site without workers");
+                   }
+                 },
                  [&](AttemptStopped& stopped) {
                    if (ProgramCoordinator* coordinator = find_coordinator(stopped.attempt)) {
                      coordinator->handle_stopped(sender, stopped.peers);

@@ -112,25 +112,28 @@ void ProgramCoordinator::end_attempt() {
 void ProgramCoordinator::handle_view_change() {
   const View& view = context_.membership.get_view();
   if (std::ranges::any_of(record_.participants, [&view](ShardId shard) { return view.is_shard_lost(shard); })) {
-    if (record_.spec.is_durable || record_.status.attempt_number >= kMaxAttemptCount) {
-      // A durable program may have written named items, so running it again could apply its effects twice.
-      publish_outcome(ProgramPhase::kFailed,
-                      fmt::format("attempt {} used a shard that is lost", record_.status.attempt_number));
-      return;
-    }
-    context_.platform.logger.warn("program {} restarts: both replicas of one of its shards are lost",
-                                  format_uid(record_.status.program));
-    end_attempt();
-    if (!NEAP_HAS_DEFECT("mixed_attempts")) {
-      output_.clear();
-    }
-    ++record_.status.attempt_number;
-    save_record();
-    context_.platform.reach_fault_point("attempt.restarted");
-  }
-  if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
+    restart_program("is lost");
+  } else if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
     send_entry_frame();
   }
+}
+
+void ProgramCoordinator::restart_program(std::string_view shard_state) {
+  const std::string reason = fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state);
+  if (record_.spec.is_durable || record_.status.attempt_number >= kMaxAttemptCount) {
+    // A durable program may have written named items, so running it again could apply its effects twice.
+    publish_outcome(ProgramPhase::kFailed, reason);
+    return;
+  }
+  context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
+  end_attempt();
+  if (!NEAP_HAS_DEFECT("mixed_attempts")) {
+    output_.clear();
+  }
+  ++record_.status.attempt_number;
+  save_record();
+  context_.platform.reach_fault_point("attempt.restarted");
+  send_entry_frame();
 }
 
 void ProgramCoordinator::handle_log(const LogTail& log) {

@@ -76,6 +76,8 @@ class ProgramCoordinator {
   void handle_failure(std::string error) { propose_outcome(std::move(error)); }
   void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
   void handle_view_change();
+  /// Starts a new attempt. `shard_state` completes the message "attempt N used a shard that ...".
+  void restart_program(std::string_view shard_state);
 
  private:
   /// A request that is answered by a timeout, or earlier when the program ends or all participants answer `probe_id`.

@@ -39,11 +39,12 @@ FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
         runner.advance_run(*this, status);
       }) {}
 
-FrameRunner::FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
-                         std::function<void()> on_frame_removed)
+FrameRunner::FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
+                         ItemSpace& shared_items, std::function<void()> on_frame_removed)
     : dispatcher_(dispatcher),
       link_(link),
       graph_(graph),
+      lineage_(lineage),
       on_frame_removed_(std::move(on_frame_removed)),
       memory_{graph.get_items(), shared_items, link.get_id().program,
               link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names} {
@@ -59,35 +60,6 @@ size_t FrameRunner::get_backlog_count() const {
   return link_.has_failed() ? 0 : graph_.get_ready_queue().size() + runnable_runs_.size();
 }
 
-bool FrameRunner::load_module() {
-  if (!is_program_open_ && !module_read_) {
-    is_program_open_ = dispatcher_.open_program(memory_.program, link_.get_info().module_digest);
-    if (!is_program_open_) {
-      module_read_ =
-          std::make_unique<Transaction>(memory_, Accessor{}, [this](Status status) { install_module(status); });
-      install_module(module_read_->acquire_undeclared({make_input_item_id(memory_.program, "")}));
-    }
-  }
-  return is_program_open_;
-}
-
-void FrameRunner::install_module(Status status) {
-  if (status == Status::kWaiting) {
-    return;
-  }
-  const Sha256Digest& digest = link_.get_info().module_digest;
-  const ItemSnapshot module = module_read_->take_snapshots().at(0);
-  module_read_.reset();
-  if (!module.exists) {
-    link_.fail_program("the program was started without a module");
-    return;
-  }
-  dispatcher_.get_executor().add_module(digest, module.body);
-  is_program_open_ = dispatcher_.open_program(memory_.program, digest);
-  NEAP_ASSERT(is_program_open_);
-  dispatcher_.request_dispatch();
-}
-
 size_t FrameRunner::get_fetch_limit() const {
   const size_t count = mean_run_time_ ? kFetchHorizon / (*mean_run_time_ + 1ns) : 0;
   return std::clamp(count, kMinFetchCountPerWorker, kMaxFetchCountPerWorker) *
@@ -95,7 +67,7 @@ size_t FrameRunner::get_fetch_limit() const {
 }
 
 bool FrameRunner::submit_next_task() {
-  if (get_backlog_count() == 0 || !load_module()) {
+  if (get_backlog_count() == 0 || !opener_.open_program()) {
     return false;
   }
   ReadyQueue& ready_queue = graph_.get_ready_queue();
@@ -137,7 +109,7 @@ void FrameRunner::submit_task(Run& run) {
   Task task{
       run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
   task.slots = list_slot_values(run.frame);
-  task.items = run.transaction.take_snapshots();
+  task.items = run.declared_items = run.transaction.take_snapshots();
   if (is_batchable(header)) {
     run.followers = graph_.get_ready_queue().get_updates().take_followers(
         run.frame, batch_sizer_.get_frame_limit(task.microthread) - 1);
@@ -263,7 +235,7 @@ void FrameRunner::advance_run(Run& run, Status status) {
     runnable_runs_.push_back(&run);
   } else if (run.stage == Stage::kSuspended) {
     run.stage = Stage::kRunning;
-    dispatcher_.resume_task(*this, run.id, std::move(run.transaction.take_snapshots().at(0)));
+    dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
   } else {
     commit_run(run);
   }
@@ -279,12 +251,29 @@ void FrameRunner::commit_run(Run& run) {
   for (const ItemId& item : run.remote_frees) {
     graph_.send_free(run.frame, item);
   }
+  log_lineage(run);
   commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
   for (size_t index = 0; index < run.followers.size(); ++index) {
     commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
   }
   runs_.erase(runs_.find(run.id));
   on_frame_removed_();
+}
+
+void FrameRunner::log_lineage(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  if (!run.followers.empty() || !lineage_.is_worth_logging(run.result)) {
+    return;
+  }
+  lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
+                     std::move(run.declared_items), std::move(run.requested_items)},
+                    run.result);
+  // The transaction has stored the bodies before they had tags.
+  for (const ItemWrite& write : run.result.writes) {
+    if (Item* item = write.body && !write.is_freed ? graph_.get_items().find_item(write.item) : nullptr) {
+      item->body.set_tag(write.body->get_tag());
+    }
+  }
 }
 
 void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
@@ -344,10 +333,7 @@ void FrameRunner::cancel_runs() {
   for (const TaskId id : list_run_ids()) {
     cancel_run(runs_.at(id));
   }
-  module_read_.reset();
-  if (std::exchange(is_program_open_, false)) {
-    dispatcher_.close_program(memory_.program);
-  }
+  opener_.close_program();
 }
 
 void FrameRunner::give_frames(ShardId receiver, std::span<Frame* const> frames) {
@@ -382,7 +368,8 @@ std::vector<TaskId> FrameRunner::list_run_ids() const {
 
 void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
   if (const size_t count = get_backlog_count(); count > 0) {
-    lines.push_back(fmt::format("{} ready frames wait for {}", count, module_read_ ? "the module" : "a worker"));
+    lines.push_back(
+        fmt::format("{} ready frames wait for {}", count, opener_.is_fetching_module() ? "the module" : "a worker"));
   }
   const std::vector<TaskId> ids = list_run_ids();
   for (const TaskId id : std::span(ids).first(std::min(ids.size(), kMaxDescribedRunCount))) {

@@ -7,7 +7,8 @@
 #include <optional>
 
 #include "dataflow/frames/frame_graph.h"
-#include "memory/transaction.h"
+#include "dataflow/frames/program_opener.h"
+#include "dataflow/lineage/lineage_log.h"
 
 namespace neap {
 
@@ -19,8 +20,8 @@ class Dispatcher;
 class FrameRunner {
  public:
   /// `on_frame_removed` is called when a frame has committed or left the shard.
-  FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, ItemSpace& shared_items,
-              std::function<void()> on_frame_removed);
+  FrameRunner(Dispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
+              ItemSpace& shared_items, std::function<void()> on_frame_removed);
   FrameRunner(const FrameRunner&) = delete;
   FrameRunner& operator=(const FrameRunner&) = delete;
   ~FrameRunner();
@@ -68,12 +69,12 @@ class FrameRunner {
     bool has_requested_access = false;
     std::vector<Frame*> followers;  ///< See update_queue.h.
     std::vector<ItemId> remote_frees;
+    std::vector<ItemSnapshot> declared_items;
+    std::vector<ItemSnapshot> requested_items;
     TaskResult result;
     Transaction transaction;
   };
 
-  bool load_module();
-  void install_module(Transaction::Status status);
   size_t get_fetch_limit() const;
   void submit_task(Run& run);
   void advance_run(Run& run, Transaction::Status status);
@@ -84,6 +85,7 @@ class FrameRunner {
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
+  void log_lineage(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
   void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
   /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
@@ -94,10 +96,10 @@ class FrameRunner {
   Dispatcher& dispatcher_;
   AttemptLink& link_;
   FrameGraph& graph_;
+  LineageLog& lineage_;
   std::function<void()> on_frame_removed_;
   ProgramMemory memory_;
-  bool is_program_open_ = false;
-  std::unique_ptr<Transaction> module_read_;
+  ProgramOpener opener_{dispatcher_, link_, memory_};
   absl::node_hash_map<TaskId, Run> runs_;
   std::deque<Run*> runnable_runs_;
   size_t fetching_count_ = 0;

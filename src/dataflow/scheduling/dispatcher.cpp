@@ -1,6 +1,7 @@
 #include "dataflow/scheduling/dispatcher.h"
 
 #include "dataflow/frames/frame_runner.h"
+#include "dataflow/lineage/attempt_replay.h"
 
 namespace neap {
 namespace {
@@ -44,13 +45,31 @@ Dispatcher::Dispatcher(Platform& platform, Executor& executor, std::function<voi
 
 void Dispatcher::add_runner(FrameRunner& runner) {
   runners_.push_back(&runner);
-  ++programs_[runner.get_link().get_id().program].runner_count;
-  request_dispatch();
+  retain_program(runner.get_link().get_id().program);
 }
 
 void Dispatcher::remove_runner(FrameRunner& runner) {
   std::erase(runners_, &runner);
-  if (const ProgramUid& program = runner.get_link().get_id().program; --programs_.at(program).runner_count == 0) {
+  release_program(runner.get_link().get_id().program);
+}
+
+void Dispatcher::add_replay(AttemptReplay& replay) {
+  replays_.push_back(&replay);
+  retain_program(replay.get_link().get_id().program);
+}
+
+void Dispatcher::remove_replay(AttemptReplay& replay) {
+  std::erase(replays_, &replay);
+  release_program(replay.get_link().get_id().program);
+}
+
+void Dispatcher::retain_program(const ProgramUid& program) {
+  ++programs_[program].reference_count;
+  request_dispatch();
+}
+
+void Dispatcher::release_program(const ProgramUid& program) {
+  if (--programs_.at(program).reference_count == 0) {
     programs_.erase(program);
   }
   request_dispatch();
@@ -78,6 +97,10 @@ void Dispatcher::dispatch_tasks() {
     runner->start_frees();
   }
   if (!is_stopped_ && executor_.has_capacity()) {
+    for (AttemptReplay* replay : replays_) {
+      while (executor_.has_capacity() && replay->submit_next_task()) {
+      }
+    }
     for (FrameRunner* runner : list_backlogged_runners()) {
       if (runner->get_link().is_throttled()) {
         throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
@@ -96,6 +119,9 @@ void Dispatcher::stop_workers() {
   for (FrameRunner* runner : runners_) {
     runner->cancel_runs();
   }
+  for (AttemptReplay* replay : replays_) {
+    replay->cancel_runs();
+  }
   request_dispatch();
 }
 
@@ -103,7 +129,7 @@ void Dispatcher::fill_counters(EngineCounters& counters) const {
   counters.committed_frame_count = committed_frame_count_;
   counters.run_time_ns = total_run_time_.count();
   counters.program_count = programs_.size();
-  counters.running_task_count = running_tasks_.size();
+  counters.running_task_count = running_tasks_.size() + replayed_tasks_.size();
   for (const FrameRunner* runner : runners_) {
     counters.frame_count += runner->get_graph().get_frame_count();
     counters.private_item_count += runner->get_graph().get_items().get_item_count();
@@ -130,6 +156,11 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
   executor_.submit_task(std::move(task));
 }
 
+void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
+  replayed_tasks_[task.id] = &replay;
+  executor_.submit_task(std::move(task));
+}
+
 void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) {
   running_tasks_[task] = &runner;
   executor_.resume_task(task, std::move(snapshot));
@@ -137,6 +168,7 @@ void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snap
 
 void Dispatcher::cancel_task(TaskId task) {
   running_tasks_.erase(task);
+  replayed_tasks_.erase(task);
   executor_.cancel_task(task);
 }
 
@@ -146,6 +178,10 @@ void Dispatcher::count_commit() {
 }
 
 void Dispatcher::handle_task_result(TaskResult result) {
+  if (const auto replay = replayed_tasks_.extract(result.id)) {
+    replay.mapped()->handle_task_result(std::move(result));
+    return;
+  }
   FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
   const Duration task_time(result.run_time_ns);
   Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
@@ -157,12 +193,20 @@ void Dispatcher::handle_task_result(TaskResult result) {
 }
 
 bool Dispatcher::take_back_task(TaskId task) {
-  running_tasks_.extract(task).mapped()->take_back_task(task);
+  if (const auto replay = replayed_tasks_.extract(task)) {
+    replay.mapped()->take_back_task(task);
+  } else {
+    running_tasks_.extract(task).mapped()->take_back_task(task);
+  }
   return true;
 }
 
 void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
-  running_tasks_.extract(task).mapped()->handle_access_request(task, access);
+  if (const auto replay = replayed_tasks_.find(task); replay != replayed_tasks_.end()) {
+    replay->second->handle_access_request(task, access);
+  } else {
+    running_tasks_.extract(task).mapped()->handle_access_request(task, access);
+  }
 }
 
 }  // namespace neap

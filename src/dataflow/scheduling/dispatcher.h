@@ -12,6 +12,7 @@
 
 namespace neap {
 
+class AttemptReplay;
 class FrameRunner;
 
 /// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
@@ -22,6 +23,9 @@ class Dispatcher : private ExecutorListener {
 
   void add_runner(FrameRunner& runner);
   void remove_runner(FrameRunner& runner);
+  /// Replays come before all runners, since other shards wait for them.
+  void add_replay(AttemptReplay& replay);
+  void remove_replay(AttemptReplay& replay);
   const std::vector<FrameRunner*>& get_runners() const { return runners_; }
   /// Returns the runners with frames that wait for a worker, most urgent first.
   std::vector<FrameRunner*> list_backlogged_runners() const;
@@ -31,7 +35,7 @@ class Dispatcher : private ExecutorListener {
   void stop_workers();
   /// Returns 0 once the workers are stopped.
   uint32_t get_worker_count() const { return is_stopped_ ? 0 : executor_.get_worker_count(); }
-  bool has_idle_worker() const { return running_tasks_.size() < get_worker_count(); }
+  bool has_idle_worker() const { return running_tasks_.size() + replayed_tasks_.size() < get_worker_count(); }
   void fill_counters(EngineCounters& counters) const;
 
   // For the runners.
@@ -41,13 +45,14 @@ class Dispatcher : private ExecutorListener {
   void close_program(const ProgramUid& program);
   TaskId allocate_task_id() { return ++last_task_id_; }
   void submit_task(FrameRunner& runner, Task task);
+  void submit_replayed_task(AttemptReplay& replay, Task task);
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot);
   void cancel_task(TaskId task);
   void count_commit();
 
  private:
   struct Program {
-    uint32_t runner_count = 0;
+    uint32_t reference_count = 0;
     uint32_t open_count = 0;
     Duration run_time{};
   };
@@ -57,6 +62,8 @@ class Dispatcher : private ExecutorListener {
   bool take_back_task(TaskId task) override;
   void handle_capacity_change() override { dispatch_tasks(); }
   void dispatch_tasks();
+  void retain_program(const ProgramUid& program);
+  void release_program(const ProgramUid& program);
 
   Platform& platform_;
   Executor& executor_;
@@ -64,6 +71,8 @@ class Dispatcher : private ExecutorListener {
   std::vector<FrameRunner*> runners_;
   absl::flat_hash_map<ProgramUid, Program> programs_;
   absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
+  std::vector<AttemptReplay*> replays_;
+  absl::flat_hash_map<TaskId, AttemptReplay*> replayed_tasks_;
   /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;

@@ -59,9 +59,9 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name :
-       {"contended_writers", "element_reuse", "fast_producer", "fibonacci", "hot_items", "invalid_programs",
-        "named_item_programs", "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+  for (const std::string name : {"contended_writers", "element_reuse", "fast_producer", "fibonacci", "hashed_ring",
+                                 "hot_items", "invalid_programs", "named_item_programs", "named_operations",
+                                 "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -93,12 +93,26 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
     generators_.assign(2, &Self::draw_hot_items);
   }
   for (size_t count = random_.draw_count(1, 4); count > 0; --count) {
-    generators_.push_back(random_.draw_value(
-        {&Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_random_accesses, &Self::draw_hot_items,
-         &Self::draw_hot_items, &Self::draw_named_operations, &Self::draw_named_operations,
-         &Self::draw_named_operations, &Self::draw_shared_array, &Self::draw_shared_array, &Self::draw_fork_join,
-         &Self::draw_stencil, &Self::draw_await, &Self::draw_race, &Self::draw_invalid_program,
-         &Self::draw_contended_writers, &Self::draw_element_reuse, &Self::draw_fast_producer}));
+    generators_.push_back(random_.draw_value({&Self::draw_random_accesses,
+                                              &Self::draw_random_accesses,
+                                              &Self::draw_random_accesses,
+                                              &Self::draw_hot_items,
+                                              &Self::draw_hot_items,
+                                              &Self::draw_named_operations,
+                                              &Self::draw_named_operations,
+                                              &Self::draw_named_operations,
+                                              &Self::draw_shared_array,
+                                              &Self::draw_shared_array,
+                                              &Self::draw_fork_join,
+                                              &Self::draw_stencil,
+                                              &Self::draw_stencil,
+                                              &Self::draw_stencil,
+                                              &Self::draw_await,
+                                              &Self::draw_race,
+                                              &Self::draw_invalid_program,
+                                              &Self::draw_contended_writers,
+                                              &Self::draw_element_reuse,
+                                              &Self::draw_fast_producer}));
   }
 }
 
@@ -181,6 +195,11 @@ ProgramCase ProgramGenerator::draw_fork_join() {
 
 ProgramCase ProgramGenerator::draw_stencil() {
   const uint32_t tile_count = random_.draw_count(3, 3 * site_count_);
+  if (random_.draw_chance(0.7)) {
+    const uint32_t halo_count = random_.draw_value({4, 300, 600});
+    return compare_with_single_machine(
+        make_case("hashed_ring", tile_count, 4000, halo_count, random_.draw_count(2, 12)));
+  }
   const uint32_t cell_count = random_.draw_value({4, 600});
   return compare_with_single_machine(make_case("stencil", tile_count, cell_count, random_.draw_count(2, 12)));
 }

@@ -1,0 +1,216 @@
+#include "dataflow/lineage/lineage_log.h"
+
+#include "base/injected_defect.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using State = BodyTable::State;
+
+/// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
+constexpr Duration kMaxRunTimePerWorker = 4s;
+constexpr Duration kMaxGenerationAge = 10s;
+/// A generation's records stay within this multiple of the bodies that they stand for.
+constexpr uint64_t kMaxLogRatio = 4;
+constexpr uint64_t kMaxInputBudget = 2 * uint64_t{abi::kMaxItemBytes};
+constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
+
+}  // namespace
+
+LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records)
+    : platform_(platform),
+      shard_(shard),
+      task_key_prefix_(key_prefix + kLoggedTaskKeyByte),
+      bodies_(key_prefix + kBodyKeyByte),
+      next_id_(platform.loop.generate_random() / 2 + 1),
+      age_timer_(platform.loop),
+      staging_timer_(platform.loop) {
+  std::optional<uint64_t> oldest_number;
+  for (const auto& [key, value] : select_records(records, key_prefix)) {
+    const char table = key.at(key_prefix.size());
+    if (table == kBodyKeyByte) {
+      const auto body = decode<Buffer>(value);
+      bodies_.retain_body(body.get_tag(), body, State::kCollected);
+      generation_.input_ids.push_back(body.get_tag());
+    } else if (table == kLoggedTaskKeyByte) {
+      const uint64_t number = read_key_part<LogKey>(key, task_key_prefix_.size()).generation;
+      oldest_number = std::min(oldest_number.value_or(number), number);
+      generation_.number = std::max(generation_.number, number + 1);
+    }
+  }
+  for (const auto& [key, value] : select_records(records, key_prefix)) {
+    for (const Buffer& body : value.attachments) {
+      if (body.get_tag() != 0 && key.at(key_prefix.size()) != kBodyKeyByte) {
+        bodies_.retain_body(body.get_tag(), body, State::kDerived);
+        body_ids_by_key_[key].push_back(body.get_tag());
+      }
+    }
+  }
+  oldest_generation_number_ = oldest_number.value_or(0);
+  generation_.is_overdue = oldest_number || !generation_.input_ids.empty();
+  if (generation_.is_overdue) {
+    shard_.mark_changed();
+  }
+}
+
+bool LineageLog::is_worth_logging(TaskResult& result) const {
+  if (!is_enabled_) {
+    return false;
+  }
+  const uint64_t output_bytes = count_body_bytes(list_output_bodies(result));
+  return output_bytes >= platform_.limits->min_lineage_bytes &&
+         result.run_time_ns < output_bytes * platform_.limits->checkpoint_run_time_per_byte.count();
+}
+
+void LineageLog::log_task(LoggedTask task, TaskResult& result) {
+  const std::vector<Buffer*> outputs = list_output_bodies(result);
+  const LogKey key{generation_.number, next_id_, outputs.size()};
+  std::ranges::transform(outputs, std::back_inserter(task.output_sizes), &Buffer::size);
+  Message record = encode(task);
+
+  uint64_t new_bytes = record.header.size();
+  uint64_t record_bytes = record.header.size();
+  for (const Buffer& input : record.attachments) {
+    new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
+    record_bytes += std::min(input.size(), platform_.limits->min_lineage_bytes);
+  }
+  input_budget_ = std::min(input_budget_ + count_body_bytes(outputs) / 2, kMaxInputBudget);
+  if (new_bytes > input_budget_ || record_bytes > kMaxLoggedTaskBytes) {
+    return;
+  }
+  input_budget_ -= new_bytes;
+
+  for (Buffer* output : outputs) {
+    output->set_tag(next_id_++);
+  }
+  for (Buffer& input : record.attachments) {
+    if (is_derivable(input)) {
+      input = make_body_reference(input.get_tag());
+    } else if (const auto id = retain_attachment(input)) {
+      generation_.input_ids.push_back(*id);
+      input = make_body_reference(*id);
+    }
+  }
+  for (const auto* items : {&task.declared_items, &task.requested_items}) {
+    for (const ItemSnapshot& item : *items) {
+      if (const auto id =
+              is_write(item.access.mode) || is_derivable(item.body) ? std::nullopt : bodies_.find_body(item.body)) {
+        bodies_.retain_body(*id, item.body, State::kUncollected);
+        generation_.read_ids.push_back(*id);
+      }
+    }
+  }
+
+  if (generation_.task_count++ == 0) {
+    age_timer_.start(kMaxGenerationAge, [this] {
+      generation_.is_overdue = true;
+      shard_.mark_changed();
+    });
+  }
+  generation_.byte_count += new_bytes;
+  generation_.run_time += Duration(result.run_time_ns);
+  uncollected_task_bytes_ += record.get_byte_count();
+  uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
+  platform_.reach_fault_point("lineage.task_logged");
+}
+
+std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
+  if (is_derivable(attachment)) {
+    bodies_.retain_body(attachment.get_tag(), attachment, State::kDerived);
+    return attachment.get_tag();
+  }
+  std::optional<BodyId> id = bodies_.find_body(attachment);
+  if (!id && is_enabled_ && attachment.size() >= platform_.limits->min_lineage_bytes) {
+    id = next_id_++;
+  }
+  if (id) {
+    bodies_.retain_body(*id, attachment, State::kUncollected);
+  }
+  return id;
+}
+
+void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
+  std::vector<BodyId> released_ids;
+  for (auto& [kind, key, value] : mutations) {
+    for (auto entry = body_ids_by_key_.lower_bound(key);
+         entry != body_ids_by_key_.end() &&
+         (kind == Mutation::Kind::kErasePrefix ? entry->first.starts_with(key) : entry->first == key);
+         entry = body_ids_by_key_.erase(entry)) {
+      released_ids.insert(released_ids.end(), entry->second.begin(), entry->second.end());
+    }
+    for (Buffer& attachment : value.attachments) {
+      if (const auto id = retain_attachment(attachment)) {
+        body_ids_by_key_[key].push_back(*id);
+        attachment = make_body_reference(*id);
+      }
+    }
+  }
+  // Only now, since a body may have moved from one record to a later one.
+  bodies_.release_bodies(released_ids);
+}
+
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count) {
+  is_enabled_ = worker_count > 0;
+  rewrite_mutations(std::span(mutations).subspan(first_index));
+  if (checkpoint_ && (checkpoint_->is_staged || !is_enabled_)) {
+    staging_timer_.cancel();
+    finish_checkpoint(std::move(*checkpoint_), mutations);
+    checkpoint_.reset();
+  }
+  if (!checkpoint_ && (generation_.task_count > 0 || generation_.is_overdue)) {
+    if (!is_enabled_ || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
+      uncollected_tasks_.clear();
+      finish_checkpoint(close_generation(), mutations);
+    } else if (is_checkpoint_due(worker_count)) {
+      staging_timer_.start(
+          {}, [this, &checkpoint = checkpoint_.emplace(close_generation())] { stage_checkpoint(checkpoint); });
+    }
+  }
+  std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
+  uncollected_tasks_.clear();
+  uncollected_task_bytes_ = 0;
+  bodies_.collect_changes(mutations);
+}
+
+bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
+  const uint64_t byte_count = bodies_.get_derived_bytes();
+  const Duration interval = std::min(platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(byte_count),
+                                     kMaxRunTimePerWorker * worker_count);
+  return generation_.is_overdue || generation_.run_time >= interval ||
+         generation_.byte_count >= kMaxLogRatio * byte_count;
+}
+
+LineageLog::Checkpoint LineageLog::close_generation() {
+  first_output_id_ = next_id_;
+  age_timer_.cancel();
+  return {std::exchange(generation_, {.number = generation_.number + 1}), bodies_.retain_derived_bodies()};
+}
+
+void LineageLog::stage_checkpoint(Checkpoint& checkpoint) {
+  std::vector<Mutation> mutations;
+  mutations.reserve(checkpoint.body_ids.size());
+  for (const BodyId id : checkpoint.body_ids) {
+    mutations.push_back(bodies_.make_mutation(id));
+  }
+  checkpoint.staged_changes = shard_.stage_changes(mutations, [this, &checkpoint] {
+    checkpoint.is_staged = true;
+    shard_.mark_changed();
+  });
+  platform_.reach_fault_point("lineage.checkpoint_started");
+}
+
+void LineageLog::finish_checkpoint(Checkpoint checkpoint, std::vector<Mutation>& mutations) {
+  for (; oldest_generation_number_ <= checkpoint.generation.number; ++oldest_generation_number_) {
+    mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(task_key_prefix_, oldest_generation_number_)});
+  }
+  bodies_.release_bodies(checkpoint.generation.input_ids);
+  bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(checkpoint.generation.read_ids)));
+  bodies_.release_bodies(checkpoint.body_ids);
+  if (!NEAP_HAS_DEFECT("truncated_lineage")) {
+    bodies_.save_bodies(checkpoint.body_ids);
+  }
+  platform_.reach_fault_point("lineage.checkpoint_finished");
+}
+
+}  // namespace neap

@@ -1,0 +1,139 @@
+#include <random>
+
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr uint64_t kTileCount = 24;
+constexpr uint64_t kTileBytes = 512 << 10U;
+constexpr uint64_t kStepCount = 150;
+
+class LineageFixture : public DataflowFixture {
+ public:
+  explicit LineageFixture(size_t site_count)
+      : DataflowFixture({.site_count = site_count, .executor = {.min_task_duration = 2ms, .max_task_duration = 2ms}}) {}
+
+  ProgramUid submit_ring(bool is_irreproducible = false) {
+    return submit_module("hashed_ring", {std::to_string(kTileCount), std::to_string(kTileBytes / sizeof(int64_t)),
+                                         "300", std::to_string(kStepCount), is_irreproducible ? "1" : "0"});
+  }
+
+  uint64_t count_fault_point(std::string_view name) { return cluster.get_simulator().get_fault_point_count(name); }
+
+  uint64_t count_sent_bytes() {
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+      byte_count += cluster.get_host(index).get_traffic().sent_byte_count;
+    }
+    return byte_count;
+  }
+
+  size_t find_busiest_site() {
+    cluster.get_simulator().run_for(1s);
+    const auto counts = read_counter(&EngineCounters::committed_frame_count);
+    return std::ranges::max_element(counts) - counts.begin();
+  }
+};
+
+std::string compute_expected_output() {
+  LineageFixture fixture(2);
+  return fixture.wait_for_output(fixture.submit_ring());
+}
+
+TEST(Lineage, CoupledTilesAreNotReplicatedInEachStep) {
+  LineageFixture fixture(4);
+  const uint64_t initial_bytes = fixture.count_sent_bytes();
+  EXPECT_EQ(fixture.client.wait_for_program(fixture.submit_ring()).state, ProgramInfo::State::kSucceeded);
+  EXPECT_THAT(fixture.read_counter(&EngineCounters::committed_frame_count), testing::Each(testing::Gt(kStepCount)));
+  EXPECT_LT(fixture.count_sent_bytes() - initial_bytes, kTileCount * kTileBytes * kStepCount / 5);
+}
+
+TEST(Lineage, FailoverRecomputesTilesAndCommitsNoTaskTwice) {
+  const std::string expected_output = compute_expected_output();
+  LineageFixture fixture(4);
+  const ProgramUid program = fixture.submit_ring();
+  fixture.cluster.kill_site(fixture.find_busiest_site());
+  EXPECT_EQ(fixture.wait_for_output(program), expected_output);
+  EXPECT_EQ(fixture.client.wait_for_program(program).task_count, 1 + kTileCount * (kStepCount + 1));
+  EXPECT_GT(fixture.count_fault_point("lineage.task_replayed"), 0);
+  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+}
+
+TEST(Lineage, GracefulLeaveRecomputesNothing) {
+  LineageFixture fixture(4);
+  const ProgramUid program = fixture.submit_ring();
+  fixture.cluster.stop_site(fixture.find_busiest_site());
+  EXPECT_GT(fixture.count_fault_point("lineage.task_logged"), 0);
+  EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
+  EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
+}
+
+TEST(Lineage, ReplayNamesAnIrreproducibleMicrothread) {
+  LineageFixture fixture(4);
+  const ProgramUid program = fixture.submit_ring(true);
+  fixture.cluster.kill_site(fixture.find_busiest_site());
+  EXPECT_THAT(fixture.wait_for_output(program), HasSubstr("advance_tile is not deterministic"));
+}
+
+TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndCheckpoints) {
+  const std::vector<std::string> arguments{"14", "4000", "600", "60"};
+  DataflowFixture reference({});
+  const std::string expected_output = reference.wait_for_output(reference.submit_module("hashed_ring", arguments));
+  uint64_t replay_count = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 200ms}};
+    options.host.limits.min_lineage_bytes = seed % 2 == 0 ? 2048 : 16384;
+    options.host.limits.checkpoint_run_time_per_byte = seed % 3 == 0 ? 10us : 1ms;
+    DataflowFixture fixture(options);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
+    std::mt19937_64 random(seed);
+    for (int fault_index = 0; fault_index < 20; ++fault_index) {
+      simulator.run_for(1ms * (random() % 2 == 0 ? random() % 4000 : 0));
+      const size_t index = random() % options.site_count;
+      if (random() % 4 == 0) {
+        fixture.cluster.stop_site(index);
+        ASSERT_TRUE(fixture.cluster.wait_until_exited(index));
+      }
+      fixture.cluster.restart_site(index);
+      ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    }
+    ASSERT_EQ(fixture.wait_for_output(program), expected_output) << "seed " << seed;
+    EXPECT_EQ(simulator.get_fault_point_count("attempt.restarted"), 0);
+    replay_count += simulator.get_fault_point_count("lineage.replay_finished");
+    fixture.expect_no_program_state();
+  }
+  EXPECT_GT(replay_count, 100);
+}
+
+TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
+  SimulatedClusterOptions options{.site_count = 2,
+                                  .executor = {.min_task_duration = 100ms, .max_task_duration = 100ms}};
+  options.host.limits.checkpoint_run_time_per_byte = 1ms;
+  options.configure_site = [](size_t index, MembershipOptions& site) { site.worker_count = index < 2 ? 1 : 0; };
+  DataflowFixture fixture(options);
+  const std::vector<std::string> arguments{"4", "4000", "300", "40"};
+  const std::string expected_output = fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments));
+  const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  simulator.run_for(3500ms);
+  fixture.cluster.restart_site(1);
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_fault_point_count("lineage.task_replayed") > 0; }, 10s));
+  for (int count = 0; count < 3; ++count) {
+    fixture.cluster.add_site();
+  }
+  simulator.run_for(500ms);
+  fixture.cluster.stop_site(0);
+  fixture.cluster.stop_site(1);
+  ASSERT_TRUE(fixture.cluster.wait_until_exited(0));
+  fixture.cluster.restart_site(0);
+  EXPECT_EQ(fixture.wait_for_output(program), expected_output);
+  EXPECT_GT(simulator.get_fault_point_count("lineage.replay_refused"), 0);
+}
+
+}  // namespace
+}  // namespace neap
