@@ -39,6 +39,30 @@ TEST_F(BatchTest, WritesSyncBothDisksInParallelAndReadsSyncNone) {
   EXPECT_LE(measure_confirmation(), 5ms);
 }
 
+TEST_F(BatchTest, StagedValuesDelayNoBatchAndAreSentOnce) {
+  const uint64_t sent_bytes = primary->host->get_traffic().sent_byte_count;
+  const TimePoint start = simulator.get_time();
+  get_state_machine().stage_records(1000, 200'000);
+  Duration longest_stall{};
+  while (get_state_machine().is_staging() && !HasFailure()) {
+    longest_stall = std::max(longest_stall, measure_confirmation());
+  }
+  EXPECT_LE(longest_stall, 10ms);
+  EXPECT_LE(simulator.get_time() - start, 1600ms + 50ms);
+  EXPECT_LE(primary->host->get_traffic().sent_byte_count - sent_bytes, 202'000'000);
+  const WriteId write = get_last_write();
+  cluster.crash_site(*primary);
+  expect_state(write);
+}
+
+TEST_F(BatchTest, StagingContinuesWithANewBackup) {
+  get_state_machine().stage_records(1000, 200'000);
+  simulator.run_for(500ms);
+  cluster.crash_site(*backup);
+  ASSERT_TRUE(cluster.wait_until([&] { return !get_state_machine().is_staging(); }));
+  EXPECT_LE(measure_confirmation(), 10ms);
+}
+
 TEST_F(BatchTest, SlowTransferIsNotResent) {
   set_host_options({.link_mbit = 20});
   const uint64_t retransmission_count = cluster.sum_counter(&ReplicationCounters::retransmission_count);

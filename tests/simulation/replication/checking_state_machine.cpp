@@ -66,6 +66,20 @@ void CheckingStateMachine::put_record(const std::string& key, size_t byte_count)
   mutations_.push_back({Mutation::Kind::kPut, key, encode(value)});
 }
 
+void CheckingStateMachine::stage_records(size_t record_count, size_t byte_count) {
+  std::vector<Mutation> mutations;
+  for (size_t index = 0; index < record_count; ++index) {
+    mutations.push_back({Mutation::Kind::kPut, "", encode(get_padding(byte_count + index))});
+  }
+  is_staged_ = false;
+  staged_changes_ = shard_.stage_changes(mutations, [this, record_count, byte_count] {
+    EXPECT_FALSE(std::exchange(is_staged_, true));
+    for (size_t index = 0; index < record_count; ++index) {
+      put_record("data/" + std::to_string(index), byte_count + index);
+    }
+  });
+}
+
 void CheckingStateMachine::erase_records(Mutation::Kind kind, const std::string& key) {
   record_write();
   std::erase_if(checksums_, [&](const auto& entry) {
@@ -94,6 +108,9 @@ void CheckingStateMachine::confirm_state(Callback on_confirmed) {
 }
 
 void CheckingStateMachine::collect_changes(std::vector<Mutation>& mutations) {
+  if (is_staged_) {
+    staged_changes_.reset();
+  }
   std::ranges::move(std::exchange(mutations_, {}), std::back_inserter(mutations));
   if (std::exchange(collected_write_, summary_.write) != summary_.write) {
     mutations.push_back({Mutation::Kind::kPut, std::string(kSummaryKey), encode(summary_)});

@@ -34,6 +34,9 @@ class CheckingStateMachine final : public StateMachine {
   ~CheckingStateMachine() override { registry_.erase(shard_.get_id()); }
 
   void put_record(const std::string& key, size_t byte_count);
+  /// Stages `record_count` distinct values of about `byte_count` bytes, and then puts them. It cancels an earlier call.
+  void stage_records(size_t record_count, size_t byte_count);
+  bool is_staging() const { return staged_changes_ != nullptr; }
   void erase_records(Mutation::Kind kind, const std::string& key);
   void send_message(ShardId receiver, size_t byte_count);
   /// Has the present state confirmed, as for the reply to a read or a write.
@@ -55,6 +58,8 @@ class CheckingStateMachine final : public StateMachine {
   WriteId collected_write_ = 0;
   std::map<std::string, uint64_t> checksums_;
   std::vector<Mutation> mutations_;
+  std::unique_ptr<StagedChanges> staged_changes_;
+  bool is_staged_ = false;
 };
 
 }  // namespace neap

@@ -57,6 +57,9 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
     const uint64_t choice = generate_below(100);
     if (choice < 40) {
       state_machine.put_record(key, byte_count);
+      if (choice < 6) {
+        state_machine.stage_records(choice, 20 * byte_count % 300'000);
+      }
     } else if (choice < 46) {
       state_machine.erase_records(choice < 44 ? Mutation::Kind::kErase : Mutation::Kind::kErasePrefix, key);
     } else if (choice < 75) {
