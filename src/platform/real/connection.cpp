@@ -11,6 +11,8 @@ constexpr size_t kReadBudgetBytes = size_t{256} << 10;
 constexpr int kMaxWriteCountPerStep = 4;
 constexpr size_t kWriteBytes = size_t{64} << 10;
 constexpr Duration kRetransmissionCheckInterval = std::chrono::milliseconds(500);
+/// A connection's buffers take about 200 KiB, and allocating them for each message would double its cost in user space.
+constexpr Duration kBufferRetentionTime = std::chrono::milliseconds(20);
 
 Duration get_link_rtt(const NetworkOptions& options) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double, std::milli>(options.link_rtt_ms));
@@ -86,10 +88,11 @@ void Connection::abandon_connection() {
 }
 
 void Connection::run_step(Step step) {
-  if (state_ == State::kClosed) {
+  if (state_ == State::kClosed || is_in_handshake_step_) {
     return;
   }
   const auto self = shared_from_this();
+  retain_buffers();
   try {
     (this->*step)();
   } catch (const ConnectionError& error) {
@@ -119,7 +122,37 @@ void Connection::start_tls(TcpSocket socket) {
   configure_socket(socket_, context_.options.dead_peer_timeout);
   tls_.emplace(context_.tls, socket_.native_handle(), is_outbound_);
   state_ = State::kAuthenticating;
-  schedule_step(read_timer_, Duration::zero(), &Connection::read_input);
+  start_handshake_step();
+}
+
+void Connection::start_handshake_step() {
+  is_in_handshake_step_ = true;
+  (is_outbound_ ? context_.outbound_handshakes : context_.inbound_handshakes)
+      .start_step(*tls_, std::bind_front(&Connection::finish_handshake_step, shared_from_this()));
+}
+
+void Connection::finish_handshake_step(const HandshakeThread::Result& result) {
+  is_in_handshake_step_ = false;
+  if (state_ == State::kClosed) {
+    release_resources();
+  } else if (result.error) {
+    fail_connection(*result.error);
+  } else if (result.is_authenticated) {
+    run_step(&Connection::send_version);
+  } else {
+    wait_for_socket(TcpSocket::wait_read, is_waiting_to_read_, &Connection::start_handshake_step);
+    run_step(&Connection::write_output);
+  }
+}
+
+void Connection::send_version() {
+  state_ = State::kAwaitingVersion;
+  tls_->write_bytes(WireFrameHeader(WireFrameKind::kVersion, context_.options.wire_protocol_version).as_span());
+  if (is_outbound_) {
+    send_hello();
+  }
+  write_output();
+  read_input();
 }
 
 void Connection::expire_handshake() {
@@ -152,19 +185,11 @@ void Connection::receive_hello(const Message& message) {
 }
 
 void Connection::read_input() {
-  if (state_ == State::kAuthenticating) {
-    if (tls_->continue_handshake()) {
-      state_ = State::kAwaitingVersion;
-      tls_->write_bytes(WireFrameHeader(WireFrameKind::kVersion, context_.options.wire_protocol_version).as_span());
-      if (is_outbound_) {
-        send_hello();
-      }
-    }
-    write_output();
-  }
   const TimePoint now = context_.loop.get_time();
   size_t budget_bytes = kReadBudgetBytes;
-  while (state_ != State::kAuthenticating && state_ != State::kClosed) {
+  // Once the buffered input is used up, the socket is nearly always empty too. If not, the wait below ends at once.
+  for (bool has_input = true; has_input && state_ != State::kClosed;
+       has_input = reader_.has_buffered_input() || tls_->has_buffered_input()) {
     FrameReader::Event event = reader_.read_event(*tls_, now, budget_bytes);
     last_activity_time_ = now;
     if (auto* received = std::get_if<ReceivedMessage>(&event)) {
@@ -264,9 +289,10 @@ void Connection::write_output() {
     release_resources();
     context_.observer.handle_closed(*this, nullptr);
   } else if (next_write_time && state_ == State::kEstablished) {
-    schedule_step(pacing_timer_, *next_write_time - context_.loop.get_time(), &Connection::write_output);
-  } else {
-    tls_->release_output_buffer();
+    // An emulated link that is busy gets several frames for each wake-up, like a real one.
+    const Duration delay = *next_write_time - context_.loop.get_time();
+    schedule_step(pacing_timer_, delay > Duration::zero() ? delay + LinkShaper::kLookahead / 2 : delay,
+                  &Connection::write_output);
   }
 }
 
@@ -287,6 +313,22 @@ void Connection::write_close_frames() {
   }
 }
 
+// The release needs no timer, which would double the wake-ups of an idle site.
+void Connection::retain_buffers() {
+  if (last_activity_time_ >= context_.buffer_release_time) {
+    context_.buffer_release_time = last_activity_time_ + kBufferRetentionTime;
+    for (const std::weak_ptr<Connection>& entry : std::exchange(context_.buffer_holders, {})) {
+      if (const auto holder = entry.lock()) {
+        holder->holds_buffers_ = false;
+        holder->tls_->release_buffers();
+      }
+    }
+  }
+  if (state_ > State::kAuthenticating && !std::exchange(holds_buffers_, true)) {
+    context_.buffer_holders.push_back(weak_from_this());
+  }
+}
+
 void Connection::release_resources() {
   state_ = State::kClosed;
   for (Timer* timer : {&handshake_timer_, &read_timer_, &write_timer_, &pacing_timer_, &delivery_timer_}) {
@@ -294,7 +336,11 @@ void Connection::release_resources() {
   }
   dialer_.reset();
   std::error_code ignored;
-  socket_.close(ignored);
+  if (is_in_handshake_step_) {
+    socket_.shutdown(TcpSocket::shutdown_both, ignored);
+  } else {
+    socket_.close(ignored);
+  }
 }
 
 }  // namespace neap

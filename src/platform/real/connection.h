@@ -11,6 +11,7 @@
 #include "platform/real/delay_queue.h"
 #include "platform/real/frame_reader.h"
 #include "platform/real/frame_writer.h"
+#include "platform/real/handshake_thread.h"
 #include "platform/real/tcp_dialer.h"
 #include "platform/real/tls_network.h"
 
@@ -37,6 +38,12 @@ struct ConnectionContext {
   TlsContext tls{options.key};
   LinkShaper egress{options.link_mbit};
   LinkShaper ingress{options.link_mbit};
+  /// Two threads, so that a site's own dials never wait behind a storm of newcomers.
+  HandshakeThread inbound_handshakes{loop};
+  HandshakeThread outbound_handshakes{loop};
+  /// The connections that have been used since buffers were last released.
+  std::vector<std::weak_ptr<Connection>> buffer_holders{};
+  TimePoint buffer_release_time{};
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -76,6 +83,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wait_for_socket(TcpSocket::wait_type type, bool& is_waiting, Step step);
 
   void start_tls(TcpSocket socket);
+  void start_handshake_step();
+  void finish_handshake_step(const HandshakeThread::Result& result);
+  void send_version();
   void expire_handshake();
   void send_hello();
   void receive_hello(const Message& message);
@@ -90,6 +100,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_output();
   void encrypt_frames();
   void write_close_frames();
+  void retain_buffers();
   void release_resources();
 
   ConnectionContext& context_;
@@ -115,6 +126,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Timer delivery_timer_{context_.loop};
   bool is_waiting_to_read_ = false;
   bool is_waiting_to_write_ = false;
+  bool is_in_handshake_step_ = false;  ///< Then `tls_` and `socket_` belong to a HandshakeThread.
+  bool holds_buffers_ = false;
 
   bool is_closing_ = false;
   bool has_sent_close_ = false;

@@ -27,6 +27,8 @@ class FrameReader {
   /// Reads until an event is complete, the socket is empty or `budget_bytes` has been reduced to 0. Throws DecodeError
   /// for a malformed stream.
   Event read_event(TlsStream& tls, TimePoint now, size_t& budget_bytes);
+  /// Returns whether read_event() has input besides that of the TlsStream.
+  bool has_buffered_input() const { return !decompressed_bytes_.empty(); }
 
  private:
   Event commit_header_bytes(size_t byte_count, TimePoint now);

@@ -14,6 +14,10 @@
 namespace neap {
 namespace {
 
+/// One event usually starts a chain of zero-delay timers. Polling the sockets between them would cost more than they
+/// do.
+constexpr Duration kMaxUnpolledTime = std::chrono::microseconds(100);
+
 class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
  public:
   DescriptorWatch(asio::io_context& context, int descriptor, std::function<void()> on_readable)
@@ -98,8 +102,12 @@ struct RealEventLoop::State {
       schedule_pass(std::chrono::steady_clock::now());
     };
     const TimePoint start = std::chrono::steady_clock::now();
-    while (Callback callback = timers.take_expired_callback(start)) {
-      callback();
+    for (TimePoint now = start;
+         now - start < kMaxUnpolledTime && timers.find_next_deadline().value_or(TimePoint::max()) <= now;
+         now = std::chrono::steady_clock::now()) {
+      while (Callback callback = timers.take_expired_callback(now)) {
+        callback();
+      }
     }
   }
 

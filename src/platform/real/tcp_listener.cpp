@@ -7,7 +7,7 @@ namespace neap {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(250);
-/// A handshake takes milliseconds of CPU time, so hundreds in one pass of the loop would delay probes for too long.
+/// Hundreds of new connections in one pass of the loop would delay probes.
 constexpr int kMaxAcceptCountPerPass = 4;
 
 bool has_peer_closed(int descriptor) {

@@ -15,7 +15,6 @@ constexpr std::array<unsigned char, 4> kKeyIdentity = {'n', 'e', 'a', 'p'};
 constexpr const char* kCipherSuiteName = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> kCipherSuiteId = {0x13, 0x01};
 constexpr size_t kReadBufferBytes = size_t{96} << 10;
-constexpr size_t kMaxIdleOutputCapacity = 2048;
 
 SSL_SESSION* create_key_session(SSL* ssl) {
   const auto& key = *static_cast<const ClusterKey*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
@@ -68,7 +67,6 @@ TlsContext::TlsContext(const ClusterKey& key) : key_(key), context_(SSL_CTX_new(
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // The framing above TLS tells a graceful close from a truncation.
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadBufferBytes);
 }
@@ -104,7 +102,8 @@ size_t TlsStream::read_bytes(std::span<std::byte> destination) {
   NEAP_ASSERT(is_authenticated_);
   size_t byte_count = 0;
   // SSL_want_read() is used since, unlike SSL_get_error(), it ignores errors that other code left on this thread.
-  if (SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) == 1) {
+  is_awaiting_input_ = SSL_read_ex(ssl_.get(), destination.data(), destination.size(), &byte_count) != 1;
+  if (!is_awaiting_input_) {
     return byte_count;
   }
   if (!SSL_want_read(ssl_.get()) || !BIO_should_retry(SSL_get_rbio(ssl_.get())) || send_error_number_ != 0) {
@@ -139,9 +138,15 @@ bool TlsStream::flush_output() {
   return true;
 }
 
-void TlsStream::release_output_buffer() {
-  if (output_.empty() && output_.capacity() > kMaxIdleOutputCapacity) {
+bool TlsStream::has_buffered_input() const { return SSL_has_pending(ssl_.get()) == 1; }
+
+void TlsStream::release_buffers() {
+  if (output_.empty()) {
     output_.shrink_to_fit();
+  }
+  // Before version 3.0.14, OpenSSL would also free a buffer that holds a part of a record.
+  if (!has_buffered_input() && !is_awaiting_input_) {
+    SSL_free_buffers(ssl_.get());
   }
 }
 

@@ -38,13 +38,15 @@ class TlsStream {
   bool continue_handshake();
   /// Returns the number of bytes read, or 0 if the socket has no more.
   size_t read_bytes(std::span<std::byte> destination);
+  /// Returns whether input has been taken from the socket that read_bytes() has yet to return.
+  bool has_buffered_input() const;
   /// Encrypts `bytes` into the output buffer, so that several records share one system call.
   void write_bytes(std::span<const std::byte> bytes);
   size_t get_output_byte_count() const { return output_.size() - output_offset_; }
   /// Returns false if output remains. A send error is reported by read_bytes(), after the input that preceded it.
   bool flush_output();
-  /// Frees the output buffer if it is large and empty.
-  void release_output_buffer();
+  /// Frees the buffers that are empty. They are allocated again on demand.
+  void release_buffers();
 
  private:
   [[noreturn]] void throw_error(int ssl_error);
@@ -52,6 +54,7 @@ class TlsStream {
   int socket_;
   int send_error_number_ = 0;
   bool is_authenticated_ = false;
+  bool is_awaiting_input_ = false;  ///< The last read failed, possibly inside a record.
   std::string output_;
   size_t output_offset_ = 0;
   uint64_t write_count_ = 0;

@@ -66,6 +66,12 @@ class MockPeer {
   std::optional<TlsStream> tls_;
 };
 
+double read_cpu_time_s(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
 struct WireInputTest : testing::Test, RealEnvironment {
   WireInputTest() { logger.set_level(spdlog::level::debug); }
 
@@ -132,25 +138,22 @@ TEST_F(WireInputTest, PlaintextIsRefused) {
   EXPECT_TRUE(wait_for_log("TLS error"));
 }
 
-TEST_F(WireInputTest, BurstOfConnectionsIsSpreadOverPassesOfTheLoop) {
+TEST_F(WireInputTest, KeyExchangesOfABurstOfConnectionsRunOffTheLoopThread) {
   constexpr size_t kPeerCount = 64;
   const auto& site = start_site();
   std::deque<MockPeer> peers;
   while (peers.size() < kPeerCount) {
     peers.emplace_back(*this, site).start_handshake();
   }
-  std::vector<size_t> answered_counts{0};
-  Timer timer(loop);
-  std::function<void()> count_answers = [&] {
-    answered_counts.push_back(
-        std::ranges::count_if(peers, [](MockPeer& peer) { return peer.get_socket().available() > 0; }));
-    timer.start(0s, count_answers);
-  };
-  count_answers();
-  ASSERT_TRUE(run_until([&] { return answered_counts.back() == kPeerCount; }));
-  for (size_t pass = 1; pass < answered_counts.size(); ++pass) {
-    EXPECT_LE(answered_counts[pass] - answered_counts[pass - 1], kPeerCount / 2);
+  const double process_start_s = read_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID);
+  const double thread_start_s = read_cpu_time_s(CLOCK_THREAD_CPUTIME_ID);
+  for (MockPeer& peer : peers) {
+    ASSERT_TRUE(run_until([&peer] { return peer.get_socket().available() > 0; }));
   }
+  // The share is 1 if the loop runs the key exchanges.
+  EXPECT_LT((read_cpu_time_s(CLOCK_THREAD_CPUTIME_ID) - thread_start_s) /
+                (read_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID) - process_start_s),
+            0.9);
 }
 
 TEST_F(WireInputTest, SilentConnectionHoldsItsSlotOnlyUntilTheHandshakeTimeout) {

@@ -44,6 +44,7 @@ void measure_network(size_t message_bytes, size_t message_count, double link_mbi
   run_round_trip();
   const Message message{make_pattern_buffer(message_bytes), {}};
   std::vector<double> round_trips;
+  const std::clock_t start_cpu_time = std::clock();
   const double seconds = measure_seconds([&] {
     for (size_t index = 0; index < message_count; ++index) {
       sender.network.send_message(receiver.network.get_local_address(), Port::kClient, Priority::kBulk, message);
@@ -53,9 +54,50 @@ void measure_network(size_t message_bytes, size_t message_count, double link_mbi
     }
   });
   remote.loop.stop_loop();
-  fmt::print("network, {} B, link_mbit {}, link_rtt_ms {}: {:.0f} messages/s, {:.1f} MB/s; control round trip {}\n",
-             message_bytes, link_mbit, link_rtt_ms, message_count / seconds, received_bytes / seconds / 1e6,
-             format_latencies(round_trips));
+  fmt::print(
+      "network, {} B, link_mbit {}, link_rtt_ms {}: {:.0f} messages/s, {:.1f} MB/s, {:.2f} ns of CPU time a byte; "
+      "control round trip {}\n",
+      message_bytes, link_mbit, link_rtt_ms, message_count / seconds, received_bytes / seconds / 1e6,
+      1e9 * (std::clock() - start_cpu_time) / CLOCKS_PER_SEC / received_bytes, format_latencies(round_trips));
+}
+
+/// Bounces one message between two threads. Each reply follows a chain of zero-delay timers, as in the protocol layers.
+void measure_hops(size_t message_bytes) {
+  constexpr int kHopCount = 100'000;
+  constexpr int kTimersPerHop = 3;
+  std::array<RealEnvironment, 2> environments;
+  environments[1].options = environments[0].options;
+  std::atomic<int> hop_count = 0;
+  const std::function<void(EventLoop&, int, Callback)> run_after_timers = [&](EventLoop& loop, int count,
+                                                                              Callback action) {
+    if (count == 0) {
+      return action();
+    }
+    loop.schedule_timer(
+        0s, [&, count, action = std::move(action)]() mutable { run_after_timers(loop, count - 1, std::move(action)); });
+  };
+  std::vector<Network*> networks;
+  for (RealEnvironment& environment : environments) {
+    Network& network = *networks.emplace_back(&environment.start_site().network);
+    network.set_message_handler(Port::kSite, [&](const Address& peer, Message message) {
+      if (++hop_count == kHopCount) {
+        environments[0].loop.stop_loop();
+        environments[1].loop.stop_loop();
+      }
+      run_after_timers(environment.loop, kTimersPerHop, [&network, peer, message = std::move(message)] {
+        network.send_message(peer, Port::kSite, Priority::kBulk, message);
+      });
+    });
+  }
+  networks[0]->send_message(networks[1]->get_local_address(), Port::kSite, Priority::kBulk,
+                            {make_pattern_buffer(message_bytes)});
+  const std::clock_t start_cpu_time = std::clock();
+  const double seconds = measure_seconds([&] {
+    const std::jthread thread([&] { environments[1].loop.run_loop(); });
+    environments[0].loop.run_loop();
+  });
+  fmt::print("hop, {} B: {:.1f} us, {:.1f} us of CPU time\n", message_bytes, seconds * 1e6 / kHopCount,
+             1e6 * (std::clock() - start_cpu_time) / CLOCKS_PER_SEC / kHopCount);
 }
 
 void measure_storage(size_t value_bytes, size_t concurrent_count, size_t round_count) {
@@ -99,14 +141,28 @@ void measure_simulator(size_t host_count, uint64_t seed_count) {
 }  // namespace
 }  // namespace neap
 
-int main() {
-  neap::measure_network(64, 3'000'000, 0, 0);
-  neap::measure_network(1 << 20, 1000, 0, 0);
-  neap::measure_network(64 << 20, 15, 0, 0);
-  neap::measure_network(64 << 20, 2, 1000, 2);
-  neap::measure_storage(100, 1, 300);
-  neap::measure_storage(100, 1000, 30);
-  neap::measure_storage(64 << 20, 1, 5);
-  neap::measure_simulator(5, 200);
-  neap::measure_simulator(1000, 1);
+/// An argument selects one group: hop, network, storage or simulator.
+int main(int argument_count, char** arguments) {
+  const auto is_selected = [&](std::string_view group) { return argument_count < 2 || group == arguments[1]; };
+  if (is_selected("hop")) {
+    neap::measure_hops(200);
+    neap::measure_hops(8 << 10);
+    neap::measure_hops(64 << 10);
+  }
+  if (is_selected("network")) {
+    neap::measure_network(64, 3'000'000, 0, 0);
+    neap::measure_network(1 << 20, 1000, 0, 0);
+    neap::measure_network(64 << 20, 15, 0, 0);
+    neap::measure_network(64 << 20, 2, 1000, 2);
+  }
+  if (is_selected("storage")) {
+    neap::measure_storage(100, 1, 300);
+    neap::measure_storage(100, 1000, 30);
+    neap::measure_storage(1 << 20, 1, 200);
+    neap::measure_storage(64 << 20, 1, 5);
+  }
+  if (is_selected("simulator")) {
+    neap::measure_simulator(5, 200);
+    neap::measure_simulator(1000, 1);
+  }
 }
