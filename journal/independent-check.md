@@ -25,6 +25,7 @@ calls and every caveat in `docs/`. It did not read `src/replication`, Raft or th
 | A key file was read with one `read`, which a pipe may cut short | Reading | A loop |
 | Only the last of several new directories was synced | Reading | Each is synced |
 | An inherited, ignored `SIGCHLD` made a killed worker look like `exit(0)` | Reading | The site resets it |
+| A decoded element count was bounded by the message's bytes, but all elements were then constructed at once, at up to hundreds of bytes each | Reading | A vector reserves at most 8 bytes for each remaining byte, and grows as elements are decoded |
 | A test type was named `neap::WriteHistory`, like a product type | `check_definitions.py` | Renamed |
 
 On an older commit, that script also reports `FrameHeader`, `FrameKind` and `Hello`.

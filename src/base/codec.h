@@ -65,14 +65,15 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
     std::copy_n(take_bytes(size).data(), size, static_cast<std::byte*>(data));
   }
   /// Reads a container's element count, and refuses one that the remaining bytes cannot hold.
-  uint32_t read_count() {
+  uint32_t read_count(size_t min_element_bytes = 1) {
     uint32_t count = 0;
     read_bytes(&count, sizeof count);
-    if (count > header_.size()) {
+    if (count * min_element_bytes > header_.size()) {
       throw_error("element count exceeds the message size");
     }
     return count;
   }
+  size_t get_remaining_bytes() const { return header_.size(); }
   Buffer read_buffer();
   void expect_end() const;
 
@@ -132,6 +133,24 @@ void save(Encoder& encoder, const cereal::BinaryData<T>& bytes) {
 template <class T>
 void load(Decoder& decoder, cereal::BinaryData<T>& bytes) {
   decoder.read_bytes(bytes.data, bytes.size);
+}
+
+/// Replaces cereal's function, which constructs all elements before it reads any. An element can be hundreds of times
+/// the size of its encoding, so a false count could exhaust the memory.
+template <class T>
+void load(Decoder& decoder, std::vector<T>& elements) {
+  if constexpr (Number<T>) {
+    elements.resize(decoder.read_count(sizeof(T)));
+    decoder.read_bytes(elements.data(), elements.size() * sizeof(T));
+  } else {
+    constexpr size_t kMaxReservedBytesPerEncodedByte = 8;
+    const size_t count = decoder.read_count();
+    elements.clear();
+    elements.reserve(std::min(count, decoder.get_remaining_bytes() * kMaxReservedBytesPerEncodedByte / sizeof(T)));
+    while (elements.size() < count) {
+      decoder(elements.emplace_back());
+    }
+  }
 }
 
 inline void save(Encoder& encoder, const Buffer& buffer) { encoder.write_buffer(buffer); }

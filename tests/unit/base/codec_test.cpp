@@ -49,6 +49,18 @@ TEST(Codec, RejectsEveryTruncation) {
 
 TEST(Codec, RejectsOversizedCount) { EXPECT_THROW(decode<std::vector<Uid>>(encode(UINT32_MAX)), DecodeError); }
 
+TEST(Codec, AFalseCountAllocatesInProportionToTheMessage) {
+  constexpr size_t kByteCount = 100'000;
+  const Message message = encode(std::string(kByteCount, 'x'));
+  const auto measure_allocation = [&message]<class T>(std::vector<T> elements) {
+    Decoder decoder(message);
+    EXPECT_THROW(decoder(elements), DecodeError);
+    return elements.capacity() * sizeof(T);
+  };
+  EXPECT_LE(measure_allocation(std::vector<Sample>()), 8 * kByteCount);
+  EXPECT_EQ(measure_allocation(std::vector<uint64_t>()), 0);
+}
+
 TEST(Uid, ParsesOnlyItsOwnFormat) {
   const Uid uid = hash_text("gauge");
   EXPECT_EQ(parse_uid(format_uid(uid)), uid);
