@@ -30,3 +30,15 @@ before the token is checked. `BoundedHttpServer` gives it a stream and a thread 
 The schedule test first used libfaketime, and in 2 of 7 runs the site never exited after its leave. libfaketime shifts
 absolute monotonic timers too: under it, a timerfd that is set to a past time, as Asio does for an expired deadline, does
 not fire. A preloaded function that fakes only the wall clock passed 16 of 16 runs.
+
+## Review of the clock shim
+
+A model that did not write the change reviewed it. **The test is as strict as before.**
+
+- No assertion, timeout, load or sequence of times changed. The test still demands that the site's process exits, so a hang
+  in the product would still fail it.
+- Both clocks stand still between two settings, and the time zone is the same. All dates are in January, so the fixed offset
+  of +01:00 is right. The expected log line for 17:59 fails if the shim is not loaded.
+- The shim leaves `time` and `gettimeofday` real. No source of the site calls either.
+- The diagnosis was reproduced without Neap: a monotonic timerfd that is set to the absolute time of 1 ns fires at once, but
+  under libfaketime it does not fire within 500 ms at a past date, and `timerfd_settime` fails at a future one.
