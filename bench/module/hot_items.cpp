@@ -78,13 +78,6 @@ void spawn_updates(Context& context, Answer count, const Round& round, uint32_t 
   });
 }
 
-uint64_t hash_arrays(const std::vector<Read<uint64_t>>& arrays, uint64_t digest) {
-  for (const std::span<const uint64_t> array : arrays) {
-    digest = absorb_array(digest, array);
-  }
-  return digest;
-}
-
 std::vector<Item<uint64_t>> list_sources(const Round& round) {
   std::vector<Item<uint64_t>> sources(kHotArrayCount);
   for (size_t array = 0; array < kHotArrayCount; ++array) {
@@ -93,21 +86,29 @@ std::vector<Item<uint64_t>> list_sources(const Round& round) {
   return sources;
 }
 
-/// `digest` covers the arrays and the update counts of all earlier rounds.
-void start_round(Context& context, Answer answer, const Round& round, const std::vector<Read<uint64_t>>& sources,
-                 uint64_t digest, uint64_t previous_update_count) {
-  digest = hash_arrays(sources, digest + previous_update_count);
-  if (round.index == round.spec.round_count) {
-    return context.send(answer, digest);
-  }
+/// Adds the sources of `round` to `digest`, and frees those of the round before. No update waits for this.
+uint64_t hash_round(Context& context, const Round& round, const std::vector<Read<uint64_t>>& sources, uint64_t digest) {
   for (size_t array = 0; array < kHotArrayCount; ++array) {
-    context.replace(round.get_target(array), kHotArrayLength);
+    digest = absorb_array(digest, sources[array]);
     if (round.index > 0) {
       context.free(Round{round.spec, round.arrays, round.index - 1}.get_source(array));
     }
   }
-  const Round next_round{round.spec, round.arrays, round.index + 1};
-  const Answer count = context.create_frame<start_round>(answer, next_round, list_sources(next_round), digest);
+  return digest;
+}
+
+/// `digest` covers the arrays and the update counts of all earlier rounds.
+void start_round(Context& context, Answer answer, const Round& round, uint64_t digest, uint64_t previous_update_count) {
+  digest += previous_update_count;
+  if (round.index == round.spec.round_count) {
+    return context.spawn<hash_round>(answer, round, list_sources(round), digest);
+  }
+  for (size_t array = 0; array < kHotArrayCount; ++array) {
+    context.replace(round.get_target(array), kHotArrayLength);
+  }
+  const auto [next_digest, count] =
+      context.create_frame<start_round>(answer, Round{round.spec, round.arrays, round.index + 1});
+  context.spawn<hash_round>(next_digest, round, list_sources(round), digest);
   spawn_updates(context, count, round, 0, round.spec.updates_per_round);
 }
 
@@ -118,7 +119,7 @@ void start_hot_items(Context& context, Answer answer, const HotItemsSpec& spec) 
   for (const Item<uint64_t>& source : list_sources(round)) {
     context.replace(source, kHotArrayLength);
   }
-  context.spawn<start_round>(answer, round, list_sources(round), uint64_t{0}, uint64_t{0});
+  context.spawn<start_round>(answer, round, uint64_t{0}, uint64_t{0});
 }
 
 }  // namespace neap::bench

@@ -9,6 +9,18 @@ namespace {
 /// A multiple of every element size.
 constexpr uint32_t kChunkBytes = 512;
 
+/// Returns `operand` after `leading_bytes` of the identity element, and padded with it to whole chunks.
+Buffer pad_to_chunks(AccessMode mode, size_t leading_bytes, const Buffer& operand) {
+  const size_t size = (leading_bytes + operand.size() + kChunkBytes - 1) / kChunkBytes * kChunkBytes;
+  if (size == operand.size()) {
+    return operand;
+  }
+  Buffer padded = Buffer::allocate(size);
+  fill_identity(mode, {padded.get_mutable_data(), size});
+  std::copy_n(operand.data(), operand.size(), padded.get_mutable_data() + leading_bytes);
+  return padded;
+}
+
 }  // namespace
 
 void DeltaSet::add_delta(const ItemDelta& delta, const Accessor& accessor) {
@@ -16,25 +28,30 @@ void DeltaSet::add_delta(const ItemDelta& delta, const Accessor& accessor) {
     ranges_.overlay_value(delta.offset, delta.offset + delta.data.size(), {delta.offset, delta.data, accessor},
                           [](RangeWrite& existing, const RangeWrite& added) { existing = added; });
   } else {
-    accumulate_bytes(delta.mode, delta.offset, delta.data.as_span());
+    accumulate_bytes(delta.mode, delta.offset, delta.data);
   }
 }
 
-void DeltaSet::accumulate_bytes(AccessMode mode, uint32_t offset, std::span<const std::byte> operand) {
-  for (auto entry = chunks_.lower_bound(offset - offset % kChunkBytes); !operand.empty(); ++entry) {
-    const uint32_t chunk_offset = offset - offset % kChunkBytes;
-    const bool is_new = entry == chunks_.end() || entry->first != chunk_offset;
-    if (is_new) {
-      entry = chunks_.try_emplace(entry, chunk_offset, kChunkBytes);
+void DeltaSet::accumulate_bytes(AccessMode mode, uint32_t offset, const Buffer& operand) {
+  const size_t end = offset + operand.size();
+  auto run = runs_.upper_bound(offset);
+  if (run != runs_.begin() && std::prev(run)->first + std::prev(run)->second.data.size() > offset) {
+    --run;
+  }
+  for (size_t begin = offset; begin < end; ++run) {
+    const bool is_gap = run == runs_.end() || run->first > begin;
+    const size_t limit = run == runs_.end() ? end : run->first + (is_gap ? 0 : run->second.data.size());
+    const Buffer part = operand.get_slice(begin - offset, std::min(end, limit) - begin);
+    if (is_gap) {
+      run = runs_.try_emplace(run, begin - begin % kChunkBytes, Run{pad_to_chunks(mode, begin % kChunkBytes, part)});
+    } else {
+      Buffer& data = run->second.data;
+      if (!std::exchange(run->second.is_private, true)) {
+        data = Buffer::copy_from(data.as_span());
+      }
+      combine_elements(mode, {data.get_mutable_data() + (begin - run->first), part.size()}, part.as_span());
     }
-    const auto chunk = std::as_writable_bytes(std::span(entry->second));
-    if (is_new) {
-      fill_identity(mode, chunk);
-    }
-    const size_t length = std::min<size_t>(operand.size(), kChunkBytes - offset % kChunkBytes);
-    combine_elements(mode, chunk.subspan(offset % kChunkBytes, length), operand.first(length));
-    operand = operand.subspan(length);
-    offset += length;
+    begin += part.size();
   }
 }
 
@@ -49,14 +66,20 @@ std::optional<Race> DeltaSet::merge_set(const DeltaSet& other, AccessMode mode) 
       }
     });
   }
-  for (const auto& [offset, chunk] : other.chunks_) {
-    accumulate_bytes(mode, offset, std::as_bytes(std::span(chunk)));
+  for (const auto& [offset, run] : other.runs_) {
+    run.is_private = false;
+    accumulate_bytes(mode, offset, run.data);
   }
   return race;
 }
 
 void DeltaSet::save(Encoder& encoder) const {
-  encoder(chunks_, static_cast<uint32_t>(get_range_count()));
+  encoder(static_cast<uint32_t>(runs_.size()));
+  for (const auto& [offset, run] : runs_) {
+    run.is_private = false;
+    encoder(offset, run.data);
+  }
+  encoder(static_cast<uint32_t>(get_range_count()));
   for (const auto& [begin, segment] : ranges_.segments) {
     const RangeWrite& write = segment.value;
     encoder(begin, write.data.get_slice(begin - write.offset, segment.end - begin), write.accessor);
@@ -64,7 +87,11 @@ void DeltaSet::save(Encoder& encoder) const {
 }
 
 void DeltaSet::load(Decoder& decoder) {
-  decoder(chunks_);
+  for (uint32_t count = decoder.read_count(); count > 0; --count) {
+    uint32_t offset = 0;
+    decoder(offset);
+    decoder(runs_[offset].data);
+  }
   for (uint32_t count = decoder.read_count(); count > 0; --count) {
     RangeWrite write;
     decoder(write.offset, write.data, write.accessor);
@@ -81,11 +108,11 @@ Buffer DeltaSet::apply_to(const Buffer& body, AccessMode mode) const {
     const RangeWrite& write = segment.value;
     std::ranges::copy(write.data.as_span().subspan(begin - write.offset, segment.end - begin), &target[begin]);
   }
-  for (const auto& [offset, chunk] : chunks_) {
+  for (const auto& [offset, run] : runs_) {
     NEAP_ASSERT(offset < target.size());
-    size_t length = std::min<size_t>(kChunkBytes, target.size() - offset);
+    size_t length = std::min(run.data.size(), target.size() - offset);
     length -= length % get_element_size(mode);
-    combine_elements(mode, target.subspan(offset, length), std::as_bytes(std::span(chunk)).first(length));
+    combine_elements(mode, target.subspan(offset, length), run.data.as_span().first(length));
   }
   return result;
 }

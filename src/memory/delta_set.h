@@ -23,7 +23,7 @@ class DeltaSet {
   std::optional<Race> merge_set(const DeltaSet& other, AccessMode mode);
   /// Returns a copy of `body` with the deltas applied.
   Buffer apply_to(const Buffer& body, AccessMode mode) const;
-  bool empty() const { return ranges_.segments.empty() && chunks_.empty(); }
+  bool empty() const { return ranges_.segments.empty() && runs_.empty(); }
   size_t get_range_count() const { return ranges_.segments.size(); }
 
   /// Encodes only the bytes that no later write has superseded, so they total at most the item's size.
@@ -37,11 +37,17 @@ class DeltaSet {
     Accessor accessor;
   };
 
-  void accumulate_bytes(AccessMode mode, uint32_t offset, std::span<const std::byte> operand);
+  /// Accumulated operands. `data` is copied before it changes, unless no message or record can refer to it.
+  struct Run {
+    Buffer data;
+    mutable bool is_private = false;
+  };
+
+  void accumulate_bytes(AccessMode mode, uint32_t offset, const Buffer& operand);
 
   IntervalMap<RangeWrite> ranges_;
-  /// Accumulated operands by offset, in fixed-size chunks so that a sparse update of a large item stays small.
-  std::map<uint32_t, std::vector<uint8_t>> chunks_;
+  /// Disjoint, by offset. They consist of whole chunks, so that sparse updates make neither large nor many runs.
+  std::map<uint32_t, Run> runs_;
 };
 
 }  // namespace neap

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxMarkCount = size_t{2} << 20U;
 /// This offset, past every body, stands for the existence of the item, which even a read of no bytes observes.
 constexpr uint32_t kExistenceOffset = abi::kMaxItemBytes;
+/// An encoded mark begins with this, or else with its length.
+constexpr uint8_t kLongForm = 0;
 
 std::string_view describe_mode(AccessMode mode) {
   switch (mode) {
@@ -49,6 +51,44 @@ abi::Access normalize_access(const abi::Access& access) {
 DepthMarks::DepthMarks(const WriteMark& mark) {
   if (mark.writer.depth > 0) {
     record_access(mark.program_tag, {{}, AccessMode::kWrite}, mark.writer);
+  }
+}
+
+void DepthMarks::save(Encoder& encoder) const {
+  encoder(static_cast<uint32_t>(layers_.size()));
+  for (const Layer& layer : layers_) {
+    encoder(layer.program_tag, layer.mode, static_cast<uint32_t>(layer.accessors.segments.size()));
+    IntervalMap<Accessor>::Segment previous;
+    for (const auto& [begin, segment] : layer.accessors.segments) {
+      if (segment.value == previous.value && segment.end - previous.end <= UINT8_MAX) {
+        encoder(static_cast<uint8_t>(segment.end - begin), static_cast<uint8_t>(begin - previous.end));
+      } else {
+        encoder(kLongForm, begin, segment);
+      }
+      previous = segment;
+    }
+  }
+}
+
+void DepthMarks::load(Decoder& decoder) {
+  layers_.assign(decoder.read_count(), {});
+  for (Layer& layer : layers_) {
+    decoder(layer.program_tag, layer.mode);
+    IntervalMap<Accessor>::Segment segment;
+    for (uint32_t count = decoder.read_count(); count > 0; --count) {
+      uint8_t length = 0;
+      uint32_t begin = 0;
+      decoder(length);
+      if (length == kLongForm) {
+        decoder(begin, segment);
+      } else {
+        uint8_t gap = 0;
+        decoder(gap);
+        begin = segment.end + gap;
+        segment.end = begin + length;
+      }
+      layer.accessors.segments.emplace_hint(layer.accessors.segments.end(), begin, segment);
+    }
   }
 }
 
@@ -95,7 +135,10 @@ bool DepthMarks::record_access(uint64_t program_tag, const abi::Access& access, 
   }
   const size_t segment_count = layer->accessors.segments.size();
   bool is_changed = false;
-  layer->accessors.overlay_value(range.begin, range.end, accessor, [&](Accessor& mark, const Accessor& added) {
+  // A delta is marked when its frame commits, so that frame makes no further access and needs no tag.
+  const Accessor marked{accessor.depth, is_delta(range.mode) ? Accessor::kSeveralFrames : accessor.frame_tag,
+                        accessor.microthread};
+  layer->accessors.overlay_value(range.begin, range.end, marked, [&](Accessor& mark, const Accessor& added) {
     if (added.depth > mark.depth) {
       mark = added;
       is_changed = true;

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "base/codec.h"
 #include "memory/interval_map.h"
 #include "task/item_id.h"
 
@@ -30,6 +31,8 @@ struct Accessor {
   uint64_t depth = 0;
   uint64_t frame_tag = kSeveralFrames;
   uint32_t microthread = 0;
+
+  bool operator==(const Accessor&) const = default;
 };
 
 /// Two conflicting accesses that no chain of tokens orders.
@@ -68,10 +71,10 @@ class DepthMarks {
   bool erase_programs(const std::function<bool(uint64_t program_tag)>& is_erased);
   bool empty() const { return layers_.empty(); }
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(layers_);
-  }
+  /// Each grant carries the marks of a round's range writes, so a run of marks with one accessor takes a few bytes
+  /// each.
+  void save(Encoder& encoder) const;
+  void load(Decoder& decoder);
 
  private:
   struct Layer {

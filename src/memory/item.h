@@ -32,17 +32,16 @@ struct ItemState {
   DepthMarks marks;
   /// At the owner, the permission that it shares with `holders`. Elsewhere, the permission held.
   std::optional<Permission> shared_permission;
-  /// The owner that granted the permission held.
+  /// While a permission is held: the owner or relay that granted it, and the owner.
   ShardId grantor = kNoShard;
+  ShardId owner = kNoShard;
   /// At the directory: the shard that owned the item after `move_count` moves.
   ShardId registered_owner = kNoShard;
   uint64_t move_count = 0;
-  std::vector<PermissionRequest> queue;  ///< At the owner.
-  std::vector<ShardId> holders;          ///< At the owner, in the order of their grants.
+  std::vector<PermissionRequest> queue;  ///< At the owner or a relay.
+  std::vector<ShardId> holders;          ///< The shards that this one has granted to, in that order.
   std::vector<ShardId> awaited_releases;
-  /// At a holder: the shard that waits for its release, and the permission concerned.
-  ShardId revoker = kNoShard;
-  Permission revoked_permission = Permission::kRead;
+  bool is_revoked = false;  ///< The permission held is revoked or evicted, and is released as soon as possible.
 };
 
 /// All that one shard knows about one item, as its owner, its directory, a holder of a permission or a requester.
@@ -72,6 +71,7 @@ struct Item {
   bool is_write_pinned = false;
   bool is_freed = false;
   bool is_scheduled = false;
+  bool is_relay_shared = false;  ///< From the grant of the permission held.
   bool is_recently_used = true;  ///< Cleared by each scan for copies to evict.
   uint8_t changed_parts = 0;
   uint8_t saved_parts = 0;

@@ -51,6 +51,12 @@ struct FreeNotice {
   ItemId item;
 };
 
+/// Asks the requester's parent in the PermissionTree for a shared permission.
+struct RelayRequest {
+  ItemId item;
+  PermissionRequest request;
+};
+
 struct PermissionGrant {
   ItemId item;
   Permission permission = Permission::kRead;
@@ -58,6 +64,8 @@ struct PermissionGrant {
   DepthMarks marks;
   Buffer small_body;
   ShardId body_source = kNoShard;
+  ShardId owner = kNoShard;
+  bool is_relay_shared = false;  ///< A relay between the owner and the receiver serves several shards.
 };
 
 struct OwnershipTransfer {
@@ -72,19 +80,12 @@ struct OwnershipTransfer {
 
 struct Revocation {
   ItemId item;
-  Permission permission = Permission::kRead;
-  std::vector<ShardId> subordinates;  ///< Holders that the receiver revokes in turn, and answers for.
 };
 
 struct PermissionRelease {
   ItemId item;
   DepthMarks marks;
   DeltaSet deltas;
-};
-
-/// Asks the owner to revoke the sender's copy.
-struct EvictionRequest {
-  ItemId item;
 };
 
 /// After a shard reset: from the owner of a named item to its directory, which becomes the owner.
@@ -98,6 +99,6 @@ struct SalvagedItem {
 struct SalvageEnd {};
 
 using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
-                                 PermissionRelease, EvictionRequest, SalvagedItem, SalvageEnd>;
+                                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest>;
 
 }  // namespace neap

@@ -72,9 +72,9 @@ void ItemSpace::forget_program(const ProgramUid& program) {
 }
 
 void ItemSpace::evict_unused_copy(const ItemId& id) {
-  const Item* item = id.kind == ItemKind::kNamed ? find_item(id) : nullptr;
+  Item* item = id.kind == ItemKind::kNamed ? find_item(id) : nullptr;
   if (item != nullptr && !item->state.is_owned && item->state.shared_permission && item->waits.empty()) {
-    host_.send_item_message(item->state.grantor, EvictionRequest{id});
+    start_release(*item);
   }
 }
 
@@ -93,7 +93,7 @@ void ItemSpace::evict_cold_copies() {
     // The copies of an input are never revoked.
     if (!std::exchange(item.is_recently_used, false) && id.kind != ItemKind::kInput && !item.state.is_owned &&
         item.state.shared_permission == Permission::kRead && item.waits.empty()) {
-      host_.send_item_message(item.state.grantor, EvictionRequest{id});
+      start_release(item);
       platform.reach_fault_point("copy.evicted");
     }
   }
@@ -111,14 +111,6 @@ std::set<ShardId> ItemSpace::list_registered_owners() {
 
 void ItemSpace::erase_ended_marks(DepthMarks& marks) const {
   marks.erase_programs([this](uint64_t tag) { return host_.has_program_ended(tag); });
-}
-
-void ItemSpace::receive(ShardId sender, EvictionRequest& request) {
-  // The owner starts every release. A holder's own could be overtaken by its next request, which takes another route.
-  Item* item = find_item(request.item);
-  if (item != nullptr && std::erase(item->state.holders, sender) > 0) {
-    revoke_holders(*item, item->state.shared_permission.value_or(Permission::kRead), std::span(&sender, 1));
-  }
 }
 
 }  // namespace neap

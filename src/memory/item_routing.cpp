@@ -66,10 +66,9 @@ void ItemSpace::accept_message(Item& item, const OwnerMessage& message) {
     count_request(item.id);
   }
   if (const auto* permission = std::get_if<Permission>(&message.content)) {
-    services_.platform.reach_fault_point(*permission == Permission::kWrite ? "ownership.queued" : "permission.queued");
-    item.state.queue.push_back({message.origin, *permission});
-    table_.mark_changed(item, ItemTable::kState);
-    schedule_item(item);
+    if (const PermissionRequest request{message.origin, *permission}; !redirect_request(item, request)) {
+      queue_request(item, request);
+    }
     return;
   }
   if (message.is_forwarded && message.origin != shard_id_) {

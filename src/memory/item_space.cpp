@@ -10,6 +10,7 @@ ItemSpace::ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host
       shard_id_(shard.get_id()),
       host_(host),
       table_(shard, std::move(key_prefix), records),
+      tree_(services.membership, shard.get_kind(), PermissionTree::kFanOut),
       service_timer_(services.platform.loop) {
   for (const ItemId& id : table_.list_ids()) {
     Item& item = table_.insert_item(id);
@@ -73,7 +74,7 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
   }
   if (state.shared_permission == permission) {
     item.is_recently_used = true;
-    return state.is_owned || permission != Permission::kRead || load_copy_body(item, state.grantor);
+    return state.is_owned || permission != Permission::kRead || load_copy_body(item, state.owner);
   }
   if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
     return false;
@@ -84,7 +85,7 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
 }
 
 bool ItemSpace::try_pinnable_permission(Item& item, Permission permission) {
-  return item.state.queue.empty() && item.state.revoker == kNoShard && try_permission(item, permission);
+  return (item.state.is_owned ? item.state.queue.empty() : !item.state.is_revoked) && try_permission(item, permission);
 }
 
 void ItemSpace::switch_permission(Item& item, Permission permission) {
@@ -108,7 +109,7 @@ bool ItemSpace::load_copy_body(Item& item, ShardId source) {
     return true;
   }
   if (!item.body_handle) {
-    item.body_handle = services_.body_exchange.fetch_body(value.version, value.size, source, item.state.grantor,
+    item.body_handle = services_.body_exchange.fetch_body(value.version, value.size, source, item.state.owner,
                                                           [this, &item] { schedule_item(item); });
   }
   const Buffer* body = item.body_handle->get_body();
@@ -116,17 +117,6 @@ bool ItemSpace::load_copy_body(Item& item, ShardId source) {
     item.body = *body;
   }
   return body != nullptr;
-}
-
-void ItemSpace::request_permission(Item& item, Permission permission) {
-  const bool is_held = !item.state.is_owned && item.state.shared_permission == permission;
-  if (is_held || item.is_freed || (item.requested_permissions & get_permission_bit(permission)) != 0) {
-    return;
-  }
-  item.requested_permissions |= get_permission_bit(permission);
-  send_routed({.item = item.id, .origin = shard_id_, .content = permission});
-  services_.platform.reach_fault_point(permission == Permission::kWrite ? "ownership.requested"
-                                                                        : "permission.requested");
 }
 
 void ItemSpace::add_waiter(Item& item, const Item::Wait& wait) {
@@ -154,7 +144,7 @@ void ItemSpace::unpin_item(Item& item, Permission permission) {
   } else {
     --item.delta_pin_count;
   }
-  if (!item.state.queue.empty() || !item.waits.empty() || item.state.revoker != kNoShard || !item.state.value.exists) {
+  if (!item.state.queue.empty() || !item.waits.empty() || item.state.is_revoked || !item.state.value.exists) {
     schedule_item(item);
   }
 }

@@ -3,9 +3,17 @@
 // Each item has one owner shard. The owner either has it to itself, or shares one permission (read, or one delta mode)
 // with a set of holders. It serves requests in order of arrival, its own included:
 //   - the shared permission is granted at once;
-//   - any other first revokes the holders, down a tree; their releases bring back depth marks and deltas;
+//   - any other first revokes the holders; their releases bring back depth marks and deltas;
 //   - a write permission is ownership: the item moves to the requester, together with the rest of the queue.
 // So no copy outlives its value, and a read sees every committed delta.
+//
+// A holder can grant its permission in turn, as a relay. It then revokes its own holders and merges their releases
+// before it sends its own. An owner with many holders of a private item redirects further requests to each requester's
+// parent in the PermissionTree, and requesters that predict this go there directly. A relay that lacks the permission
+// asks its own parent.
+//
+// Each grant is answered by exactly one release, which may also come before any revocation: when a copy is evicted,
+// when the ReleasePredictor expects no further delta, or when a repeated request has been granted twice.
 //
 // A message for the owner goes to the sender's hint, or else to the item's directory shard. A shard that is not the
 // owner passes it to the directory, which forwards it to the registered owner. If it comes back, the item has moved,
@@ -23,6 +31,7 @@
 
 #include "memory/hot_item_tracker.h"
 #include "memory/item_table.h"
+#include "memory/permission_tree.h"
 
 namespace neap {
 
@@ -116,11 +125,13 @@ class ItemSpace {
   /// Returns the shard to which a message for the owner of `id` would go first.
   ShardId get_probable_owner(const ItemId& id);
 
-  // Coherence (item_coherence.cpp).
+  // Coherence (item_coherence.cpp and item_sharing.cpp).
 
   /// Moves an owned item to `receiver`, once the requests before it are served.
   void offer_ownership(const ItemId& id, ShardId receiver);
   void handle_message(ShardId sender, ItemMessage message);
+  /// Tells whether the shard has no ready or running frame that uses this space.
+  void set_idle(bool is_idle);
   /// Does the deferred work now. Afterwards the space sends nothing until it is called or a waiter's body arrives.
   void serve_scheduled_items();
   /// Makes the event loop call serve_scheduled_items().
@@ -139,7 +150,7 @@ class ItemSpace {
   void forget_lost_shards();
   /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
   void forget_program(const ProgramUid& program);
-  /// Asks the owner to revoke the copy of a named item, if this shard holds one on which nothing waits.
+  /// Releases the copy of a named item, if this shard holds one on which nothing waits.
   void evict_unused_copy(const ItemId& id);
   /// Returns the other shards that own an item whose directory is this shard.
   std::set<ShardId> list_registered_owners();
@@ -180,10 +191,18 @@ class ItemSpace {
   void wake_waiters(Item& item, Permission permission);
   bool is_redundant(const Item& item) const;
   static bool is_releasable_element(const Item& item);
+  /// Returns false if the requester has no parent other than this shard.
+  bool send_to_relay(const ItemId& id, const PermissionRequest& request);
+  /// At the owner: passes `request` to a relay if the item is hot, and returns whether it did.
+  bool redirect_request(const Item& item, const PermissionRequest& request);
+  void queue_request(Item& item, const PermissionRequest& request);
+  void relay_permission(Item& item, Permission permission);
   void grant_permission(Item& item, const PermissionRequest& request);
   void offer_body(Item& item);
   void transfer_ownership(Item& item, ShardId receiver);
-  void revoke_holders(Item& item, Permission permission, std::span<const ShardId> holders);
+  void revoke_holders(Item& item);
+  void start_release(Item& item);
+  void schedule_idle_releases();
   void clear_value(Item& item);
   /// Under memory pressure, evicts the read copies that have not been used since the previous scan.
   void evict_cold_copies();
@@ -193,11 +212,11 @@ class ItemSpace {
   void receive(ShardId sender, OwnerMessage& message);
   void receive(ShardId sender, OwnerNotice& notice);
   void receive(ShardId sender, FreeNotice& notice);
+  void receive(ShardId sender, RelayRequest& relayed);
   void receive(ShardId sender, PermissionGrant& grant);
   void receive(ShardId sender, OwnershipTransfer& transfer);
   void receive(ShardId sender, Revocation& revocation);
   void receive(ShardId sender, PermissionRelease& release);
-  void receive(ShardId sender, EvictionRequest& request);
   void receive(ShardId sender, SalvagedItem& salvaged);
   void receive(ShardId sender, SalvageEnd& end);
 
@@ -205,6 +224,11 @@ class ItemSpace {
   ShardId shard_id_;
   ItemSpaceHost& host_;
   ItemTable table_;
+  PermissionTree tree_;
+  ReleasePredictor release_predictor_;
+  std::set<ItemId> releasable_ids_;  ///< The delta permissions held that are released when the shard is idle.
+  bool is_idle_ = true;
+  bool has_become_idle_ = false;
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;
   std::deque<ItemId> scheduled_ids_;
   TimePoint next_eviction_time_ = TimePoint::min();

@@ -78,6 +78,7 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     Program& program = programs_[program_id];
     if (loaded->second.module != nullptr) {
       program.runner.emplace(*loaded->second.module);
+      program.microthread_names = get_microthread_names(*loaded->second.module);
     } else {
       // A failure is not cached: the next program may come with the right code.
       program.module_error = std::move(loaded->second.error);
@@ -133,6 +134,7 @@ class TimerDrivenExecutor final : public InProcessExecutor {
  private:
   struct Program {
     std::optional<TaskRunner> runner;
+    std::vector<std::string> microthread_names;
     std::string module_error;
   };
 
@@ -150,12 +152,21 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     return options_.min_task_duration + Duration(derive_uid({0, options_.seed}, draw_count_++).low % (range_ns + 1));
   }
 
+  Duration draw_task_duration(const Task& task) {
+    Duration duration = draw_duration();
+    const std::vector<std::string>& names = programs_.at(task.program).microthread_names;
+    if (options_.adjust_duration && task.microthread < names.size()) {
+      duration = options_.adjust_duration(names[task.microthread], duration);
+    }
+    return duration * (1 + std::ssize(task.followers));
+  }
+
   void start_queued_tasks() {
     for (; running_count_ < options_.worker_count && !queued_tasks_.empty(); ++running_count_) {
       const TaskId task = queued_tasks_.front();
       queued_tasks_.pop_front();
       const auto* start = std::get_if<Task>(&tasks_.at(task).input);
-      const Duration duration = draw_duration() * (start != nullptr ? 1 + std::ssize(start->followers) : 1);
+      const Duration duration = start != nullptr ? draw_task_duration(*start) : draw_duration();
       tasks_.at(task).run_timer.start(duration, [this, task, duration] { finish_run(task, duration); });
     }
   }

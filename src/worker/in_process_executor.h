@@ -14,6 +14,8 @@ struct InProcessExecutorOptions {
   Duration min_task_duration{0};
   Duration max_task_duration{0};
   uint64_t seed = 0;
+  /// If set, it returns the duration of a call of the microthread with this name, instead of the drawn one.
+  Duration (*adjust_duration)(std::string_view microthread_name, Duration drawn_duration) = nullptr;
 };
 
 /// Runs tasks from timers of an event loop. Its events depend only on its options and on the calls that it receives.

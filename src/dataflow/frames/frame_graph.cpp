@@ -116,6 +116,7 @@ void FrameGraph::erase_frame(Frame& frame) {
 
 void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
   ready_frame_count_ += sign;
+  items_.set_idle(ready_frame_count_ == 0);
   ready_update_count_ += frame.header.kind == FrameKind::kUpdate ? sign : 0;
 }
 

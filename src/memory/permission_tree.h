@@ -1,0 +1,43 @@
+// The trees along which the permissions of hot items are relayed.
+//
+// The work shards of one kind, in id order, form groups of `fan_out`, these form groups of `fan_out` groups, and so on.
+// In each group, the shard with the lowest key is the parent of the others. The key depends on the item, so the items
+// of a collection have different inner nodes, but not on the view, so shards with different views cannot form a cycle.
+// There are only a few distinct trees, which keeps the number of connections small.
+#pragma once
+
+#include "membership/membership.h"
+#include "memory/release_predictor.h"
+
+namespace neap {
+
+/// One shard's position in the trees, and its prediction of which items are hot. All of it is soft state.
+class PermissionTree {
+ public:
+  static constexpr size_t kFanOut = 8;
+
+  PermissionTree(const Membership& membership, ShardKind kind, size_t fan_out)
+      : membership_(membership), kind_(kind), fan_out_(fan_out) {}
+
+  /// Returns kNoShard for the root.
+  ShardId find_parent(const ItemId& item, ShardId shard);
+  /// Returns how many shards an owner serves itself before it redirects requests to the tree. With fewer, most relays
+  /// would serve one shard each.
+  size_t get_direct_holder_limit();
+
+  /// Returns whether the recent grants of the collection of `item` came from relays that served other shards too.
+  bool is_predicted_hot(const ItemId& item) const { return hot_scores_.is_positive(item); }
+  void record_grant(const ItemId& item, bool is_relay_shared);
+
+ private:
+  const std::vector<ShardId>& get_shards();
+
+  const Membership& membership_;
+  ShardKind kind_;
+  size_t fan_out_;
+  std::optional<uint64_t> view_number_;  ///< Of `shards_`.
+  std::vector<ShardId> shards_;
+  ItemScores hot_scores_;
+};
+
+}  // namespace neap
