@@ -40,7 +40,7 @@ Seed 7031619 failed `progress`: one of four voters was destroyed as the other th
 leaving voter before the dead one was suspect, so the restart needed the dead one. It first looked like a deadlock of three
 running voters, because the last view listed the destroyed site as active. The leader now probes the voters before it
 removes a live one or records one as offline, and removes suspect voters before offline ones. The seed exceeds the
-supervisor's own rule that no process ends during a disk loss: `is_stable` misses a leave that is scheduled but not begun.
+supervisor's own rule that no process ends during a disk loss: `is_stable` missed a leave that was scheduled but not begun.
 
 ## Where the test was wrong
 

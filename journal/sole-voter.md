@@ -32,4 +32,42 @@ Two seeds with unlimited disk loss destroyed the second voter's disk, and then r
 - In seed 7044309, the old view 2 listed no other site, every shard was in epoch 0, and a power loss had erased views 3
   to 8 everywhere. The monitor now ignores voters whose disk was destroyed. Its other conditions are unchanged.
 
-A copy made before the first start, or one with no seeds and no members, cannot be told from a new cluster.
+## Seeds 11002120 and 11049640: no trace of the cluster is left
+
+Both have three sites. The first gets its disk of view 3, which lists only itself, and the other two disks are destroyed.
+Compare a run in which the first site crashes in view 3 and the others start later. Every disk and process is in the same
+state. P6 demands that the second run forms a cluster, so the first does too. Any disk from which a bootstrap can go on with
+empty peers can be restored, so no other bootstrap protocol helps.
+
+| Option | Result |
+|---|---|
+| A restarted sole voter never trusts empty disks, and needs `neap recover` | Not built. A first site that is restarted during its installation would need it, and a copy from before the first start still forks. |
+| Clients remember the cluster that they spoke to | Not built. A new client process would still get the answer. |
+| State the case exactly, and make the monitor test for exactly that state | Chosen |
+
+The monitor used to notice a fork only if two views happened to be compared. It now fails at the election of any disk from
+before the second voter, unless it saw the erased state itself, in the sites' memory and on their disks. Only then, and only
+in seeds with unlimited disk loss, the supervisor stops all sites. The faults that are drawn are unchanged.
+
+## Cases that could be told apart, and were not
+
+All were found by reading, and each has a test in `OldFirstDisk` or `SoleVoter`.
+
+| Gap | Fix |
+|---|---|
+| Confirmations were collected at different times. One empty disk could confirm at two addresses in turn, or a site could confirm and then learn the newer view from a site that later lost its disk. | Two consecutive rounds with the same processes: the double collect of an atomic snapshot |
+| Suspect members, and members learned during the wait, were not asked | Each round uses all members of the current view |
+| A second history had the first one's cluster id, so the one with the higher view number replaced the other | The second voter's entry draws a history id, and histories ignore each other |
+| A first site with no other seed elects itself at once. It then applied the real cluster's entries to its own views, and voted as if its disk were current. | A view with no history is only replaced by a snapshot, which makes the site recovering again |
+
+The first version of the last fix dropped the leader's `AppendRequest` while the second voter fetched that snapshot, which
+delayed each bootstrap by a heartbeat of 0.6 s. The message is now kept.
+
+## The two tests that the guard had weakened
+
+- **Seed 1401.** The supervisor again retires any site that the cluster has released, also with one voter. The fault was the
+  product's: it released a site that it would wait for. A sole voter now lists a leaver as offline, as two voters do.
+- **The one-site case of `AllSitesLeaveTogetherAndReturnInReverseOrder`** demanded a new view although two seeds were absent.
+  That cannot be restored: `OldDiskOfTheSoleVoterWaitsForItsSeeds` shows the site the same silence, and there the view would
+  reuse a number. The case now runs with the seeds that exist. `LeavesAndReturnsWithItsSeedsInAnyOrder` keeps the three seeds,
+  and demands a stable cluster within 2 s of the last start, in all six orders.

@@ -70,10 +70,11 @@ class MembershipService::Components final : public Membership {
                  .is_always_on = options.is_always_on,
                  .worker_count = options.worker_count},
                 replica_, messenger_, detector_, dialer_, forwarder_),
-        departure_(platform, replica_, sender_) {
+        departure_(platform, replica_, sender_, detector_) {
     // Only the messages that this site sends to itself arrive here.
     messenger_.set_message_handler(Service::kMembership, [this](const ProcessId& sender, const Message& message) {
-      dispatch_message({.process = sender, .view_number = view_.number}, decode<MembershipMessage>(message));
+      dispatch_message({.process = sender, .view_number = view_.number, .history_id = view_.history_id},
+                       decode<MembershipMessage>(message));
     });
   }
 
@@ -149,7 +150,7 @@ class MembershipService::Components final : public Membership {
   void handle_envelope(const Origin& origin, Service service, Message payload) {
     if (is_excluded() || view_.recovery.excluded_sites.contains(origin.process.site)) {
       if (!is_excluded()) {
-        transport_.send_reply(origin, replica_.build_update(origin.view_number));
+        disseminator_.send_update(origin);
       }
       return;
     }
@@ -169,39 +170,38 @@ class MembershipService::Components final : public Membership {
   }
 
   void dispatch_message(const Origin& origin, MembershipMessage message) {
-    std::visit(
-        Overloaded{
-            [&](const Probe& probe) {
-              transport_.send_reply(origin, ProbeReply{});
-              if (probe.confirms_contact) {
-                detector_.record_contact(origin.process);
-              }
-            },
-            [&](const ProbeReply&) {
-              detector_.record_contact(origin.process);
-              messenger_.handle_probe_reply(origin);
-            },
-            [&](const Hello&) { disseminator_.handle_hello(origin); },
-            [&](const Referral& referral) { disseminator_.handle_referral(referral); },
-            [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
-            [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
-            [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
-            [&](const ViewRequest&) { transport_.send_reply(origin, replica_.build_update(origin.view_number)); },
-            [&](const ViewUpdate& update) { disseminator_.handle_update(origin, update); },
-            [&](ChangeRequest& request) {
-              if (coordinator_) {
-                coordinator_->handle_change_request(origin.view_number, std::move(request));
-              }
-            },
-            [&](const ReadRequest& request) {
-              if (coordinator_) {
-                coordinator_->handle_read_request(origin.process.site, request);
-              }
-            },
-            [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
-            [&](const RaftMessage& raft_message) { handle_raft_message(origin, raft_message); },
-        },
-        message);
+    std::visit(Overloaded{
+                   [&](const Probe& probe) {
+                     transport_.send_reply(origin, ProbeReply{});
+                     if (probe.confirms_contact) {
+                       detector_.record_contact(origin.process);
+                     }
+                   },
+                   [&](const ProbeReply&) {
+                     detector_.record_contact(origin.process);
+                     messenger_.handle_probe_reply(origin);
+                   },
+                   [&](const Hello&) { disseminator_.handle_hello(origin); },
+                   [&](const Referral& referral) { disseminator_.handle_referral(referral); },
+                   [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
+                   [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
+                   [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
+                   [&](const ViewRequest&) { disseminator_.send_update(origin); },
+                   [&](const ViewUpdate& update) { handle_view_update(origin, update); },
+                   [&](ChangeRequest& request) {
+                     if (coordinator_) {
+                       coordinator_->handle_change_request(origin.view_number, std::move(request));
+                     }
+                   },
+                   [&](const ReadRequest& request) {
+                     if (coordinator_) {
+                       coordinator_->handle_read_request(origin.process.site, request);
+                     }
+                   },
+                   [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
+                   [&](RaftMessage& raft_message) { handle_raft_message(origin, std::move(raft_message)); },
+               },
+               message);
   }
 
   void handle_request_batch(RequestBatch batch) {
@@ -214,10 +214,18 @@ class MembershipService::Components final : public Membership {
     }
   }
 
-  void handle_raft_message(const Origin& origin, const RaftMessage& message) {
-    if (view_.number != 0) {
-      replica_.get_raft().handle_message(origin.process.site, message, platform_.loop.get_time());
-      replica_.process_raft_output();
+  void handle_raft_message(const Origin& origin, RaftMessage message) {
+    if (view_.number != 0 && origin.history_id == view_.history_id) {
+      replica_.handle_raft_message(origin.process, std::move(message));
+    } else if (view_.history_id == 0 && origin.history_id != 0) {
+      early_raft_message_.emplace(origin, std::move(message));
+    }
+  }
+
+  void handle_view_update(const Origin& origin, const ViewUpdate& update) {
+    disseminator_.handle_update(origin, update);
+    if (auto early_message = std::exchange(early_raft_message_, std::nullopt)) {
+      handle_raft_message(early_message->first, std::move(early_message->second));
     }
   }
 
@@ -253,6 +261,7 @@ class MembershipService::Components final : public Membership {
                             view_.number, view_.sites.size());
       publish_view(list_all_entries(view_));
     }
+    guard_.handle_view();
     sender_.handle_view(advance.change);
     departure_.handle_view();
   }
@@ -291,6 +300,7 @@ class MembershipService::Components final : public Membership {
   SiteDeparture departure_;
   std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
 
+  std::optional<std::pair<Origin, RaftMessage>> early_raft_message_;  ///< It waits for the first view of its history.
   Callback on_excluded_;
   View empty_view_;
   bool is_view_published_ = false;

@@ -30,8 +30,8 @@ struct Referral {
 
 /// See sole_voter_guard.h.
 struct SoleVoterQuery {
-  Address address;  ///< As the sender dialled it.
-  uint64_t incarnation = 0;
+  Address address;  ///< The seed address that the sender dialled, or empty in a query to a member.
+  uint64_t round_id = 0;
 };
 
 /// The sender knows of no second voter.

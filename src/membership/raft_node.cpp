@@ -37,11 +37,11 @@ void RaftNode::handle_message(SiteId sender, const RaftMessage& message, TimePoi
                  [&](const VoteReply& reply) {
                    if (reply.is_granted && reply.election_id == election_id_ &&
                        (role_ == Role::kPreCandidate || role_ == Role::kCandidate)) {
-                     record_vote(sender, message.is_recovering, now);
+                     record_vote(sender, message.status, now);
                    }
                  },
                  [&](const AppendRequest& request) { handle_append_request(sender, request, now); },
-                 [&](const AppendReply& reply) { handle_append_reply(sender, reply, message.is_recovering); },
+                 [&](const AppendReply& reply) { handle_append_reply(sender, reply, message.status); },
                  [&](const TransferLeadership&) { start_election(Role::kCandidate, now); },
              },
              message.body);
@@ -63,7 +63,7 @@ void RaftNode::handle_timeout(TimePoint now) {
   }
   // Heartbeats are counted instead of time, so a leader that was paused does not blame its followers.
   if (++heartbeat_count_ % kHeartbeatsPerQuorumCheck == 0) {
-    if (!rounds_.has_quorum(state_.log.get_voters(), quorum_check_round_)) {
+    if (!has_quorum(rounds_, quorum_check_round_)) {
       become_follower(now);
       return;
     }
@@ -99,6 +99,17 @@ void RaftNode::install_snapshot(const LogPosition& position, const std::vector<S
   }
 }
 
+void RaftNode::finish_recovery() {
+  is_recovering_ = false;
+  state_.closure.reset();
+}
+
+void RaftNode::begin_recovery(const std::optional<RaftClosure>& closure) {
+  if (!std::exchange(is_recovering_, true)) {
+    state_.closure = closure;
+  }
+}
+
 void RaftNode::propose_entry(std::vector<SiteId> voters, Message payload) {
   NEAP_ASSERT(can_propose());
   if (absl::c_linear_search(voters, learner_)) {
@@ -113,6 +124,11 @@ void RaftNode::set_learner(SiteId site) {
     learner_start_index_ = state_.log.committed.index;
     send_append(site, true);
   }
+}
+
+bool RaftNode::can_promote_learner() const {
+  return matches_.get_value(learner_) >= learner_start_index_ &&
+         matches_.has_quorum(state_.log.get_voters(), state_.log.committed.index);
 }
 
 bool RaftNode::transfer_leadership(SiteId successor) {
@@ -131,7 +147,7 @@ uint64_t RaftNode::begin_read() {
 }
 
 bool RaftNode::is_read_confirmed(uint64_t round) const {
-  return is_leader() && state_.log.committed.term == state_.term && rounds_.has_quorum(state_.log.get_voters(), round);
+  return is_leader() && state_.log.committed.term == state_.term && has_quorum(rounds_, round);
 }
 
 void RaftNode::handle_vote_request(SiteId sender, const VoteRequest& request, TimePoint now) {
@@ -155,9 +171,9 @@ void RaftNode::handle_vote_request(SiteId sender, const VoteRequest& request, Ti
   send_message(sender, VoteReply{.election_id = request.election_id, .is_granted = is_granted});
 }
 
-void RaftNode::record_vote(SiteId voter, bool is_recovering, TimePoint now) {
-  votes_.record_value(voter, 1, is_recovering);
-  if (!votes_.has_quorum(state_.log.get_voters(), 1)) {
+void RaftNode::record_vote(SiteId voter, const RecoveryStatus& status, TimePoint now) {
+  votes_.record_value(voter, 1, status);
+  if (!has_quorum(votes_, 1)) {
     return;
   }
   if (role_ == Role::kPreCandidate) {
@@ -186,21 +202,26 @@ void RaftNode::handle_append_request(SiteId sender, const AppendRequest& request
                AppendReply{.match_index = request.committed.index + request.entries.size(), .round = request.round});
 }
 
-void RaftNode::handle_append_reply(SiteId sender, const AppendReply& reply, bool is_recovering) {
+void RaftNode::handle_append_reply(SiteId sender, const AppendReply& reply, const RecoveryStatus& status) {
   if (!is_leader()) {
     return;
   }
-  matches_.record_value(sender, reply.match_index, is_recovering);
-  rounds_.record_value(sender, reply.round, is_recovering);
+  matches_.record_value(sender, reply.match_index, status);
+  rounds_.record_value(sender, reply.round, status);
   // Only the last entry is of the current term, so only its replicas may be counted.
   const RaftLog& log = state_.log;
   const uint64_t last_index = log.get_last_position().index;
   // Two voters have no majority plus one. Both must learn of a third, or an old disk and the other could ignore it.
   const bool has_previous_quorum =
       log.committed_voters.size() != 2 || matches_.has_quorum(log.committed_voters, last_index);
-  if (has_previous_quorum && matches_.has_quorum(log.get_voters(), last_index)) {
+  if (has_previous_quorum && has_quorum(matches_, last_index)) {
     commit_entries(last_index);
   }
+}
+
+bool RaftNode::has_quorum(const QuorumTracker& tracker, uint64_t value) const {
+  const std::vector<SiteId>& voters = state_.log.get_voters();
+  return tracker.has_quorum(voters, value, voters.size() == 3 && voters == state_.log.committed_voters);
 }
 
 void RaftNode::enter_term(uint64_t term, TimePoint now) {
@@ -291,7 +312,7 @@ void RaftNode::send_append(SiteId receiver, bool includes_entries) {
 
 void RaftNode::send_message(SiteId receiver, RaftMessage::Body body) {
   output_.messages.emplace_back(
-      receiver, RaftMessage{.term = state_.term, .is_recovering = is_recovering_, .body = std::move(body)});
+      receiver, RaftMessage{.term = state_.term, .status = {is_recovering_, state_.closure}, .body = std::move(body)});
 }
 
 Duration RaftNode::draw_duration(Duration minimum, Duration spread) {

@@ -50,7 +50,7 @@ struct RaftMessage {
   using Body = std::variant<VoteRequest, VoteReply, AppendRequest, AppendReply, TransferLeadership>;
 
   uint64_t term = 0;
-  bool is_recovering = false;
+  RecoveryStatus status;
   Body body;
 };
 
@@ -60,6 +60,7 @@ struct RaftState {
   /// A vote is never repeated, even for the same candidate: it may have forgotten that it led this term.
   bool has_voted = false;
   RaftLog log;
+  std::optional<RaftClosure> closure;
 };
 
 struct RaftOutput {
@@ -79,6 +80,7 @@ class RaftNode {
   const RaftState& get_state() const { return state_; }
   RaftOutput take_output() { return std::exchange(output_, {}); }
 
+  /// The caller removes the message's closure if the log has admitted a process between its writer and the sender.
   void handle_message(SiteId sender, const RaftMessage& message, TimePoint now);
   /// Returns when handle_timeout() is due. A site that is no voter has no deadline.
   std::optional<TimePoint> get_deadline() const;
@@ -89,7 +91,9 @@ class RaftNode {
   void install_snapshot(const LogPosition& position, const std::vector<SiteId>& voters, TimePoint now);
   bool needs_snapshot() const { return deferred_append_.has_value(); }
   /// Call it once the state machine holds an entry that was proposed after this node was constructed.
-  void finish_recovery() { is_recovering_ = false; }
+  void finish_recovery();
+  /// Makes the node recovering again, with `closure` in its state. Does nothing if it is recovering already.
+  void begin_recovery(const std::optional<RaftClosure>& closure);
 
   bool is_leader() const { return role_ == Role::kLeader; }
   bool can_propose() const { return is_leader() && state_.log.tail.empty(); }
@@ -97,8 +101,9 @@ class RaftNode {
   void propose_entry(std::vector<SiteId> voters, Message payload);
   /// On the leader, replicates to `site` (or to no learner, for kNoSite) without counting it in quorums.
   void set_learner(SiteId site);
-  /// Returns whether the learner holds all that was committed when it was set.
-  bool is_learner_current() const { return matches_.get_value(learner_) >= learner_start_index_; }
+  /// Returns whether the learner holds all that was committed when it was set, and the voters have a quorum that needs
+  /// no closure, since those do not count during a change of the voters.
+  bool can_promote_learner() const;
   /// Requires can_propose(). Returns false, and does nothing, unless `successor` holds the whole log.
   bool transfer_leadership(SiteId successor);
 
@@ -111,9 +116,10 @@ class RaftNode {
   enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
 
   void handle_vote_request(SiteId sender, const VoteRequest& request, TimePoint now);
-  void record_vote(SiteId voter, bool is_recovering, TimePoint now);
+  void record_vote(SiteId voter, const RecoveryStatus& status, TimePoint now);
   void handle_append_request(SiteId sender, const AppendRequest& request, TimePoint now);
-  void handle_append_reply(SiteId sender, const AppendReply& reply, bool is_recovering);
+  void handle_append_reply(SiteId sender, const AppendReply& reply, const RecoveryStatus& status);
+  bool has_quorum(const QuorumTracker& tracker, uint64_t value) const;
 
   void enter_term(uint64_t term, TimePoint now);
   void become_follower(TimePoint now);

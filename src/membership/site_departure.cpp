@@ -12,11 +12,13 @@ constexpr Duration kExitTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
-SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender)
+SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender,
+                             const FailureDetector& detector)
     : platform_(platform),
       replica_(replica),
       view_(replica.get_view()),
       sender_(sender),
+      detector_(detector),
       release_timer_(platform.loop),
       quorum_timer_(platform.loop),
       exit_timer_(platform.loop) {}
@@ -106,12 +108,29 @@ void SiteDeparture::check_quorum() {
   quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
 }
 
+SiteId SiteDeparture::select_witness() const {
+  std::vector<SiteId> voters = view_.voters;
+  std::erase(voters, replica_.get_process().site);
+  const std::vector<FailureReport> reports = detector_.get_reports();
+  const auto compute_rank = [&](SiteId voter) {
+    const SiteInfo& info = view_.sites.at(voter);
+    const bool has_failed =
+        info.state == SiteState::kSuspect || std::ranges::count(reports, info.process, &FailureReport::process) != 0;
+    // If there was no quorum to release this site, a voter that is listed as active has probably failed since.
+    return std::tuple(!has_failed, (info.state == SiteState::kActive) == is_released(), voter == view_.leader);
+  };
+  return voters.empty() ? kNoSite : std::ranges::max(voters, {}, compute_rank);
+}
+
 void SiteDeparture::finish_departure() {
   exit_timer_.cancel();
   if (std::exchange(is_finishing_, true)) {
     return;
   }
   platform_.reach_fault_point("membership.departure_finishing");
+  if (view_.is_voter(replica_.get_process().site)) {
+    replica_.get_raft().begin_recovery(RaftClosure{replica_.get_process().incarnation, select_witness()});
+  }
   // The next start looks for the members of this view.
   replica_.persist_state([this] {
     is_finishing_ = false;

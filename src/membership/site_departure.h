@@ -12,7 +12,7 @@ namespace neap {
 
 class SiteDeparture {
  public:
-  SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender);
+  SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender, const FailureDetector& detector);
 
   /// See MembershipService for these three.
   void begin_leave(Callback on_left);
@@ -36,12 +36,15 @@ class SiteDeparture {
   bool is_released() const;
   void check_release();
   void check_quorum();
+  /// Returns the other voter that is most likely to be available when this site restarts: see raft_quorum.h.
+  SiteId select_witness() const;
   void finish_departure();
 
   Platform& platform_;
   ViewReplica& replica_;
   const View& view_;
   RequestSender& sender_;
+  const FailureDetector& detector_;
   Callback on_finished_;
   bool is_join_pending_ = false;
   bool is_finishing_ = false;

@@ -7,6 +7,17 @@ namespace {
 
 constexpr size_t kMaxUnlistedProcesses = 2048;
 
+/// Returns whether neither `view` nor the view of the envelope's sender can be a predecessor of the other.
+bool is_foreign(const SiteTransport::Envelope& envelope, const View& view) {
+  if (envelope.view_number == 0 || view.number == 0) {
+    return false;
+  }
+  const bool is_same_history = envelope.history_id == view.history_id ||
+                               (envelope.history_id == 0 && envelope.view_number < view.number) ||
+                               (view.history_id == 0 && view.number < envelope.view_number);
+  return envelope.cluster_id != view.cluster_id || !is_same_history;
+}
+
 }  // namespace
 
 Message encode_membership_message(const MembershipMessage& message) { return encode(message); }
@@ -54,6 +65,7 @@ void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteI
   }
   platform_.network.send_message(address, Port::kSite, priority,
                                  encode(Envelope{.cluster_id = view_.cluster_id,
+                                                 .history_id = view_.history_id,
                                                  .view_number = view_.number,
                                                  .sender = process_,
                                                  .receiver = receiver,
@@ -68,16 +80,15 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
   if (envelope.priority > Priority::kBackground) {
     throw DecodeError("envelope has an unknown priority");
   }
-  if (envelope.view_number != 0 && view_.number != 0 && envelope.cluster_id != view_.cluster_id) {
-    if (std::exchange(last_foreign_cluster_, envelope.cluster_id) != envelope.cluster_id) {
-      platform_.logger.warn("ignoring {}: it belongs to cluster {}, and this site to cluster {}", sender,
-                            format_uid(envelope.cluster_id), format_uid(view_.cluster_id));
-      send_to_address(sender, kNoSite, encode_membership_message(Hello{}));  // The sender logs the mismatch too.
-    }
+  if (is_foreign(envelope, view_)) {
+    report_foreign_sender(sender, envelope);
     return;
   }
-  const Origin origin{
-      .process = envelope.sender, .view_number = envelope.view_number, .relay = envelope.relay, .address = sender};
+  const Origin origin{.process = envelope.sender,
+                      .view_number = envelope.view_number,
+                      .history_id = envelope.history_id,
+                      .relay = envelope.relay,
+                      .address = sender};
   if (envelope.sender.site == process_.site) {
     // A seed address can be an alias of the local address, for which a sole voter must not wait.
     if (envelope.sender == process_ && envelope.service == Service::kMembership &&
@@ -101,6 +112,23 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
       platform_.network.send_message(*address, Port::kSite, envelope.priority, std::move(message));
     }
   }
+}
+
+void SiteTransport::report_foreign_sender(const Address& sender, const Envelope& envelope) {
+  const std::pair history(envelope.cluster_id, envelope.history_id);
+  if (std::exchange(last_foreign_history_, history) == history) {
+    return;
+  }
+  if (envelope.cluster_id != view_.cluster_id) {
+    platform_.logger.warn("ignoring {}: it belongs to cluster {}, and this site to cluster {}", sender,
+                          format_uid(envelope.cluster_id), format_uid(view_.cluster_id));
+  } else {
+    platform_.logger.warn(
+        "ignoring {}: it has view {} of history {:x}, and this site view {} of history {:x}; the cluster was started "
+        "again from an old copy of its first site's data directory",
+        sender, envelope.view_number, envelope.history_id, view_.number, view_.history_id);
+  }
+  send_to_address(sender, kNoSite, encode_membership_message(Hello{}));  // The sender logs the mismatch too.
 }
 
 bool SiteTransport::is_remote_address(const Address& address) const {

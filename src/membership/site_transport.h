@@ -1,5 +1,5 @@
 // Envelopes between sites: maps site ids to addresses, forwards for other sites, and drops what is meant for another
-// site or another cluster.
+// site, another cluster or another history.
 #pragma once
 
 #include <functional>
@@ -15,6 +15,7 @@ namespace neap {
 struct Origin {
   ProcessId process;
   uint64_t view_number = 0;  ///< Of the sender's view when it sent the message.
+  uint64_t history_id = 0;   ///< Of the same view.
   SiteId relay = kNoSite;
   Address address;  ///< Of the relay, if there is one.
 };
@@ -26,6 +27,7 @@ class SiteTransport {
   /// Every message on Port::kSite.
   struct Envelope {
     Uid cluster_id;  ///< Meaningless if `view_number` is 0.
+    uint64_t history_id = 0;
     uint64_t view_number = 0;
     ProcessId sender;
     SiteId receiver = kNoSite;
@@ -53,6 +55,7 @@ class SiteTransport {
   void send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service, Priority priority,
                      Message payload);
   void handle_message(const Address& sender, Message message);
+  void report_foreign_sender(const Address& sender, const Envelope& envelope);
   bool is_remote_address(const Address& address) const;
   bool is_newer_than_view(const Origin& origin) const;
   const Address* find_address(SiteId site) const;
@@ -63,7 +66,7 @@ class SiteTransport {
   Handler handler_;
   /// Processes that the view does not hold yet. Restarted voters must reach each other before they can commit a view.
   std::map<SiteId, Origin> unlisted_processes_;
-  Uid last_foreign_cluster_;
+  std::pair<Uid, uint64_t> last_foreign_history_;
 };
 
 }  // namespace neap

@@ -13,26 +13,15 @@ bool knows_second_voter(const ViewReplica& replica) {
 
 SoleVoterGuard::SoleVoterGuard(Platform& platform, const std::vector<Address>& seed_addresses, ViewReplica& replica,
                                SiteTransport& transport)
-    : replica_(replica), transport_(transport), query_timer_(platform.loop) {
-  const View& view = replica_.get_view();
-  const SiteId local_site = replica_.get_process().site;
+    : platform_(platform),
+      replica_(replica),
+      transport_(transport),
+      seed_addresses_(seed_addresses.begin(), seed_addresses.end()),
+      round_id_(replica.get_process().incarnation),
+      query_timer_(platform.loop) {
   // Term 0 is the first start after initialize_cluster().
-  if (knows_second_voter(replica_) || !view.is_voter(local_site) || view.term == 0) {
-    return;
-  }
-  // The seeds of a recovered cluster are likely to be the sites that were lost.
-  if (view.recovery.excluded_sites.empty()) {
-    awaited_seeds_.insert(seed_addresses.begin(), seed_addresses.end());
-  }
-  for (const auto& [site, info] : view.sites) {
-    if (site != local_site && info.is_live()) {
-      awaited_members_.emplace(site, info.address);
-    }
-  }
-  awaited_seeds_.erase(platform.network.get_local_address());
-  if (is_waiting()) {
-    replica_.set_sole_election_allowed(false);
-    query_timer_.start(Duration::zero(), [this] { send_queries(); });
+  if (replica_.get_view().term != 0) {
+    start_round({});
   }
 }
 
@@ -47,14 +36,29 @@ void SoleVoterGuard::handle_query(const Origin& origin, const SoleVoterQuery& qu
 }
 
 void SoleVoterGuard::handle_confirmation(const Origin& origin, const SoleVoterConfirmation& confirmation) {
-  if (!is_waiting() || confirmation.query.incarnation != replica_.get_process().incarnation ||
-      origin.view_number > replica_.get_view().number) {
+  const SoleVoterQuery& query = confirmation.query;
+  if (query.round_id != round_id_ || origin.view_number > replica_.get_view().number) {
     return;
   }
-  awaited_seeds_.erase(confirmation.query.address);
-  awaited_members_.erase(origin.process.site);
-  if (!is_waiting()) {
+  if ((query.address.empty() ? awaited_members_.erase(origin.process.site) : awaited_seeds_.erase(query.address)) ==
+      0) {
+    return;
+  }
+  confirmations_.emplace(origin.process, query.address);
+  if (is_waiting()) {
+    return;
+  }
+  if (confirmations_ == previous_confirmations_) {
     allow_election();
+  } else {
+    platform_.reach_fault_point("membership.sole_voter_round_repeated");
+    start_round(std::move(confirmations_));
+  }
+}
+
+void SoleVoterGuard::handle_view() {
+  if (is_waiting()) {
+    start_round({});
   }
 }
 
@@ -73,17 +77,36 @@ void SoleVoterGuard::allow_election() {
   replica_.set_sole_election_allowed(true);
 }
 
-void SoleVoterGuard::send_queries() {
-  if (replica_.get_view().voters.size() > 1) {
+void SoleVoterGuard::start_round(Confirmations previous_confirmations) {
+  previous_confirmations_ = std::move(previous_confirmations);
+  confirmations_.clear();
+  ++round_id_;
+  const View& view = replica_.get_view();
+  const SiteId local_site = replica_.get_process().site;
+  // The seeds and the absent members of a recovered cluster are likely to be the sites that were lost.
+  const bool is_recovered = !view.recovery.excluded_sites.empty();
+  awaited_seeds_ = is_recovered ? std::set<Address>() : seed_addresses_;
+  awaited_members_.clear();
+  for (const auto& [site, info] : view.sites) {
+    if (site != local_site && (is_recovered ? info.is_live() : !info.is_replaced)) {
+      awaited_members_.emplace(site, info.address);
+    }
+  }
+  if (!is_waiting() || knows_second_voter(replica_) || !view.is_voter(local_site)) {
     allow_election();
     return;
   }
+  replica_.set_sole_election_allowed(false);
+  query_timer_.start(Duration::zero(), [this] { send_queries(); });
+}
+
+void SoleVoterGuard::send_queries() {
   for (const Address& address : awaited_seeds_) {
-    const SoleVoterQuery query{.address = address, .incarnation = replica_.get_process().incarnation};
+    const SoleVoterQuery query{.address = address, .round_id = round_id_};
     transport_.send_to_address(address, kNoSite, encode_membership_message(query));
   }
   // The query names no address, because a member that has moved must not answer for the seed at its stored one.
-  const SoleVoterQuery member_query{.incarnation = replica_.get_process().incarnation};
+  const SoleVoterQuery member_query{.round_id = round_id_};
   for (const auto& [site, address] : awaited_members_) {
     transport_.send_message(site, kNoSite, Service::kMembership, Priority::kControl,
                             encode_membership_message(member_query));

@@ -81,6 +81,9 @@ struct RecoveryHistory {
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
 struct View {
   Uid cluster_id;
+  /// 0 until the second voter is added, and then random. An old disk of the first site can start the cluster again;
+  /// sites of different histories ignore each other, and a view with no history is replaced whole, never extended.
+  uint64_t history_id = 0;
   uint64_t number = 0;
   std::map<SiteId, SiteInfo> sites;
   std::vector<SiteId> voters;

@@ -153,7 +153,7 @@ void ViewCoordinator::run_step() {
     next_transfer_time_ = now + kTransferRetryInterval;
   }
   const View& view = replica_.get_view();
-  if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.is_learner_current())) {
+  if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.can_promote_learner())) {
     return;
   }
   if (const TimePoint view_time = get_next_view_time(); now < view_time) {
@@ -291,8 +291,11 @@ std::set<SiteId> ViewCoordinator::find_expired_sites(Duration grace_period) cons
 void ViewCoordinator::apply_voter_change(View& draft) {
   raft_.set_learner(voter_change_.added);
   if (voter_change_.added != kNoSite) {
-    if (raft_.is_learner_current()) {
+    if (raft_.can_promote_learner()) {
       draft.voters.push_back(std::exchange(voter_change_.added, kNoSite));
+      if (draft.history_id == 0) {
+        draft.history_id = std::max<uint64_t>(replica_.get_process().incarnation, 1);
+      }
     } else {
       messenger_.probe_peer(voter_change_.added);
       platform_.reach_fault_point("membership.learner_awaited");

@@ -49,6 +49,7 @@ ViewDelta compute_delta(const View& previous, const View& next) {
   return {.sites = compute_edits(previous.sites, next.sites),
           .shards = compute_edits(previous.shards, next.shards),
           .next_shard_id = next.next_shard_id,
+          .history_id = next.history_id,
           .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery)};
 }
 
@@ -56,6 +57,7 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(delta.sites, view.sites, change.sites);
   apply_edits(delta.shards, view.shards, change.shards);
   view.next_shard_id = delta.next_shard_id;
+  view.history_id = delta.history_id;
   if (delta.recovery) {
     view.recovery = *delta.recovery;
   }

@@ -12,6 +12,7 @@ struct ViewDelta {
   std::map<SiteId, std::optional<SiteInfo>> sites;
   std::map<ShardId, std::optional<ShardConfig>> shards;
   ShardId next_shard_id = 1;
+  uint64_t history_id = 0;
   std::optional<RecoveryHistory> recovery;  ///< Set if it changed.
 
   bool is_empty() const { return sites.empty() && shards.empty() && !recovery; }

@@ -55,7 +55,8 @@ std::set<SiteId> find_concerned_sites(const View& view, const ViewChange& change
 }
 
 /// Departed sites are no longer in the tree, but wait for the view in order to exit or to refute a suspicion. Returns
-/// those that `site` informs: the ones up to the next live id, and for the leader also the ones below the first.
+/// those that `site` informs: the ones up to the next live id, and for the leader also the ones below the first. The
+/// leader informs offline sites too: when all sites stop, a neighbour can exit before its new connection is open.
 std::vector<const SiteInfo*> select_departed_sites(const View& view, SiteId site, const ViewAdvance& advance) {
   std::vector<const SiteInfo*> selected_sites;
   if (advance.departed_sites.empty()) {
@@ -66,7 +67,9 @@ std::vector<const SiteInfo*> select_departed_sites(const View& view, SiteId site
   const SiteId next_live = find_live_successor(view, site).value_or(kAllBits);
   for (const SiteInfo& info : advance.departed_sites) {
     const SiteId departed = info.process.site;
-    if ((is_live && site < departed && departed <= next_live) || (site == view.leader && departed <= first_live)) {
+    const bool is_offline = view.sites.contains(departed) && view.sites.at(departed).state == SiteState::kOffline;
+    if ((is_live && site < departed && departed <= next_live) ||
+        (site == view.leader && (departed <= first_live || is_offline))) {
       selected_sites.push_back(&info);
     }
   }
@@ -172,8 +175,15 @@ void ViewDisseminator::handle_referral(const Referral& referral) {
   }
 }
 
+void ViewDisseminator::send_update(const Origin& origin) {
+  const bool is_same_history = origin.history_id == replica_.get_view().history_id;
+  transport_.send_reply(origin, replica_.build_update(is_same_history ? origin.view_number : 0));
+}
+
 void ViewDisseminator::handle_update(const Origin& origin, const ViewUpdate& update) {
-  replica_.apply_update(update);
+  if (update.snapshot || origin.history_id == replica_.get_view().history_id) {
+    replica_.apply_update(update);
+  }
   if (origin.process.site == pending_source_ && origin.view_number <= replica_.get_view().number) {
     pull_view();
   }

@@ -33,6 +33,8 @@ class ViewDisseminator {
   /// In a storm all sites join through one seed, which therefore refers them to other members for the whole view.
   void handle_hello(const Origin& origin);
   void handle_referral(const Referral& referral);
+  /// Sends `origin` what it lacks of the local view.
+  void send_update(const Origin& origin);
   void handle_update(const Origin& origin, const ViewUpdate& update);
 
  private:

@@ -151,11 +151,13 @@ void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, boo
     const auto& [site, info] = entry;
     const bool has_ended = info.state == SiteState::kLeaving || info.state == SiteState::kOffline || info.is_replaced ||
                            expired_sites.contains(site);
-    return has_ended && !replica_sites.contains(site) && !draft.is_voter(site) && site != draft.leader;
+    // After a restart, a sole voter awaits every site that may have become the second voter, so it releases none.
+    const bool is_awaited = draft.voters.size() == 1 && !info.is_replaced;
+    return has_ended && !is_awaited && !replica_sites.contains(site) && !draft.is_voter(site) && site != draft.leader;
   });
-  for (const SiteId voter : draft.voters) {
-    SiteInfo& info = draft.sites.at(voter);
-    if (are_voters_final && info.state == SiteState::kLeaving && !replica_sites.contains(voter)) {
+  for (auto& [site, info] : draft.sites) {
+    if (are_voters_final && info.state == SiteState::kLeaving && !replica_sites.contains(site) &&
+        (draft.is_voter(site) || draft.voters.size() == 1)) {
       set_state(draft, info, SiteState::kOffline);
     }
   }

@@ -25,7 +25,8 @@ void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_
 void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites);
 
 /// Removes the sites with no replica and no vote that are leaving, offline, replaced or in `expired_sites`. If
-/// `are_voters_final`, a leaving voter with no replica becomes offline.
+/// `are_voters_final`, a leaving voter with no replica becomes offline. With one voter, so does any
+/// other leaving site, and only replaced sites are removed.
 void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, bool are_voters_final);
 
 }  // namespace neap

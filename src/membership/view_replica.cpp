@@ -64,6 +64,20 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
 
 void ViewReplica::process_raft_output() { finish_step(std::nullopt); }
 
+void ViewReplica::handle_raft_message(const ProcessId& sender, RaftMessage message) {
+  if (message.status.closure) {
+    const auto lists_no_other_process = [&](const View& view) {
+      return view.has_process({sender.site, message.status.closure->incarnation}) || view.has_process(sender);
+    };
+    if (!lists_no_other_process(view_) || !lists_no_other_process(build_last_logged_view())) {
+      message.status.closure.reset();
+      platform_.reach_fault_point("membership.closure_rejected");
+    }
+  }
+  raft_.handle_message(sender.site, message, platform_.loop.get_time());
+  process_raft_output();
+}
+
 void ViewReplica::set_sole_election_allowed(bool is_allowed) {
   is_sole_election_allowed_ = is_allowed;
   schedule_raft_timeout();
@@ -99,6 +113,10 @@ void ViewReplica::apply_update(const ViewUpdate& update) {
   ViewAdvance advance;
   if (update.snapshot && update.snapshot->number > view_.number) {
     const View& snapshot = *update.snapshot;
+    if (was_admitted_ && snapshot.history_id != view_.history_id && !snapshot.has_process(process_)) {
+      was_admitted_ = false;  // A sole voter with an old disk admitted this process, which proves nothing.
+      raft_.begin_recovery(std::nullopt);
+    }
     apply_delta(compute_delta(view_, snapshot), view_, advance.change);
     view_.cluster_id = snapshot.cluster_id;
     view_.number = snapshot.number;

@@ -43,6 +43,8 @@ class ViewReplica {
   RaftNode& get_raft() { return raft_; }
   const RaftNode& get_raft() const { return raft_; }
   void process_raft_output();
+  /// Passes `message` to the node, without its closure unless the local log shows that to be current.
+  void handle_raft_message(const ProcessId& sender, RaftMessage message);
   /// Sets whether this site may start an election while it is the only voter, which it may by default.
   void set_sole_election_allowed(bool is_allowed);
 

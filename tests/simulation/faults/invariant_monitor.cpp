@@ -24,6 +24,9 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
   record_view(site_index);
   if (name == "membership.elected") {
     forget_private_views(site_index);
+    check_election(site_index);
+  } else if (name == "membership.sole_voter_round_repeated" && is_cluster_erased(site_index)) {
+    erased_cluster_voter_ = cluster_.get_site(site_index).get_report().process;
   } else if (name == "replication.batch_saved") {
     check_saved_batches(site_index);
   } else if ((name == "ownership.received" || name == "replication.state_machine_restored") &&
@@ -64,7 +67,7 @@ void InvariantMonitor::forget_private_views(size_t leader_index) {
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
     const uint64_t memory_view_number =
         cluster_.is_running(index) ? cluster_.get_site(index).get_last_known_view().number : 0;
-    const uint64_t disk_view_number = read_disk_view_number(cluster_.get_host(index).get_disk());
+    const uint64_t disk_view_number = read_disk_record(cluster_.get_host(index).get_disk()).view.number;
     cluster_.get_host(index).get_logger().debug("holds view {} in memory and view {} on disk", memory_view_number,
                                                 disk_view_number);
     if (std::max(memory_view_number, disk_view_number) > leader_view.number) {
@@ -77,6 +80,39 @@ void InvariantMonitor::forget_private_views(size_t leader_index) {
   if (leader_view.number < view_.number) {
     view_ = leader_view;
   }
+}
+
+bool InvariantMonitor::is_cluster_erased(size_t voter_index) const {
+  const View& view = cluster_.get_site(voter_index).get_last_known_view();
+  std::map<SiteId, SiteInfo> absent_members = view.sites;
+  std::vector<Address> absent_seeds = cluster_.get_seed_addresses(voter_index);
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    if (!cluster_.is_running(index)) {
+      continue;
+    }
+    Site& site = cluster_.get_site(index);
+    const SiteRecord record = read_disk_record(cluster_.get_host(index).get_disk());
+    if (std::max(site.get_last_known_view().number, record.view.number) <= view.number &&
+        record.raft.log.get_voters().size() <= 1) {
+      absent_members.erase(site.get_report().process.site);
+      std::erase(absent_seeds, cluster_.get_host(index).get_address());
+    }
+  }
+  return absent_seeds.empty() &&
+         std::ranges::all_of(absent_members, [](const auto& member) { return member.second.is_replaced; });
+}
+
+void InvariantMonitor::check_election(size_t leader_index) {
+  Site& leader = cluster_.get_site(leader_index);
+  if (view_.history_id == 0 || leader.get_last_known_view().history_id != 0 ||
+      read_disk_record(cluster_.get_host(leader_index).get_disk()).raft.log.get_voters().size() > 1) {
+    return;
+  }
+  if (!on_erased_ || erased_cluster_voter_ != leader.get_report().process) {
+    fail_check("agreed_views", fmt::format("site {} is elected as the sole voter of view {}, although view {} exists",
+                                           leader_index, leader.get_last_known_view().number, view_.number));
+  }
+  on_erased_();
 }
 
 void InvariantMonitor::handle_disk_replacement(size_t site_index) {

@@ -2,7 +2,9 @@
 //
 //   agreed_views  Views with the same number are equal. A sole voter with an old disk may reuse a number only if no
 //                 shard has left epoch 0, any later voter has lost its disk, and no site holds that view in memory or
-//                 on disk when the voter is elected.
+//                 on disk when the voter is elected. Otherwise a disk from before the second voter is never elected,
+//                 unless the cluster is *erased*: at one instant, all of that voter's seeds and members were running,
+//                 and none had a newer view or a second voter in memory or on disk. That is the state of a new cluster.
 //   two_holders   When a batch is saved, both replicas of the newest configuration hold it, on disk if it is durable.
 //   one_owner     No two shards own the same item. Each named replica includes every saved batch, and an item arrives
 //                 only after its departure was saved, so this holds for any choice of one named replica of each shard.
@@ -29,6 +31,8 @@ class InvariantMonitor {
   void handle_disk_rollback(size_t site_index);
   /// Call it instead of handle_disk_replacement() when a site's disk is destroyed.
   void handle_disk_loss(size_t site_index);
+  /// Permits the election in an erased cluster, after which `on_erased` must stop all sites.
+  void set_erasure_handler(Callback on_erased) { on_erased_ = std::move(on_erased); }
 
   /// Returns the newest view that any site has had.
   const View& get_newest_view() const { return view_; }
@@ -43,6 +47,9 @@ class InvariantMonitor {
   bool is_newest_view_erased(SiteId rolled_back_voter) const;
   /// At the first election of `rolled_back_voter_`, forgets the views after its own. Fails if any site holds one.
   void forget_private_views(size_t leader_index);
+  /// Returns whether the seeds and members of a sole voter all run, and none knows more of the cluster than it does.
+  bool is_cluster_erased(size_t voter_index) const;
+  void check_election(size_t leader_index);
   void record_view(size_t site_index);
   /// Returns null unless `process` is running.
   Site* find_process(const ProcessId& process) const;
@@ -56,6 +63,8 @@ class InvariantMonitor {
   View view_;
   SiteId rolled_back_voter_ = kNoSite;  ///< A voter that has got an old disk since the last election.
   std::set<SiteId> destroyed_sites_;
+  ProcessId erased_cluster_voter_;  ///< The last process for which is_cluster_erased() held.
+  Callback on_erased_;
   std::map<size_t, uint64_t> checked_view_numbers_;
   /// Of the processes that have been members, and whose disk has not been replaced.
   std::map<ProcessId, size_t> site_indexes_;

@@ -20,8 +20,19 @@ SiteSupervisor::SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& moni
       random_(seed),
       is_disk_loss_unlimited_(is_disk_loss_unlimited),
       poll_timer_(simulator_) {
+  if (is_disk_loss_unlimited_) {
+    monitor_.set_erasure_handler([this] { end_erased_cluster(); });
+  }
   poll_sites();
   copy_first_disk();
+}
+
+void SiteSupervisor::end_erased_cluster() {
+  for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+    sites_[index].is_destroyed = true;
+    cluster_.get_host(index).cut_power();
+  }
+  ++counters_["scenario.cluster_erased"];
 }
 
 void SiteSupervisor::copy_first_disk() {
@@ -82,9 +93,8 @@ void SiteSupervisor::restart_if_due(size_t index) {
 void SiteSupervisor::restart_all_sites() {
   pending_loss_index_.reset();
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
-    // The first sites stay, because they are all that some clients know. A sole voter waits for all its seeds.
-    if (index >= 3 && monitor_.get_newest_view().voters.size() > 1 && damaged_index_ != index && is_released(index) &&
-        random_.draw_chance(0.5)) {
+    // The first sites stay, because they are all that some clients know.
+    if (index >= 3 && damaged_index_ != index && is_released(index) && random_.draw_chance(0.5)) {
       sites_[index].is_destroyed = true;
     }
     set_downtime(index, {});

@@ -1,7 +1,7 @@
 // Restarts the sites whose process has ended, and damages their disks no further than the promises allow.
 //
 // Any number of crashes is covered. Damage to disks is covered one disk at a time, until the cluster is stable again:
-//   - an old disk, together with any other fault, unless it predates the second voter: a sole voter is never outvoted;
+//   - an old disk, together with any other fault;
 //   - a lost disk, if the cluster could lose any one site then, and no other process ends meanwhile.
 // With `is_disk_loss_unlimited`, disks are also lost at any other time. Only safety is promised then.
 #pragma once
@@ -52,6 +52,8 @@ class SiteSupervisor {
   void destroy_disk(size_t index);
   /// Takes the first site's old disk while it is the only voter, which is too brief for poll_sites() to notice.
   void copy_first_disk();
+  /// Stops all sites for good, because they are about to form a new cluster, which the clients' history does not bind.
+  void end_erased_cluster();
 
   SimulatedCluster& cluster_;
   Simulator& simulator_;

@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "dataflow/shard_messages.h"
-#include "membership/site_record.h"
 #include "memory/item_table.h"
 #include "memory/record_key.h"
 #include "replication/record_key.h"
@@ -85,9 +84,9 @@ std::optional<replication::LogPosition> read_disk_position(const SimulatedDisk& 
   return record == disk.records.end() ? std::nullopt : decode<std::optional<replication::LogPosition>>(record->second);
 }
 
-uint64_t read_disk_view_number(const SimulatedDisk& disk) {
+SiteRecord read_disk_record(const SimulatedDisk& disk) {
   const auto record = disk.records.find("membership/site");
-  return record == disk.records.end() ? 0 : decode<SiteRecord>(record->second).view.number;
+  return record == disk.records.end() ? SiteRecord{} : decode<SiteRecord>(record->second);
 }
 
 }  // namespace neap::faults

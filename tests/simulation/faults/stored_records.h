@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "membership/site_record.h"
 #include "memory/item.h"
 #include "platform/simulation/simulated_disk.h"
 #include "replication/replica_manager.h"
@@ -19,7 +20,7 @@ std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard);
 
 std::optional<replication::LogPosition> read_disk_position(const SimulatedDisk& disk, ShardId shard);
 
-/// Returns the number of the view that is stored on `disk`, or 0 if there is none.
-uint64_t read_disk_view_number(const SimulatedDisk& disk);
+/// Returns the membership state on `disk`, whose view has the number 0 if there is none.
+SiteRecord read_disk_record(const SimulatedDisk& disk);
 
 }  // namespace neap::faults

@@ -180,7 +180,8 @@ TEST(MembershipLifecycle, AllSitesLeaveTogetherAndReturnInReverseOrder) {
       EXPECT_EQ(info.state, SiteState::kOffline);
     }
     if (site_count == 1) {
-      cluster.set_seed_addresses(0, {});  // A sole voter waits for all its seeds.
+      // Hosts 1 and 2 do not exist. For a sole voter with further seeds, see sole_voter_test.cpp.
+      cluster.set_seed_addresses(0, {cluster.get_host(0).get_address()});
     }
     for (size_t index = site_count; index-- > 0;) {
       cluster.start_site(index);

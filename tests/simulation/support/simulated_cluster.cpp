@@ -57,6 +57,8 @@ void SimulatedCluster::restart_site(size_t index) {
   if (options_.configure_site) {
     options_.configure_site(index, membership);
   }
+  slot.seed_addresses = membership.seed_addresses;
+  slot.is_stopping = false;
   InProcessExecutorOptions executor_options = options_.executor;
   executor_options.worker_count = membership.worker_count;
   executor_options.seed = simulator_.generate_random();
@@ -73,6 +75,7 @@ void SimulatedCluster::restart_site(size_t index) {
 void SimulatedCluster::stop_site(size_t index) {
   // Like a signal, the timer waits while the process is paused.
   Site& site = get_site(index);
+  slots_[index].is_stopping = true;
   slots_[index].platform->loop.schedule_timer({}, [&site] { site.begin_leave(); });
 }
 
@@ -106,7 +109,7 @@ bool SimulatedCluster::is_stable() {
     if (!slot.host->is_running()) {
       continue;
     }
-    if (!slot.site->is_member() || slot.site->is_leaving() ||
+    if (!slot.site->is_member() || slot.is_stopping || slot.site->is_leaving() ||
         (view != nullptr && view->number != slot.site->get_view().number)) {
       return false;
     }

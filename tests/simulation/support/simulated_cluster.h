@@ -43,6 +43,8 @@ class SimulatedCluster {
   bool is_running(size_t index) { return get_host(index).is_running(); }
   /// The site must be running.
   Site& get_site(size_t index);
+  /// Returns the seeds of the site's most recent process.
+  const std::vector<Address>& get_seed_addresses(size_t index) const { return slots_.at(index).seed_addresses; }
 
   /// Starts a site with an empty disk on a new host, and returns its index.
   size_t add_site();
@@ -74,6 +76,8 @@ class SimulatedCluster {
     Platform* platform = nullptr;
     InProcessExecutor* executor = nullptr;
     Site* site = nullptr;
+    std::vector<Address> seed_addresses;
+    bool is_stopping = false;  ///< stop_site() was called, although the leave may not have begun.
   };
 
   void add_host();

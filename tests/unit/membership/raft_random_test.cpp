@@ -15,7 +15,8 @@ using namespace std::chrono_literals;
 
 class RaftScheduler {
  public:
-  explicit RaftScheduler(uint64_t seed) : random_(seed), nodes_(3 + seed % 4) {
+  RaftScheduler(uint64_t seed, bool writes_closures)
+      : writes_closures_(writes_closures), random_(seed), nodes_(3 + seed % 4) {
     std::vector<SiteId> voters(2 + draw_index(nodes_.size() - 1));
     absl::c_iota(voters, 1);
     for (SiteId site = 1; site <= nodes_.size(); ++site) {
@@ -39,6 +40,8 @@ class RaftScheduler {
       install_snapshot(site);
     } else if (action < 188 && raft.is_leader()) {
       get_node(site).read = {.term = raft.get_state().term, .round = raft.begin_read(), .min_index = committed_.size()};
+    } else if (action >= 188 && action < 191 && writes_closures_) {
+      write_closure(site);
     } else if (action >= 193 && action < 198 && raft.get_deadline()) {
       now_ += 2s;
       raft.handle_timeout(now_);
@@ -57,6 +60,7 @@ class RaftScheduler {
     SiteId sender = kNoSite;
     SiteId receiver = kNoSite;
     RaftMessage message;
+    uint64_t incarnation = 0;
   };
 
   struct Write {
@@ -75,6 +79,7 @@ class RaftScheduler {
     std::optional<RaftNode> raft;
     std::vector<RaftState> disks;  ///< Every synced state; the last is current.
     std::deque<Write> writes;
+    uint64_t incarnation = 0;
     uint64_t proposal_count_at_start = 0;
     bool is_recovered = false;
     Read read;
@@ -85,7 +90,9 @@ class RaftScheduler {
 
   void restart_node(SiteId site) {
     Node& node = get_node(site);
-    node = {.disks = std::move(node.disks), .proposal_count_at_start = proposal_count_};
+    node = {.disks = std::move(node.disks),
+            .incarnation = node.incarnation + 1,
+            .proposal_count_at_start = proposal_count_};
     node.raft.emplace(site, node.disks.back(), random_(), now_);
   }
 
@@ -98,13 +105,40 @@ class RaftScheduler {
     }
   }
 
+  void write_closure(SiteId site) {
+    Node& node = get_node(site);
+    const std::vector<SiteId>& voters = node.raft->get_state().log.get_voters();
+    const SiteId witness = voters[draw_index(voters.size())];
+    if (node.is_recovered && witness != site) {
+      node.raft->begin_recovery(RaftClosure{node.incarnation, witness});
+      node.writes.push_back({.state = node.raft->get_state(), .is_recovered = true});
+    }
+  }
+
+  /// Each proposal admits the processes that are running when it is made.
+  bool is_closure_current(const Packet& packet) {
+    const auto admits_other_process = [&](const RaftEntry& entry) {
+      if (entry.payload.header.empty()) {
+        return false;
+      }
+      const uint64_t incarnation = admissions_.at({decode<uint64_t>(entry.payload), packet.sender});
+      return incarnation != packet.message.status.closure->incarnation && incarnation != packet.incarnation;
+    };
+    const RaftLog& log = get_node(packet.receiver).raft->get_state().log;
+    size_t index = log.committed.index;
+    while (index > 0 && committed_[index - 1].payload.header.empty()) {
+      --index;
+    }
+    return index > 0 && !admits_other_process(committed_[index - 1]) && absl::c_none_of(log.tail, admits_other_process);
+  }
+
   void deliver_packet() {
     std::vector<Packet>& source = draw_index(20) == 0 ? delayed_packets_ : packets_;
     if (source.empty()) {
       return;
     }
     std::swap(source[draw_index(source.size())], source.back());
-    const Packet packet = std::move(source.back());
+    Packet packet = std::move(source.back());
     source.pop_back();
     if (draw_index(100) == 0) {
       partition_mask_ = draw_index(2) == 0 ? 0 : random_();
@@ -117,6 +151,9 @@ class RaftScheduler {
       }
     }
     if (!is_blocked) {
+      if (packet.message.status.closure && !is_closure_current(packet)) {
+        packet.message.status.closure.reset();
+      }
       get_node(packet.receiver).raft->handle_message(packet.sender, packet.message, now_);
       process_output(packet.receiver);
     }
@@ -153,6 +190,9 @@ class RaftScheduler {
       }
     }
     raft.propose_entry(voters, encode(++proposal_count_));
+    for (SiteId member = 1; member <= nodes_.size(); ++member) {
+      admissions_[{proposal_count_, member}] = get_node(member).incarnation;
+    }
   }
 
   void install_snapshot(SiteId site) {
@@ -180,7 +220,8 @@ class RaftScheduler {
     }
     for (auto& [receiver, message] : output.messages) {
       const bool is_immediate = node.writes.empty() || std::holds_alternative<AppendRequest>(message.body);
-      (is_immediate ? packets_ : node.writes.back().packets).push_back({site, receiver, std::move(message)});
+      (is_immediate ? packets_ : node.writes.back().packets)
+          .push_back({site, receiver, std::move(message), node.incarnation});
     }
   }
 
@@ -209,6 +250,7 @@ class RaftScheduler {
 
   static constexpr size_t kMaxDelayedPackets = 40;
 
+  bool writes_closures_;
   std::mt19937_64 random_;
   std::vector<Node> nodes_;
   TimePoint now_;
@@ -217,30 +259,35 @@ class RaftScheduler {
   uint64_t partition_mask_ = 0;
   SiteId old_disk_site_ = kNoSite;
   uint64_t proposal_count_ = 0;
+  std::map<std::pair<uint64_t, SiteId>, uint64_t> admissions_;  ///< The incarnation for each proposal and site.
   std::vector<RaftEntry> committed_;
   std::vector<uint64_t> commit_terms_;  ///< The term in which each entry was first committed.
   std::map<uint64_t, SiteId> leaders_;
 };
 
 /// Returns the number of committed entries.
-size_t run_schedule(uint64_t seed) {
+size_t run_schedule(uint64_t seed, bool writes_closures = false) {
   SCOPED_TRACE("seed " + std::to_string(seed));
-  RaftScheduler scheduler(seed);
+  RaftScheduler scheduler(seed, writes_closures);
   for (int step = 0; step < 10000 && !testing::Test::HasFailure(); ++step) {
     scheduler.run_step();
   }
   return scheduler.get_commit_count();
 }
 
-TEST(RaftRandomSchedules, CommitsLeadersAndReadsAreConsistent) {
+void run_schedules(bool writes_closures) {
   constexpr uint64_t kSeedCount = 3000;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   size_t commit_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    commit_count += run_schedule(seed);
+    commit_count += run_schedule(seed, writes_closures);
   }
   EXPECT_GT(commit_count, 10 * kSeedCount);
 }
+
+TEST(RaftRandomSchedules, CommitsLeadersAndReadsAreConsistent) { run_schedules(false); }
+
+TEST(RaftRandomSchedules, ClosuresKeepThemConsistent) { run_schedules(true); }
 
 TEST(RaftRandomSchedules, DeposedLeaderInstallsSnapshotOfEarlierTerm) { EXPECT_GT(run_schedule(6528), 0); }
 

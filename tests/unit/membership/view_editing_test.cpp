@@ -80,5 +80,14 @@ TEST(ViewEditing, OfflineReplicaIsAwaitedEvenIfItsAddressIsReused) {
   }
 }
 
+TEST(ViewEditing, SoleVoterListsALeaverAsOffline) {
+  View view{.voters = {1}, .leader = 1};
+  view.sites = {{1, make_site(1)}, {2, make_site(2)}};
+  view.sites.at(2).state = SiteState::kLeaving;
+  remove_unused_sites(view, {}, true);
+  remove_unused_sites(view, {}, true);
+  EXPECT_EQ(view.sites.at(2).state, SiteState::kOffline);
+}
+
 }  // namespace
 }  // namespace neap

@@ -1,0 +1,22 @@
+# Two of three voters restart without the third
+
+A restarted voter may have an old disk, so a restart needed all three voters. If one had lost its disk, even a graceful
+restart of one other stopped the cluster until `neap recover`. In `LostVoter.OtherTwoLeaveAndReturn`, that is every case.
+
+| Option | Result |
+|---|---|
+| Trust a majority once a new site has the lost voter's address | Not built. The voter may only have moved, and one old disk would then fork the views. |
+| Shrink to two voters when one leaves while another is suspect | Not built. If the suspect was only paused, it and the voter that stays have no quorum until the leaver returns. |
+| Trust any disk that was closed gracefully | Unsafe. B closes, returns, and commits with C. It gets the closed disk back, and elects A. |
+| A closed disk counts only together with one named witness | Chosen. It only adds quorums, so no case gets worse. |
+
+`raft_quorum.h` has the argument, and `RaftRandomSchedules.ClosuresKeepThemConsistent` tests it with old disks. Closures do not
+count while the voters change, so the leader adds no voter until it has a quorum without them. Otherwise the entry that adds
+the replacement could never commit.
+
+A crash writes no closure. Two crashed voters and an absent one cannot be told from one old disk and a voter that is down
+with the newest entries, so that case still waits.
+
+The new message sizes changed the schedule of `AllSitesLeaveTogetherAndReturnInReverseOrder`, which found an older bug. The
+neighbour that should tell a site of its release exited before its connection was open, and the site waited for its 2 s
+timeout. The leader now tells offline sites itself.
