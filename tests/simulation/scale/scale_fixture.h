@@ -9,9 +9,10 @@ namespace neap {
 /// One-worker sites on office links, whose tasks all take about the same simulated time.
 class ScaleFixture : public DataflowFixture {
  public:
-  ScaleFixture(size_t site_count, Duration task_time)
+  ScaleFixture(size_t site_count, Duration task_time, uint64_t seed = 1)
       : DataflowFixture(
-            {.site_count = site_count,
+            {.seed = seed,
+             .site_count = site_count,
              .executor = {.min_task_duration = task_time * 98 / 100, .max_task_duration = task_time * 102 / 100}}) {}
 
   ProgramUid submit_tree(uint64_t leaf_count, uint64_t fan_out, size_t item_bytes = 1) {
