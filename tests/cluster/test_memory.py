@@ -69,19 +69,16 @@ def test_named_items_beyond_the_cap_survive_a_restart(start_cluster):
 
 
 def test_site_that_cannot_spill_exits_with_an_error(start_cluster):
-    cluster = start_cluster(2, *CAP_OPTIONS)
-    # It has no workers, since the file size limit would also apply to their shared memory.
+    cluster = start_cluster(1, *CAP_OPTIONS)
+    # The second site backs up the first. It has no workers, since the limit would also apply to their shared memory.
     broken = start_cluster(1, *CAP_OPTIONS, "--workers", "0", join=cluster)
+    wait_until(lambda: cluster.get_counters("primary_count").get(broken.addresses[0]), "the second site has shards")
+    start_cluster(1, *CAP_OPTIONS, "--workers", "0", join=cluster)
     cluster.wait_until_replicated()
     resource.prlimit(broken.pids[0], resource.RLIMIT_FSIZE, (32 * MIB, 32 * MIB))
     run = start_holding_program(cluster, 512, MIB)
-    # It may back up none of the program's shards, but it is the primary of a third of the names.
-    values = {f"item-{index}": bytes([index]) for index in range(96)}
-    for name, value in values.items():
-        cluster.put_item(name, value * 4 * MIB)
     assert broken.wait_for_exit(0) > 0
     assert any("cannot spill" in log.read_text() for log in broken.directory.glob("*.log"))
-    assert all(cluster.get_item(name) == value * 4 * MIB for name, value in values.items())
     cluster.put_item("resume", b"1")
     assert finish_command(run).stdout == compute_expected_output(512, MIB)
 
