@@ -31,8 +31,7 @@ FloodResult run_flood(const std::filesystem::path& directory, std::span<const Fo
   for (const ForecastScenario& scenario : scenarios) {
     std::ofstream(directory / (scenario.name + ".csv")) << scenario.rainfall;
     std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml")))
-        << fmt::format("rainfall = \"{}.csv\"\n{}", scenario.name, scenario.settings)
-        << (scenario.tile_size == 0 ? "" : fmt::format("tile_size = {}\n", scenario.tile_size));
+        << fmt::format("rainfall = \"{}.csv\"\ntask_ms = {}\n{}", scenario.name, scenario.task_ms, scenario.settings);
   }
   const std::filesystem::path report_path = directory / "report.json";
   std::filesystem::remove(report_path);

@@ -19,7 +19,7 @@ class ReferenceCache {
     for (std::string line; std::getline(input, line);) {
       ForecastReference entry;
       if (!(std::istringstream(line) >> entry.key >> entry.output_digest >> entry.cell_update_count >>
-            entry.work_amount)) {
+            entry.owned_update_count >> entry.useful_cpu_s)) {
         throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", path.string()));
       }
       references_[entry.key] = entry;
@@ -35,8 +35,8 @@ class ReferenceCache {
   void add_reference(const ForecastReference& entry) {
     const std::lock_guard lock(mutex_);
     if (references_.emplace(entry.key, entry).second) {
-      file_ << fmt::format("{} {} {:.0f} {:.0f}", entry.key, entry.output_digest, entry.cell_update_count,
-                           entry.work_amount)
+      file_ << fmt::format("{} {} {:.0f} {:.0f} {}", entry.key, entry.output_digest, entry.cell_update_count,
+                           entry.owned_update_count, entry.useful_cpu_s)
             << std::endl;
     }
   }
@@ -66,12 +66,12 @@ std::vector<uint32_t> select_local_share(const Options& options, const std::vect
 
 std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
                                                  const std::vector<ForecastScenario>& scenarios,
-                                                 const ForecastSample& sample, double timeout_s) {
+                                                 const std::string& sample_digest, double timeout_s) {
   const Options& options = context.options;
   ReferenceCache cache(hosts.is_leader() ? options.cache_file : "");
   std::vector<uint32_t> missing_indexes;
   for (uint32_t index = 0; index < scenarios.size(); ++index) {
-    if (!cache.get_references().contains(get_reference_key(scenarios[index], sample.output_digest))) {
+    if (!cache.get_references().contains(get_reference_key(scenarios[index], sample_digest))) {
       missing_indexes.push_back(index);
     }
   }
@@ -86,9 +86,9 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
     const ForecastScenario& scenario = scenarios[local_indexes[job]];
     const std::filesystem::path directory = context.directory.get_data_path() / scenario.name;
     const Json forecast = run_flood_sequentially(directory, scenario, std::min(options.core_count, kNightMemberCount));
-    local_references[job] = {get_reference_key(scenario, sample.output_digest), hash_forecast_output(forecast),
-                             forecast.at("cell_update_count"),
-                             forecast.at("cpu_s").get<double>() / sample.update_cost_s};
+    local_references[job] = {get_reference_key(scenario, sample_digest), hash_forecast_output(forecast),
+                             forecast.at("cell_update_count"), forecast.at("owned_update_count"),
+                             forecast.at("useful_cpu_s")};
     cache.add_reference(local_references[job]);
     std::filesystem::remove_all(directory);
   });
@@ -99,7 +99,7 @@ std::vector<ForecastReference> obtain_references(const WorkloadContext& context,
   }
   std::vector<ForecastReference> references;
   for (size_t index = 0; hosts.is_leader() && index < scenarios.size(); ++index) {
-    const auto entry = cache.get_references().find(get_reference_key(scenarios[index], sample.output_digest));
+    const auto entry = cache.get_references().find(get_reference_key(scenarios[index], sample_digest));
     if (entry == cache.get_references().end()) {
       throw std::runtime_error("the hosts have different flood models or options");
     }

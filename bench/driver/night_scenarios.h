@@ -12,15 +12,13 @@ struct ForecastScenario {
   double cell_count = 0;
   std::string settings;  ///< TOML lines. With `rainfall`, they determine the output.
   std::string rainfall;  ///< CSV.
-  int tile_size = 0;     ///< It does not affect the output. 0 selects the default.
+  double task_ms = 10;   ///< It does not affect the output.
 };
 
 struct NightSize {
   double cell_count = 0;  ///< Of all catchments.
   int simulated_s = 0;
-  /// These two are for the catchments whose members fit on one site. 0 selects the defaults of neap-flood.
-  int steps_per_round = 0;
-  int tile_size = 0;
+  double task_ms = 10;
 
   double get_state_bytes() const;
 };
@@ -35,7 +33,7 @@ double get_max_state_bytes(double work_s);
 /// Returns 60 forecasts, the largest first. Their areas follow Zipf's law, and three local storms cross each.
 std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed);
 
-/// Returns a forecast of one member that takes a fraction of a second.
+/// Returns a forecast of one member that takes about a second.
 ForecastScenario generate_sample_forecast();
 
 }  // namespace neap::bench

@@ -23,13 +23,13 @@ class NightWorkload final : public Workload {
     run_in_parallel(core_count, core_count, [&](size_t copy) {
       const Json sample = run_flood_sequentially(context_.directory.get_data_path() / fmt::format("sample-{}", copy),
                                                  generate_sample_forecast(), 1);
-      mean_cost_s += sample.at("cpu_s").get<double>() / sample.at("cell_update_count").get<double>() / core_count;
+      mean_cost_s +=
+          sample.at("useful_cpu_s").get<double>() / sample.at("owned_update_count").get<double>() / core_count;
       if (copy == 0) {
-        sample_.output_digest = hash_forecast_output(sample);
+        sample_digest_ = hash_forecast_output(sample);
       }
     });
-    sample_.update_cost_s = mean_cost_s;
-    return {sample_.update_cost_s};
+    return {mean_cost_s};
   }
 
   std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) override {
@@ -42,13 +42,14 @@ class NightWorkload final : public Workload {
     size_ = size_night(work_s, options.task_ms,
                        options.data_mib ? *options.data_mib * kMebibyte : std::max(default_bytes, kMebibyte));
     scenarios_ = generate_night(size_, options.seed);
-    references_ = obtain_references(context_, hosts, scenarios_, sample_, options.timeout_s + work_s);
-    double work_amount = 0;
+    references_ = obtain_references(context_, hosts, scenarios_, sample_digest_, options.timeout_s + work_s);
+    double owned_update_count = 0;
     for (const ForecastReference& reference : references_) {
-      work_amount += reference.work_amount;
+      owned_update_count += reference.owned_update_count;
+      reference_cpu_s_ += reference.useful_cpu_s;
       cell_update_count_ += reference.cell_update_count;
     }
-    return {work_amount};
+    return {owned_update_count};
   }
 
   void run_workload(const ReadyCluster& cluster, double deadline_s) override {
@@ -80,6 +81,7 @@ class NightWorkload final : public Workload {
       }
       report.update(Json{{"task_count", task_count},
                          {"useful_cell_updates_per_s", cell_update_count_ / report["makespan_s"].get<double>()},
+                         {"reference_cpu_s", reference_cpu_s_},
                          {"client_cpu_s", result_.process_cpu_s},
                          {"wrong_forecast_count", wrong_forecast_count_.load()}});
     }
@@ -87,18 +89,17 @@ class NightWorkload final : public Workload {
                                 {"cell_count", std::llround(size_.cell_count)},
                                 {"state_bytes", std::llround(size_.get_state_bytes())},
                                 {"simulated_s", size_.simulated_s},
-                                {"steps_per_round", size_.steps_per_round},
-                                {"tile_size", size_.tile_size},
                                 {"useful_cell_update_count", std::llround(cell_update_count_)}});
   }
 
  private:
   WorkloadContext context_;
-  ForecastSample sample_;
+  std::string sample_digest_;
   NightSize size_;
   std::vector<ForecastScenario> scenarios_;
   std::vector<ForecastReference> references_;
   double cell_update_count_ = 0;
+  double reference_cpu_s_ = 0;
   FloodResult result_;
   std::atomic<uint32_t> wrong_forecast_count_ = 0;
 };

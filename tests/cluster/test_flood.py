@@ -109,22 +109,39 @@ def test_tiled_run_equals_sequential_driver(tmp_path):
     assert sum(report["max_depth_m"] > 0.01 for report in reports) >= 14
 
 
-def test_long_rounds_on_many_tiles_equal_sequential_driver(tmp_path):
+@pytest.mark.parametrize("steps_per_round", [16, 64])
+def test_strips_of_wide_patches_equal_narrow_tiles(tmp_path, steps_per_round):
+    settings = {
+        "rain_rows": "0,400",
+        "terrain": "{columns = 1600, rows = 40, cell_size_m = 1}",
+        "storms": "{count = 6, radius_m = 200, speed_m_per_s = 0.5}",
+        "duration_s": 400,
+        "members": 1,
+        "steps_per_round": steps_per_round,
+    }
+    scenarios = [write_scenario(tmp_path, f"tile-{size}", tile_size=size, **settings) for size in (130, 1664)]
+    _, whole = compare_local_with_sequential(scenarios, tmp_path)
+    round_count = read_members(tmp_path / "local" / "tile-1664")[0]["step_count"] / steps_per_round
+    assert whole["max_depth_m"] > 0.1
+    assert whole["task_count"] < round_count
+
+
+def test_tiles_that_become_active_again_equal_sequential_driver(tmp_path):
+    """Showers that wet no cell start at growing intervals, so tiles are inactive for every small number of rounds."""
+    start_times_s = [50 * index + 3 * index**2 for index in range(12)]
+    showers = "".join(f"{time_s},100\n{time_s + 1},0\n" for time_s in start_times_s)
     scenario = write_scenario(
         tmp_path,
-        "long",
-        rain_rows="0,200",
-        terrain="{columns = 1500, rows = 200, cell_size_m = 1}",
-        storms="{count = 1, radius_m = 100, speed_m_per_s = 0.2}",
-        duration_s=900,
+        "showers",
+        rain_rows=showers + "980,900",
+        terrain=format_generated_terrain(40, 40),
         members=1,
-        steps_per_round=128,
-        tile_size=130,
+        max_gap_s=1000,
+        steps_per_round=2,
+        tile_size=32,
     )
     (report,) = compare_local_with_sequential([scenario], tmp_path)
-    # Rounds of 16 steps would need at least one task for every two steps.
-    assert report["max_depth_m"] > 0.01
-    assert report["task_count"] < read_members(tmp_path / "local")[0]["step_count"] / 2
+    assert report["task_count"] < 5 * read_members(tmp_path / "local")[0]["step_count"] / 2
 
 
 def write_shaft_scenario(directory, shaft_depth_m):
@@ -167,7 +184,7 @@ def test_dry_tiles_cost_no_tasks(tmp_path):
         read_members(tmp_path / "local" / path.stem)[0]["step_count"] / 16 for path in scenarios
     )
     assert dry["max_depth_m"] == 0 and dry["task_count"] < dry_rounds + 10
-    assert storm["max_depth_m"] > 0.01 and storm["task_count"] < storm_rounds * 400 / 8
+    assert storm["max_depth_m"] > 0.01 and storm["task_count"] < storm_rounds * 400 / 6
 
 
 def test_real_terrain_in_degrees_is_refused_then_converted(tmp_path, data_directory):

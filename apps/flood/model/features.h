@@ -1,4 +1,4 @@
-// The optional inputs of a patch that do not change with time.
+// The inputs of a patch that do not change with time.
 #pragma once
 
 #include <cstdint>
@@ -7,6 +7,15 @@
 #include "model/geometry.h"
 
 namespace flood {
+
+enum class Axis : uint32_t { kX, kY };
+
+/// The west or north face of `cell`, if exactly one of its two cells is outside the domain.
+struct Outlet {
+  Cell cell;
+  Axis axis = Axis::kX;
+  float bed_rise = 0;  ///< In quanta.
+};
 
 struct BoundaryCell {
   Cell cell;

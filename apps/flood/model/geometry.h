@@ -52,6 +52,11 @@ struct Cell {
   bool operator==(const Cell&) const = default;
 };
 
+/// The row-major order.
+inline bool is_cell_before(Cell first, Cell second) {
+  return first.row != second.row ? first.row < second.row : first.column < second.column;
+}
+
 inline Box intersect(const Box& first, const Box& second) {
   return {intersect(first.columns, second.columns), intersect(first.rows, second.rows)};
 }

@@ -81,6 +81,9 @@ uint32_t compute_control(const std::byte* words) {
   return control;
 }
 
+uint32_t encode_zigzag(uint32_t difference) { return difference << 1 ^ -(difference >> 31); }
+uint32_t decode_zigzag(uint32_t code) { return code >> 1 ^ -(code & 1); }
+
 /// Returns the multiple of kLayerResolutionM at or below `value`, or 0 if `value` cannot be a depth.
 uint32_t convert_to_multiple(float value) {
   return static_cast<int32_t>((value > 0 && value <= kMaxDepthM ? value : 0) / kLayerResolutionM);
@@ -164,6 +167,26 @@ void WordUnpacker::unpack_words(void* words, size_t count) {
 template void WordPacker::pack_words<WordWidths::kValues>(const void*, size_t);
 template void WordUnpacker::unpack_words<WordWidths::kValues>(void*, size_t);
 
+void pack_rows(WordPacker& packer, std::span<uint32_t> words, size_t row_length, int zero_bit_count) {
+  for (size_t end = words.size(); end > row_length; end -= row_length) {
+    uint32_t* row = &words[end - row_length];
+    std::transform(row, row + row_length, row - row_length, row, [=](uint32_t word, uint32_t previous) {
+      return encode_zigzag(static_cast<int32_t>(word - previous) >> zero_bit_count);
+    });
+  }
+  packer.pack_words(words.data(), words.size());
+}
+
+void unpack_rows(WordUnpacker& unpacker, std::span<uint32_t> words, size_t row_length, int zero_bit_count) {
+  unpacker.unpack_words(words.data(), words.size());
+  for (size_t begin = row_length; begin < words.size(); begin += row_length) {
+    uint32_t* row = &words[begin];
+    std::transform(row, row + row_length, row - row_length, row, [=](uint32_t code, uint32_t previous) {
+      return previous + (decode_zigzag(code) << zero_bit_count);
+    });
+  }
+}
+
 std::vector<std::byte> pack_raster(std::span<const float> values) {
   const auto stores_bits = static_cast<uint32_t>(std::ranges::any_of(values, [](float value) {
     return std::bit_cast<uint32_t>(convert_from_multiple(convert_to_multiple(value))) != std::bit_cast<uint32_t>(value);
@@ -173,8 +196,7 @@ std::vector<std::byte> pack_raster(std::span<const float> values) {
   for (size_t index = 0; index < values.size(); ++index) {
     const uint32_t word =
         stores_bits != 0 ? std::bit_cast<uint32_t>(values[index]) : convert_to_multiple(values[index]);
-    const uint32_t difference = word - std::exchange(previous, word);
-    differences[index] = difference << 1 ^ -(difference >> 31);  // Zigzag encoding.
+    differences[index] = encode_zigzag(word - std::exchange(previous, word));
   }
   WordPacker packer;
   packer.pack_words(&stores_bits, 1);
@@ -190,8 +212,7 @@ void unpack_raster(PackedBytes bytes, std::span<float> values) {
   unpacker.unpack_words<WordWidths::kDifferences>(values.data(), values.size());
   uint32_t word = 0;
   for (float& value : values) {
-    const auto difference = std::bit_cast<uint32_t>(value);
-    word += difference >> 1 ^ -(difference & 1);
+    word += decode_zigzag(std::bit_cast<uint32_t>(value));
     value = stores_bits != 0 ? std::bit_cast<float>(word) : convert_from_multiple(word);
   }
 }

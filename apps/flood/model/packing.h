@@ -50,6 +50,11 @@ class WordUnpacker {
   const std::byte* position_;
 };
 
+/// Packs a row-major array in which adjacent rows are similar, and the lowest `zero_bit_count` bits of each word are 0.
+/// It overwrites `words`.
+void pack_rows(WordPacker& packer, std::span<uint32_t> words, size_t row_length, int zero_bit_count);
+void unpack_rows(WordUnpacker& unpacker, std::span<uint32_t> words, size_t row_length, int zero_bit_count);
+
 /// Packs an array in which adjacent values are similar. If all are multiples of kLayerResolutionM, it stores the
 /// differences of the multiples, and otherwise those of the bit patterns. The result is empty if every value is +0.
 std::vector<std::byte> pack_raster(std::span<const float> values);

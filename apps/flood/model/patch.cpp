@@ -1,208 +1,118 @@
 #include "model/patch.h"
 
 #include <algorithm>
-#include <cstring>
-#include <functional>
-#include <string_view>
-#include <utility>
+#include <climits>
+
+#include "model/strip_pass.h"
 
 namespace flood {
+namespace {
 
-void Patch::reset(const Grid& grid, const Box& owned, int halo_width, std::span<const float> bed_m,
-                  PatchFeatures features) {
-  owned_ = owned;
-  window_ = intersect(dilate(owned, halo_width), grid.get_model_box());
-  for (Field<float>* field : {&discharge_x_, &discharge_y_, &bed_rise_x_, &bed_rise_y_}) {
-    field->reset(window_);
-  }
-  depth_.reset(window_);
-  peak_depth_.reset(window_);
-  arrival_s_.reset(window_);
-  rain_.reset(window_);
-  rows_.assign(window_.rows.get_length(), Row{});
-
-  bed_box_ = get_bed_box(owned, halo_width);
-  const int first_column = window_.columns.begin;
-  for (int row = window_.rows.begin; row < window_.rows.end; ++row) {
-    const float* bed_row_m = &bed_m[bed_box_.get_offset(first_column, row)];
-    kernels_.mark_cells(bed_row_m, rain_.get_pointer(first_column, row), window_.columns.get_length());
-    derive_faces(row, bed_row_m, 1, true);
-    derive_faces(row, bed_row_m, bed_box_.columns.get_length(), false);
-  }
-  set_features(std::move(features));
-}
-
-void Patch::derive_faces(int row, const float* bed_m, ptrdiff_t bed_stride, bool is_x_face) {
-  const int first_column = window_.columns.begin;
-  outlet_flags_.resize(window_.columns.get_length());
-  kernels_.derive_faces(bed_m, bed_stride, (is_x_face ? bed_rise_x_ : bed_rise_y_).get_pointer(first_column, row),
-                        outlet_flags_.data(), window_.columns.get_length());
-  if (!owned_.rows.contains(row)) {
-    return;
-  }
-  // Searching a string_view uses memchr, which is vectorized.
-  const std::string_view flags(reinterpret_cast<const char*>(outlet_flags_.data()), owned_.columns.end - first_column);
-  for (size_t index = flags.find('\1', owned_.columns.begin - first_column); index != std::string_view::npos;
-       index = flags.find('\1', index + 1)) {
-    const float* discharge = (is_x_face ? discharge_x_ : discharge_y_).get_pointer(first_column, row) + index;
-    get_row(row).outlets.push_back({discharge, is_x_face});
-  }
-}
-
-void* Patch::get_plane_pointer(Plane plane, int column, int row) {
-  if (plane == Plane::kPeakDepth || plane == Plane::kDepth) {
-    return (plane == Plane::kDepth ? depth_ : peak_depth_).get_pointer(column, row);
-  }
-  if (plane == Plane::kArrivalTime) {
-    return arrival_s_.get_pointer(column, row);
-  }
-  return (plane == Plane::kDischargeX ? discharge_x_ : discharge_y_).get_pointer(column, row);
-}
-
-void* Patch::prepare_row_load(Plane plane, Interval columns, int row) {
-  get_row(row).wet_columns = enclose(get_row(row).wet_columns, align_to_blocks(columns));
-  return get_plane_pointer(plane, columns.begin, row);
-}
-
-void Patch::unpack_plane(Plane plane, const Box& box, WordUnpacker& unpacker) {
-  for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    unpacker.unpack_words(prepare_row_load(plane, box.columns, row), box.columns.get_length());
-    if (plane == Plane::kPeakDepth) {
-      const CellRow cells = get_cells(box.columns.begin, row);
-      std::transform(cells.depth, cells.depth + box.columns.get_length(), cells.peak_depth, cells.peak_depth,
-                     std::plus());
+/// Returns, for each row of `window`, the columns that are wet or receive water.
+std::vector<Interval> find_source_columns(const PatchRound& round, int strip, const Box& window) {
+  std::vector<Interval> sources(window.rows.get_length());
+  const auto add_columns = [&](int row, Interval columns) {
+    Interval& source = sources[row - window.rows.begin];
+    source = enclose(source, intersect(columns, window.columns));
+  };
+  const auto add_box = [&](const Box& box) {
+    const Interval rows = intersect(box.rows, window.rows);
+    for (int row = rows.begin; row < rows.end; ++row) {
+      add_columns(row, box.columns);
     }
-  }
-}
-
-void Patch::pack_plane(Plane plane, const Box& box, WordPacker& packer) {
-  for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    const void* words = get_plane_pointer(plane, box.columns.begin, row);
-    if (plane == Plane::kPeakDepth) {
-      const CellRow cells = get_cells(box.columns.begin, row);
-      row_depths_.resize(box.columns.get_length());
-      std::transform(cells.peak_depth, cells.peak_depth + row_depths_.size(), cells.depth, row_depths_.begin(),
-                     std::minus());
-      words = row_depths_.data();
+  };
+  const RoundPlan& plan = round.plan;
+  const Interval strips = intersect({strip - 1, strip + 2}, Interval{0, get_strip_count(round.input.cells)});
+  for (int row = window.rows.begin; row < window.rows.end; ++row) {
+    for (int neighbour = strips.begin; neighbour < strips.end; ++neighbour) {
+      add_columns(row, round.old_state.get_wet_columns(row, neighbour));
     }
-    packer.pack_words(words, box.columns.get_length());
-  }
-}
-
-void Patch::load_plane(Plane plane, const Box& box, const void* source) {
-  const size_t row_bytes = box.columns.get_length() * sizeof(Depth);
-  for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    std::memcpy(prepare_row_load(plane, box.columns, row),
-                static_cast<const std::byte*>(source) + (row - box.rows.begin) * row_bytes, row_bytes);
-  }
-}
-
-void Patch::store_plane(Plane plane, const Box& box, void* destination) {
-  const size_t row_bytes = box.columns.get_length() * sizeof(Depth);
-  for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    std::memcpy(static_cast<std::byte*>(destination) + (row - box.rows.begin) * row_bytes,
-                get_plane_pointer(plane, box.columns.begin, row), row_bytes);
-  }
-}
-
-Interval Patch::trim_to_wet_blocks(int row, Interval columns) {
-  while (!columns.is_empty() && !kernels_.is_block_wet(get_cells(columns.begin, row))) {
-    columns.begin += kBlockWidth;
-  }
-  while (!columns.is_empty() && !kernels_.is_block_wet(get_cells(columns.end - kBlockWidth, row))) {
-    columns.end -= kBlockWidth;
-  }
-  return columns;
-}
-
-uint64_t Patch::apply_rain(const RoundPlan& plan) {
-  std::vector<Box> boxes;
-  if (plan.peak_rain > 0) {
     for (const Position& storm : plan.storms) {
-      boxes.push_back(intersect(bound_circle(plan.grid, storm, plan.storm_radius_m), window_));
-    }
-    if (plan.storms.empty()) {
-      boxes.push_back(window_);
+      add_columns(row, bound_storm_columns(plan, storm, row));
     }
   }
-  uint64_t volume = 0;
-  for (int row = window_.rows.begin; row < window_.rows.end; ++row) {
-    Interval rain_columns;
-    for (const Box& box : boxes) {
-      rain_columns = enclose(rain_columns, box.rows.contains(row) ? box.columns : Interval{});
-    }
-    // The previous round's rain is overwritten too.
-    const Interval columns = enclose(rain_columns, get_row(row).rain_columns);
-    get_row(row).rain_columns = rain_columns;
+  if (plan.peak_rain > 0 && plan.storms.empty()) {
+    add_box(plan.grid.get_raster_box());
+  }
+  for (const Halo& halo : round.halos) {
+    add_box(halo.wet_box);
+  }
+  for (const BoundaryCell& boundary : round.input.boundary_cells) {
+    add_box(boundary.cell.get_box());
+  }
+  return sources;
+}
+
+Strip plan_strip(const PatchRound& round, int index, UpdateCounts& counts) {
+  const int step_count = round.plan.window.step_count;
+  const Box& cells = round.input.cells;
+  Strip strip{.index = index, .owned = {get_strip_columns(cells, index), cells.rows}};
+  strip.window = intersect(dilate(strip.owned, step_count), round.plan.grid.get_model_box());
+  const std::vector<Interval> sources = find_source_columns(round, index, strip.window);
+  const auto row_count = static_cast<int>(sources.size());
+  std::vector<int> begins(row_count, INT_MAX);
+  std::vector<int> ends(row_count, 0);
+  for (int offset = 0; offset < row_count; ++offset) {
+    const Interval columns = sources[offset];
     if (columns.is_empty()) {
       continue;
     }
-    rain_weights_.assign(columns.get_length(), plan.storms.empty() ? 1 : 0);
-    for (size_t index = 0; index < std::min(boxes.size(), plan.storms.size()); ++index) {
-      const Box& box = boxes[index];
-      if (!box.is_empty() && box.rows.contains(row)) {
-        const Position& storm = plan.storms[index];
-        kernels_.add_storm(box.columns.begin, static_cast<float>(plan.grid.cell_width_m / plan.storm_radius_m),
-                           static_cast<float>(storm.x_m / plan.storm_radius_m),
-                           static_cast<float>((row * plan.grid.cell_height_m - storm.y_m) / plan.storm_radius_m),
-                           &rain_weights_[box.columns.begin - columns.begin], box.columns.get_length());
-      }
+    if (cells.rows.contains(strip.window.rows.begin + offset)) {
+      counts.wet += intersect(columns, intersect(strip.owned.columns, cells.columns)).get_length() * step_count;
     }
-    if (!plan.grid_rain.empty()) {
-      gather_grid_rain(plan, row, columns);
-    }
-    kernels_.set_rain(rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1,
-                      rain_.get_pointer(columns.begin, row), columns.get_length());
-    const Interval owned_columns = intersect(columns, owned_.columns);
-    if (owned_.rows.contains(row) && !owned_columns.is_empty()) {
-      volume += kernels_.sum_rain(rain_.get_pointer(owned_columns.begin, row), owned_columns.get_length());
+    // Water advances by at most one cell in a step.
+    const Interval reached = intersect({offset - step_count, offset + step_count + 1}, Interval{0, row_count});
+    for (int other = reached.begin; other < reached.end; ++other) {
+      begins[other] = std::min(begins[other], columns.begin - step_count);
+      ends[other] = std::max(ends[other], columns.end + step_count);
     }
   }
-  return volume;
+  strip.active_columns.resize(row_count);
+  std::ranges::transform(begins, ends, strip.active_columns.begin(), [&](int begin, int end) {
+    return align_to_blocks(intersect({begin, end}, strip.window.columns));
+  });
+  return strip;
 }
 
-uint64_t Patch::find_active_columns(int step_count) {
-  for (Row& row : rows_) {
-    row.active_columns = {};
-  }
-  // Water advances by at most one cell in a step.
-  const int margin = step_count + 1;
-  uint64_t cell_count = 0;
-  for (int row = window_.rows.begin; row < window_.rows.end; ++row) {
-    const Interval sources = enclose(trim_to_wet_blocks(row, get_row(row).wet_columns),
-                                     enclose(get_row(row).rain_columns, get_row(row).boundary_columns));
-    if (sources.is_empty()) {
-      continue;
+void assign_new_layout(const PatchRound& round, std::span<const Strip> strips) {
+  const Interval rows = round.input.cells.rows;
+  std::vector<Interval> stored_columns(rows.get_length());
+  for (int row = rows.begin; row < rows.end; ++row) {
+    Interval columns = round.old_state.get_stored_columns(row);
+    for (const Strip& strip : strips) {
+      columns = enclose(columns, strip.get_changed_columns(row));
     }
-    cell_count += owned_.rows.contains(row) ? intersect(sources, owned_.columns).get_length() : 0;
-    const Box reached = intersect(dilate(Box{sources, {row, row + 1}}, margin), window_);
-    for (int reached_row = reached.rows.begin; reached_row < reached.rows.end; ++reached_row) {
-      get_row(reached_row).active_columns = enclose(get_row(reached_row).active_columns, reached.columns);
-    }
+    stored_columns[row - rows.begin] = columns;
   }
-  for (Row& row : rows_) {
-    row.wet_columns = align_to_blocks(row.active_columns);
-    row.changed_columns = enclose(row.changed_columns, row.wet_columns);
-  }
-  return cell_count;
+  round.new_state.assign_layout(stored_columns, round.old_state.get_arrivals());
 }
 
-RoundResult Patch::advance_round(const RoundPlan& plan) {
-  RoundResult result;
-  result.report.rain_volume = apply_rain(plan);
-  for (int row = owned_.rows.begin; row < owned_.rows.end; ++row) {
-    sample_probes(plan, 0, row, result);
+}  // namespace
+
+RoundResult advance_patch(const PatchRound& round, std::vector<RowBuffer>& buffers) {
+  const int step_count = round.plan.window.step_count;
+  RoundResult result{.step_outflows = std::vector<int64_t>(step_count)};
+  std::vector<Strip> strips(get_strip_count(round.input.cells));
+  for (int index = 0; index < std::ssize(strips); ++index) {
+    strips[index] = plan_strip(round, index, result.update_counts);
   }
-  run_steps(plan, result);
-  const auto end_s = static_cast<uint32_t>(std::ceil(plan.window.end_s));
-  for (int row = owned_.rows.begin; row < owned_.rows.end; ++row) {
-    Row& state = get_row(row);
-    if (const Interval columns = std::exchange(state.changed_columns, {}); !columns.is_empty()) {
-      kernels_.mark_arrivals(peak_depth_.get_pointer(columns.begin, row), plan.arrival_depth, end_s,
-                             arrival_s_.get_pointer(columns.begin, row), columns.get_length());
+  if (!round.is_in_place()) {
+    assign_new_layout(round, strips);
+  }
+  // In place, a strip overwrites columns whose old flow the next one needs.
+  Halo overwritten;
+  Halo next_overwritten;
+  for (const Strip& strip : strips) {
+    if (round.is_in_place() && &strip != &strips.back()) {
+      const auto [columns, rows] = strip.owned;
+      round.old_state.extract_halo({{columns.end - step_count, columns.end}, rows}, next_overwritten);
     }
-    state.wet_columns = trim_to_wet_blocks(row, align_to_blocks(intersect(state.wet_columns, owned_.columns)));
-    result.report.wet_box = enclose(result.report.wet_box, Box{state.wet_columns, {row, row + 1}});
+    StripPass(round, strip, overwritten, buffers, result).advance_strip();
+    std::swap(overwritten, next_overwritten);
+  }
+  // Which dry cells are skipped depends on the tiling, and the time step must not.
+  if (result.report.max_depth <= kDryDepth) {
+    result.report.max_depth = 0;
   }
   return result;
 }

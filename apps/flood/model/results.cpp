@@ -24,8 +24,9 @@ std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std:
   std::vector<double> depths_m(member_peaks.size());
   const size_t last_index = depths_m.size() - 1;
   for (size_t cell = 0; cell < cell_count; ++cell) {
-    std::ranges::transform(member_peaks, depths_m.begin(),
-                           [&](auto peaks) { return peaks.empty() ? 0 : convert_to_metres(peaks[cell]); });
+    std::ranges::transform(member_peaks, depths_m.begin(), [&](auto peaks) {
+      return peaks.empty() ? 0 : convert_to_metres(round_peak_depth(peaks[cell]));
+    });
     std::ranges::sort(depths_m);
     auto layer = layers.begin();
     (*layer++)[cell] = round_to_layer_resolution(depths_m.back());
@@ -43,12 +44,13 @@ std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std:
   return layers;
 }
 
-void merge_arrival_times(std::span<const uint32_t> arrival_s, Layer& earliest_s) {
-  std::ranges::transform(arrival_s, earliest_s, earliest_s.begin(), [](uint32_t time_s, float other_s) {
-    // Subtracting 1 wraps "none" to the largest value.
-    return static_cast<float>(
-        static_cast<int32_t>(std::min<uint32_t>(time_s - 1, static_cast<int32_t>(other_s) - 1) + 1));
-  });
+void merge_arrivals(std::span<const Arrival> arrivals, Layer& earliest_s) {
+  for (const Arrival& arrival : arrivals) {
+    float& time_s = earliest_s[arrival.cell_offset];
+    if (time_s == 0 || static_cast<float>(arrival.time_s) < time_s) {
+      time_s = static_cast<float>(arrival.time_s);
+    }
+  }
 }
 
 OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> step_outflows) {

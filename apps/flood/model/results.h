@@ -41,13 +41,21 @@ inline size_t get_exceedance_layer_index(const Forecast& forecast, size_t warnin
   return 1 + forecast.percentiles.size() + warning_index;
 }
 
+/// The layers are computed from peak depths that are rounded to kLayerResolutionM, so these bits need not be sent.
+inline constexpr int kPeakZeroBitCount = 7;
+static_assert(kLayerResolutionM * kQuantaPerMetre == 1 << kPeakZeroBitCount);
+
+constexpr Depth round_peak_depth(Depth depth) {
+  return (depth + (1 << (kPeakZeroBitCount - 1))) >> kPeakZeroBitCount << kPeakZeroBitCount;
+}
+
 /// `member_peaks` has, for each member, `cell_count` peak depths, or none if they are all 0. The arrival times are left
 /// at 0.
 std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
                                   size_t cell_count);
 
 /// Lowers `earliest_s` to one member's arrival times.
-void merge_arrival_times(std::span<const uint32_t> arrival_s, Layer& earliest_s);
+void merge_arrivals(std::span<const Arrival> arrivals, Layer& earliest_s);
 
 struct OutflowSlice {
   size_t first_interval = 0;

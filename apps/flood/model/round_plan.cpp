@@ -1,7 +1,6 @@
 #include "model/round_plan.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <stdexcept>
 #include <string>
@@ -10,17 +9,13 @@ namespace flood {
 namespace {
 
 // Steps are planned for kDepthFactor * observed depth + kDepthMarginM (journal/flood-time-step.md).
-constexpr double kDepthFactor = 1.5;
-constexpr double kDepthMarginM = 0.2;
+constexpr double kDepthFactor = 1.35;
+constexpr double kDepthMarginM = 0.5;
 constexpr double kMaxStepS = 5;
 constexpr double kMaxStepGrowth = 1.25;
-/// Rain is constant within a round, and the depth margin must last for two, so their duration is limited.
+/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
 constexpr double kMaxRoundS = 120;
 constexpr double kMaxStormTravelRadii = 0.25;
-/// The first round has this many steps, and no round has fewer, unless `steps_per_round` is lower.
-constexpr int kMinStepsPerRound = 16;
-/// Depths grow fastest, relative to their size, at the start. So rounds get more steps only as time elapses.
-constexpr double kMaxElapsedFraction = 0.2;
 
 /// Linear waves are stable if g * h * dt^2 * (1 / dx^2 + 1 / dy^2) <= theta. This keeps 10% below that depth.
 double compute_stable_step_s(const Forecast& forecast, double depth_m) {
@@ -72,12 +67,7 @@ TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double dep
         std::min(max_length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
   }
   const double remaining_s = forecast.duration_s - previous.end_s;
-  const double target_length_s = std::min({max_length_s, kMaxElapsedFraction * previous.end_s, remaining_s / 2});
-  int step_count = std::min(kMinStepsPerRound, forecast.steps_per_round);
-  while (step_count < forecast.steps_per_round && step_count <= previous.step_count &&
-         2 * step_count * step_s <= target_length_s) {
-    step_count *= 2;
-  }
+  const int step_count = forecast.steps_per_round;
   const double length_s = std::min(step_count * step_s, max_length_s);
   if (remaining_s <= length_s) {
     return {previous.end_s, forecast.duration_s, step_count};
@@ -91,15 +81,13 @@ Interval bound_segment(double centre_m, double radius_m, double cell_size_m, int
   return {clamp_index((centre_m - radius_m) / cell_size_m - 1), clamp_index((centre_m + radius_m) / cell_size_m + 2)};
 }
 
-}  // namespace
-
-int select_steps_per_round(const Grid& grid) {
-  constexpr double kSideCellsPerStep = 2.5;
-  constexpr double kLargeSide = 2000;
-  const double side = std::sqrt(static_cast<double>(grid.get_raster_box().get_cell_count()));
-  const auto step_count = static_cast<int>(std::bit_floor(static_cast<unsigned>(side / kSideCellsPerStep)));
-  return std::clamp(step_count, kMinStepsPerRound, side < kLargeSide ? 64 : 128);
+/// Returns a box that contains the raster's cells within `radius_m` of `centre`.
+Box bound_circle(const Grid& grid, Position centre, double radius_m) {
+  return {bound_segment(centre.x_m, radius_m, grid.cell_width_m, grid.column_count),
+          bound_segment(centre.y_m, radius_m, grid.cell_height_m, grid.row_count)};
 }
+
+}  // namespace
 
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors) {
@@ -130,7 +118,9 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
     plan.boundaries.push_back(plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s));
   }
   for (const StormTrack& storm : member.storms) {
-    plan.storms.push_back(storm.get_position(window.get_midpoint_s()));
+    if (plan.peak_rain > 0) {
+      plan.storms.push_back(storm.get_position(window.get_midpoint_s()));
+    }
   }
   return plan;
 }
@@ -151,10 +141,14 @@ DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth m
 }
 
 double bound_end_of_next_rounds(TimeWindow window) {
-  constexpr double kMaxRoundGrowth = 2 * kMaxStepGrowth;
-  static_assert(kMaxRoundGrowth + kMaxRoundGrowth * kMaxRoundGrowth < 9);
+  double end_s = window.end_s;
+  double length_s = window.get_length_s();
+  for (int round = 0; round < kPlanLag; ++round) {
+    length_s = std::min(kMaxStepGrowth * length_s, kMaxRoundS);
+    end_s += length_s;
+  }
   // One more step covers the rounding errors.
-  return window.end_s + std::min(9 * window.get_length_s(), 2 * kMaxRoundS + kMaxStepS);
+  return end_s + length_s / window.step_count;
 }
 
 std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {
@@ -173,9 +167,16 @@ std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const 
   return boxes;
 }
 
-Box bound_circle(const Grid& grid, Position centre, double radius_m) {
-  return {bound_segment(centre.x_m, radius_m, grid.cell_width_m, grid.column_count),
-          bound_segment(centre.y_m, radius_m, grid.cell_height_m, grid.row_count)};
+Interval bound_storm_columns(const RoundPlan& plan, Position storm, int row) {
+  // The kernel's float arithmetic may move the edge of the storm.
+  constexpr double kSquaredRadiusMargin = 1e-5;
+  const double distance = (row * plan.grid.cell_height_m - storm.y_m) / plan.storm_radius_m;
+  const double squared_half_chord = 1 + kSquaredRadiusMargin - distance * distance;
+  if (squared_half_chord < 0) {
+    return {};
+  }
+  return bound_segment(storm.x_m, std::sqrt(squared_half_chord) * plan.storm_radius_m, plan.grid.cell_width_m,
+                       plan.grid.column_count);
 }
 
 }  // namespace flood

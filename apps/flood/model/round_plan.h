@@ -1,9 +1,10 @@
-// Time stepping. A member advances in rounds of up to `steps_per_round` equal steps.
+// Time stepping. A member advances in rounds of `steps_per_round` equal steps.
 //
-// The step of round r is stable for a margin above the largest depth of round r - 2, so round r can be planned while
-// round r - 1 runs. Afterwards the largest depth at any step of the round is checked against the stability limit. If
-// the check fails, the member restarts from time 0 with a DepthFloor: it repeats the earlier rounds exactly, and takes
-// smaller steps from the failed round on. This gives the result of a rollback without the memory of a checkpoint.
+// The step of round r is stable for a margin above the largest depth of round r - kPlanLag, so round r can be planned
+// while the rounds between them run. Afterwards the largest depth at any step of the round is checked against the
+// stability limit. If the check fails, the member restarts from time 0 with a DepthFloor: it repeats the earlier rounds
+// exactly, and takes smaller steps from the failed round on. This gives the result of a rollback without the memory of
+// a checkpoint.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +34,7 @@ struct RoundPlan {
   double manning_n = 0;
   double peak_rain = 0;  ///< Quanta in the round: at the centre of a storm, or everywhere if `storms` is empty.
   double storm_radius_m = 0;
-  std::vector<Position> storms;
+  std::vector<Position> storms;  ///< Empty if there is no rain.
   std::vector<float> grid_rain;  ///< Quanta in the round for each cell of a rainfall grid. `peak_rain` is the largest.
   std::vector<BoundaryPlan> boundaries;
   Depth arrival_depth = 0;
@@ -46,11 +47,9 @@ struct DepthFloor {
   double depth_m = 0;
 };
 
-inline constexpr int kMaxStepsPerRound = 256;
-
-/// Returns the default of `steps_per_round`. It grows with the terrain, because a member that spans sites replicates
-/// its state once in each round (journal/flood-night.md).
-int select_steps_per_round(const Grid& grid);
+inline constexpr int kMaxStepsPerRound = 64;
+/// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
+inline constexpr int kPlanLag = 4;
 
 /// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
@@ -63,13 +62,13 @@ bool is_round_stable(const Forecast& forecast, TimeWindow window, Depth max_dept
 /// round's steps were stable up to that depth.
 DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth max_depth);
 
-/// Returns a time by which the two rounds after `window` will have ended.
+/// Returns a time by which the kPlanLag rounds after `window` will have ended.
 double bound_end_of_next_rounds(TimeWindow window);
 
 /// Returns boxes that contain every cell that rain or a boundary may wet during `window`.
 std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window);
 
-/// Returns a box that contains the raster's cells within `radius_m` of `centre`.
-Box bound_circle(const Grid& grid, Position centre, double radius_m);
+/// Returns columns that contain the cells of `row` on which `storm` rains.
+Interval bound_storm_columns(const RoundPlan& plan, Position storm, int row);
 
 }  // namespace flood

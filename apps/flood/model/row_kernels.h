@@ -3,7 +3,7 @@
 // The grid is staggered: a cell stores its depth and the discharges across its west (x) and north (y) faces. A step is
 //   1. predict: each face's discharge without friction, and each cell's outflow allowance;
 //   2. correct: implicit Manning friction, a Froude number of at most 1, and the allowance of the upstream cell;
-//   3. update_depths: the transfers across the four faces, and rain.
+//   3. update: the transfers across the four faces, and rain.
 // A step of a cell and its four faces depends only on the eight adjacent cells and their faces.
 //
 // Lengths in the vertical are in quanta (units.h), and discharges in quanta * m/s. The loops use only operations that
@@ -13,14 +13,27 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "model/geometry.h"
 #include "model/units.h"
 
 namespace flood {
 
-/// The `count` of predict, correct and update_depths is a multiple of this, so that they need no scalar remainder.
+/// Every interval of columns that a kernel receives consists of whole blocks, so that it needs no scalar remainder.
 inline constexpr int kBlockWidth = 16;
+/// An odd number of blocks spreads the arrays of a RowBuffer over the cache's sets.
+inline constexpr int kRowCapacity = 77 * kBlockWidth;
 /// The `rain` of a cell that is not in the domain. Its depth stays 0.
 inline constexpr int32_t kNoCell = -1;
+/// After each round, this many low bits of a discharge are 0, which shortens the packed halos. The rounding error is
+/// 1/50 of that of the friction term.
+inline constexpr int kDischargeZeroBitCount = 8;
+
+inline Interval align_to_blocks(Interval columns) {
+  if (columns.is_empty()) {
+    return {};
+  }
+  return {columns.begin & -kBlockWidth, (columns.end + kBlockWidth - 1) & -kBlockWidth};
+}
 
 struct AxisCoefficients {
   float gravity = 0;   ///< Discharge gained in a step, per flow depth and per difference in water level.
@@ -34,50 +47,62 @@ struct StepCoefficients {
   int step_count_log2 = 0;
 };
 
-/// Points to the same cell in each array of a patch. The next row is `stride` elements further.
-struct CellRow {
-  Depth* depth;
-  Depth* peak_depth;
-  float* discharge_x;
-  float* discharge_y;
-  const float* bed_rise_x;
-  const float* bed_rise_y;
-  const int32_t* rain;  ///< Quanta in the whole round, or kNoCell.
-  ptrdiff_t stride;
+/// One row of a strip while it is in the cache. The kernels cannot call std::array's functions (row_kernels.cpp).
+// NOLINTBEGIN(modernize-avoid-c-arrays)
+struct alignas(kBlockWidth * sizeof(float)) RowBuffer {
+  Depth depth[kRowCapacity];
+  float discharge_x[kRowCapacity];
+  float discharge_y[kRowCapacity];
+  Depth peak_depth[kRowCapacity];  ///< In this round.
+  float bed_rise_x[kRowCapacity];
+  float bed_rise_y[kRowCapacity];
+  int32_t rain[kRowCapacity];  ///< Quanta in the whole round, or kNoCell.
+
+  float predicted_x[kRowCapacity];  ///< Twice the discharge without friction.
+  float predicted_y[kRowCapacity];
+  float flow_depth_x[kRowCapacity];
+  float allowance[kRowCapacity];  ///< By how much each outward transfer may exceed that of the previous step.
+  float previous_discharge_y[kRowCapacity];
+
+  float roughness[kRowCapacity];  ///< Multiplies Manning's n. It is 0 outside the domain.
+};
+// NOLINTEND(modernize-avoid-c-arrays)
+
+/// The position of one step that moves over the rows. Columns are indexes into the buffers.
+struct RowStep {
+  RowBuffer* north;
+  RowBuffer* centre;
+  const RowBuffer* south;
+  Interval north_columns;
+  Interval centre_columns;
+  int step;
+  const void* prefetch_address;  ///< Of as many words as `centre_columns` has.
 };
 
-/// The results of `predict` for one row.
-struct PredictedRow {
-  float* discharge_x;
-  float* discharge_y;
-  float* depth_root_x;  ///< The flow depth to the power -1/3.
-  float* depth_root_y;
-  float* allowance;  ///< By how much each outward transfer of the cell may exceed that of the previous step.
+struct PeakSummary {
+  Depth max_depth = 0;
+  bool has_arrival = false;
 };
 
 struct RowKernels {
-  void (*predict)(const StepCoefficients&, const CellRow& cells, const PredictedRow& predicted, int count);
-  /// `roughness` is null, or has the layout of `cells` and multiplies the friction. It is 0 outside the domain.
-  void (*correct)(const StepCoefficients&, const CellRow& cells, const float* roughness, const PredictedRow& north,
-                  const PredictedRow& centre, const PredictedRow& south, int count);
-  /// Also raises `column_peaks` to the new depths.
-  void (*update_depths)(const StepCoefficients&, const CellRow& cells, int step, Depth* column_peaks, int count);
+  /// Predicts the centre row and corrects its y faces, then corrects the north row's x faces and updates its depths.
+  void (*advance_rows)(const StepCoefficients&, const RowStep&);
+  void (*advance_rows_with_roughness)(const StepCoefficients&, const RowStep&);
 
-  /// For each face between bed_m[i - stride] and bed_m[i], stores the bed's rise and whether it is an outlet of the
-  /// domain. Reads from bed_m[i - 2 * stride] to bed_m[i + stride].
-  void (*derive_faces)(const float* bed_m, ptrdiff_t stride, float* bed_rise, uint8_t* is_outlet, int count);
-  /// Sets `rain` to 0 or kNoCell.
-  void (*mark_cells)(const float* bed_m, int32_t* rain, int count);
+  /// Sets the bed rises and clears the peak depths. `bed_m` is that of the first column, in rows of `bed_stride`. The
+  /// rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.
+  void (*prepare_row)(RowBuffer&, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
+                      float peak_rain);
   /// Raises `weights` to a storm's profile. In storm radii, column c is `c * scale - centre` from the storm in x, and
   /// the row is `distance_y` from it.
   void (*add_storm)(int first_column, float scale, float centre, float distance_y, float* weights, int count);
-  /// Sets the `rain` of domain cells to `weights` times `peak_rain`.
-  void (*set_rain)(const float* weights, float peak_rain, int32_t* rain, int count);
-  uint64_t (*sum_rain)(const int32_t* rain, int count);
-  /// Sets each `arrival_s` that is 0 to `time_s` if the cell's peak depth exceeds `threshold`.
-  void (*mark_arrivals)(const Depth* peak_depth, Depth threshold, uint32_t time_s, uint32_t* arrival_s, int count);
-  /// Returns whether one of kBlockWidth cells is deeper than kDryDepth or has a discharge.
-  bool (*is_block_wet)(const CellRow& cells);
+  uint64_t (*sum_rain)(const RowBuffer&, Interval columns);
+  /// Copies the depths and the rounded discharges to three arrays, `plane_stride` words apart.
+  void (*store_flow)(const RowBuffer&, Interval columns, uint32_t* words, ptrdiff_t plane_stride);
+  /// Raises `peaks` to the buffer's peak depths, and replaces each of those by whether it crossed `arrival_depth`.
+  PeakSummary (*merge_peaks)(RowBuffer&, Interval columns, Depth* peaks, Depth arrival_depth);
+  /// Removes from both ends the blocks in which no cell is deeper than kDryDepth or has a discharge.
+  Interval (*trim_dry_blocks)(const RowBuffer&, Interval columns);
 };
 
 // row_kernels.cpp is compiled once for each of these. In the module, the SDK selects the instruction set, and only

@@ -8,9 +8,12 @@
 namespace flood {
 namespace {
 
-/// Larger tiles repeat less halo work, and smaller ones balance better (journal/flood-dataflow.md).
-constexpr int kMinDefaultTileSize = 384;
-constexpr int kDefaultTileCellsPerStep = 8;
+/// On an AVX-512 core.
+constexpr double kUpdatesPerMs = 650e3;
+/// The share of an active tile's cells that a round computes, under local storms.
+constexpr double kActiveFraction = 0.7;
+/// Width over height. Halo columns cost more than halo rows, because they are rounded up to blocks.
+constexpr double kAspectRatio = 1.25;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
 
@@ -57,39 +60,45 @@ Box Tiling::get_cells(TileIndex tile) const {
                                {rows.begin * tile_height, rows.end * tile_height}});
 }
 
+TileIndex Tiling::find_tile(Cell position) const {
+  const auto is_in_half = [&](const Box& half, TileIndex) {
+    return half.columns.contains(position.column) && half.rows.contains(position.row);
+  };
+  return find_by_bisection(find_positions(model_box), is_in_half).index;
+}
+
 std::vector<TileIndex> Tiling::list_tiles(const Box& positions) const {
   std::vector<TileIndex> tiles;
   tiles.reserve(positions.get_cell_count());
-  const Box all_positions = find_positions(model_box);
   for (int row = positions.rows.begin; row < positions.rows.end; ++row) {
     for (int column = positions.columns.begin; column < positions.columns.end; ++column) {
-      const auto is_in_half = [&](const Box& half, TileIndex) {
-        return half.columns.contains(column) && half.rows.contains(row);
-      };
-      tiles.push_back(find_by_bisection(all_positions, is_in_half).index);
+      tiles.push_back(find_tile({column, row}));
     }
   }
   return tiles;
 }
 
-Tiling make_tiling(const Forecast& forecast, int tile_size) {
+Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);
-  const int default_size =
-      std::clamp(kDefaultTileCellsPerStep * forecast.steps_per_round, kMinDefaultTileSize, kMaxTileSize);
-  const auto divide_evenly = [&](int length) {
-    return std::max(divide_up(length, divide_up(length, tile_size == 0 ? default_size : tile_size)), halo_width);
+  const double update_count = options.task_ms * kUpdatesPerMs;
+  const double tile_cell_count = update_count / kActiveFraction / forecast.steps_per_round;
+  const auto divide_evenly = [&](int length, double ideal_size) {
+    const int tile_count = options.tile_size != 0 ? divide_up(length, options.tile_size)
+                                                  : std::max(static_cast<int>(std::round(length / ideal_size)),
+                                                             divide_up(length, kMaxTileSize));
+    return std::max(divide_up(length, tile_count), halo_width);
   };
-  Tiling tiling{model_box, align_to_blocks({0, divide_evenly(model_box.columns.end)}).end,
-                divide_evenly(model_box.rows.end), halo_width};
-  if (tile_size == 0 && tiling.get_tile_count() == 1) {
+  const int width =
+      align_to_blocks({0, divide_evenly(model_box.columns.end, std::sqrt(kAspectRatio * tile_cell_count))}).end;
+  Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width), halo_width, update_count};
+  if (options.tile_size == 0 && !options.is_in_batch && tiling.get_tile_count() == 1) {
     // Strips of whole rows have cheaper halos than squares, whose columns are rounded up to blocks.
     tiling.tile_height = std::max(divide_up(model_box.rows.end, kSmallTerrainTileCount), halo_width);
   }
   if (tiling.get_tile_count() > kMaxTileCount) {
-    throw std::runtime_error("tile_size " + std::to_string(tile_size) + " gives " +
-                             std::to_string(tiling.get_tile_count()) + " tiles, but the limit is " +
-                             std::to_string(kMaxTileCount));
+    throw std::runtime_error("tile_size or task_ms gives " + std::to_string(tiling.get_tile_count()) +
+                             " tiles, but the limit is " + std::to_string(kMaxTileCount));
   }
   return tiling;
 }

@@ -10,10 +10,8 @@ namespace flood {
 using TileIndex = uint32_t;
 
 inline constexpr int kMinTileSize = 16;
-/// A tile's state of up to 17 bytes for each cell must fit in one item.
-inline constexpr int kMaxTileSize = 1920;
-/// The default for a forecast that shares the cluster with many others, and so needs little parallelism of its own.
-inline constexpr int kBatchTileSize = 1024;
+/// A tile's state of up to 24 bytes for each cell must fit in one item.
+inline constexpr int kMaxTileSize = 1664;
 inline constexpr TileIndex kMaxTileCount = 1 << 14;
 
 /// A tile's *position* is a Box of one element in the grid of tiles. Tiles are numbered by recursive bisection of that
@@ -23,11 +21,14 @@ struct Tiling {
   int tile_width = 0;  ///< The tiles of the last column and row may be smaller.
   int tile_height = 0;
   int halo_width = 0;
+  /// If there is only one tile, a task runs as many rounds as it takes to compute about this many cell updates.
+  double task_update_count = 0;
 
   /// Returns the positions of the tiles that overlap `cells`.
   [[nodiscard]] Box find_positions(const Box& cells) const;
   [[nodiscard]] TileIndex get_tile_count() const { return find_positions(model_box).get_cell_count(); }
   [[nodiscard]] Box get_cells(TileIndex tile) const;
+  [[nodiscard]] TileIndex find_tile(Cell position) const;
   /// Returns the tiles at `positions`, row by row.
   [[nodiscard]] std::vector<TileIndex> list_tiles(const Box& positions) const;
   /// Returns `tile` and the tiles that overlap its halo, row by row.
@@ -36,8 +37,17 @@ struct Tiling {
   }
 };
 
-/// Makes tiles of nearly equal size. Their sides are at most `tile_size`, but are rounded up to the halo width and to
-/// whole blocks. 0 selects a default. Throws if there would be more than kMaxTileCount.
-Tiling make_tiling(const Forecast& forecast, int tile_size);
+struct TilingOptions {
+  /// The intended mean duration of a task on a current core.
+  double task_ms = 10;
+  /// The largest side of a tile, which is rounded up to the halo width and to whole blocks. 0 derives it from
+  /// `task_ms`.
+  int tile_size = 0;
+  /// Whether other forecasts supply the parallelism, so that a terrain that fits in one tile need not be split.
+  bool is_in_batch = false;
+};
+
+/// Makes tiles of nearly equal size. Throws if there would be more than kMaxTileCount.
+Tiling make_tiling(const Forecast& forecast, const TilingOptions& options);
 
 }  // namespace flood

@@ -1,19 +1,21 @@
 // The forecast as a dataflow program. Each member has a collection of tiles and a chain of coordinate_round frames.
 //
-//   coordinate_round(r) --TileOrder--> advance_tile(t, r) --Halo--> advance_tile(neighbours of t, r + 1)
+//   coordinate_round(r) --TileOrder--> advance_tile(t, r) --PackedHalo--> advance_tile(neighbours of t, r + 1)
 //            |                                  |
-//            +--> coordinate_round(r + 1)       +--RoundReport--> coordinate_round(r + 2)
+//            +--> coordinate_round(r + 1)       +--RoundReport--> coordinate_round(r + kPlanLag)
 //
-// There is no barrier between consecutive rounds: round r is ordered while round r - 1 runs. After the last round,
-// finish_tile reduces each tile to its peak depths and arrival times; after the last member, compute_statistics
-// combines them by tile.
+// There is no barrier between rounds: round r is ordered while the three before it run. A member of one tile needs no
+// coordinator, and is a chain of advance_member frames. After the last round, finish_tile reduces each tile to its peak
+// depths and arrival times; after the last member, compute_statistics combines them by tile.
 //
 // Invariants:
 // - Only a round's *active* tiles get a task. A tile is active in round r if water or rain can come within one cell of
 //   it during round r or r + 1. So the halo of a tile that was inactive in round r cannot affect round r + 1, and
 //   coordinate_round fills its slots with empty tokens.
-// - Tokens order all accesses to a tile: consecutive rounds by an empty Halo that the tile sends to itself, and others
-//   through its RoundReport and the chain.
+// - Tokens order all accesses to a tile: consecutive rounds by an empty halo that the tile sends to itself, and others
+//   through its RoundReport and the chain. So a tile whose last round was r is not active again before r + kPlanLag.
+// - Until a member ends, its frames only exchange tokens, write their anchors, read inputs and accumulate. The runtime
+//   can then log the tokens instead of replicating the tiles in each round.
 #pragma once
 
 #include <neap/neap.h>
@@ -22,22 +24,23 @@
 #include <span>
 #include <vector>
 
-#include "model/patch.h"
+#include "model/member_progress.h"
 #include "module/submission_format.h"
 
 namespace flood {
 
-/// A tile's item is the five packed planes of its cells, in the order of Plane. It is absent until the tile is first
-/// active, and empty until water reaches it.
-using TileByte = std::byte;
-/// The packed depth and discharge planes of the sender's cells that are in the receiver's halo.
-using Halo = PackedBytes;
+/// A Halo of the sender's cells. The planes are from pack_rows.
+struct PackedHalo {
+  Box box;
+  Box wet_box;
+  PackedBytes planes;
+};
 
 /// The items of one attempt at a member.
 struct MemberItems {
   Tiling tiling;
-  neap::Collection<TileByte> tiles;
-  neap::Item<int64_t> series;  ///< See get_series_size.
+  neap::Collection<Word> tiles;  ///< See patch_state.h. A tile is absent until it is first active.
+  neap::Item<int64_t> series;    ///< See get_series_size.
   uint32_t interval_count = 0;
   int rain_index = 0;
 };
@@ -51,52 +54,52 @@ struct TileOrder {
 
 /// The peak depths of a finished member.
 struct MemberPeaks {
-  neap::Collection<TileByte> tiles;
+  neap::Collection<Word> tiles;
   std::vector<TileIndex> existing_tiles;  ///< Sorted.
-};
-
-/// What survives a member's restarts.
-struct MemberJob {
-  int member_index = 0;
-  neap::Slot<MemberPeaks> result;
-  std::vector<DepthFloor> floors;
-  uint64_t completed_units = 0;
 };
 
 inline constexpr uint64_t kProgressUnitsPerMember = 1000;
 
-/// Passed from coordinate_round(r - 1) to coordinate_round(r). The tile lists are sorted.
+struct MemberJob {
+  int member_index = 0;
+  neap::Slot<MemberPeaks> result;
+  MemberProgress progress;
+  uint64_t completed_units = 0;           ///< By the attempt that got furthest.
+  std::vector<TileIndex> existing_tiles;  ///< Sorted.
+};
+
+/// A round that has been ordered. The rounds before the first and after the last have no steps.
+struct OrderedRound {
+  TimeWindow window;
+  std::vector<TileIndex> tiles;  ///< Sorted.
+};
+
+/// Passed from coordinate_round(r - 1) to coordinate_round(r).
 struct CoordinatorState {
   MemberJob job;
-  Member member;
-  MemberTotals totals;
   bool is_unstable = false;
-  TimeWindow reported_window;  ///< Of round r - 2.
-  TimeWindow running_window;   ///< Of round r - 1. A round after the last has length 0.
-  std::vector<TileIndex> running_tiles;
-  std::vector<TileIndex> active_tiles;  ///< Of round r.
-  std::vector<TileIndex> existing_tiles;
+  std::array<OrderedRound, kPlanLag> rounds;  ///< From r - kPlanLag to r - 1.
+  std::vector<TileIndex> active_tiles;        ///< Of round r, sorted.
 };
 
 // coordinator.cpp
-void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, MemberJob job);
 void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
                       neap::Tokens<RoundReport> reports);
 
 // tile.cpp
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileByte> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
-                  const TileOrder& order, neap::Tokens<Halo> halos);
+                  neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                  const TileOrder& order, neap::Tokens<PackedHalo> packed_halos);
+void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
+                    neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                    neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, MemberJob job);
 
 // ensemble.cpp
-/// Outputs the member's totals and fills its result slot. No tile may have a pending round.
-void finish_member(neap::Context& context, const MemberItems& items, const CoordinatorState& state);
-
-inline void assign_state(neap::Write<TileByte>& state, PackedBytes bytes) {
-  state.reset(bytes.size());
-  std::ranges::copy(bytes, state.data());
-}
+/// Reports the progress up to the last planned round.
+void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job);
+/// Starts the next attempt, or outputs the member's totals and fills its result slot. No tile may have a pending round.
+void end_attempt(neap::Context& context, const MemberItems& items, const MemberJob& job, bool is_unstable);
 
 /// Returns the state slot and the report slots of a round's coordinate_round. Its anchor is the element after the last
 /// tile, so that it stays with the tiles: an unanchored frame would be the first that an idle site steals.
@@ -108,10 +111,18 @@ inline auto get_coordinator_slots(neap::Context& context, const MemberItems& ite
 }
 
 /// Returns the order slot of a tile's round, and a halo slot for each tile of Tiling::list_neighbourhood.
-inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round) {
+inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
+                           size_t neighbourhood_size) {
   return context.get_keyed_frame<advance_tile>(items.tiles[tile], round, items, tile, round, items.tiles[tile],
                                                context.get_input<std::byte>(get_tile_input_key(tile)), items.series,
-                                               neap::SlotCount(items.tiling.list_neighbourhood(tile).size()));
+                                               neap::SlotCount(neighbourhood_size));
+}
+
+inline auto get_member_slot(neap::Context& context, const MemberItems& items, uint64_t task_index) {
+  return context.get_keyed_frame<advance_member>(items.tiles[0], task_index, items, task_index, items.tiles[0],
+                                                 context.get_input<std::byte>(get_tile_input_key(0)), items.series,
+                                                 context.get_input<std::byte>(kForecastInputKey),
+                                                 context.get_input<RainSample>(get_rain_input_key(items.rain_index)));
 }
 
 }  // namespace flood

@@ -1,7 +1,6 @@
 // The inputs and outputs of the flood module, which the tool shares.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,20 +19,11 @@ struct ForecastInput {
 inline constexpr std::string_view kForecastInputKey = "forecast";
 /// Returns the key of a RainSeries.
 inline std::string get_rain_input_key(int rain_index) { return "rain/" + std::to_string(rain_index); }
-/// Returns the key of an encoded TileInput.
+/// Returns the key of an encoded PatchInput.
 inline std::string get_tile_input_key(TileIndex tile) { return "tile/" + std::to_string(tile); }
 /// What the tool needs to write the result files without the scenario. The module copies this input to the output of
 /// the same key, which sorts first.
 inline constexpr std::string_view kDescriptionKey = "description";
-
-/// The arguments of Patch::reset. The rasters are from pack_raster.
-struct TileInput {
-  PackedBytes bed;
-  std::optional<std::vector<std::byte>> roughness;
-  std::optional<std::vector<std::byte>> rain_cell_indexes;
-  std::vector<BoundaryCell> boundary_cells;
-  std::vector<Probe> probes;
-};
 
 /// Starts the key of each member's MemberTotals. The keys sort by member.
 inline constexpr std::string_view kMemberOutputPrefix = "member";

@@ -1,4 +1,5 @@
-// One round of one tile.
+// The tasks that compute rounds. Their static variables keep only allocations, to avoid page faults. Every access is
+// declared, so a task is never suspended while it uses them.
 #include <algorithm>
 #include <array>
 
@@ -7,88 +8,124 @@
 namespace flood {
 namespace {
 
-constexpr std::array kStatePlanes = {Plane::kDepth, Plane::kPeakDepth, Plane::kArrivalTime, Plane::kDischargeX,
-                                     Plane::kDischargeY};
-constexpr std::array kHaloPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
+constexpr size_t kMaxNeighbourhoodSize = 9;
+/// What a round costs for each row, even if it is dry, in cell updates.
+constexpr double kRowCost = 100;
 
-/// The cells of `box` must still be 0.
-void unpack_planes(Patch& patch, std::span<const Plane> planes, const Box& box, PackedBytes bytes) {
-  if (bytes.empty()) {
-    return;
+std::span<Word> get_plane_words(Halo& halo, Plane plane) {
+  const size_t cell_count = halo.box.get_cell_count();
+  return std::span(halo.words).subspan(static_cast<int>(plane) * cell_count, cell_count);
+}
+
+int get_zero_bit_count(Plane plane) { return plane == Plane::kDepth ? 0 : kDischargeZeroBitCount; }
+
+/// The result is valid until the next call.
+PackedHalo pack_halo(const StateView& state, const Box& box) {
+  static Halo halo;
+  static WordPacker packer;
+  state.extract_halo(box, halo);
+  packer.clear();
+  for (const Plane plane : kFlowPlanes) {
+    pack_rows(packer, get_plane_words(halo, plane), halo.box.columns.get_length(), get_zero_bit_count(plane));
   }
-  WordUnpacker unpacker(bytes);
-  for (const Plane plane : planes) {
-    patch.unpack_plane(plane, box, unpacker);
-  }
+  return {halo.box, halo.wet_box, packer.finish_sequence()};
 }
 
 /// The result is valid until the next call.
-PackedBytes pack_planes(Patch& patch, std::span<const Plane> planes, const Box& box) {
-  static WordPacker packer;
-  packer.clear();
-  for (const Plane plane : planes) {
-    patch.pack_plane(plane, box, packer);
+std::span<const Halo> unpack_halos(const neap::Tokens<PackedHalo>& packed_halos) {
+  static std::array<Halo, kMaxNeighbourhoodSize> halos;
+  size_t count = 0;
+  for (const PackedHalo packed : packed_halos) {
+    if (packed.planes.empty()) {
+      continue;
+    }
+    Halo& halo = halos.at(count++);
+    halo.box = packed.box;
+    halo.wet_box = packed.wet_box;
+    halo.words.resize(kFlowPlanes.size() * halo.box.get_cell_count());
+    WordUnpacker unpacker(packed.planes);
+    for (const Plane plane : kFlowPlanes) {
+      unpack_rows(unpacker, get_plane_words(halo, plane), halo.box.columns.get_length(), get_zero_bit_count(plane));
+    }
   }
-  return packer.finish_sequence();
+  return std::span(halos).first(count);
 }
 
-std::vector<float> unpack_optional_raster(const std::optional<std::vector<std::byte>>& bytes, size_t cell_count) {
-  std::vector<float> values(bytes ? cell_count : 0);
-  if (bytes) {
-    unpack_raster(*bytes, values);
-  }
-  return values;
-}
-
-Box get_halo_box(const Tiling& tiling, TileIndex sender, TileIndex receiver) {
-  return intersect(tiling.get_cells(sender), dilate(tiling.get_cells(receiver), tiling.halo_width));
-}
-
-void send_halo(neap::Context& context, const MemberItems& items, Patch& patch, TileIndex sender, TileIndex receiver,
-               uint64_t receiver_round) {
-  const Halo halo =
-      receiver == sender ? Halo{} : pack_planes(patch, kHaloPlanes, get_halo_box(items.tiling, sender, receiver));
-  const std::vector<TileIndex> senders = items.tiling.list_neighbourhood(receiver);
-  const auto [order_slot, halo_slots] = get_tile_slots(context, items, receiver, receiver_round);
-  context.send(halo_slots[std::ranges::find(senders, sender) - senders.begin()], halo);
+RoundResult run_round(const PatchRound& round, const MemberItems& items, const neap::Accumulate<int64_t>& series) {
+  static std::vector<RowBuffer> buffers;
+  RoundResult result = advance_patch(round, buffers);
+  accumulate_series(round.plan, items.interval_count, result,
+                    [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
+  return result;
 }
 
 }  // namespace
 
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                  neap::Write<TileByte> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
-                  const TileOrder& order, neap::Tokens<Halo> halos) {
-  const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + 2, order.report_count);
+                  neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                  const TileOrder& order, neap::Tokens<PackedHalo> packed_halos) {
+  const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + kPlanLag, order.report_count);
   if (!order.plan) {
     return context.send(report_slots[order.report_index], RoundReport{});
   }
+  const Tiling& tiling = items.tiling;
+  const auto input = neap::decode_value<PatchInput>(tile_input);
+  const StateView old_state(input.cells, state.get_old_elements());
+  // The first tile is the largest. With one size for all, the worker reuses the same buffers.
+  StateWriter new_state(input.cells, state.allocate_elements(get_state_capacity(tiling.get_cells(0))));
+  const RoundResult result =
+      run_round({kDefaultKernels, input, *order.plan, old_state, unpack_halos(packed_halos), new_state}, items, series);
+  state.truncate_elements(new_state.get_words().size());
 
-  // Only the allocations outlive the task, to avoid page faults. Every access is declared, so the task is never
-  // suspended while it uses them.
-  static Patch patch(kDefaultKernels);
-  static std::vector<float> bed_m;
-  const Box cells = items.tiling.get_cells(tile);
-  bed_m.resize(get_bed_box(cells, items.tiling.halo_width).get_cell_count());
-  const auto input = neap::decode_value<TileInput>(tile_input);
-  unpack_raster(input.bed, bed_m);
-  patch.reset(order.plan->grid, cells, items.tiling.halo_width, bed_m,
-              {unpack_optional_raster(input.roughness, bed_m.size()),
-               unpack_optional_raster(input.rain_cell_indexes, bed_m.size()), input.boundary_cells, input.probes});
-  unpack_planes(patch, kStatePlanes, cells, state);
-  const std::vector<TileIndex> senders = items.tiling.list_neighbourhood(tile);
-  for (size_t index = 0; index < senders.size(); ++index) {
-    unpack_planes(patch, kHaloPlanes, get_halo_box(items.tiling, senders[index], tile), halos[index]);
-  }
-
-  const RoundResult result = patch.advance_round(*order.plan);
-
-  assign_state(state, pack_planes(patch, kStatePlanes, cells));
   for (const TileIndex receiver : order.halo_receivers) {
-    send_halo(context, items, patch, tile, receiver, round + 1);
+    const std::vector<TileIndex> senders = tiling.list_neighbourhood(receiver);
+    const auto [order_slot, halo_slots] = get_tile_slots(context, items, receiver, round + 1, senders.size());
+    const Box box = intersect(input.cells, dilate(tiling.get_cells(receiver), tiling.halo_width));
+    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()],
+                 receiver == tile ? PackedHalo{} : pack_halo(new_state, box));
   }
-  accumulate_series(*order.plan, items.interval_count, result,
-                    [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
   context.send(report_slots[order.report_index], result.report);
+}
+
+void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
+                    neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                    neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, MemberJob job) {
+  const Forecast forecast = neap::decode_value<ForecastInput>(forecast_input).forecast;
+  const auto input = neap::decode_value<PatchInput>(tile_input);
+  const size_t capacity = get_state_capacity(input.cells);
+  MemberProgress& progress = job.progress;
+  // The rounds write to the item and to `spare_words` in turn.
+  static std::vector<Word> spare_words;
+  const std::span<Word> item_words = state.allocate_elements(capacity);
+  std::span<const Word> words = state.get_old_elements();
+  bool is_stable = true;
+  double cost = 0;
+  double round_cost = 0;
+  do {
+    const bool is_in_item = words.data() == item_words.data();
+    if (is_in_item) {
+      spare_words.resize(capacity);
+    }
+    StateWriter new_state(input.cells, is_in_item ? spare_words : item_words);
+    const RoundPlan plan = progress.plan_next_round(forecast, rain);
+    const RoundResult result =
+        run_round({kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
+    words = new_state.get_words();
+    is_stable = progress.record_round(forecast, plan.window, result.report);
+    round_cost = static_cast<double>(result.update_counts.computed) + kRowCost * input.cells.rows.get_length();
+    cost += round_cost;
+  } while (is_stable && progress.has_more_rounds(forecast) && cost + round_cost / 2 < items.tiling.task_update_count);
+  if (words.data() != item_words.data()) {
+    std::copy(words.begin(), words.end(), item_words.begin());
+  }
+  state.truncate_elements(words.size());
+
+  report_progress(context, forecast, job);
+  if (is_stable && progress.has_more_rounds(forecast)) {
+    context.send(get_member_slot(context, items, task_index + 1), job);
+  } else {
+    end_attempt(context, items, job, !is_stable);
+  }
 }
 
 }  // namespace flood

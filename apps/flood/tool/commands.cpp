@@ -29,7 +29,7 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   const double max_depth_m = get_max_depth_m(run.result);
   const double volume_error = get_volume_error(run.result);
   const bool is_sequential = run.task_count == 0;
-  const uint64_t work_count = is_sequential ? run.cell_update_count : run.task_count;
+  const uint64_t work_count = is_sequential ? run.update_counts.wet : run.task_count;
   batch.print_result(
       stderr, scenario.name,
       fmt::format("{} {} in {:.2f} CPU seconds", work_count, is_sequential ? "cell updates" : "tasks", run.cpu_s));
@@ -41,6 +41,10 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
                  {"volume_error", volume_error},
                  {"cpu_s", run.cpu_s},
                  {is_sequential ? "cell_update_count" : "task_count", work_count}};
+  if (is_sequential) {
+    report["owned_update_count"] = run.update_counts.owned;
+    report["useful_cpu_s"] = run.useful_cpu_s;
+  }
   if (scenario.deadline) {
     const double lateness_s = std::chrono::duration<double>(end_time - *scenario.deadline).count();
     report["missed_deadline"] = lateness_s > 0;
@@ -57,7 +61,7 @@ int run_scenario_jobs(const CommandOptions& options, const auto& prepare_output,
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
     const auto execute = [&](const std::function<void()>& on_submitted) -> Json {
-      Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount ? kBatchTileSize : 0);
+      Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
       for (const std::string& warning : scenario.warnings) {
         batch.print_warning(scenario.name, warning);

@@ -8,21 +8,10 @@
 #include "module/submission_format.h"
 #include "tool/description.h"
 #include "tool/error.h"
+#include "tool/patch_data.h"
 
 namespace flood {
 namespace {
-
-std::string encode_tile_input(const Scenario& scenario, TileIndex tile) {
-  const Box box = get_bed_box(scenario.tiling.get_cells(tile), scenario.tiling.halo_width);
-  const std::vector<std::byte> bed = pack_raster(extract_bed(scenario.terrain, box));
-  const PatchFeatures features = extract_features(scenario, box);
-  const auto pack_optional_raster = [](std::span<const float> values) {
-    return values.empty() ? std::nullopt : std::optional(pack_raster(values));
-  };
-  return neap::encode_value(TileInput{bed, pack_optional_raster(features.roughness),
-                                      pack_optional_raster(features.rain_cell_indexes), features.boundary_cells,
-                                      features.probes});
-}
 
 void copy_layer_output(const Scenario& scenario, const LayerOutput& output, std::vector<Layer>& layers) {
   const Box raster = scenario.forecast.grid.get_raster_box();
@@ -48,8 +37,9 @@ std::string submit_forecast(neap::Client& client, const std::filesystem::path& m
                       .produce_value = [&, index] { return neap::encode_value(scenario.rain[index]); }});
   }
   for (TileIndex tile = 0; tile < scenario.tiling.get_tile_count(); ++tile) {
-    inputs.push_back(
-        {.key = get_tile_input_key(tile), .produce_value = [&, tile] { return encode_tile_input(scenario, tile); }});
+    inputs.push_back({.key = get_tile_input_key(tile), .produce_value = [&, tile] {
+                        return neap::encode_value(PatchData(scenario, scenario.tiling.get_cells(tile)).get_input());
+                      }});
   }
   return client.submit_program(
       {.module_path = module_path, .name = program_name, .inputs = std::move(inputs), .deadline = scenario.deadline});

@@ -48,6 +48,10 @@ Forecast read_settings(const TomlReader& reader) {
   reader.read_numbers("percentiles", 0, 100, kMaxListLength, forecast.percentiles);
   reader.read_numbers("warning_depths_m", 0.001, kMaxDepthM, kMaxListLength, forecast.warning_depths_m);
   reader.read_number("arrival_depth_m", 0.002, kMaxDepthM, forecast.arrival_depth_m);
+  reader.read_number("steps_per_round", 1, kMaxStepsPerRound, forecast.steps_per_round);
+  if (!std::has_single_bit(static_cast<unsigned>(forecast.steps_per_round))) {
+    reader.reject_value("steps_per_round", "a power of two");
+  }
   if (const toml::node* storms = reader.get_table().get("storms")) {
     if (!storms->is_table()) {
       reader.reject_value("storms", "a table");
@@ -55,15 +59,6 @@ Forecast read_settings(const TomlReader& reader) {
     forecast.storms = read_storms(*storms->as_table());
   }
   return forecast;
-}
-
-int read_steps_per_round(const TomlReader& reader, const Grid& grid) {
-  int step_count = select_steps_per_round(grid);
-  reader.read_number("steps_per_round", 1, kMaxStepsPerRound, step_count);
-  if (!std::has_single_bit(static_cast<unsigned>(step_count))) {
-    reader.reject_value("steps_per_round", "a power of two");
-  }
-  return step_count;
 }
 
 std::optional<Unit> read_unit(const TomlReader& reader, std::string_view key, bool allows_degrees) {
@@ -151,14 +146,14 @@ void check_water_volume(const std::filesystem::path& path, const Scenario& scena
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path, int default_tile_size) {
+Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
   const toml::table table = parse_toml(path);
   // clang-format off
   const TomlReader reader(table, {"terrain", "duration_s"}, {
       "rainfall", "rainfall_grid", "storms", "inflow", "stage", "closed_edges", "gauge", "start_time", "max_gap_s",
       "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
       "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
-      "steps_per_round", "tile_size"});
+      "steps_per_round", "task_ms", "tile_size"});
   // clang-format on
   Scenario scenario{.name = path.stem(),
                     .forecast = read_settings(reader),
@@ -166,8 +161,9 @@ Scenario load_scenario(const std::filesystem::path& path, int default_tile_size)
   TimeAxis axis{scenario.forecast.duration_s,
                 read_time(reader, "start_time", parse_timestamp, "an ISO 8601 timestamp such as 2024-05-31T18:00:00Z")};
   reader.read_number("max_gap_s", 1, 1e9, axis.max_gap_s);
-  int tile_size = default_tile_size;
-  reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tile_size);
+  TilingOptions tiling_options{.is_in_batch = is_in_batch};
+  reader.read_number("task_ms", 0.01, 10'000, tiling_options.task_ms);
+  reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tiling_options.tile_size);
 
   read_rasters(reader, scenario);
   read_rain_inputs(reader, axis, scenario);
@@ -176,8 +172,7 @@ Scenario load_scenario(const std::filesystem::path& path, int default_tile_size)
   read_gauges(reader, scenario);
   check_water_volume(path, scenario);
   scenario.start_time = axis.start;
-  scenario.forecast.steps_per_round = read_steps_per_round(reader, scenario.terrain.grid);
-  scenario.tiling = make_tiling(scenario.forecast, tile_size);
+  scenario.tiling = make_tiling(scenario.forecast, tiling_options);
   return scenario;
 }
 
@@ -189,17 +184,6 @@ size_t estimate_cell_count(const std::filesystem::path& path) try {
   return table["terrain"]["columns"].value_or(0U) * size_t{table["terrain"]["rows"].value_or(0U)};
 } catch (const std::runtime_error&) {
   return 0;
-}
-
-PatchFeatures extract_features(const Scenario& scenario, const Box& box) {
-  const auto extract_raster = [&](const std::vector<float>& values) {
-    return values.empty() ? std::vector<float>() : extract_box(scenario.forecast.grid, values, box, 0);
-  };
-  PatchFeatures part{extract_raster(scenario.features.roughness), extract_raster(scenario.features.rain_cell_indexes)};
-  const auto is_in_box = [&](const auto& feature) { return !intersect(feature.cell.get_box(), box).is_empty(); };
-  std::ranges::copy_if(scenario.features.boundary_cells, std::back_inserter(part.boundary_cells), is_in_box);
-  std::ranges::copy_if(scenario.features.probes, std::back_inserter(part.probes), is_in_box);
-  return part;
 }
 
 }  // namespace flood

@@ -46,13 +46,10 @@ struct ForecastResult {
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the
-/// line and the cause. `default_tile_size` is passed to make_tiling if the scenario has no `tile_size`.
-Scenario load_scenario(const std::filesystem::path& path, int default_tile_size = 0);
+/// line and the cause. For `is_in_batch`, see TilingOptions.
+Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch = false);
 
 /// Returns the size of a scenario's terrain without reading it, or 0 if load_scenario will report an error.
 size_t estimate_cell_count(const std::filesystem::path& path);
-
-/// Returns the features within `box`, which may extend beyond the raster.
-PatchFeatures extract_features(const Scenario& scenario, const Box& box);
 
 }  // namespace flood

@@ -1,48 +1,66 @@
 #include "tool/sequential.h"
 
 #include <algorithm>
+#include <ctime>
 #include <numeric>
 #include <optional>
 #include <utility>
 
-#include "model/patch.h"
+#include "model/member_progress.h"
 
 namespace flood {
 namespace {
 
-/// Advances a dry `patch` to the end of the forecast. After an unstable round, adds to `floors` and returns nothing.
-std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, const Member& member,
-                                     std::vector<DepthFloor>& floors, Patch& patch,
-                                     const ProgressCallback& on_progress) {
-  MemberRun attempt{.totals = {.restart_count = floors.size()}};
+constexpr std::align_val_t kStateAlignment{alignof(RowBuffer)};
+
+void read_final_state(const Grid& grid, const StateView& state, MemberRun& run) {
+  const Box raster = grid.get_raster_box();
+  for (int row = 0; row < grid.row_count; ++row) {
+    const Depth* depths = state.get_pointer(Plane::kDepth, 0, row);
+    run.totals.stored_volume = std::accumulate(depths, depths + grid.column_count, run.totals.stored_volume);
+  }
+  run.peak_depths = state.copy_plane(Plane::kPeakDepth, raster);
+  run.totals.max_depth = std::ranges::max(run.peak_depths);
+  // A row of the model has one more column than a row of the raster.
+  std::ranges::transform(state.get_arrivals(), std::back_inserter(run.arrivals), [&](Arrival arrival) {
+    return Arrival{arrival.cell_offset - arrival.cell_offset / (grid.column_count + 1), arrival.time_s};
+  });
+}
+
+/// After an unstable round, adds to the floors of `progress` and returns nothing.
+std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, MemberProgress& progress,
+                                     WholePatch patch, const ProgressCallback& on_progress) {
+  MemberRun run;
   std::vector<int64_t> series(get_series_size(forecast));
-  Depth observed_depth = 0;
-  Depth latest_depth = 0;
-  for (TimeWindow window; window.end_s < forecast.duration_s;) {
-    const RoundPlan plan = plan_round(forecast, rain, member, window, observed_depth, floors);
-    window = plan.window;
+  const double start_s = get_thread_cpu_s();
+  while (progress.has_more_rounds(forecast)) {
+    const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result = patch.advance_round(plan);
-    if (!is_round_stable(forecast, window, result.report.max_depth)) {
-      floors.push_back(make_depth_floor(forecast, window, result.report.max_depth));
-      on_progress(-window.start_s / forecast.duration_s);
+    if (!progress.record_round(forecast, plan.window, result.report)) {
+      on_progress(-plan.window.start_s / forecast.duration_s);
       return std::nullopt;
     }
-    observed_depth = std::exchange(latest_depth, result.report.max_depth);
     accumulate_series(plan, forecast.get_outflow_interval_count(), result,
                       [&](size_t offset, std::span<const int64_t> terms) {
                         std::transform(terms.begin(), terms.end(), &series[offset], &series[offset], std::plus());
                       });
-    attempt.totals.inflow_volume += result.report.inflow_volume;
-    attempt.totals.rain_volume += result.report.rain_volume;
-    attempt.totals.step_count += window.step_count;
-    attempt.cell_update_count += result.cell_update_count;
-    on_progress(window.get_length_s() / forecast.duration_s);
+    run.update_counts.add_counts(result.update_counts);
+    on_progress(plan.window.get_length_s() / forecast.duration_s);
   }
-  assign_series(series, forecast.get_outflow_interval_count(), attempt.totals);
-  return attempt;
+  run.useful_cpu_s = (get_thread_cpu_s() - start_s) * (1 - run.update_counts.get_halo_fraction());
+  run.totals = progress.totals;
+  assign_series(series, forecast.get_outflow_interval_count(), run.totals);
+  read_final_state(forecast.grid, patch.get_state(), run);
+  return run;
 }
 
 }  // namespace
+
+double get_thread_cpu_s() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
 
 std::map<std::string, const RowKernels*> list_kernel_variants() {
   std::map<std::string, const RowKernels*> variants = {{"x86-64", &kDefaultKernels}};
@@ -56,26 +74,25 @@ std::map<std::string, const RowKernels*> list_kernel_variants() {
   return variants;
 }
 
-MemberRun run_member(const Scenario& scenario, int member_index, Patch& patch, const ProgressCallback& on_progress) {
-  const Grid& grid = scenario.forecast.grid;
-  const Member member = draw_member(scenario.forecast, member_index);
-  std::vector<DepthFloor> floors;
+WholePatch::WholePatch(const Scenario& scenario, const RowKernels& kernels)
+    : kernels_(kernels),
+      cells_(scenario.forecast.grid.get_model_box()),
+      data_(scenario, cells_),
+      words_(static_cast<Word*>(operator new(get_state_capacity(cells_) * sizeof(Word), kStateAlignment)),
+             [](void* words) { operator delete(words, kStateAlignment); }),
+      state_(cells_, {words_.get(), get_state_capacity(cells_)}) {
+  state_.assign_dense_layout();
+}
+
+MemberRun run_member(const Scenario& scenario, int member_index, const RowKernels& kernels,
+                     const ProgressCallback& on_progress) {
+  const RainSeries rain = scenario.rain[member_index % scenario.rain.size()];
+  MemberProgress progress;
   std::optional<MemberRun> run;
-  const Box bed_box = get_bed_box(grid.get_model_box(), 0);
   while (!run) {
-    patch.reset(grid, grid.get_model_box(), 0, extract_bed(scenario.terrain, bed_box),
-                extract_features(scenario, bed_box));
-    run = run_attempt(scenario.forecast, scenario.rain[member_index % scenario.rain.size()], member, floors, patch,
-                      on_progress);
+    progress = MemberProgress::start_attempt(draw_member(scenario.forecast, member_index), progress.floors);
+    run = run_attempt(scenario.forecast, rain, progress, {scenario, kernels}, on_progress);
   }
-  std::vector<Depth> depths(grid.get_raster_box().get_cell_count());
-  patch.store_plane(Plane::kDepth, grid.get_raster_box(), depths.data());
-  run->totals.stored_volume = std::accumulate(depths.begin(), depths.end(), uint64_t{0});
-  patch.store_plane(Plane::kPeakDepth, grid.get_raster_box(), depths.data());
-  run->totals.max_depth = std::ranges::max(depths);
-  run->peak_depths = std::move(depths);
-  run->arrival_s.resize(run->peak_depths.size());
-  patch.store_plane(Plane::kArrivalTime, grid.get_raster_box(), run->arrival_s.data());
   return std::move(*run);
 }
 
@@ -88,7 +105,7 @@ ForecastResult combine_members(const Forecast& forecast, std::span<const MemberR
   }
   result.layers = compute_layers(forecast, member_peaks, forecast.grid.get_raster_box().get_cell_count());
   for (const MemberRun& member : members) {
-    merge_arrival_times(member.arrival_s, result.layers.back());
+    merge_arrivals(member.arrivals, result.layers.back());
   }
   return result;
 }

@@ -3,19 +3,12 @@
 #include <asio/use_future.hpp>
 
 #include <atomic>
-#include <ctime>
 #include <future>
 
 #include "tool/backend.h"
 
 namespace flood {
 namespace {
-
-double get_thread_cpu_s() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
-}
 
 class SequentialBackend : public Backend {
  public:
@@ -34,10 +27,7 @@ class SequentialBackend : public Backend {
     };
     std::vector<std::future<MemberRun>> futures(scenario.forecast.member_count);
     for (int index = 0; index < scenario.forecast.member_count; ++index) {
-      futures[index] = post_job([&, index] {
-        thread_local Patch patch(kernels_);
-        return run_member(scenario, index, patch, on_progress);
-      });
+      futures[index] = post_job([&, index] { return run_member(scenario, index, kernels_, on_progress); });
     }
     on_submitted();
     // The jobs refer to this call's variables, so all must end before the failure of one propagates.
@@ -47,7 +37,8 @@ class SequentialBackend : public Backend {
     ForecastRun run;
     std::vector<MemberRun> members;
     for (std::future<MemberRun>& future : futures) {
-      run.cell_update_count += members.emplace_back(future.get()).cell_update_count;
+      run.update_counts.add_counts(members.emplace_back(future.get()).update_counts);
+      run.useful_cpu_s += members.back().useful_cpu_s;
     }
     run.result = post_job([&] { return combine_members(scenario.forecast, members); }).get();
     run.cpu_s = cpu_s;

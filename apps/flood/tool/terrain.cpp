@@ -38,33 +38,43 @@ void mark_outside_cells(const Grid& grid, std::vector<float>& bed_m) {
 
 double apply_smoothstep(double fraction) { return fraction * fraction * (3 - 2 * fraction); }
 
-/// Adds the absolute value of interpolated lattice noise, whose zero lines make connected valleys.
-void add_noise_octave(const Grid& grid, int period, double amplitude_m, RandomStream& random,
-                      std::vector<double>& elevations_m) {
-  const Box lattice_box{{0, grid.column_count / period + 2}, {0, grid.row_count / period + 2}};
-  std::vector<double> lattice(lattice_box.get_cell_count());
-  std::ranges::generate(lattice, [&] { return amplitude_m * (2 * random.draw_uniform() - 1); });
-  std::vector<double> lattice_row(lattice_box.columns.end);
-  std::vector<double> weights(period);
-  for (int offset = 0; offset < period; ++offset) {
-    weights[offset] = apply_smoothstep(static_cast<double>(offset) / period);
-  }
-  auto elevation_m = elevations_m.begin();
-  for (int row = 0; row < grid.row_count; ++row) {
-    const double row_weight = weights[row % period];
-    for (int index = 0; index < lattice_box.columns.end; ++index) {
-      lattice_row[index] = std::lerp(lattice[lattice_box.get_offset(index, row / period)],
-                                     lattice[lattice_box.get_offset(index, row / period + 1)], row_weight);
-    }
-    for (int column = 0; column < grid.column_count; column += period) {
-      const double start_m = lattice_row[column / period];
-      const double rise_m = lattice_row[column / period + 1] - start_m;
-      for (const double weight : std::span(weights).first(std::min(period, grid.column_count - column))) {
-        *elevation_m++ += std::abs(start_m + rise_m * weight);
-      }
+/// The absolute value of interpolated lattice noise, whose zero lines make connected valleys.
+class NoiseOctave {
+ public:
+  NoiseOctave(const Grid& grid, int period, double amplitude_m, RandomStream& random)
+      : period_(period),
+        lattice_box_{{0, grid.column_count / period + 2}, {0, grid.row_count / period + 2}},
+        lattice_m_(lattice_box_.get_cell_count()),
+        weights_(period) {
+    std::ranges::generate(lattice_m_,
+                          [&] { return static_cast<float>(amplitude_m * (2 * random.draw_uniform() - 1)); });
+    for (int offset = 0; offset < period; ++offset) {
+      weights_[offset] = static_cast<float>(apply_smoothstep(static_cast<double>(offset) / period));
     }
   }
-}
+
+  void add_to_row(int row, std::span<float> elevations_m) const {
+    const auto interpolate_rows = [&](int index) {
+      return std::lerp(lattice_m_[lattice_box_.get_offset(index, row / period_)],
+                       lattice_m_[lattice_box_.get_offset(index, row / period_ + 1)], weights_[row % period_]);
+    };
+    for (int index = 0; !elevations_m.empty(); ++index) {
+      const float start_m = interpolate_rows(index);
+      const float rise_m = interpolate_rows(index + 1) - start_m;
+      const std::span<float> part = elevations_m.first(std::min<size_t>(period_, elevations_m.size()));
+      std::transform(part.begin(), part.end(), weights_.begin(), part.begin(), [=](float elevation_m, float weight) {
+        return elevation_m + std::abs(start_m + rise_m * weight);
+      });
+      elevations_m = elevations_m.subspan(part.size());
+    }
+  }
+
+ private:
+  int period_;
+  Box lattice_box_;
+  std::vector<float> lattice_m_;
+  std::vector<float> weights_;
+};
 
 }  // namespace
 
@@ -121,19 +131,31 @@ std::vector<float> extract_bed(const Terrain& terrain, const Box& box) {
 Terrain generate_terrain(const Grid& grid, uint64_t seed) {
   constexpr double kRegionalSlope = 0.01;
   constexpr double kHillSlope = 0.015;
-  std::vector<double> elevations_m;
-  elevations_m.reserve(grid.get_raster_box().get_cell_count());
-  for (int row = 0; row < grid.row_count; ++row) {
-    elevations_m.insert(elevations_m.end(), grid.column_count, -kRegionalSlope * grid.cell_height_m * row);
-  }
   RandomStream random(seed, RandomStream::Purpose::kTerrain);
-  for (const int period : {149, 61, 23}) {
-    add_noise_octave(grid, period, kHillSlope * period * grid.cell_width_m, random, elevations_m);
-  }
+  const auto make_octave = [&](int period) {
+    return NoiseOctave(grid, period, kHillSlope * period * grid.cell_width_m, random);
+  };
+  const std::array octaves = {make_octave(149), make_octave(61), make_octave(23)};
   Terrain terrain{.grid = grid,
                   .georeference = {.transform = {0, grid.cell_width_m, 0, grid.row_count * grid.cell_height_m, 0,
                                                  -grid.cell_height_m}}};
-  terrain.set_elevations(elevations_m);
+  terrain.bed_m.reserve(grid.get_raster_box().get_cell_count());
+  std::vector<float> row_m(grid.column_count);
+  std::vector<float> lowest_m(grid.column_count, INFINITY);
+  for (int row = 0; row < grid.row_count; ++row) {
+    std::ranges::fill(row_m, static_cast<float>(-kRegionalSlope * grid.cell_height_m * row));
+    for (const NoiseOctave& octave : octaves) {
+      octave.add_to_row(row, row_m);
+    }
+    std::transform(row_m.begin(), row_m.end(), lowest_m.begin(), lowest_m.begin(),
+                   [](float first, float second) { return std::min(first, second); });
+    terrain.bed_m.insert(terrain.bed_m.end(), row_m.begin(), row_m.end());
+  }
+  const float datum_m = std::ranges::min(lowest_m);
+  for (float& bed_m : terrain.bed_m) {
+    bed_m -= datum_m;
+  }
+  terrain.datum_m = datum_m;
   return terrain;
 }
 

@@ -27,8 +27,7 @@ class BoundaryTest : public FileTest {
 
   void run_scenario(const std::string& settings) {
     scenario = load_scenario(write_file("scenario.toml", "terrain = 'terrain.asc'\n" + settings));
-    Patch patch(kDefaultKernels);
-    const MemberRun run = run_member(scenario, 0, patch, [](double) {});
+    const MemberRun run = run_member(scenario, 0, kDefaultKernels, [](double) {});
     result = combine_members(scenario.forecast, {&run, 1});
     EXPECT_EQ(get_volume_error(result), 0);
   }

@@ -47,7 +47,7 @@ TEST(EnsembleTest, OutflowIsSplitAcrossIntervalsByTime) {
 
 TEST(TilingTest, TilesPartitionTheGrid) {
   for (const int tile_size : {0, 16, 33, 100, 2048}) {
-    const Tiling tiling = make_tiling({.grid = {301, 170}}, tile_size);
+    const Tiling tiling = make_tiling({.grid = {301, 170}}, {.tile_size = tile_size});
     size_t cell_count = 0;
     for (TileIndex tile = 0; tile < tiling.get_tile_count(); ++tile) {
       EXPECT_THAT(tiling.list_tiles(tiling.find_positions(tiling.get_cells(tile))), ElementsAre(tile));
@@ -58,7 +58,7 @@ TEST(TilingTest, TilesPartitionTheGrid) {
 }
 
 TEST(TilingTest, IndexRangesAreCompact) {
-  const Tiling tiling = make_tiling({.grid = {511, 511}}, 32);
+  const Tiling tiling = make_tiling({.grid = {511, 511}}, {.tile_size = 32});
   Box quarter;
   for (TileIndex tile = 64; tile < 128; ++tile) {
     quarter = enclose(quarter, tiling.get_cells(tile));
@@ -67,7 +67,7 @@ TEST(TilingTest, IndexRangesAreCompact) {
   EXPECT_EQ(quarter.rows.get_length(), 256);
 }
 
-TEST(TilingTest, SmallTerrainHasSeveralTiles) { EXPECT_EQ(make_tiling({.grid = {76, 55}}, 0).get_tile_count(), 3); }
+TEST(TilingTest, SmallTerrainHasSeveralTiles) { EXPECT_EQ(make_tiling({.grid = {76, 55}}, {}).get_tile_count(), 3); }
 
 }  // namespace
 }  // namespace flood

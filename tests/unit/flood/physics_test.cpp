@@ -32,8 +32,7 @@ Scenario make_scenario(const Grid& grid, const ElevationFunction& get_elevation_
 const RowKernels& get_fastest_kernels() { return *list_kernel_variants().rbegin()->second; }
 
 MemberRun run_control(const Scenario& scenario, const RowKernels& kernels = get_fastest_kernels()) {
-  Patch patch(kernels);
-  return run_member(scenario, 0, patch, [](double) {});
+  return run_member(scenario, 0, kernels, [](double) {});
 }
 
 double get_peak_m(const Scenario& scenario, const MemberRun& run, int column, int row) {
@@ -49,16 +48,18 @@ double compute_volume_error(const MemberRun& run) { return get_volume_error({.me
 /// Returns the depths at the end of a scenario that starts with still water of `depths`.
 std::vector<Depth> advance_water(const Scenario& scenario, std::vector<Depth> depths) {
   const Forecast& forecast = scenario.forecast;
-  const Box box = forecast.grid.get_model_box();
-  Patch patch(get_fastest_kernels());
-  patch.reset(forecast.grid, box, 0, extract_bed(scenario.terrain, get_bed_box(box, 0)));
-  patch.load_plane(Plane::kDepth, forecast.grid.get_raster_box(), depths.data());
+  const Box box = forecast.grid.get_raster_box();
+  WholePatch patch(scenario, get_fastest_kernels());
+  for (int row = 0; row < box.rows.end; ++row) {
+    std::copy_n(&depths[box.get_offset(0, row)], box.columns.end,
+                patch.get_state().get_mutable_pointer(Plane::kDepth, 0, row));
+    patch.get_state().set_wet_columns(row, 0, box.columns);
+  }
   for (RoundPlan plan; plan.window.end_s < forecast.duration_s;) {
     plan = plan_round(forecast, scenario.rain[0], draw_member(forecast, 0), plan.window, std::ranges::max(depths), {});
     EXPECT_TRUE(is_round_stable(forecast, plan.window, patch.advance_round(plan).report.max_depth));
   }
-  patch.store_plane(Plane::kDepth, forecast.grid.get_raster_box(), depths.data());
-  return depths;
+  return patch.get_state().copy_plane(Plane::kDepth, box);
 }
 
 /// Cliffs, pits, NODATA and storms. One cell at sea level keeps the other bed levels at 1,700 m.
@@ -248,7 +249,7 @@ TEST(PhysicsTest, StormHasItsAnalyticVolumeAndDryAreasAreSkipped) {
   const MemberRun run = run_control(scenario);
   const double expected_m3 = 0.01 * M_PI * 200 * 200 / 3;
   EXPECT_NEAR(convert_to_cubic_metres(scenario, run.totals.rain_volume), expected_m3, 1e-4 * expected_m3);
-  EXPECT_LT(run.cell_update_count, run.totals.step_count * 500 * 500 / 20);
+  EXPECT_LT(run.update_counts.wet, run.totals.step_count * 500 * 500 / 20);
 }
 
 }  // namespace

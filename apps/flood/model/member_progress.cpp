@@ -1,0 +1,29 @@
+#include "model/member_progress.h"
+
+namespace flood {
+
+MemberProgress MemberProgress::start_attempt(const Member& member, std::vector<DepthFloor> floors) {
+  const MemberTotals totals{.restart_count = floors.size()};
+  return {member, std::move(floors), totals, {}, std::vector<Depth>(kPlanLag)};
+}
+
+RoundPlan MemberProgress::plan_next_round(const Forecast& forecast, RainSeries rain) {
+  RoundPlan plan = plan_round(forecast, rain, member, window, observed_depths.at(0), floors);
+  observed_depths.erase(observed_depths.begin());
+  window = plan.window;
+  totals.step_count += window.step_count;
+  return plan;
+}
+
+bool MemberProgress::record_round(const Forecast& forecast, TimeWindow round_window, const RoundReport& report) {
+  if (!is_round_stable(forecast, round_window, report.max_depth)) {
+    floors.push_back(make_depth_floor(forecast, round_window, report.max_depth));
+    return false;
+  }
+  observed_depths.push_back(report.max_depth);
+  totals.rain_volume += report.rain_volume;
+  totals.inflow_volume += report.inflow_volume;
+  return true;
+}
+
+}  // namespace flood

@@ -1,0 +1,125 @@
+// The state of a patch as one array of words, which is also the body of a tile's item:
+//
+//   Header | a StoredRow for each row | the wet columns of each row and strip | the rows' planes | arrivals
+//
+// A row stores its four planes one after the other, and only for the blocks that water has approached. The other cells
+// are 0. An empty array is a dry patch.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "model/row_kernels.h"
+
+namespace flood {
+
+using Word = uint32_t;
+
+/// The first three are the *flow*, which is all that a step depends on.
+enum class Plane : uint8_t { kDepth, kDischargeX, kDischargeY, kPeakDepth };
+inline constexpr int kPlaneCount = 4;
+inline constexpr std::array kFlowPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
+
+/// The end, in whole seconds, of the round in which a cell first exceeded `arrival_depth`.
+struct Arrival {
+  uint32_t cell_offset = 0;  ///< In a row-major array of the patch.
+  uint32_t time_s = 0;
+};
+
+/// The flow of the cells near a patch, which another patch owns.
+struct Halo {
+  Box box;
+  Box wet_box;
+  std::vector<Word> words;  ///< A row-major array of `box` for each of kFlowPlanes.
+
+  [[nodiscard]] size_t get_offset(Plane plane, int column, int row) const {
+    return static_cast<int>(plane) * box.get_cell_count() + box.get_offset(column, row);
+  }
+};
+
+/// A patch advances in strips of columns, whose rows stay in the L2 cache for a whole round.
+int get_strip_count(const Box& cells);
+/// Returns whole blocks.
+Interval get_strip_columns(const Box& cells, int strip);
+
+/// Returns the largest number of words that the state of `cells` can have.
+size_t get_state_capacity(const Box& cells);
+
+class StateView {
+ public:
+  /// The first column of `cells` starts a block.
+  StateView(const Box& cells, std::span<const Word> words);
+
+  /// These two accept any row.
+  [[nodiscard]] Interval get_stored_columns(int row) const { return has_row(row) ? get_row(row).columns : Interval{}; }
+  [[nodiscard]] Interval get_wet_columns(int row, int strip) const {
+    return has_row(row) ? get_wet_entry(row, strip) : Interval{};
+  }
+  /// `column` is stored.
+  [[nodiscard]] const Word* get_pointer(Plane plane, int column, int row) const {
+    const auto [columns, offset] = get_row(row);
+    return words_ + offset + (static_cast<int>(plane) * columns.get_length() + column - columns.begin);
+  }
+  [[nodiscard]] std::span<const Arrival> get_arrivals() const;
+  [[nodiscard]] std::span<const Word> get_words() const;
+
+  /// These give 0 for the cells that are not stored, which may be outside the patch.
+  void copy_row(Plane plane, Interval columns, int row, void* destination) const;
+  [[nodiscard]] std::vector<Word> copy_plane(Plane plane, const Box& box) const;
+  /// Sets `halo` to the stored part of `box`.
+  void extract_halo(const Box& box, Halo& halo) const;
+
+ private:
+  friend class StateWriter;
+
+  struct Header {
+    uint32_t arrival_offset;
+    uint32_t arrival_count;
+  };
+
+  struct StoredRow {
+    Interval columns;
+    uint32_t offset;
+  };
+
+  friend size_t get_state_capacity(const Box& cells);
+
+  [[nodiscard]] bool has_row(int row) const { return words_ != nullptr && cells_.rows.contains(row); }
+  [[nodiscard]] const Header& get_header() const { return *reinterpret_cast<const Header*>(words_); }
+  [[nodiscard]] const StoredRow& get_row(int row) const {
+    return reinterpret_cast<const StoredRow*>(&get_header() + 1)[row - cells_.rows.begin];
+  }
+  [[nodiscard]] const Interval& get_wet_entry(int row, int strip) const {
+    return reinterpret_cast<const Interval*>(
+        &get_row(cells_.rows.end))[strip * cells_.rows.get_length() + row - cells_.rows.begin];
+  }
+  [[nodiscard]] uint32_t get_first_plane_offset() const;
+
+  Box cells_;
+  const Word* words_;
+};
+
+class StateWriter : public StateView {
+ public:
+  /// `words` has get_state_capacity(cells) elements, with any values.
+  StateWriter(const Box& cells, std::span<Word> words) : StateView(cells, words) {}
+
+  /// Sets the stored columns of each row, and the arrivals. The planes and wet columns must then be written.
+  void assign_layout(std::span<const Interval> stored_columns, std::span<const Arrival> arrivals);
+  /// Stores every cell, as dry.
+  void assign_dense_layout();
+
+  Word* get_mutable_pointer(Plane plane, int column, int row) { return &to_mutable(*get_pointer(plane, column, row)); }
+  void set_wet_columns(int row, int strip, Interval columns) { to_mutable(get_wet_entry(row, strip)) = columns; }
+  /// A cell has at most one.
+  void add_arrival(Arrival arrival);
+
+ private:
+  template <typename Value>
+  static Value& to_mutable(const Value& value) {
+    return const_cast<Value&>(value);
+  }
+};
+
+}  // namespace flood

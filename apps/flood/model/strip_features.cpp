@@ -1,0 +1,136 @@
+// Terrain, rain, outlets, boundaries and gauges within a strip.
+#include <algorithm>
+#include <cmath>
+
+#include "model/strip_pass.h"
+
+namespace flood {
+namespace {
+
+/// Keeps a boundary's depth within the kernel's range. A round that reaches it fails its stability check.
+constexpr double kSaturatedDepth = (kMaxDepthM + 1) * kQuantaPerMetre;
+
+Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, int step, Depth depth) {
+  const BoundaryPlan& boundary = plan.boundaries[cell.boundary_index];
+  const double level_m = std::lerp(boundary.start_level_m, boundary.end_level_m, (step + 1.0) / plan.window.step_count);
+  const int64_t inflow = (boundary.cell_inflow + step) / plan.window.step_count;
+  const double quanta =
+      boundary.is_stage ? (level_m - cell.bed_m) * kQuantaPerMetre : static_cast<double>(depth + inflow);
+  return static_cast<Depth>(std::clamp(quanta, 0.0, kSaturatedDepth));
+}
+
+/// `features` are sorted by row and column.
+template <typename Feature>
+std::span<const Feature> select_features(std::span<const Feature> features, Interval columns, int row) {
+  const auto find_first = [&](int column) {
+    return std::ranges::lower_bound(features, Cell{column, row}, is_cell_before, &Feature::cell);
+  };
+  return {find_first(columns.begin), find_first(columns.end)};
+}
+
+}  // namespace
+
+void StripPass::set_rain_weights(int row) {
+  const RoundPlan& plan = round_.plan;
+  const Interval columns = get_row(row).active_columns;
+  float* weights = &rain_weights_[get_index(columns.begin)];
+  if (!plan.grid_rain.empty()) {
+    const float* indexes = &round_.input.rain_cell_indexes[bed_box_.get_offset(columns.begin, row)];
+    std::transform(indexes, indexes + columns.get_length(), weights,
+                   [&](float index) { return plan.grid_rain[static_cast<int>(index)]; });
+  } else if (plan.storms.empty() && plan.peak_rain > 0) {
+    std::fill_n(weights, columns.get_length(), 1.0F);
+  }
+  for (const Position& storm : plan.storms) {
+    if (const Interval part = align_to_blocks(intersect(bound_storm_columns(plan, storm, row), columns));
+        !part.is_empty()) {
+      round_.kernels.add_storm(part.begin, static_cast<float>(plan.grid.cell_width_m / plan.storm_radius_m),
+                               static_cast<float>(storm.x_m / plan.storm_radius_m),
+                               static_cast<float>((row * plan.grid.cell_height_m - storm.y_m) / plan.storm_radius_m),
+                               &rain_weights_[get_index(part.begin)], part.get_length());
+    }
+  }
+}
+
+void StripPass::load_terrain(int row) {
+  const PatchInput& input = round_.input;
+  const RoundPlan& plan = round_.plan;
+  Row& entry = get_row(row);
+  RowBuffer& buffer = *entry.buffer;
+  const Interval columns = entry.active_columns;
+  const size_t offset = bed_box_.get_offset(columns.begin, row);
+  set_rain_weights(row);
+  round_.kernels.prepare_row(buffer, get_indexes(columns), &input.bed_m[offset], bed_box_.columns.get_length(),
+                             rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1);
+  if (plan.peak_rain > 0) {
+    result_.report.rain_volume += round_.kernels.sum_rain(buffer, get_indexes(entry.changed_columns));
+  }
+  if (!input.roughness.empty()) {
+    std::copy_n(&input.roughness[offset - 1], columns.get_length() + 1,
+                &buffer.roughness[get_index(columns.begin - 1)]);
+  }
+  entry.outlets = select_features(input.outlets, columns, row);
+  entry.boundary_cells = select_features(input.boundary_cells, columns, row);
+  if (!entry.changed_columns.is_empty()) {
+    // The terms of the other probes are 0: their cells are dry, and their peak depths do not rise.
+    entry.probes = select_features(input.probes, entry.changed_columns, row);
+  }
+  for (const Outlet& outlet : entry.outlets) {
+    (outlet.axis == Axis::kX ? buffer.bed_rise_x : buffer.bed_rise_y)[get_index(outlet.cell.column)] = outlet.bed_rise;
+  }
+}
+
+void StripPass::sum_outflow(int step, const Row& row) {
+  for (const Outlet& outlet : row.outlets) {
+    if (row.changed_columns.contains(outlet.cell.column)) {
+      const int index = get_index(outlet.cell.column);
+      const float volume = outlet.axis == Axis::kX ? row.buffer->discharge_x[index] * coefficients_.x.transfer
+                                                   : row.buffer->discharge_y[index] * coefficients_.y.transfer;
+      result_.step_outflows[step] += std::abs(static_cast<int64_t>(volume));
+    }
+  }
+}
+
+void StripPass::save_boundary_peaks(const Row& row) {
+  boundary_peaks_.resize(row.boundary_cells.size());
+  std::ranges::transform(row.boundary_cells, boundary_peaks_.begin(), [&](const BoundaryCell& boundary) {
+    return row.buffer->peak_depth[get_index(boundary.cell.column)];
+  });
+}
+
+void StripPass::apply_boundaries(int step, const Row& row) {
+  auto previous_peak = boundary_peaks_.begin();
+  for (const BoundaryCell& boundary : row.boundary_cells) {
+    const int index = get_index(boundary.cell.column);
+    const Depth unforced = row.buffer->depth[index];
+    const Depth depth = compute_boundary_depth(round_.plan, boundary, step, unforced);
+    if (row.changed_columns.contains(boundary.cell.column)) {
+      result_.report.inflow_volume += depth - std::min(depth, unforced);
+      result_.step_outflows[step] += unforced - std::min(depth, unforced);
+    }
+    row.buffer->depth[index] = depth;
+    row.buffer->peak_depth[index] = std::max(*previous_peak++, depth);
+  }
+}
+
+void StripPass::sample_probes(int completed_step_count, const Row& row) {
+  for (const Probe& probe : row.probes) {
+    std::vector<int64_t>& sums = result_.probe_sums[get_series_index(probe.gauge_index, probe.quantity)];
+    sums.resize(step_count_ + 1);
+    const RowBuffer& buffer = *row.buffer;
+    const int index = get_index(probe.cell.column);
+    if (probe.quantity == GaugeQuantity::kDischarge) {
+      sums[completed_step_count] += static_cast<int64_t>(buffer.discharge_x[index] * probe.x_face_length_m +
+                                                         buffer.discharge_y[index] * probe.y_face_length_m);
+      continue;
+    }
+    Depth depth = buffer.depth[index];
+    if (probe.quantity == GaugeQuantity::kPeakRise) {
+      round_.old_state.copy_row(Plane::kPeakDepth, probe.cell.get_box().columns, probe.cell.row, &depth);
+      depth = std::max(depth, buffer.peak_depth[index]);
+    }
+    sums[completed_step_count] += depth > kDryDepth ? depth : 0;
+  }
+}
+
+}  // namespace flood

@@ -1,0 +1,90 @@
+// A whole round of one strip in one pass over memory. Each row is loaded from the old state into a ring of buffers, the
+// steps move over it as a wavefront, each one row behind the step before it, and it is stored in the new state.
+//
+// A step may read stale values beside its active columns. They are finite, and reach only dry faces, whose discharge is
+// 0 regardless, or halo cells on which the owned cells no longer depend.
+#pragma once
+
+#include "model/patch.h"
+
+namespace flood {
+
+struct Strip {
+  int index = 0;
+  Box owned;   ///< Whole blocks.
+  Box window;  ///< The owned cells and the halo.
+  /// For each row of `window`, whole blocks that contain the cells that may change.
+  std::vector<Interval> active_columns;
+
+  [[nodiscard]] Interval get_active_columns(int row) const {
+    return window.rows.contains(row) ? active_columns[row - window.rows.begin] : Interval{};
+  }
+  /// Returns the active columns that are owned.
+  [[nodiscard]] Interval get_changed_columns(int row) const {
+    return owned.rows.contains(row) ? intersect(get_active_columns(row), owned.columns) : Interval{};
+  }
+};
+
+class StripPass {
+ public:
+  /// `overwritten` takes precedence over the old state.
+  StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, std::vector<RowBuffer>& buffers,
+            RoundResult& result);
+
+  /// Writes the strip's part of the new state, and adds to the result.
+  void advance_strip();
+
+ private:
+  struct Row {
+    RowBuffer* buffer = nullptr;
+    Interval active_columns;
+    Interval changed_columns;
+    std::span<const Outlet> outlets;
+    std::span<const BoundaryCell> boundary_cells;
+    std::span<const Probe> probes;
+  };
+
+  static constexpr unsigned kRowRingSize = 2 * kMaxStepsPerRound;
+  /// The planes of both states, and the bed.
+  using PrefetchAddresses = std::array<const void*, 2 * kPlaneCount + 1>;
+
+  Row& get_row(int row) { return rows_[static_cast<unsigned>(row) % kRowRingSize]; }
+  [[nodiscard]] int get_index(int column) const { return column - first_column_; }
+  [[nodiscard]] Interval get_indexes(Interval columns) const {
+    return {get_index(columns.begin), get_index(columns.end)};
+  }
+
+  void load_row(int row, RowBuffer& buffer);
+  void load_flow(int row, Interval columns, RowBuffer& buffer);
+  [[nodiscard]] PrefetchAddresses list_prefetch_addresses(int loaded_row, int stored_row) const;
+  /// Moves `step` to `row`, which completes it in the row before.
+  void advance_step(int step, int row, const void* prefetch_address);
+  void copy_unchanged_cells(int row);
+  void store_row(int row);
+
+  // In strip_features.cpp.
+  /// Sets the bed rises, the rain and the roughness of the active columns.
+  void load_terrain(int row);
+  void set_rain_weights(int row);
+  /// The depth that a stage cell has before its level is imposed must not become its peak.
+  void save_boundary_peaks(const Row& row);
+  void apply_boundaries(int step, const Row& row);
+  void sum_outflow(int step, const Row& row);
+  void sample_probes(int completed_step_count, const Row& row);
+
+  const PatchRound& round_;
+  const Strip& strip_;
+  const Halo& overwritten_;
+  std::vector<RowBuffer>& buffers_;
+  RoundResult& result_;
+  int step_count_;
+  StepCoefficients coefficients_;
+  Box bed_box_;
+  /// The column of index 0 in a buffer. No step writes the first block, so the west edge's faces read 0 there.
+  int first_column_;
+  std::array<Row, kRowRingSize> rows_;
+  std::vector<Depth> boundary_peaks_;
+  alignas(RowBuffer) std::array<float, kRowCapacity> rain_weights_{};
+};
+
+}  // namespace flood
