@@ -117,11 +117,11 @@ def run_benchmark(directory: Path, options: argparse.Namespace) -> dict[str, obj
         "correct": comparison.returncode == 0,
         "task_count": sum_field(distributed, "task_count"),
         "tasks_per_site": f"{min(site_task_counts)} to {max(site_task_counts)}",
-        "sequential_cpu_s": round(sum_field(sequential, "cpu_s"), 1),
+        "sequential_cpu_s": round(sum_field(sequential, "useful_cpu_s"), 1),
         "task_run_time_s": round(sum_field(distributed, "cpu_s"), 1),
         "daemon_cpu_s": round(daemon_cpu_s, 1),
         "makespan_s": round(makespan_s, 2),
-        "efficiency": round(sum_field(sequential, "cpu_s") / (makespan_s * core_count), 3),
+        "efficiency": round(sum_field(sequential, "useful_cpu_s") / (makespan_s * core_count), 3),
         "useful_cell_updates_per_s": round(sum_field(sequential, "cell_update_count") / makespan_s),
     }
 

@@ -20,6 +20,8 @@ constexpr double kUpdatesPerCpuS = 550e6;
 constexpr double kReferenceSimulatedS = 1800;
 constexpr double kReferenceUpdatesPerCell = 1000;
 constexpr double kUpdateGrowthExponent = 1.38;
+/// For each cell, once the pits are full.
+constexpr double kMaxUpdatesPerSimulatedS = 1.5;
 constexpr double kMinUpdatesPerCell = 2000;
 /// With the default rounds, the largest possible tile takes this long.
 constexpr double kMaxDefaultTileMs = 50;
@@ -65,7 +67,8 @@ NightSize size_night(double work_s, double task_ms, double state_bytes) {
   NightSize size{.cell_count = std::ceil(state_bytes / kStateBytesPerCell), .task_ms = std::clamp(task_ms, 0.1, 1e4)};
   const double updates_per_cell = work_s * kUpdatesPerCpuS / kNightMemberCount / size.cell_count;
   const double time_ratio = std::pow(updates_per_cell / kReferenceUpdatesPerCell, 1 / kUpdateGrowthExponent);
-  size.simulated_s = std::clamp(kReferenceSimulatedS * time_ratio, 60.0, 1e6);
+  size.simulated_s =
+      std::clamp(std::max(kReferenceSimulatedS * time_ratio, updates_per_cell / kMaxUpdatesPerSimulatedS), 60.0, 1e6);
   return size;
 }
 
@@ -85,8 +88,9 @@ std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t see
 }
 
 ForecastScenario generate_sample_forecast() {
-  std::mt19937_64 generator(1);
-  return generate_forecast("sample", {.cell_count = 300'000, .simulated_s = 2000}, 1, generator);
+  return {.name = "sample",
+          .settings = "duration_s = 1200\nterrain = {columns = 1000, rows = 300, cell_size_m = 5}\n",
+          .rainfall = "time_s,rain_mm_per_h\n0,100\n"};
 }
 
 }  // namespace neap::bench

@@ -33,7 +33,8 @@ double get_max_state_bytes(double work_s);
 /// Returns 60 forecasts, the largest first. Their areas follow Zipf's law, and three local storms cross each.
 std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed);
 
-/// Returns a forecast of one member that takes about a second.
+/// Returns a forecast of one member that takes half a second. Its long wet rows and small state suit the kernel best,
+/// so it does not overstate the sequential time.
 ForecastScenario generate_sample_forecast();
 
 }  // namespace neap::bench

@@ -8,8 +8,8 @@ MemberProgress MemberProgress::start_attempt(const Member& member, std::vector<D
 }
 
 RoundPlan MemberProgress::plan_next_round(const Forecast& forecast, RainSeries rain) {
-  RoundPlan plan = plan_round(forecast, rain, member, window, observed_depths.at(0), floors);
-  observed_depths.erase(observed_depths.begin());
+  RoundPlan plan = plan_round(forecast, rain, member, window, expected_depths.at(0), floors);
+  expected_depths.erase(expected_depths.begin());
   window = plan.window;
   totals.step_count += window.step_count;
   return plan;
@@ -20,7 +20,9 @@ bool MemberProgress::record_round(const Forecast& forecast, TimeWindow round_win
     floors.push_back(make_depth_floor(forecast, round_window, report.max_depth));
     return false;
   }
-  observed_depths.push_back(report.max_depth);
+  const uint64_t rise = report.max_depth - std::min(report.max_depth, last_recorded_depth);
+  expected_depths.push_back(std::min<uint64_t>(report.max_depth + kPlanLag * rise, kMaxDepthM * kQuantaPerMetre));
+  last_recorded_depth = report.max_depth;
   totals.rain_volume += report.rain_volume;
   totals.inflow_volume += report.inflow_volume;
   return true;

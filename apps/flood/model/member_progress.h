@@ -10,8 +10,9 @@ struct MemberProgress {
   std::vector<DepthFloor> floors;
   MemberTotals totals;
   TimeWindow window;  ///< Of the last planned round.
-  /// The largest depths of the recorded rounds from which no round has been planned yet.
-  std::vector<Depth> observed_depths;
+  /// For the next rounds, the largest depth kPlanLag rounds earlier, extrapolated if it was rising.
+  std::vector<Depth> expected_depths;
+  Depth last_recorded_depth = 0;
 
   /// Returns the member at time 0.
   static MemberProgress start_attempt(const Member& member, std::vector<DepthFloor> floors);
