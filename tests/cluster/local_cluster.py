@@ -5,6 +5,7 @@ import os
 import signal
 
 from commands import NEAP, run_command, start_command, wait_until
+from ports import HOST
 
 
 class LocalCluster:
@@ -17,7 +18,7 @@ class LocalCluster:
     def __init__(self, directory, site_options, program=NEAP):
         self.directory = directory
         self.key_file = directory / "key"
-        self._site_options = site_options
+        self._site_options = ("--host", HOST, *site_options)
         self._program = program
         self._live_pids = {}
         self._clients = []

@@ -5,7 +5,6 @@ import json
 import os
 import secrets
 import signal
-import socket
 import sys
 from pathlib import Path
 from xml.etree import ElementTree
@@ -13,6 +12,7 @@ from xml.etree import ElementTree
 import pytest
 
 from commands import NEAP, SOURCE_DIRECTORY, finish_command, get_module_path, run_command, start_command, wait_until
+from ports import HOST
 
 ENDLESS_RUN = ("stencil", "--sites=3", "--task-ms=100", "--duration=500")
 
@@ -53,14 +53,13 @@ def read_plot_text(plot, reports, directory):
 
 @pytest.fixture
 def start_hosts(tmp_path):
-    """Returns a function that starts `neap bench` as the given hosts out of three, on a loopback address of its own."""
+    """Returns a function that starts `neap bench` as the given hosts out of three."""
     (tmp_path / "key").write_text(secrets.token_hex(32))
     (tmp_path / "key").chmod(0o600)
-    host = socket.inet_ntoa((0x7F400000 + os.getpid()).to_bytes(4, "big"))
     options = (
         "--host-count=3",
-        f"--join={host}:9100",
-        f"--host={host}",
+        f"--join={HOST}:9100",
+        f"--host={HOST}",
         "--key-file",
         tmp_path / "key",
         "--dir",

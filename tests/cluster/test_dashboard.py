@@ -14,7 +14,7 @@ from selenium.webdriver.common.by import By
 
 from commands import NEAP, get_module_path, run_command, wait_until
 from continuous_load import ContinuousLoad
-from ports import reserve_address
+from ports import HOST, reserve_address
 
 MARKUP = '<img src=x onerror="document.title=1"></td><script>document.title=2</script>'
 TOKEN = "0123456789abcdef"
@@ -27,7 +27,7 @@ BROWSER_FLAGS = [
     "--disable-component-update",
     "--disable-sync",
     "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {HOST}",
     "--window-size=1200,1000",
 ]
 
@@ -79,7 +79,7 @@ def test_dashboard_follows_the_cluster_and_shows_markup_as_text(start_cluster, b
 
     for index in (1, 2, 3):
         cluster.kill_site(index)
-    wait_until(lambda: "No quorum: waiting for 127.0.0.1" in get_text(browser, "health"), "the outage is shown")
+    wait_until(lambda: f"No quorum: waiting for {HOST}" in get_text(browser, "health"), "the outage is shown")
     assert "3 suspect" in get_text(browser, "legend")
     cluster.terminate_sites(0)
     wait_until(lambda: "No status" in get_text(browser, "health"), "the page is marked as stale")
