@@ -12,6 +12,10 @@ struct RecordingShard : Shard {
   void mark_changed() override {}
   void send_message(ShardId /*receiver*/, Message /*message*/) override {}
   void call_when_saved(Callback /*on_saved*/) override {}
+  std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> /*mutations*/,
+                                               Callback /*on_staged*/) override {
+    return nullptr;
+  }
 
   void save_changes(ItemTable& table) {
     std::vector<Mutation> mutations;
