@@ -61,6 +61,7 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
       restore_attempt(id, records);
     }
   }
+  update_shared_items();
 }
 
 void WorkShard::restore_attempt(const AttemptId& id, const RecordMap& records) {
@@ -131,7 +132,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
 void WorkShard::handle_message(ShardId sender, const Message& message) {
   ShardMessage decoded = decode_shard_message(message);
   std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope, message); },
-                        [&](ItemMessage& content) { handle_item_message(sender, content); },
+                        [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
                         [&](AttemptShare& share) {
                           if (const auto found = attempts_.find(share.attempt); found != attempts_.end()) {
@@ -156,6 +157,7 @@ void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope, const
       return;
     }
     found = attempts_.try_emplace(envelope.attempt, *this, envelope.attempt, RecordMap()).first;
+    update_shared_items();
   }
   if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
       frames != nullptr && sender > kCatalogShardCount) {
@@ -168,15 +170,7 @@ void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope, const
   attempt.link.schedule_report(attempt.is_passive());
 }
 
-void WorkShard::handle_item_message(ShardId sender, ItemMessage& message) {
-  const auto* grant = std::get_if<PermissionGrant>(&message);
-  // The end of an attempt evicts the unused copies, but not one that is granted after the last end.
-  const auto late_copy = grant != nullptr && attempts_.empty() ? std::optional(grant->item) : std::nullopt;
-  get_shared_items().handle_message(sender, std::move(message));
-  if (late_copy) {
-    get_shared_items().evict_unused_copy(*late_copy);
-  }
-}
+void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty() || !replays_.empty()); }
 
 void WorkShard::forget_program(const ProgramUid& program) {
   // A participant forgets the program when its attempt ends.
@@ -217,6 +211,7 @@ void WorkShard::end_attempt(const AttemptId& id) {
       journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
     }
     get_shared_items().forget_program(id.program);
+    update_shared_items();
     services_.platform.reach_fault_point("attempt.ended");
   }
 }

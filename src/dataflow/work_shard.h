@@ -49,7 +49,8 @@ class WorkShard : public StateMachine {
   /// Returns the number of workers whose outputs may be logged instead of replicated: 0 unless a replay is affordable.
   uint32_t count_logged_workers(const ShardConfig& config) const;
   void handle_envelope(ShardId sender, AttemptEnvelope& envelope, const Message& message);
-  void handle_item_message(ShardId sender, ItemMessage& message);
+  /// To be called when an attempt has started or ended here.
+  void update_shared_items();
   void forget_program(const ProgramUid& program);
   void handle_probe(ShardId sender, const AttemptProbe& probe);
   void stop_attempt(ShardId sender, const AttemptId& id);

@@ -27,6 +27,10 @@ void ItemSpace::serve_item(Item& item) {
   } else {
     serve_holder(item);
   }
+  if (!has_programs_) {
+    evict_unused_copy(item);
+    return_unused_item(item);
+  }
   while (item.is_freed && !item.waits.empty()) {
     ItemWaiter* waiter = item.waits.front().waiter;
     item.waits.pop_front();

@@ -67,14 +67,40 @@ void ItemSpace::forget_program(const ProgramUid& program) {
       table_.mark_changed(item, ItemTable::kState);
       schedule_item(item);
     }
-    evict_unused_copy(id);
+    evict_unused_copy(item);
   }
 }
 
-void ItemSpace::evict_unused_copy(const ItemId& id) {
-  Item* item = id.kind == ItemKind::kNamed ? find_item(id) : nullptr;
-  if (item != nullptr && !item->state.is_owned && item->state.shared_permission && item->waits.empty()) {
-    start_release(*item);
+void ItemSpace::set_has_programs(bool has_programs) {
+  has_programs_ = has_programs;
+  if (!has_programs) {
+    for (const ItemId& id : table_.list_ids()) {
+      schedule_item(*find_item(id));
+    }
+  }
+}
+
+bool ItemSpace::is_blocked_by(ShardId holder) {
+  return std::ranges::any_of(table_.list_ids(), [&](const ItemId& id) {
+    return std::ranges::count(find_item(id)->state.awaited_releases, holder) > 0;
+  });
+}
+
+void ItemSpace::evict_unused_copy(Item& item) {
+  const ItemState& state = item.state;
+  if (item.id.kind == ItemKind::kNamed && !state.is_owned && state.shared_permission && !state.is_revoked &&
+      item.waits.empty()) {
+    start_release(item);
+  }
+}
+
+void ItemSpace::return_unused_item(Item& item) {
+  const ItemState& state = item.state;
+  const ShardId directory = item.id.directory_shard;
+  if (state.is_owned && state.queue.empty() && state.awaited_releases.empty() &&
+      std::ranges::count(state.holders, directory) == std::ssize(state.holders)) {
+    offer_ownership(item.id, directory);
+    services_.platform.reach_fault_point("ownership.returned");
   }
 }
 

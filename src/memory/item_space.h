@@ -150,8 +150,10 @@ class ItemSpace {
   void forget_lost_shards();
   /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
   void forget_program(const ProgramUid& program);
-  /// Releases the copy of a named item, if this shard holds one on which nothing waits.
-  void evict_unused_copy(const ItemId& id);
+  /// A work shard with no program gives back each named item or copy that it has, or that it receives late.
+  void set_has_programs(bool has_programs);
+  /// Returns whether a request waits for `holder` to release its copy.
+  bool is_blocked_by(ShardId holder);
   /// Returns the other shards that own an item whose directory is this shard.
   std::set<ShardId> list_registered_owners();
 
@@ -204,6 +206,10 @@ class ItemSpace {
   void start_release(Item& item);
   void schedule_idle_releases();
   void clear_value(Item& item);
+  /// Releases the copy of a named item, if this shard holds one on which nothing waits.
+  void evict_unused_copy(Item& item);
+  /// Moves an owned item to its directory, unless a program in another shard still uses it.
+  void return_unused_item(Item& item);
   /// Under memory pressure, evicts the read copies that have not been used since the previous scan.
   void evict_cold_copies();
   /// Marks that were under way when their program ended escape forget_program().
@@ -227,6 +233,7 @@ class ItemSpace {
   PermissionTree tree_;
   ReleasePredictor release_predictor_;
   std::set<ItemId> releasable_ids_;  ///< The delta permissions held that are released when the shard is idle.
+  bool has_programs_ = true;
   bool is_idle_ = true;
   bool has_become_idle_ = false;
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;

@@ -1,4 +1,5 @@
 // The bugs that seeds of the fault simulation have found, as scenarios that do not depend on a seed.
+#include "faults/stored_records.h"
 #include "monitored_cluster.h"
 
 namespace neap::faults {
@@ -30,6 +31,25 @@ TEST(Regression, ACopyThatIsGrantedAfterACancellationIsEvicted) {
     cluster.run_for(delay_ms * 1ms);
     cancel_program(cluster.get_client(), program.id);
     cluster.expect_reclamation();
+  }
+}
+
+TEST(Regression, NamedItemsReturnToTheCatalogAfterACancellation) {
+  MonitoredCluster cluster(make_cluster_options(4, 5ms));
+  // The cancellations fall before, during and after the transfers of ownership.
+  for (int delay_ms = 0; delay_ms < 60; ++delay_ms) {
+    const std::string number = std::to_string(delay_ms);
+    const ProgramCase program = cluster.start_program("named_operations", {number, "12", "1", "3", "1"}, true);
+    cluster.run_for(delay_ms * 1ms);
+    cancel_program(cluster.get_client(), program.id);
+    cluster.run_for(1s);
+    for (const auto& [shard, config] : cluster.get_view().shards) {
+      const bool is_catalog = config.kind == ShardKind::kCatalog;
+      scan_item_states(cluster.get_site(cluster.get_holders(shard)[0]).get_replica_manager(), shard,
+                       [&](std::string_view /*key*/, const ItemId& /*id*/, const ItemState& state) {
+                         EXPECT_TRUE(is_catalog && state.is_owned && state.holders.empty()) << "delay_ms " << delay_ms;
+                       });
+    }
   }
 }
 
