@@ -18,6 +18,8 @@ struct ReconfigureShard {
   uint64_t expected_epoch = 0;
   ProcessId primary;
   ProcessId backup;
+  /// The backup that it replaces becomes ShardConfig::predecessor, unless that one is incomplete too.
+  bool is_backup_incomplete = false;
 
   bool operator==(const ReconfigureShard&) const = default;
 };

@@ -57,17 +57,22 @@ bool SiteDeparture::awaits_absent_replica() const {
   const auto is_stalled = [&](const ProcessId& replica, const ProcessId& partner) {
     return replica.site == process.site && replica != process && !view_.is_site_live(partner.site);
   };
+  const auto lacks_values = [&](const ShardConfig& config) {
+    return config.is_backup_incomplete() && config.has_holder(process.site) &&
+           !(view_.has_process(config.primary) && view_.is_site_live(config.primary.site)) &&
+           !(!config.is_backup_abandoned && view_.is_site_live(config.backup.site) &&
+             view_.is_site_live(config.predecessor));
+  };
   return check_count_ >= kResumeCheckCount && std::ranges::any_of(view_.shards, [&](const auto& entry) {
            return is_stalled(entry.second.primary, entry.second.backup) ||
-                  is_stalled(entry.second.backup, entry.second.primary);
+                  is_stalled(entry.second.backup, entry.second.primary) || lacks_values(entry.second);
          });
 }
 
 size_t SiteDeparture::count_replicas() const {
   const SiteId site = replica_.get_process().site;
-  return static_cast<size_t>(std::ranges::count_if(view_.shards, [site](const auto& entry) {
-    return entry.second.primary.site == site || entry.second.backup.site == site;
-  }));
+  return static_cast<size_t>(
+      std::ranges::count_if(view_.shards, [site](const auto& entry) { return entry.second.has_holder(site); }));
 }
 
 void SiteDeparture::handle_view() {

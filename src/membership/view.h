@@ -64,7 +64,13 @@ struct ShardConfig {
   bool is_primary_abandoned = false;  ///< See AbandonReplica.
   bool is_backup_abandoned = false;
   uint64_t reset_epoch = 0;  ///< A copy from an earlier epoch must be reset: see replication/shard_reset.h.
+  /// Set while the backup of a recomputable shard is *incomplete*: it has every saved batch, but lacks large values
+  /// that are older than itself. They are on this site, which had the last complete backup, and on the primary.
+  SiteId predecessor = kNoSite;
 
+  bool is_backup_incomplete() const { return predecessor != kNoSite; }
+  /// Returns whether the shard depends on the copy of `site`.
+  bool has_holder(SiteId site) const { return site == primary.site || site == backup.site || site == predecessor; }
   bool operator==(const ShardConfig&) const = default;
 };
 

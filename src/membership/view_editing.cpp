@@ -61,6 +61,9 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
     const ShardConfig previous = config;
     config.primary = proposal.primary;
     config.backup = proposal.backup;
+    if (proposal.is_backup_incomplete != previous.is_backup_incomplete()) {
+      config.predecessor = proposal.is_backup_incomplete ? previous.backup.site : kNoSite;
+    }
     config.is_primary_abandoned = stays_abandoned(draft, previous, proposal.primary);
     config.is_backup_abandoned = stays_abandoned(draft, previous, proposal.backup);
   }
@@ -138,14 +141,15 @@ void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites) {
     const ShardConfig& config = entry.second;
     return config.kind == ShardKind::kRecomputable &&
            (config.is_primary_abandoned || dead_sites.contains(config.primary.site)) &&
-           (config.is_backup_abandoned || dead_sites.contains(config.backup.site));
+           (config.is_backup_abandoned || dead_sites.contains(config.backup.site) ||
+            dead_sites.contains(config.predecessor));
   });
 }
 
 void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, bool are_voters_final) {
   absl::flat_hash_set<SiteId> replica_sites;
   for (const auto& [shard, config] : draft.shards) {
-    replica_sites.insert({config.primary.site, config.backup.site});
+    replica_sites.insert({config.primary.site, config.backup.site, config.predecessor});
   }
   std::erase_if(draft.sites, [&](const auto& entry) {
     const auto& [site, info] = entry;

@@ -34,6 +34,16 @@ void Followers::update_streams() {
       replace_candidate(selected);
     }
   }
+  if (candidate_ && candidate_state_ == CandidateState::kCatchingUp && may_candidate_be_incomplete()) {
+    candidate_->allow_incomplete_copy();
+  }
+}
+
+bool Followers::may_candidate_be_incomplete() const {
+  const ShardConfig& config = context_.get_config();
+  // An incomplete copy must not replace one on which the shard depends.
+  return config.kind == ShardKind::kRecomputable && config.epoch > 0 &&
+         !is_process_live(context_.get_view(), config.backup) && !config.has_holder(candidate_->get_follower().site);
 }
 
 void Followers::replace_candidate(const std::optional<ProcessId>& process) {
@@ -50,10 +60,12 @@ bool Followers::is_backup_next_primary() const {
 }
 
 std::optional<ProcessId> Followers::select_candidate() const {
-  if (is_backup_next_primary()) {
+  const ShardConfig& config = context_.get_config();
+  // A repair is finished before a move begins.
+  if (is_backup_next_primary() ||
+      (config.is_backup_incomplete() && is_process_live(context_.get_view(), config.backup))) {
     return std::nullopt;
   }
-  const ShardConfig& config = context_.get_config();
   for (const SiteId site : {config.target_primary, config.target_backup}) {
     const std::optional<ProcessId> process = find_live_process(context_.get_view(), site);
     if (process && site != config.primary.site) {
@@ -77,7 +89,7 @@ uint64_t Followers::get_held_batch() const {
   if (NEAP_HAS_DEFECT("early_acknowledgement")) {
     return last_batch_;
   }
-  uint64_t held_batch = backup_ ? backup_->get_held_batch().value_or(0) : 0;
+  uint64_t held_batch = backup_ ? backup_->get_applied_batch().value_or(0) : 0;
   if (candidate_state_ != CandidateState::kCatchingUp && !NEAP_HAS_DEFECT("ignored_candidate")) {
     held_batch = std::min(held_batch, candidate_->get_held_batch().value_or(0));
   }
@@ -109,20 +121,32 @@ void Followers::release_buffers(uint64_t staging_id) {
 }
 
 void Followers::advance_candidate(uint64_t saved_batch) {
-  if (!candidate_ || !candidate_->get_held_batch() || candidate_state_ == CandidateState::kProposed) {
+  if (!candidate_ && context_.get_config().is_backup_incomplete() && backup_->get_held_batch() >= saved_batch) {
+    context_.propose_backup(backup_->get_follower(), false, "replication.completion_proposed");
+  }
+  if (!candidate_ || candidate_state_ == CandidateState::kProposed) {
+    return;
+  }
+  if (!candidate_->get_held_batch()) {
+    if (candidate_->get_applied_batch() == last_batch_ && may_candidate_be_incomplete()) {
+      candidate_state_ = CandidateState::kProposed;
+      backup_.reset();
+      context_.propose_backup(candidate_->get_follower(), !NEAP_HAS_DEFECT("unmarked_incomplete_backup"),
+                              "replication.incomplete_candidate_proposed");
+    }
     return;
   }
   candidate_state_ = CandidateState::kRequired;
   context_.get_platform().reach_fault_point("replication.candidate_required");
   if (candidate_->get_held_batch() >= saved_batch) {
     candidate_state_ = CandidateState::kProposed;
-    context_.propose_replicas(context_.get_local_process(), candidate_->get_follower(),
-                              "replication.candidate_proposed");
+    context_.propose_backup(candidate_->get_follower(), false, "replication.candidate_proposed");
   }
 }
 
 bool Followers::is_swap_due() const {
-  return !candidate_ && backup_ && backup_->get_held_batch() && is_backup_next_primary();
+  return !candidate_ && backup_ && backup_->get_held_batch() && !context_.get_config().is_backup_incomplete() &&
+         is_backup_next_primary();
 }
 
 LogSender* Followers::find_stream(const ProcessId& follower, uint64_t stream_id) const {

@@ -4,7 +4,15 @@
 //   1. A candidate on a target site catches up, while batches are saved with the backup alone.
 //   2. Once it has caught up, the candidate is required: a batch is saved only when both hold it.
 //   3. Once it holds every saved batch, it is proposed. It stays required until the view shows the next epoch.
-// Moving the primary is a replacement followed by a swap of the roles. So each configuration names two complete copies.
+// Moving the primary is a replacement followed by a swap of the roles.
+//
+// A recomputable shard whose backup has failed does not wait for step 1 to copy the values that the backup had:
+//   a. The candidate receives all other records.
+//   b. Once it has every batch that was cut, it is proposed as an incomplete backup, and the stream to the old backup
+//      is closed. That one, the predecessor, is then not ahead of the candidate, so it has all that the candidate
+//      lacks.
+//   c. Batches are saved with the incomplete backup while it receives the missing values. Then it is proposed again.
+// So each configuration names two complete copies, of which one may be divided between the backup and the predecessor.
 #pragma once
 
 #include "replication/log_sender.h"
@@ -29,7 +37,7 @@ class Followers {
   bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers);
   void release_buffers(uint64_t staging_id);
 
-  /// Takes steps 2 and 3 when they are due. `saved_batch` is the last batch that was reported as saved.
+  /// Takes steps 2, 3, b and c when they are due. `saved_batch` is the last batch that was reported as saved.
   void advance_candidate(uint64_t saved_batch);
   /// Returns whether the next step towards the targets is to swap roles with the backup.
   bool is_swap_due() const;
@@ -43,6 +51,7 @@ class Followers {
 
   bool is_backup_next_primary() const;
   std::optional<ProcessId> select_candidate() const;
+  bool may_candidate_be_incomplete() const;
   void replace_candidate(const std::optional<ProcessId>& process);
   std::array<LogSender*, 2> get_streams() const { return {backup_.get(), candidate_.get()}; }
 

@@ -82,6 +82,9 @@ void LogReceiver::apply_batch_part(LogPart part) {
     std::ranges::move(part.changes, std::back_inserter(partial_batch_));
   }
   if (part.position) {
+    if (context_.get_config().kind == ShardKind::kRecomputable && store_.is_complete_at(*part.position)) {
+      partial_batch_.clear();  // It supplies missing values that the predecessor has supplied meanwhile.
+    }
     store_.apply_batch(std::exchange(partial_batch_, {}), *part.position);
     mark_copy_shared();
     context_.get_platform().reach_fault_point("replication.batch_applied");
@@ -112,7 +115,10 @@ void LogReceiver::apply_snapshot_part(LogPart part) {
 
 void LogReceiver::mark_copy_shared() {
   store_.mark_shared(store_.get_generation());
-  store_.release_displaced_records(store_.get_generation());
+  // The incomplete backup may be at an earlier batch.
+  if (context_.get_config().predecessor != context_.get_local_process().site) {
+    store_.release_displaced_records(store_.get_generation());
+  }
 }
 
 void LogReceiver::send_receipt(const Receipt& receipt, bool is_body_stream) const {

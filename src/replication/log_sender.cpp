@@ -67,10 +67,9 @@ void LogSender::handle_opened(const LogOpened& opened) {
   continue_sending();
 }
 
-void LogSender::allow_incomplete_copy(bool is_allowed) {
-  if (std::exchange(is_incomplete_copy_allowed_, is_allowed) != is_allowed) {
-    continue_sending();
-  }
+void LogSender::allow_incomplete_copy() {
+  is_incomplete_copy_allowed_ = true;
+  continue_sending();
 }
 
 void LogSender::send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position) {
@@ -197,7 +196,8 @@ void LogSender::advance_catch_up(CatchUp& catch_up) {
   const auto [changes, bodies] = catch_up.take_delivered_records();
   const bool is_finished = catch_up.is_finished();
   const bool ends_snapshot =
-      is_in_snapshot_ && (is_finished || (is_incomplete_copy_allowed_ && catch_up.lacks_only_shared_records()));
+      is_in_snapshot_ &&
+      (is_finished || (is_incomplete_copy_allowed_ && !is_follower_complete_ && catch_up.lacks_only_shared_records()));
   is_in_snapshot_ = is_in_snapshot_ && !ends_snapshot;
   if (is_finished) {
     catch_up_.reset();

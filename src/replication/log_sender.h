@@ -32,8 +32,9 @@ class LogSender {
   /// Returns the size of the unacknowledged entries.
   size_t get_backlog_bytes() const { return window_->get_queued_bytes(); }
 
-  /// Selects whether a snapshot may end while the follower lacks shared records (see ReplicaStore::is_shared).
-  void allow_incomplete_copy(bool is_allowed);
+  /// Lets a snapshot end while the follower lacks shared records (see replica_store.h). It has no effect once the
+  /// follower has held a complete copy, since a proposal may rely on that.
+  void allow_incomplete_copy();
   /// The store must apply the batch before the next call of any other function.
   void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position);
   /// Starts or continues the transfer of `buffers` under `staging_id`, and returns whether the follower holds them.

@@ -117,7 +117,9 @@ void Primary::release_saved_batches() {
     saved_batch_ = batch.number;
     saved_position_ = batch.position;
     store_.release_displaced_records(batch.generation);
-    store_.mark_shared(batch.generation);
+    if (!context_.get_config().is_backup_incomplete()) {
+      store_.mark_shared(batch.generation);
+    }
     ++context_.get_counters().saved_batch_count;
     const TimePoint now = context_.get_platform().loop.get_time();
     scheduler_.record_save_duration(now - batch.cut_time);

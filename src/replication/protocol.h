@@ -1,4 +1,5 @@
-// The messages of Service::kReplication. The protocols are described in log_sender.h, outbox.h and recovery.h.
+// The messages of Service::kReplication. The protocols are described in log_sender.h, outbox.h, recovery.h and
+// value_fetcher.h.
 #pragma once
 
 #include <optional>
@@ -112,7 +113,19 @@ struct DiskReport {
   std::optional<LogPosition> position;
 };
 
-using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport>;
+struct ValueRequest {
+  uint64_t request_id = 0;
+  std::vector<std::pair<std::string, uint64_t>> records;  ///< Keys and versions.
+};
+
+struct ValueReply {
+  uint64_t request_id = 0;
+  std::vector<Change> changes;  ///< For a prefix of the requested records.
+  bool lacks_value = false;
+};
+
+using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
+                             ValueRequest, ValueReply>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

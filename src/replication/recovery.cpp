@@ -11,7 +11,7 @@ Recovery::Recovery(ShardContext& context, ReplicaStore& store)
 
 bool Recovery::was_primary() const { return context_.get_config().primary.site == context_.get_local_process().site; }
 
-const ProcessId& Recovery::get_predecessor() const {
+const ProcessId& Recovery::get_earlier_process() const {
   return was_primary() ? context_.get_config().primary : context_.get_config().backup;
 }
 
@@ -22,22 +22,24 @@ const ProcessId& Recovery::get_partner() const {
 bool Recovery::is_recovery_needed() const {
   const ProcessId local = context_.get_local_process();
   // In epoch 0 the shard is empty, and the placement policy assigns another primary.
-  return context_.get_config().epoch > 0 && get_predecessor().site == local.site && get_predecessor() != local &&
-         !is_process_live(context_.get_view(), get_partner());
+  return context_.get_config().epoch > 0 && get_earlier_process().site == local.site &&
+         get_earlier_process() != local &&
+         (!is_process_live(context_.get_view(), get_partner()) ||
+          (was_primary() && context_.get_config().is_backup_incomplete()));
 }
 
 void Recovery::handle_view_change() {
   bool should_report = false;
   if (is_recovery_needed()) {
-    if (get_predecessor().incarnation == kEmptyCopyIncarnation) {
+    if (get_earlier_process().incarnation == kEmptyCopyIncarnation) {
       // The position precedes the reset epoch, so the empty copy is reset like any other.
       store_.install_snapshot({}, {});
       handle_disk_synced();
-    } else if (store_.is_closed_by(get_predecessor()) ||
+    } else if (store_.is_closed_by(get_earlier_process()) ||
                (NEAP_HAS_DEFECT("trusted_old_disk") && store_.get_position())) {
       context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.closed_copy_proposed");
     } else if (context_.get_config().kind == ShardKind::kRecomputable) {
-      context_.propose_abandonment(get_predecessor());
+      context_.propose_abandonment(get_earlier_process());
     } else if (store_.get_position() && context_.get_view().recovery.excluded_sites.contains(get_partner().site)) {
       context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.only_disk_proposed");
     } else {
@@ -53,7 +55,7 @@ void Recovery::handle_view_change() {
 }
 
 void Recovery::handle_disk_synced() {
-  if (is_recovery_needed() && get_predecessor().incarnation == kEmptyCopyIncarnation &&
+  if (is_recovery_needed() && get_earlier_process().incarnation == kEmptyCopyIncarnation &&
       store_.get_synced_count() == store_.get_write_count()) {
     context_.propose_replicas(context_.get_local_process(), get_partner(), "replication.empty_copy_proposed");
   }

@@ -1,7 +1,8 @@
-// What a restarted site does about a shard whose configuration names its predecessor, an earlier process of the site.
+// What a restarted site does about a shard whose configuration names an earlier process of the site.
 //
-// While the other replica, the partner, is live, it does nothing: the partner catches it up as a candidate. Otherwise:
-//   - If the predecessor closed the copy, it is complete, since nothing can be saved without a named replica. The site
+// While the other replica, the partner, is live and complete, that one catches it up as a candidate. Otherwise:
+//   - If the earlier process closed the copy, it is complete, since nothing can be saved without a named replica. The
+//   site
 //     proposes itself as primary.
 //   - Else a recomputable copy is gone, and the site abandons it.
 //   - Else a durable copy may be old. The site waits until the partner's site has restarted too, and they exchange
@@ -26,9 +27,9 @@ class Recovery {
 
  private:
   bool was_primary() const;
-  const ProcessId& get_predecessor() const;
+  const ProcessId& get_earlier_process() const;
   const ProcessId& get_partner() const;
-  /// Returns whether the configuration names the predecessor, and no live partner.
+  /// Returns whether the configuration names the earlier process, and no live, complete partner.
   bool is_recovery_needed() const;
   void send_disk_report() const;
 

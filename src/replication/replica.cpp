@@ -7,8 +7,7 @@
 namespace neap::replication {
 
 bool is_site_assigned(const ShardConfig& config, SiteId site) {
-  return site == config.primary.site || site == config.backup.site || site == config.target_primary ||
-         site == config.target_backup;
+  return config.has_holder(site) || site == config.target_primary || site == config.target_backup;
 }
 
 Replica::Replica(SiteContext& site, ShardId shard, StateMachineFactory& factory)
@@ -33,6 +32,7 @@ void Replica::handle_view_change(const ViewChange& change) {
       store_.apply_batch({}, {});
     } else {
       NEAP_ASSERT(store_.get_position().has_value());
+      NEAP_ASSERT(!store_.has_missing_values() || (config.backup == local && config.is_backup_incomplete()));
       store_.clear_closed_marks();
     }
   }
@@ -43,11 +43,30 @@ void Replica::handle_view_change(const ViewChange& change) {
     primary_.reset();
   }
   update_primary_role(change, is_new_epoch);
-
-  if (config.backup == local && !is_process_live(view, config.primary) && is_process_live(view, local)) {
-    context_.propose_replicas(local, config.primary, "replication.failover_proposed");
-  } else if (is_surplus() && !is_obsolete()) {
+  if (is_new_epoch) {
+    fetcher_.reset();
+  }
+  if (is_surplus() && !is_obsolete()) {
     context_.propose_same_replicas();
+  }
+  advance_failover();
+}
+
+void Replica::advance_failover() {
+  const View& view = context_.get_view();
+  const ShardConfig& config = context_.get_config();
+  const ProcessId local = context_.get_local_process();
+  const bool has_primary_failed = config.backup.site == local.site && !is_process_live(view, config.primary);
+  if (has_primary_failed && config.is_backup_incomplete() && store_.has_missing_values() &&
+      (config.backup == local || store_.is_closed_by(config.backup))) {
+    if (!fetcher_) {
+      fetcher_.emplace(context_, store_);
+    }
+    return;
+  }
+  fetcher_.reset();
+  if (has_primary_failed && config.backup == local && is_process_live(view, local)) {
+    context_.propose_replicas(local, config.primary, "replication.failover_proposed");
   }
   recovery_.handle_view_change();
 }
@@ -89,8 +108,15 @@ void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
     handle_log_segment(sender, *segment);
   } else if (const auto* report = std::get_if<DiskReport>(&payload)) {
     recovery_.handle_disk_report(sender, *report);
+  } else if (const auto* values = std::get_if<ValueRequest>(&payload)) {
+    context_.send_payload(sender.site, context_.get_id(), Priority::kBackground, answer_value_request(store_, *values));
+  } else if (const auto* reply = std::get_if<ValueReply>(&payload); reply != nullptr && fetcher_) {
+    fetcher_->handle_reply(*reply);
   } else if (primary_) {
     primary_->handle_payload(sender, payload);
+  }
+  if (fetcher_) {
+    advance_failover();
   }
 }
 

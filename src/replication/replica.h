@@ -2,12 +2,14 @@
 //
 // Invariant: each process that a configuration names holds, for as long as it lives, a copy that includes every saved
 // batch. So either of them may become primary at any time, and a backup that sees its primary fail proposes the swap.
+// An incomplete backup first fetches its missing values from the predecessor.
 // A candidate can be named by a proposal in flight, so it keeps its copy until the epoch of its stream has passed.
 #pragma once
 
 #include "replication/log_receiver.h"
 #include "replication/primary.h"
 #include "replication/recovery.h"
+#include "replication/value_fetcher.h"
 
 namespace neap::replication {
 
@@ -39,6 +41,8 @@ class Replica {
   /// Applies the batch of shard_reset.h to the copy.
   void reset_copy();
   void update_primary_role(const ViewChange& change, bool is_new_epoch);
+  /// Proposes a failover or a recovery if one is due, or first fetches the values that it needs.
+  void advance_failover();
   /// Returns whether other live sites hold both replicas, and this site is no target.
   bool is_surplus() const;
   /// A full site postpones a planned move until it has space, but always helps to repair a shard.
@@ -56,6 +60,7 @@ class Replica {
   uint64_t reset_view_number_ = 0;
   bool has_logged_postponement_ = false;
   std::unique_ptr<LogReceiver> receiver_;
+  std::optional<ValueFetcher> fetcher_;
   std::unique_ptr<Primary> primary_;
 };
 

@@ -11,7 +11,12 @@ void ShardContext::send_payload(SiteId receiver, ShardId shard, Priority priorit
 }
 
 void ShardContext::propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point) {
-  propose_once(ReconfigureShard{id_, config_.epoch, primary, backup}, fault_point);
+  const bool is_incomplete = config_.is_backup_incomplete() && backup == config_.backup;
+  propose_once(ReconfigureShard{id_, config_.epoch, primary, backup, is_incomplete}, fault_point);
+}
+
+void ShardContext::propose_backup(const ProcessId& backup, bool is_incomplete, std::string_view fault_point) {
+  propose_once(ReconfigureShard{id_, config_.epoch, config_.primary, backup, is_incomplete}, fault_point);
 }
 
 void ShardContext::propose_abandonment(const ProcessId& replica) {

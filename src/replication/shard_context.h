@@ -38,6 +38,9 @@ class ShardContext {
   /// Proposes the next configuration and reaches `fault_point`. A replica makes at most one proposal in an epoch, so
   /// further calls do nothing until the epoch changes. Epoch 0 is exempt, because the voters may drop its proposals.
   void propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point);
+  /// As propose_replicas(), with the same primary. Only this function changes whether the backup is incomplete, besides
+  /// the promotion of one that has completed its copy.
+  void propose_backup(const ProcessId& backup, bool is_incomplete, std::string_view fault_point);
   /// Proposes a new epoch with the same replicas, which voids every other proposal in flight.
   void propose_same_replicas() { propose_replicas(config_.primary, config_.backup, "replication.epoch_proposed"); }
   void propose_abandonment(const ProcessId& replica);

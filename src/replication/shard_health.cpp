@@ -20,8 +20,14 @@ ShardHealth get_shard_health(const View& view, const ShardConfig& config) {
       health.awaited_sites.push_back(replica.site);
     }
   }
-  health.is_under_replicated = live_count < 2;
+  health.is_under_replicated = live_count < 2 || config.is_backup_incomplete();
   health.is_unavailable = live_count == 0;
+  if (config.is_backup_incomplete() && !is_process_live(view, config.primary)) {
+    health.is_unavailable = true;
+    if (!view.is_site_live(config.predecessor)) {
+      health.awaited_sites.push_back(config.predecessor);
+    }
+  }
   health.is_moving = (config.target_primary != kNoSite && config.target_primary != config.primary.site) ||
                      (config.target_backup != kNoSite && config.target_backup != config.backup.site);
   return health;

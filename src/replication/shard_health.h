@@ -8,7 +8,7 @@
 namespace neap {
 
 struct ShardHealth {
-  /// Fewer than two live processes hold the shard, so it acknowledges nothing until a new backup has caught up.
+  /// Fewer than two live processes hold a complete copy of the shard.
   bool is_under_replicated = false;
   /// No live process holds the shard. It is under-replicated too.
   bool is_unavailable = false;

@@ -27,5 +27,8 @@ add_model_test(shard_failover TwoRestarts ${two_restarts})
 add_model_test(shard_failover TwoBatches -DMAX_BATCH_COUNT=2 -DMAX_RESTART_COUNT=0)
 add_mutation_tests(shard_failover)
 
+add_model_test(incomplete_backup OneBatch)
+add_mutation_tests(incomplete_backup)
+
 add_model_test(ownership_transfer OneFailover)
 add_mutation_tests(ownership_transfer)

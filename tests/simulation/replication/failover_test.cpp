@@ -22,8 +22,65 @@ TEST_F(FailoverTest, LargeShardIsCopiedAtTheRateOfTheLink) {
   cluster.crash_site(*primary);
   const Duration stall = measure_confirmation();
   RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
-  EXPECT_LE(stall, 800ms + 100ms);
+  EXPECT_LE(stall, 100ms);
+  EXPECT_TRUE(get_shard_health(cluster.get_view(), get_config()).is_under_replicated);
+  EXPECT_TRUE(cluster.wait_until([&] { return !get_config().is_backup_incomplete(); }, 800ms + 100ms - stall));
   expect_state(write);
+}
+
+/// The old primary is cut off with an unsaved batch, and the new one has saved a write with an incomplete backup.
+class IncompleteBackupTest : public ShardFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ShardFixture::SetUp());
+    save_records(1000, kMebibyte);
+    predecessor = primary;
+    simulator.isolate_host(*predecessor->host);
+    get_state_machine().erase_records(Mutation::Kind::kErasePrefix, "data/9");
+    ASSERT_TRUE(cluster.wait_until([&] { return get_config().is_backup_incomplete(); }));
+    select_shard(ShardKind::kRecomputable);
+    write = save_records(3, kMebibyte);
+    ASSERT_EQ(get_config().predecessor, predecessor->process.site);
+  }
+
+  Site* predecessor = nullptr;
+  WriteId write = 0;
+};
+
+TEST_F(IncompleteBackupTest, CompletesItsCopyFromThePredecessorBeforeItIsPromoted) {
+  cluster.crash_site(*primary);
+  simulator.run_for(10s);
+  EXPECT_EQ(get_config().primary, primary->process);
+  EXPECT_EQ(get_shard_health(cluster.get_view(), get_config()).awaited_sites,
+            (std::vector{primary->process.site, predecessor->process.site}));
+  simulator.heal_network();
+  expect_state(write);
+}
+
+TEST_F(IncompleteBackupTest, BothPartsOfTheCopySurviveAGracefulRestart) {
+  cluster.crash_site(*primary);
+  for (Site* site : {backup, predecessor}) {
+    cluster.close_site(*site);
+    wait_until_exited(*site);
+  }
+  simulator.heal_network();
+  cluster.start_stopped_sites();
+  expect_state(write);
+}
+
+TEST_F(IncompleteBackupTest, PredecessorLeavesOnlyWhenTheBackupIsComplete) {
+  simulator.heal_network();
+  cluster.begin_leave(*predecessor);
+  wait_until_exited(*predecessor);
+  EXPECT_FALSE(get_config().is_backup_incomplete());
+}
+
+TEST_F(IncompleteBackupTest, ShardIsLostWhenThePrimaryAndThePredecessorRestart) {
+  cluster.crash_site(*primary);
+  cluster.crash_site(*predecessor);
+  simulator.heal_network();
+  cluster.start_stopped_sites();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_view().is_shard_lost(shard); }, 10s));
 }
 
 TEST_F(FailoverTest, MessagesInFlightReachAndLeaveTheNewPrimaryPromptly) {
