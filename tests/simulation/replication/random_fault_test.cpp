@@ -267,17 +267,49 @@ TEST_P(RandomFaultTest, KeepsPromisesAndRecovers) {
   }
 }
 
+using RandomRepairTest = RandomFaultTest;
+
+TEST_P(RandomRepairTest, OneCrashWhileABackupIsIncompleteLosesNoShard) {
+  for (int count = 0; count < 6; ++count) {
+    add_random_site();
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated()) << cluster.describe_state();
+  const auto& shards = cluster.get_view().shards;
+  for (const auto& [shard, config] : shards) {
+    for (int index = 0; index < 40 && config.kind == ShardKind::kRecomputable; ++index) {
+      cluster.find_state_machine(shard)->put_record(fmt::format("data/{}", index), 1'000'000 + index);
+    }
+  }
+  ASSERT_NO_FATAL_FAILURE(heal_and_check_progress());
+  const auto find_incomplete = [&] {
+    return std::ranges::find_if(shards, [](const auto& entry) { return entry.second.is_backup_incomplete(); });
+  };
+  for (int count = 0; count < 20 && find_incomplete() == shards.end(); ++count) {
+    run_faults(kLastLosslessFault, 1);
+  }
+  if (const auto entry = find_incomplete(); entry != shards.end()) {
+    const ShardConfig& config = entry->second;
+    const std::array sites{config.primary.site, config.primary.site, config.backup.site, config.predecessor};
+    inject_fault(cluster.get_site(sites.at(generate_below(sites.size()))), Fault::kCrash);
+  }
+  run_faults(kLastLosslessFault, 6);
+  ASSERT_NO_FATAL_FAILURE(heal_and_check_progress());
+  EXPECT_EQ(count_lost_shards(), 0);
+  RecordProperty("values_fetched", std::to_string(simulator.get_fault_point_count("replication.values_fetched")));
+}
+
 uint64_t read_environment_number(const char* name, uint64_t default_value) {
   const char* text = std::getenv(name);
   return text != nullptr ? std::stoull(text) : default_value;
 }
 
-auto generate_seeds() {
+auto generate_seeds(uint64_t default_count) {
   const uint64_t first_seed = read_environment_number("NEAP_FIRST_SEED", 1);
-  return testing::Range(first_seed, first_seed + read_environment_number("NEAP_SEED_COUNT", 400));
+  return testing::Range(first_seed, first_seed + read_environment_number("NEAP_SEED_COUNT", default_count));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(400), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRepairTest, generate_seeds(200), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultTest, testing::Values(103683, 103707, 104505),
                          testing::PrintToStringParamName());
 
