@@ -18,7 +18,7 @@ constexpr Duration kProgressIntervalPerSite = 10ms;
 
 AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id,
                          std::string key, const RecordMap& records, Inspector inspector)
-    : loop_(platform.loop),
+    : platform_(platform),
       membership_(membership),
       shard_(shard),
       id_(id),

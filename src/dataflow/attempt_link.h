@@ -32,6 +32,7 @@ class AttemptLink {
   const AttemptId& get_id() const { return id_; }
   const AttemptInfo& get_info() const { return state_.info; }
   const std::set<ShardId>& get_peers() const { return state_.peers; }
+  Platform& get_platform() { return platform_; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
   /// As describe_item(), but with the name of a named item if it is known here.
@@ -75,7 +76,8 @@ class AttemptLink {
   void send_to_catalog(const ShardMessage& message);
   void mark_counts_changed();
 
-  EventLoop& loop_;
+  Platform& platform_;
+  EventLoop& loop_ = platform_.loop;
   const Membership& membership_;
   Shard& shard_;
   ChannelThrottle throttle_{shard_};

@@ -10,7 +10,7 @@ ItemSpace::ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host
       shard_id_(shard.get_id()),
       host_(host),
       table_(shard, std::move(key_prefix), records),
-      tree_(services.membership, shard.get_kind(), PermissionTree::kFanOut),
+      tree_(services.membership, shard.get_kind(), services.platform.limits->permission_fan_out),
       service_timer_(services.platform.loop) {
   for (const ItemId& id : table_.list_ids()) {
     Item& item = table_.insert_item(id);

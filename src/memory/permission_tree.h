@@ -14,8 +14,6 @@ namespace neap {
 /// One shard's position in the trees, and its prediction of which items are hot. All of it is soft state.
 class PermissionTree {
  public:
-  static constexpr size_t kFanOut = 8;
-
   PermissionTree(const Membership& membership, ShardKind kind, size_t fan_out)
       : membership_(membership), kind_(kind), fan_out_(fan_out) {}
 

@@ -19,6 +19,8 @@ struct SiteLimits {
   size_t min_lineage_bytes = size_t{16} << 10U;
   /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
   Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
+  /// The size of the groups in the trees that relay the permissions of hot items. At least 2.
+  size_t permission_fan_out = 8;
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -44,6 +44,8 @@ class Executor {
   virtual void resume_task(TaskId task, ItemSnapshot snapshot) = 0;
   /// No more events arrive for `task`. If it is running, it may run to its end.
   virtual void cancel_task(TaskId task) = 0;
+  /// Whether a task may be a batch of accumulations, whose result does not tell the calls' deltas apart.
+  virtual bool can_merge_deltas() const { return true; }
   /// Called when `result` commits; a stale result never does. Returns an error message to fail the program.
   virtual std::optional<std::string> check_commit(const TaskResult& /*result*/) { return std::nullopt; }
 };

@@ -20,6 +20,7 @@ class ForwardingExecutor : public Executor {
   void submit_task(Task task) override { executor_.submit_task(std::move(task)); }
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
+  bool can_merge_deltas() const override { return executor_.can_merge_deltas(); }
   std::optional<std::string> check_commit(const TaskResult& result) override { return executor_.check_commit(result); }
 
  private:

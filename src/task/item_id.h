@@ -25,6 +25,8 @@ ItemId make_input_item_id(const ProgramUid& program, std::string_view key);
 /// Named items and inputs outlive a program attempt; all other items are private to one.
 constexpr bool is_shared_item(const ItemId& item) { return item.kind >= ItemKind::kNamed; }
 
+constexpr bool is_accumulation(AccessMode mode) { return is_delta(mode) && mode != AccessMode::kWriteRange; }
+
 /// Returns the size of the elements that a delta `mode` combines. A delta's offset and size are multiples of it.
 uint32_t get_element_size(AccessMode mode);
 

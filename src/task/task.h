@@ -28,6 +28,7 @@ struct FollowerCall {
   FrameId frame;
   Buffer arguments;
   std::vector<Buffer> slots;
+  std::vector<ItemSnapshot> items;  ///< In a batch of accumulations, the declared reads.
 };
 
 struct Task {
@@ -42,9 +43,13 @@ struct Task {
   /// mode and range. Reads of a named item are never covered, except by the task's own write: each is requested, so
   /// that it returns the latest write.
   std::vector<ItemSnapshot> items;
-  /// If not empty, the task is a batch: `items` is one commutative write, and the microthread is called again for each
-  /// follower, on the same copy of the body. The batch fails if a call fails or makes any other use of an item.
+  /// If not empty, the task is a batch: the microthread is called again for each follower. In a batch of updates,
+  /// `items` is one commutative write, and all calls change the same copy of its body. In a batch of accumulations,
+  /// each call makes its declared reads and accumulates into items that no call reads, and the result has the merged
+  /// deltas. A batch fails if a call fails or makes any other use of an item.
   std::vector<FollowerCall> followers;
+
+  bool is_update_batch() const { return !followers.empty() && !items.empty() && is_write(items.front().access.mode); }
 };
 
 struct FrameSpec {
@@ -97,7 +102,7 @@ struct TaskOutput {
   Buffer value;
 };
 
-/// The effects of a FollowerCall. Its write, progress and names are part of the batch's TaskResult.
+/// The effects of a FollowerCall. Its write, deltas, progress and names are part of the batch's TaskResult.
 struct FollowerResult {
   std::vector<NewFrame> frames;
   std::vector<Token> tokens;

@@ -19,16 +19,23 @@ void reset_floating_point_state() {
   _FPU_SETCW(control_word);
 }
 
+/// What the calls of a batch share.
+struct BatchState {
+  bool are_bodies_private = false;
+  TaskItems* delta_items = nullptr;
+};
+
 /// The state behind an abi::Task. Its functions are those of abi::Host, and throw to end the task.
 class TaskHost {
  public:
   TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-           EffectBudget& budget, bool are_bodies_private)
+           EffectBudget& budget, const BatchState& batch)
       : module_(module),
         task_(task),
         request_snapshot_(request_snapshot),
         budget_(budget),
-        items_(task.items, budget, are_bodies_private) {}
+        items_(task.items, budget, batch.are_bodies_private),
+        delta_items_(batch.delta_items != nullptr ? *batch.delta_items : items_) {}
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
     *view = items_.access_item(*access, request_snapshot_);
@@ -48,7 +55,7 @@ class TaskHost {
   void truncate_item(const ItemId* item, size_t size) { items_.truncate_item(*item, size); }
 
   void apply_delta(const ItemId* item, AccessMode mode, size_t offset, abi::Bytes data) {
-    items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
+    delta_items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
   }
 
   void seal_item(const ItemId* item) { items_.seal_item(*item); }
@@ -154,6 +161,7 @@ class TaskHost {
   TaskItems::RequestFunction request_snapshot_;
   EffectBudget& budget_;
   TaskItems items_;
+  TaskItems& delta_items_;
   absl::flat_hash_set<ItemId> resolved_items_;
   uint64_t created_count_ = 0;
   TaskResult result_;
@@ -197,8 +205,8 @@ constexpr abi::Host kHost{
 };
 
 TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-                    EffectBudget& budget, bool are_bodies_private) {
-  TaskHost host(module, task, request_snapshot, budget, are_bodies_private);
+                    EffectBudget& budget, const BatchState& batch) {
+  TaskHost host(module, task, request_snapshot, budget, batch);
   absl::InlinedVector<abi::Bytes, 16> slots;
   for (const Buffer& slot : task.slots) {
     slots.push_back(as_abi_bytes(slot));
@@ -216,19 +224,22 @@ TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::Requ
   return host.take_result();
 }
 
-/// Runs one call of a batch, and moves the body that it wrote from the result into the snapshot of `call`.
-TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget) {
-  static constexpr std::string_view kError = "a call in a batch may only write the batch's item commutatively";
+constexpr std::string_view kBatchError = "a call uses an item in a way that its batch does not permit";
+
+/// Runs one call of a batch, and moves the body that an update wrote from the result into the snapshot of `call`.
+TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget, const BatchState& state) {
   TaskResult result = run_call(
-      module, call, [](const abi::Access& /*access*/) -> ItemSnapshot { throw TaskError("{}", kError); }, budget, true);
-  ItemSnapshot& snapshot = call.items.front();
-  const auto is_batch_write = [&snapshot](const ItemWrite& write) {
-    return write.item == snapshot.access.item && write.mode == AccessMode::kCommutativeWrite;
+      module, call, [](const abi::Access& /*access*/) -> ItemSnapshot { throw TaskError("{}", kBatchError); }, budget,
+      state);
+  const auto is_batch_write = [&](const ItemWrite& write) {
+    return state.are_bodies_private && write.item == call.items.front().access.item &&
+           write.mode == AccessMode::kCommutativeWrite;
   };
   if (!result.deltas.empty() || !std::ranges::all_of(result.writes, is_batch_write)) {
-    return make_failed_result(call, get_microthread_names(module), kError);
+    return make_failed_result(call, get_microthread_names(module), kBatchError);
   }
   if (!result.writes.empty() && result.writes.front().body) {
+    ItemSnapshot& snapshot = call.items.front();
     snapshot.exists = true;
     snapshot.body = std::move(*result.writes.front().body);
     budget.remove_effect(snapshot.body.size());
@@ -236,12 +247,29 @@ TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget&
   return result;
 }
 
+bool are_deltas_mergeable(const Task& task, std::span<const ItemDelta> deltas) {
+  absl::flat_hash_set<ItemId> changed_items;
+  for (const ItemDelta& delta : deltas) {
+    changed_items.insert(delta.item);
+  }
+  const auto reads_changed_item = [&changed_items](const auto& call) {
+    return std::ranges::any_of(call.items,
+                               [&](const ItemSnapshot& read) { return changed_items.contains(read.access.item); });
+  };
+  return std::ranges::all_of(deltas, is_accumulation, &ItemDelta::mode) && !reads_changed_item(task) &&
+         std::ranges::none_of(task.followers, reads_changed_item);
+}
+
 TaskResult run_batch(const abi::Module& module, const Task& task) {
   Task call{task.id, task.program, task.frame, task.shard, task.microthread, task.arguments, task.slots, task.items};
-  ItemSnapshot& snapshot = call.items.at(0);
-  snapshot.body = Buffer::copy_from(snapshot.body.as_span());
   EffectBudget budget;
-  TaskResult batch = run_batched_call(module, call, budget);
+  TaskItems delta_items({}, budget);
+  const bool is_update = task.is_update_batch();
+  const BatchState state{is_update, is_update ? nullptr : &delta_items};
+  if (is_update) {
+    call.items.front().body = Buffer::copy_from(call.items.front().body.as_span());
+  }
+  TaskResult batch = run_batched_call(module, call, budget, state);
   if (!batch.error.empty()) {
     return batch;
   }
@@ -250,7 +278,10 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
     call.frame = follower.frame;
     call.arguments = follower.arguments;
     call.slots = follower.slots;
-    TaskResult result = run_batched_call(module, call, budget);
+    if (!is_update) {
+      call.items = follower.items;
+    }
+    TaskResult result = run_batched_call(module, call, budget, state);
     if (!result.error.empty()) {
       return result;
     }
@@ -261,6 +292,13 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
     batch.completed_units += result.completed_units;
     batch.total_units += result.total_units;
   }
+  if (!is_update) {
+    delta_items.move_changes(batch);
+    return are_deltas_mergeable(task, batch.deltas)
+               ? std::move(batch)
+               : make_failed_result(task, get_microthread_names(module), kBatchError);
+  }
+  const ItemSnapshot& snapshot = call.items.front();
   batch.writes = {{.item = snapshot.access.item,
                    .mode = AccessMode::kCommutativeWrite,
                    .body = snapshot.exists ? std::optional(snapshot.body) : std::nullopt}};
@@ -274,7 +312,7 @@ TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItem
     return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
   }
   EffectBudget budget;
-  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, false) : run_batch(module, task);
+  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, {}) : run_batch(module, task);
 }
 
 std::vector<std::string> get_microthread_names(const abi::Module& module) {

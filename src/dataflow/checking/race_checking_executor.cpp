@@ -72,6 +72,8 @@ class RaceCheckingExecutor final : public ForwardingExecutor {
     ForwardingExecutor::cancel_task(task);
   }
 
+  bool can_merge_deltas() const override { return false; }
+
   std::optional<std::string> check_commit(const TaskResult& result) override {
     UncommittedTask task = std::move(tasks_.at(result.id));
     tasks_.erase(result.id);

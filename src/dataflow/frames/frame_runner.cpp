@@ -18,19 +18,6 @@ constexpr size_t kMinFetchCountPerWorker = 2;
 constexpr size_t kMaxFetchCountPerWorker = 512;
 constexpr size_t kMaxDescribedRunCount = 3;
 
-Accessor get_accessor(const Frame& frame) {
-  return {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread};
-}
-
-std::vector<Buffer> list_slot_values(const Frame& frame) {
-  std::vector<Buffer> values;
-  values.reserve(frame.slots.size());
-  for (const SlotValue& slot : frame.slots) {
-    values.push_back(slot.value);
-  }
-  return values;
-}
-
 }  // namespace
 
 FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
@@ -117,6 +104,11 @@ void FrameRunner::submit_task(Run& run) {
     for (const Frame* follower : run.followers) {
       task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
     }
+  } else if (is_accumulating(header) && dispatcher_.get_executor().can_merge_deltas()) {
+    // The other workers get their share of the frames too.
+    const size_t max_count = std::min(batch_sizer_.get_frame_limit(task.microthread) - 1,
+                                      graph_.get_ready_queue().size() / dispatcher_.get_executor().get_worker_count());
+    run.followers = take_accumulating_followers(run.frame, max_count, graph_.get_ready_queue(), memory_, task);
   }
   run.stage = Stage::kRunning;
   dispatcher_.submit_task(*this, std::move(task));
@@ -206,6 +198,14 @@ void FrameRunner::record_run_time(const Run& run) {
   const TaskResult& result = run.result;
   const Duration frame_time(result.run_time_ns / (1 + run.followers.size()));
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (const FrameHeader& header = run.frame.header;
+      is_accumulating(header) && !run.has_requested_access && is_mergeable(header, result)) {
+    batch_sizer_.record_success(header.spec.microthread, 1 + run.followers.size(), Duration(result.run_time_ns));
+    if (!run.followers.empty()) {
+      sharing_cost_.record_batch(result, link_.get_platform().loop.get_time());
+      link_.get_platform().reach_fault_point("accumulation.batched");
+    }
+  }
   if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
       result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
     const uint32_t microthread = run.frame.header.spec.microthread;
@@ -277,12 +277,16 @@ void FrameRunner::log_lineage(Run& run) {
 }
 
 void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
-  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
   TaskResult result{.frames = std::move(effects.frames),
                     .tokens = std::move(effects.tokens),
                     .keyed_tokens = std::move(effects.keyed_tokens),
-                    .writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}},
                     .outputs = std::move(effects.outputs)};
+  if (!is_batchable(frame.header)) {
+    commit_frame(frame, result, false);
+    return;
+  }
+  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
+  result.writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}};
   Transaction transaction(memory_, get_accessor(frame), nullptr);
   const Status status = transaction.commit_result(result);
   NEAP_ASSERT(status == Status::kDone || status == Status::kFailed);
@@ -312,12 +316,11 @@ void FrameRunner::discard_run(Run& run) {
     dispatcher_.cancel_task(run.id);
   }
   fetching_count_ -= run.is_fetching ? 1 : 0;
+  for (Frame* follower : run.followers) {
+    graph_.get_ready_queue().push_frame(*follower);
+  }
   if (is_batchable(run.frame.header)) {
-    UpdateQueue& updates = graph_.get_ready_queue().get_updates();
-    for (Frame* follower : run.followers) {
-      updates.push_frame(*follower);
-    }
-    updates.unblock_group(run.frame);
+    graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }
   runs_.erase(runs_.find(run.id));
 }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "dataflow/frames/accumulation_batch.h"
 #include "dataflow/frames/frame_graph.h"
 #include "dataflow/frames/program_opener.h"
 #include "dataflow/lineage/lineage_log.h"
@@ -54,6 +55,8 @@ class FrameRunner {
   size_t get_backlog_count() const;
   /// Returns a moving average, or nullopt before the first task has ended.
   std::optional<Duration> get_mean_run_time() const { return mean_run_time_; }
+  /// Returns the backlog time below which the ready frames finish sooner here than if some moved to other sites.
+  Duration get_sharing_cost(TimePoint now) const { return sharing_cost_.get_cost(now); }
   void describe_runs(std::vector<std::string>& lines) const;
 
  private:
@@ -67,7 +70,7 @@ class FrameRunner {
     Stage stage = Stage::kAcquiring;
     bool is_fetching = false;
     bool has_requested_access = false;
-    std::vector<Frame*> followers;  ///< See update_queue.h.
+    std::vector<Frame*> followers;  ///< See update_queue.h and accumulation_batch.h.
     std::vector<ItemId> remote_frees;
     std::vector<ItemSnapshot> declared_items;
     std::vector<ItemSnapshot> requested_items;
@@ -105,6 +108,7 @@ class FrameRunner {
   size_t fetching_count_ = 0;
   std::optional<Duration> mean_run_time_;
   BatchSizer batch_sizer_;
+  SharingCostEstimator sharing_cost_;
 };
 
 }  // namespace neap

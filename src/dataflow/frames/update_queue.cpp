@@ -10,7 +10,6 @@ using namespace std::chrono_literals;
 /// Long enough to hide the round trip to the worker. The results of a batch wait for its end.
 constexpr Duration kBatchTime = 4ms;
 constexpr size_t kMaxBatchFrameCount = 1024;
-constexpr size_t kMaxBatchBytes = size_t{16} << 20U;
 /// Moving a contended item takes about 4 ms on an office link.
 constexpr Duration kMaxRepeatedRunTime = 1ms;
 

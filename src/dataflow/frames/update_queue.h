@@ -17,6 +17,9 @@
 
 namespace neap {
 
+/// A batch takes no further frame once its arguments and slots have this size.
+inline constexpr size_t kMaxBatchBytes = size_t{16} << 20U;
+
 bool is_batchable(const FrameHeader& header);
 
 /// Returns the private item that `spec` writes, if it writes only that one, and only commutatively.

@@ -28,7 +28,11 @@ void validate_result(TaskResult& result, const Task& task, const Program& progra
   if (result.followers.size() != task.followers.size()) {
     throw TaskError("it reported {} follower results for {} calls", result.followers.size(), task.followers.size());
   }
-  if (!task.followers.empty() &&
+  if (!task.followers.empty() && !task.is_update_batch() &&
+      (!result.writes.empty() || !std::ranges::all_of(result.deltas, is_accumulation, &ItemDelta::mode))) {
+    throw TaskError("it reported a write in a batch of accumulations");
+  }
+  if (task.is_update_batch() &&
       (!result.deltas.empty() || result.writes.size() != 1 || result.writes[0].item != task.items[0].access.item)) {
     throw TaskError("it reported a batch that changes other items than its own");
   }

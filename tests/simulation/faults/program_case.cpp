@@ -59,9 +59,9 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name : {"contended_writers", "element_reuse", "fast_producer", "fibonacci", "hashed_ring",
-                                 "hot_items", "invalid_programs", "named_item_programs", "named_operations",
-                                 "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+  for (const std::string name : {"accumulation_rounds", "contended_writers", "element_reuse", "fast_producer",
+                                 "fibonacci", "hashed_ring", "hot_items", "invalid_programs", "named_item_programs",
+                                 "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -111,6 +111,7 @@ ProgramGenerator::ProgramGenerator(const ModuleLibrary& modules, HistoryRecorder
                                               &Self::draw_race,
                                               &Self::draw_invalid_program,
                                               &Self::draw_contended_writers,
+                                              &Self::draw_accumulation_rounds,
                                               &Self::draw_element_reuse,
                                               &Self::draw_fast_producer}));
   }
@@ -155,6 +156,13 @@ ProgramCase ProgramGenerator::draw_hot_items() {
         catalog::PutInput{program.id, "table", Buffer::copy_from(std::as_bytes(std::span(table)))});
   }
   return compare_with_single_machine(std::move(program));
+}
+
+ProgramCase ProgramGenerator::draw_accumulation_rounds() {
+  const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 5), 6 * site_count_};
+  const std::string irregularity = random_.draw_value({"none", "undeclared_read", "write"});
+  return compare_with_single_machine(
+      make_case("accumulation_rounds", plan.seed, plan.round_count, plan.task_count, irregularity));
 }
 
 ProgramCase ProgramGenerator::draw_shared_array() {

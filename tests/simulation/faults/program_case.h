@@ -67,6 +67,7 @@ class ProgramGenerator {
 
   ProgramCase draw_random_accesses();
   ProgramCase draw_hot_items();
+  ProgramCase draw_accumulation_rounds();
   ProgramCase draw_shared_array();
   ProgramCase draw_contended_writers();
   ProgramCase draw_element_reuse();

@@ -1,0 +1,64 @@
+// Batches of accumulations, and the relays that merge their deltas.
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr InProcessExecutorOptions kShortTasks{.max_task_duration = 100us};
+
+std::string run_rounds(DataflowFixture& fixture, const std::string& irregularity, int seed = 1) {
+  return fixture.wait_for_output(
+      fixture.submit_module("accumulation_rounds", {std::to_string(seed), "4", "300", irregularity}));
+}
+
+std::string run_without_batches(const std::string& irregularity) {
+  DataflowFixture fixture({.executor = {.min_task_duration = 5ms, .max_task_duration = 5ms}});
+  std::string output = run_rounds(fixture, irregularity);
+  EXPECT_THAT(output, testing::Not(HasSubstr("error")));
+  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("accumulation.batched"), 0);
+  return output;
+}
+
+TEST(Accumulation, BatchesDoNotChangeTheOutput) {
+  for (const std::string irregularity : {"none", "undeclared_read", "write"}) {
+    DataflowFixture fixture({.executor = kShortTasks});
+    EXPECT_EQ(run_rounds(fixture, irregularity), run_without_batches(irregularity)) << irregularity;
+    EXPECT_GT(fixture.cluster.get_simulator().get_fault_point_count("accumulation.batched"), 0) << irregularity;
+  }
+}
+
+TEST(Accumulation, BatchesHideNoError) {
+  DataflowFixture fixture({.executor = kShortTasks});
+  EXPECT_THAT(run_rounds(fixture, "throw"), HasSubstr("an irregular task fails"));
+  EXPECT_THAT(run_rounds(fixture, "range_race"), HasSubstr("data race"));
+  for (const int racing_task : {0, 1, 7, 8, 299}) {
+    EXPECT_THAT(run_rounds(fixture, "read_race", racing_task), HasSubstr("data race")) << racing_task;
+  }
+}
+
+TEST(Accumulation, EachDeltaCountsOnceWhenAnySiteOfTheTreeIsKilled) {
+  const std::string expected_output = run_without_batches("none");
+  std::map<std::string, uint64_t> reached_counts{
+      {"permission.redirected", 0}, {"permission.released_early", 0}, {"revocation.relayed", 0}};
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    DataflowFixture fixture({.seed = seed,
+                             .site_count = 12,
+                             .host = {.limits = {.permission_fan_out = 2}},
+                             .executor = {.max_task_duration = 3ms}});
+    const ProgramUid program = fixture.submit_module("accumulation_rounds", {"1", "4", "300", "none"});
+    Simulator& simulator = fixture.cluster.get_simulator();
+    simulator.run_for(60ms + 13ms * seed);
+    fixture.cluster.kill_site(seed % 12);
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << "seed " << seed;
+    for (auto& [name, count] : reached_counts) {
+      count += simulator.get_fault_point_count(name);
+    }
+  }
+  EXPECT_THAT(reached_counts, testing::Each(testing::Pair(testing::_, testing::Gt(0))));
+}
+
+}  // namespace
+}  // namespace neap
