@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 #include <openssl/sha.h>
-#include <xxhash.h>
+#define XXH_DISPATCH_DISABLE_REPLACE
+#include <xxh_x86dispatch.h>
 
 #include <charconv>
 
@@ -20,6 +21,10 @@ bool parse_word(std::string_view digits, uint64_t& word) {
 Uid hash_bytes(std::span<const std::byte> bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.high64, hash.low64};
+}
+
+uint64_t extend_checksum(uint64_t checksum, std::span<const std::byte> bytes) {
+  return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), checksum);
 }
 
 Uid derive_uid(const Uid& parent, uint64_t counter) {

@@ -28,6 +28,8 @@ using Sha256Digest = std::array<uint8_t, 32>;
 /// Returns the XXH3 128-bit hash of `bytes`.
 Uid hash_bytes(std::span<const std::byte> bytes);
 inline Uid hash_text(std::string_view text) { return hash_bytes(std::as_bytes(std::span(text))); }
+/// A 64-bit hash for large inputs, which uses the CPU's widest vectors and gives the same value on all.
+uint64_t extend_checksum(uint64_t checksum, std::span<const std::byte> bytes);
 
 /// Returns the id of child number `counter` of `parent`.
 Uid derive_uid(const Uid& parent, uint64_t counter);

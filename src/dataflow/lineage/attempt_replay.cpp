@@ -25,8 +25,7 @@ AttemptReplay::AttemptReplay(const Context& context, const AttemptId& id, const 
   context_.dispatcher.add_replay(*this);
   link_.send_report(0);
   if (context_.dispatcher.get_executor().get_worker_count() == 0) {
-    context_.shard.send_message(get_catalog_shard(id.program), encode_shard_message(AttemptLoss{id}));
-    context_.services.platform.reach_fault_point("lineage.replay_refused");
+    abandon_attempt("this site has no workers");
   }
 }
 
@@ -54,7 +53,8 @@ std::vector<AttemptReplay::HeldMessage> AttemptReplay::take_held_messages() {
 }
 
 bool AttemptReplay::submit_next_task() {
-  const auto index = !link_.has_failed() && opener_.open_program() ? plan_.take_ready_index() : std::nullopt;
+  const auto index =
+      !is_abandoned_ && !link_.has_failed() && opener_.open_program() ? plan_.take_ready_index() : std::nullopt;
   if (!index) {
     return false;
   }
@@ -78,9 +78,7 @@ void AttemptReplay::handle_access_request(TaskId task, const abi::Access& access
 void AttemptReplay::handle_task_result(TaskResult result) {
   const Run run = std::move(runs_.extract(result.id).mapped());
   const std::vector<Buffer*> outputs = list_output_bodies(result);
-  if (!result.error.empty()) {
-    link_.fail_program(std::move(result.error), result.log);
-  } else if (!std::ranges::equal(outputs, run.task.output_sizes, {}, &Buffer::size)) {
+  if (!result.error.empty() || compute_checksum(outputs) != run.task.output_checksum) {
     reject_run(run);
   } else {
     plan_.complete_task(run.step_index, outputs);
@@ -92,10 +90,16 @@ void AttemptReplay::handle_task_result(TaskResult result) {
 }
 
 void AttemptReplay::reject_run(const Run& run) {
-  link_.fail_program(
-      fmt::format("{} is not deterministic: it ran again on the same inputs, with other accesses or outputs",
-                  link_.get_microthread_name(run.task.microthread)));
+  abandon_attempt(link_.get_microthread_name(run.task.microthread) + " gave another result on the same inputs");
+}
+
+void AttemptReplay::abandon_attempt(std::string_view reason) {
+  const Platform& platform = context_.services.platform;
+  platform.logger.warn("cannot recompute the items of program {}: {}", format_uid(memory_.program), reason);
+  is_abandoned_ = true;
   cancel_runs();
+  context_.shard.send_message(get_catalog_shard(memory_.program), encode_shard_message(AttemptLoss{link_.get_id()}));
+  platform.reach_fault_point("lineage.replay_abandoned");
 }
 
 void AttemptReplay::take_back_task(TaskId task) { plan_.return_ready_index(runs_.extract(task).mapped().step_index); }

@@ -11,7 +11,8 @@ namespace neap {
 /// Stands in for an attempt's part of a shard while its derived bodies are recomputed (see lineage_log.h).
 ///
 /// The logged tasks run on their logged inputs, and commit nothing. The attempt counts as active meanwhile, and its
-/// messages are held in records. A site without workers cannot replay, and has the program start a new attempt.
+/// messages are held in records. If the site has no workers, or a task does not reproduce the checksum of its outputs,
+/// the program starts a new attempt. So the effects of two different runs of a frame never mix.
 class AttemptReplay {
  public:
   struct HeldMessage {
@@ -56,6 +57,7 @@ class AttemptReplay {
 
   void inspect_state(AttemptReport& report) const;
   void reject_run(const Run& run);
+  void abandon_attempt(std::string_view reason);
 
   Context context_;
   ReplayPlan plan_;
@@ -66,6 +68,7 @@ class AttemptReplay {
   std::string held_key_prefix_;
   std::vector<HeldMessage> held_messages_;
   absl::btree_map<TaskId, Run> runs_;
+  bool is_abandoned_ = false;
   Timer completion_timer_;
 };
 

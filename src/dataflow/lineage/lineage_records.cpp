@@ -36,6 +36,14 @@ uint64_t count_body_bytes(std::span<Buffer* const> bodies) {
   return byte_count;
 }
 
+uint64_t compute_checksum(std::span<Buffer* const> bodies) {
+  uint64_t checksum = 0;
+  for (const Buffer* body : bodies) {
+    checksum = extend_checksum(checksum, body->as_span());
+  }
+  return checksum;
+}
+
 Buffer make_body_reference(BodyId id) { return Buffer::copy_from(std::as_bytes(std::span(&id, 1))); }
 
 std::optional<BodyId> parse_body_reference(const Buffer& attachment) {

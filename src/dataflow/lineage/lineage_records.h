@@ -35,12 +35,13 @@ struct LoggedTask {
   std::vector<Buffer> slots;
   std::vector<ItemSnapshot> declared_items;
   std::vector<ItemSnapshot> requested_items;  ///< In the order of the task's requests.
-  std::vector<uint64_t> output_sizes;
+  uint64_t output_checksum = 0;
 };
 
 /// Returns the buffers of `result` that records hold as attachments.
 std::vector<Buffer*> list_output_bodies(TaskResult& result);
 uint64_t count_body_bytes(std::span<Buffer* const> bodies);
+uint64_t compute_checksum(std::span<Buffer* const> bodies);
 
 /// Returns the attachment that stands for body `id` in a record. It is shorter than any real attachment.
 Buffer make_body_reference(BodyId id);

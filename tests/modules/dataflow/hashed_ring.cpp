@@ -1,6 +1,6 @@
 // A ring of tiles whose tasks take large inputs in every way: a written item, tokens, a short-lived item from a
 // neighbour and a sealed table. Every cell of every input affects the output.
-// Arguments: tile count, cells of a tile, cells of a halo, step count, and 1 to make the tile size irreproducible.
+// Arguments: tile count, cells of a tile, cells of a halo, step count, and 1 to make the tiles irreproducible.
 #include <neap/neap.h>
 
 #include "random_plan.h"
@@ -32,7 +32,8 @@ void advance_tile(neap::Context& context, const Ring& ring, unsigned tile, unsig
     return context.emit_text(tile, hash, " ");
   }
   static unsigned call_count = 0;
-  cells.reset(ring.cell_count + (ring.is_irreproducible ? ++call_count : 0));
+  hash += ring.is_irreproducible ? ++call_count : 0;
+  cells.reset(ring.cell_count);
   for (int64_t& cell : cells) {
     cell = static_cast<int64_t>(++hash);
   }

@@ -6,7 +6,6 @@ namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::HasSubstr;
 
 constexpr uint64_t kTileCount = 24;
 constexpr uint64_t kTileBytes = 512 << 10U;
@@ -72,11 +71,13 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
   EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
 }
 
-TEST(Lineage, ReplayNamesAnIrreproducibleMicrothread) {
+TEST(Lineage, ProgramRestartsIfATaskDoesNotReproduceItsOutputs) {
   LineageFixture fixture(4);
   const ProgramUid program = fixture.submit_ring(true);
   fixture.cluster.kill_site(fixture.find_busiest_site());
-  EXPECT_THAT(fixture.wait_for_output(program), HasSubstr("advance_tile is not deterministic"));
+  EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
+  EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
+  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 1);
 }
 
 TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndCheckpoints) {
@@ -132,7 +133,7 @@ TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
   ASSERT_TRUE(fixture.cluster.wait_until_exited(0));
   fixture.cluster.restart_site(0);
   EXPECT_EQ(fixture.wait_for_output(program), expected_output);
-  EXPECT_GT(simulator.get_fault_point_count("lineage.replay_refused"), 0);
+  EXPECT_GT(simulator.get_fault_point_count("lineage.replay_abandoned"), 0);
 }
 
 }  // namespace
