@@ -42,6 +42,26 @@ Buffer Buffer::copy_from(std::span<const std::byte> bytes) {
   return buffer;
 }
 
+Buffer Buffer::join_parts(std::span<const Buffer> parts) {
+  const std::shared_ptr<std::byte>& first = parts.front().data_;
+  size_t size = 0;
+  bool are_adjacent = true;
+  for (const Buffer& part : parts) {
+    are_adjacent = are_adjacent && !first.owner_before(part.data_) && !part.data_.owner_before(first) &&
+                   part.data() == first.get() + size;
+    size += part.size();
+  }
+  if (are_adjacent) {
+    return {first, size};
+  }
+  Buffer joined = allocate(size);
+  std::byte* end = joined.get_mutable_data();
+  for (const Buffer& part : parts) {
+    end = std::copy_n(part.data(), part.size(), end);
+  }
+  return joined;
+}
+
 Buffer Buffer::get_slice(size_t offset, size_t length) const {
   NEAP_ASSERT(offset <= size() && length <= size() - offset);
   return {std::shared_ptr<std::byte>(data_, data_.get() + offset), length};

@@ -19,6 +19,8 @@ class Buffer {
   static Buffer allocate(size_t size);
   static Buffer copy_from(std::span<const std::byte> bytes);
   static Buffer copy_from(std::string_view text) { return copy_from(std::as_bytes(std::span(text))); }
+  /// Returns the concatenation of `parts`, which is not empty. It copies nothing if they are adjacent in one storage.
+  static Buffer join_parts(std::span<const Buffer> parts);
   /// Returns a buffer that does not keep `bytes` alive.
   static Buffer borrow_from(std::span<const std::byte> bytes) {
     return {{std::shared_ptr<void>(), const_cast<std::byte*>(bytes.data())}, bytes.size()};

@@ -47,6 +47,12 @@ using Request = std::variant<catalog::Request, GetStatus, LeaveCluster, RecoverC
 /// A catalog::Failure travels as an Error.
 using Reply = std::variant<catalog::Reply, ClusterStatus, Error, RecoveryPlan>;
 
+template <class... Types>
+bool is_catalog_request_of(const Request& request) {
+  const auto* catalog_request = std::get_if<catalog::Request>(&request);
+  return catalog_request != nullptr && (std::holds_alternative<Types>(*catalog_request) || ...);
+}
+
 /// A client prefers the site with the highest value.
 enum class Readiness : uint8_t {
   kNotAdmitted,  ///< Refuses catalog requests.
@@ -79,6 +85,7 @@ struct Pong {
 struct Answer {
   CallId id = 0;
   Reply reply;
+  Address primary_address;  ///< Empty unless calling that site would have saved a hop: see primary_routes.h.
 };
 
 struct Refusal {

@@ -7,6 +7,7 @@
 namespace neap {
 namespace {
 
+using client_protocol::is_catalog_request_of;
 using client_protocol::Request;
 using Code = ClientError::Code;
 
@@ -18,12 +19,6 @@ constexpr Duration kExplanationPeriod = std::chrono::seconds(1);
 constexpr size_t kMaxExplainedCallCount = 64;
 /// How long a status request looks for a member before it settles for a site that is not admitted.
 constexpr Duration kMemberSearchDuration = std::chrono::milliseconds(500);
-
-template <class... Types>
-bool is_catalog_request_of(const Request& request) {
-  const auto* catalog_request = std::get_if<catalog::Request>(&request);
-  return catalog_request != nullptr && (std::holds_alternative<Types>(*catalog_request) || ...);
-}
 
 bool is_mutation(const Request& request) {
   return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
@@ -54,6 +49,7 @@ ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOpt
       network_(network),
       is_discovery_enabled_(options.is_discovery_enabled),
       selector_(loop, network, options.seed_addresses),
+      routes_(loop, network),
       tick_timer_(loop),
       client_id_{loop.generate_random(), loop.generate_random()} {
   network.set_message_handler(Port::kClient, std::bind_front(&ClientSession::handle_message, this));
@@ -88,6 +84,11 @@ void ClientSession::handle_message(const Address& sender, const Message& message
                           if (message.get_byte_count() >= client_protocol::kLargeAnswerBytes) {
                             send_release(sender, answer.id);
                           }
+                          if (const auto call = calls_.find(answer.id);
+                              call != calls_.end() && is_discovery_enabled_ && !answer.primary_address.empty()) {
+                            routes_.record_primary(find_routed_shard(call->second.request), answer.primary_address,
+                                                   message.get_byte_count());
+                          }
                           handle_answer(sender, std::move(answer));
                         }},
              client_protocol::decode_site_message(message));
@@ -105,8 +106,12 @@ void ClientSession::handle_pong(const Address& sender, const client_protocol::Po
           reason.empty() || pong.reason.empty() ? reason : fmt::format("{}; site {} {}", reason, sender, pong.reason);
     }
   }
-  if (selector_.get_selected_address() != previous_site) {
-    requeue_open_calls(previous_site);
+  if (selector_.get_selected_address() != previous_site && !previous_site.empty()) {
+    routes_.avoid_site(previous_site);
+    requeue_open_calls(previous_site, true);
+  }
+  if (routes_.handle_pong(sender, pong) && sender != selector_.get_selected_address()) {
+    requeue_open_calls(sender, true);
   }
   send_queued_calls();
 }
@@ -117,8 +122,8 @@ void ClientSession::handle_answer(const Address& sender, client_protocol::Answer
     return;
   }
   const PendingCall& call = entry->second;
-  if (sender != selector_.get_selected_address() && !queued_calls_.contains(answer.id)) {
-    send_release(selector_.get_selected_address(), answer.id);
+  if (sender != call.site && !call.site.empty()) {
+    send_release(call.site, answer.id);
   }
   // A removal leaves no record by which the cluster could recognize its repetition.
   auto* error = std::get_if<client_protocol::Error>(&answer.reply);
@@ -141,15 +146,14 @@ void ClientSession::handle_refusal(const Address& sender, const client_protocol:
   }
   --entry->second.unrefused_copy_count;
   entry->second.stall_reason = fmt::format("site {} {}", sender, refusal.reason);
-  if (sender == selector_.get_selected_address()) {
+  if (sender == entry->second.site) {
     requeue_call(refusal.id, entry->second);
   }
 }
 
 void ClientSession::handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail) {
-  if (peer == selector_.get_selected_address()) {
-    requeue_open_calls({});
-  }
+  routes_.avoid_site(peer);
+  requeue_open_calls(peer, false);
   selector_.handle_disconnect(peer, reason, detail);
   fail_calls_if_rejected();
   if (!calls_.empty()) {
@@ -167,7 +171,11 @@ void ClientSession::handle_tick() {
   tick_timer_.start(SiteSelector::kTickInterval, [this] { handle_tick(); });
   std::vector<CallId> expired_calls;
   std::vector<CallId> calls_to_explain;
+  std::set<Address> routed_sites;
   for (const auto& [id, call] : calls_) {
+    if (!call.site.empty() && call.site != selector_.get_selected_address()) {
+      routed_sites.insert(call.site);
+    }
     const Duration remaining = call.timeout - (loop_.get_time() - call.start_time);
     if (remaining <= Duration::zero()) {
       expired_calls.push_back(id);
@@ -177,9 +185,16 @@ void ClientSession::handle_tick() {
   }
   for (const CallId id : expired_calls) {
     const PendingCall& call = calls_.at(id);
+    const std::string problem = routed_sites.contains(call.site) ? fmt::format("site {} has not answered", call.site)
+                                                                 : selector_.describe_problem();
     fail_call(id, Code::kUnavailable,
               fmt::format("timed out after {:g} s: {}", std::chrono::duration<double>(call.timeout).count(),
-                          call.stall_reason.empty() ? selector_.describe_problem() : call.stall_reason));
+                          call.stall_reason.empty() ? problem : call.stall_reason));
+  }
+  for (const Address& site : routed_sites) {
+    if (routes_.handle_tick(site, calls_to_explain)) {
+      requeue_open_calls(site, true);
+    }
   }
   selector_.handle_tick(std::move(calls_to_explain));
   send_queued_calls();
@@ -209,7 +224,9 @@ void ClientSession::send_queued_calls() {
     open_bytes_ += call.open_bytes;
     ++call.unrefused_copy_count;
     call.stall_reason.clear();
-    client_protocol::send_message(network_, selector_.get_selected_address(), std::move(message));
+    const Address* primary = routes_.find_route(find_routed_shard(call.request));
+    call.site = primary != nullptr ? *primary : selector_.get_selected_address();
+    client_protocol::send_message(network_, call.site, std::move(message));
   }
 }
 
@@ -236,15 +253,18 @@ bool ClientSession::assign_write_id(PendingCall& call) {
 
 void ClientSession::requeue_call(CallId id, PendingCall& call) {
   open_bytes_ -= std::exchange(call.open_bytes, 0);
+  call.site.clear();
   queued_calls_.insert(id);
 }
 
-void ClientSession::requeue_open_calls(const Address& previous_site) {
+void ClientSession::requeue_open_calls(const Address& site, bool is_connected) {
   for (auto& [id, call] : calls_) {
-    if (!previous_site.empty() && !queued_calls_.contains(id)) {
-      send_release(previous_site, id);
+    if (call.site == site) {
+      if (is_connected) {
+        send_release(site, id);
+      }
+      requeue_call(id, call);
     }
-    requeue_call(id, call);
   }
 }
 
@@ -253,10 +273,10 @@ void ClientSession::send_release(const Address& site, CallId id) {
 }
 
 void ClientSession::fail_call(CallId id, Code code, const std::string& reason) {
-  if (!queued_calls_.contains(id)) {
-    send_release(selector_.get_selected_address(), id);
-  }
   const PendingCall& call = calls_.at(id);
+  if (!call.site.empty()) {
+    send_release(call.site, id);
+  }
   if (call.unrefused_copy_count > 0 && is_mutation(call.request)) {
     code = Code::kOutcomeUnknown;
   }

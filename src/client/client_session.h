@@ -1,7 +1,7 @@
 // The retry core of a client. It has no threads and no I/O of its own, so it also runs in the simulator.
 //
-// A call is queued, then open on the selected site; it is queued again when the selection changes or the site refuses
-// it. It ends with the first answer or at its deadline. Invariants:
+// A call is queued, then open on its primary or else on the selected site. It is queued again when that site is given
+// up or refuses it. It ends with the first answer or at its deadline. Invariants:
 // - A write gets its WriteId when it is first sent and keeps it, so that the cluster applies it once.
 // - At most one write for each name has been sent and has not ended.
 // - A call ends as kOutcomeUnknown only if it changes state and a copy of it was sent and not refused.
@@ -10,13 +10,14 @@
 #include <map>
 #include <set>
 
+#include "client/primary_routes.h"
 #include "client/site_selector.h"
 
 namespace neap {
 
 struct SessionOptions {
   std::vector<Address> seed_addresses;  ///< Not empty.
-  /// Whether the session may fail over to members that are not among the seeds.
+  /// Whether the session may call members that are not among the seeds.
   bool is_discovery_enabled = true;
 };
 
@@ -43,7 +44,8 @@ class ClientSession {
     ReplyHandler on_reply;
     TimePoint start_time;
     Duration timeout;
-    size_t open_bytes = 0;  ///< The size of the message, while the call is open on the selected site.
+    Address site;           ///< Where the call is open; empty while it is queued.
+    size_t open_bytes = 0;  ///< The size of the message, while the call is open.
     uint32_t unrefused_copy_count = 0;
     std::optional<std::string> locked_name;
     std::string stall_reason;
@@ -62,8 +64,7 @@ class ClientSession {
   /// Returns false if `call` is a write that must wait for another write to the same name.
   bool assign_write_id(PendingCall& call);
   void requeue_call(CallId id, PendingCall& call);
-  /// Also releases them on `previous_site`, unless that is empty.
-  void requeue_open_calls(const Address& previous_site);
+  void requeue_open_calls(const Address& site, bool is_connected);
   void send_release(const Address& site, CallId id);
   void fail_call(CallId id, ClientError::Code code, const std::string& reason);
   void finish_call(CallId id, client_protocol::Reply reply);
@@ -72,12 +73,13 @@ class ClientSession {
   Network& network_;
   bool is_discovery_enabled_;
   SiteSelector selector_;
+  PrimaryRoutes routes_;
   Timer tick_timer_;
   Uid client_id_;
   uint64_t last_sequence_number_ = 0;
   CallId last_call_id_ = 0;
   std::map<CallId, PendingCall> calls_;
-  std::set<CallId> queued_calls_;  ///< All other calls are open on the selected site.
+  std::set<CallId> queued_calls_;
   size_t open_bytes_ = 0;
   std::set<std::string> locked_names_;
 };

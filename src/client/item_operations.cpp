@@ -11,6 +11,8 @@ namespace {
 
 using Code = ClientError::Code;
 
+/// Below this size, the extra round trips of an upload in parts cost more than they save.
+constexpr size_t kMinPartedItemBytes = size_t{1} << 20;
 constexpr size_t kReadAheadChunkCount = 4;
 constexpr size_t kRangeBytes = size_t{512} << 10;
 constexpr size_t kReadAheadRangeCount = 16;
@@ -72,15 +74,16 @@ ChunkManifest upload_chunks(RequestChannel& channel, Buffer head, Buffer next_ch
   return manifest;
 }
 
-std::optional<catalog::ItemReply> await_optional_item(ReplyFuture future) {
-  try {
-    return await_result<catalog::ItemReply>(std::move(future));
-  } catch (const ClientError& error) {
-    if (error.get_code() != Code::kNotFound) {
-      throw;
+/// Stores a value of up to abi::kMaxItemBytes.
+void put_plain_value(RequestChannel& channel, const std::string& name, std::string_view value, const Uid& upload_id) {
+  if (value.size() >= kMinPartedItemBytes) {
+    const catalog::PutItem put{.name = name,
+                               .parted_value = upload_parts(channel, make_named_item_id(name), value, upload_id)};
+    if (await_optional_result<catalog::WriteReply>(channel.start_request(put))) {
+      return;
     }
-    return std::nullopt;
   }
+  channel.run_request<catalog::WriteReply>(catalog::PutItem{.name = name, .value = Buffer::copy_from(value)});
 }
 
 /// Reads a large value in ranges, since a site forwards only whole replies: the transfers to and from it then overlap.
@@ -97,7 +100,8 @@ catalog::ItemReply download_item(RequestChannel& channel, const std::string& nam
     for (; offset < item.byte_count && downloads.size() < kReadAheadRangeCount; offset += kRangeBytes) {
       downloads.push_back(channel.start_request(catalog::GetItem{name, offset, kRangeBytes}));
     }
-    const std::optional<catalog::ItemReply> range = await_optional_item(std::move(downloads.front()));
+    const std::optional<catalog::ItemReply> range =
+        await_optional_result<catalog::ItemReply>(std::move(downloads.front()));
     if (!range || range->version != item.version) {
       return channel.run_request<catalog::ItemReply>(catalog::GetItem{name});
     }
@@ -115,7 +119,8 @@ bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, Val
     while (downloads.size() < kReadAheadChunkCount && index + downloads.size() < get_chunk_count(manifest)) {
       downloads.push_back(channel.start_request(catalog::GetItem{get_chunk_name(manifest, index + downloads.size())}));
     }
-    const std::optional<catalog::ItemReply> chunk = await_optional_item(std::move(downloads.front()));
+    const std::optional<catalog::ItemReply> chunk =
+        await_optional_result<catalog::ItemReply>(std::move(downloads.front()));
     downloads.pop_front();
     if (!chunk) {
       return false;
@@ -144,7 +149,7 @@ void append_list_page(RequestChannel& channel, const catalog::ItemList& page, st
     }
   }
   for (auto& [name, lookup] : lookups) {
-    if (const std::optional<catalog::ItemReply> item = await_optional_item(std::move(lookup))) {
+    if (const std::optional<catalog::ItemReply> item = await_optional_result<catalog::ItemReply>(std::move(lookup))) {
       items.push_back(make_item_info(name, item->byte_count, item->metadata));
     }
   }
@@ -164,17 +169,24 @@ struct StringSink final : ValueSink {
 
 void put_item(RequestChannel& channel, std::string_view name, const ValueSource& source, const Uid& upload_id) {
   check_item_name(name);
-  catalog::PutItem put{.name = std::string(name), .value = source(abi::kMaxItemBytes)};
-  if (Buffer next_chunk = put.value.size() == abi::kMaxItemBytes ? source(kItemChunkBytes) : Buffer();
-      !next_chunk.empty()) {
-    const ChunkManifest manifest = upload_chunks(channel, std::exchange(put.value, {}), std::move(next_chunk), source,
-                                                 {.name = put.name, .upload_id = upload_id});
-    put.metadata = encode(manifest).header.as_string_view();
+  Buffer head = source(abi::kMaxItemBytes);
+  Buffer next_chunk = head.size() == abi::kMaxItemBytes ? source(kItemChunkBytes) : Buffer();
+  if (next_chunk.empty()) {
+    put_plain_value(channel, std::string(name), head.as_string_view(), upload_id);
+    return;
   }
-  channel.run_request<catalog::WriteReply>(catalog::Request(std::move(put)));
+  const ChunkManifest manifest = upload_chunks(channel, std::move(head), std::move(next_chunk), source,
+                                               {.name = std::string(name), .upload_id = upload_id});
+  channel.run_request<catalog::WriteReply>(
+      catalog::PutItem{.name = std::string(name), .metadata = std::string(encode(manifest).header.as_string_view())});
 }
 
 void put_item(RequestChannel& channel, std::string_view name, std::string_view value, const Uid& upload_id) {
+  check_item_name(name);
+  if (value.size() <= abi::kMaxItemBytes) {
+    put_plain_value(channel, std::string(name), value, upload_id);
+    return;
+  }
   const auto read_part = [&value](size_t max_byte_count) {
     Buffer part = Buffer::copy_from(value.substr(0, max_byte_count));
     value.remove_prefix(part.size());

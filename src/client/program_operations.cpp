@@ -18,6 +18,8 @@ constexpr Duration kProgressInterval = milliseconds(250);
 constexpr Duration kLongPollInterval = std::chrono::seconds(5);
 /// The time that the last poll of a wait gets for its answer, beyond the wait's timeout.
 constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
+/// Smaller inputs overlap each other well enough.
+constexpr size_t kMinPartedInputBytes = size_t{8} << 20;
 
 ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
   static_assert(static_cast<int>(ProgramInfo::State::kCancelled) ==
@@ -73,6 +75,20 @@ catalog::ProgramSpec make_program_spec(const Buffer& module_code, const Submissi
           .deadline_unix_ms = submission.deadline ? submission.deadline->time_since_epoch() / milliseconds(1) : 0};
 }
 
+/// Returns false if the parts have expired, so that the input must be sent whole.
+bool upload_parted_input(RequestChannel& channel, const ProgramUid& program, const std::string& key,
+                         std::string_view value) {
+  const Uid value_id = derive_uid(program, hash_text(key).low);
+  const PartedValue parts = upload_parts(channel, make_input_item_id(program, key), value, value_id);
+  UploadPipeline pipeline(channel);
+  pipeline.start_upload(catalog::PutInput{.program = program, .key = key, .parted_value = parts}, 0);
+  const auto finish_upload = [&pipeline]() -> client_protocol::Reply {
+    pipeline.finish_uploads();
+    return catalog::Done{};
+  };
+  return await_optional_result<catalog::Done>(finish_upload).has_value();
+}
+
 void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
                    const std::vector<SubmissionInput>& inputs) {
   UploadPipeline pipeline(channel);
@@ -81,7 +97,9 @@ void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buf
     const std::string produced_value = input.produce_value ? input.produce_value() : std::string();
     const std::string& value = input.produce_value ? produced_value : input.value;
     check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
-    pipeline.start_upload(catalog::PutInput{program, input.key, Buffer::copy_from(value)}, value.size());
+    if (value.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, input.key, value)) {
+      pipeline.start_upload(catalog::PutInput{program, input.key, Buffer::copy_from(value)}, value.size());
+    }
   }
   pipeline.finish_uploads();
 }

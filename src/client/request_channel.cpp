@@ -44,6 +44,17 @@ void UploadPipeline::finish_oldest_upload() {
   }
 }
 
+PartedValue upload_parts(RequestChannel& channel, const ItemId& item, std::string_view value, const Uid& value_id) {
+  const PartedValue parted_value{value_id, value.size()};
+  UploadPipeline pipeline(channel);
+  for (size_t offset = 0; offset < value.size(); offset += kPartBytes) {
+    const Buffer data = Buffer::copy_from(value.substr(offset, kPartBytes));
+    pipeline.start_upload(catalog::PutPart{item.directory_shard, {parted_value, offset, data}}, data.size());
+  }
+  pipeline.finish_uploads();
+  return parted_value;
+}
+
 void check_name_length(std::string_view role, std::string_view name) {
   if (name.empty() || name.size() > abi::kMaxNameBytes) {
     throw ClientError(ClientError::Code::kInvalid,

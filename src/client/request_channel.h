@@ -66,6 +66,24 @@ class UploadPipeline {
   size_t in_flight_bytes_ = 0;
 };
 
+inline constexpr size_t kPartBytes = size_t{256} << 10;
+
+/// Saves `value` in the catalog shard of `item`, for a write that names the result. `value_id` is random.
+PartedValue upload_parts(RequestChannel& channel, const ItemId& item, std::string_view value, const Uid& value_id);
+
+/// Waits for `future`. Returns nothing if the reply is kNotFound, and throws ClientError for any other error.
+template <class Result>
+std::optional<Result> await_optional_result(ReplyFuture future) {
+  try {
+    return await_result<Result>(std::move(future));
+  } catch (const ClientError& error) {
+    if (error.get_code() != ClientError::Code::kNotFound) {
+      throw;
+    }
+    return std::nullopt;
+  }
+}
+
 /// Throws kInvalid unless `name` has 1 to abi::kMaxNameBytes bytes. `role` says what it is, such as "item name".
 void check_name_length(std::string_view role, std::string_view name);
 

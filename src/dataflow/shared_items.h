@@ -9,8 +9,10 @@ namespace neap {
 /// A shard's space of named items and inputs. Its messages belong to no attempt.
 class SharedItems : private ItemSpaceHost {
  public:
+  static constexpr const char* kKeyPrefix = "s";
+
   SharedItems(MemoryServices& services, Shard& shard, const TombstoneSet& tombstones, const RecordMap& records)
-      : shard_(shard), tombstones_(tombstones), space_(services, shard, *this, "s", records) {}
+      : shard_(shard), tombstones_(tombstones), space_(services, shard, *this, kKeyPrefix, records) {}
 
   ItemSpace& get_space() { return space_; }
 

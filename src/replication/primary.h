@@ -28,6 +28,7 @@ class Primary final : public Shard {
   void send_message(ShardId receiver, Message message) override;
   void call_when_saved(Callback on_saved) override;
   std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations, Callback on_staged) override;
+  Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
   Duration get_congested_time() const override { return congested_time_; }
 
   /// Puts the last changes into the store and destroys the state machine, if it still runs.

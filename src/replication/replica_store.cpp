@@ -67,6 +67,7 @@ void ReplicaStore::load_record(std::string_view key, const Message& value) {
     displaced_records_.push_back(decode_record(value));
   } else {
     const auto entry = records_.emplace_hint(records_.end(), key.substr(1), decode_record(value));
+    part_assembler_.place_record(entry->first, entry->second.value);
     byte_count_ += count_bytes(*entry);
     missing_count_ += entry->second.is_missing ? 1 : 0;
   }
@@ -123,6 +124,7 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
   };
   for (Change& change : changes) {
     if (change.mutation.kind == Mutation::Kind::kPut) {
+      part_assembler_.place_record(change.mutation.key, change.mutation.value);
       byte_count_ += static_cast<int64_t>(change.mutation.key.size() + change.mutation.value.get_byte_count());
     }
     missing_count_ += change.value_state == ValueState::kMissing ? 1 : 0;

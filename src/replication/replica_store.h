@@ -67,6 +67,7 @@ class ReplicaStore {
   void apply_batch(std::vector<Change> changes, const LogPosition& position);
   /// Replaces the copy. Only the records that differ are written.
   void install_snapshot(VersionedRecords&& records, const LogPosition& position);
+  Buffer place_part(const ValuePart& part) { return part_assembler_.place_part(part); }
   /// Erases the copy from the disk. The store must be destroyed afterwards.
   void erase_from_disk();
 
@@ -93,6 +94,7 @@ class ReplicaStore {
   bool is_durable_ = false;
   std::optional<LogPosition> position_;
   VersionedRecords records_;
+  PartAssembler part_assembler_;
   int64_t byte_count_ = 0;
   size_t missing_count_ = 0;
   uint64_t generation_ = 0;

@@ -16,6 +16,7 @@
 
 #include "membership/view.h"
 #include "platform/storage.h"
+#include "replication/value_parts.h"
 
 namespace neap {
 
@@ -65,6 +66,8 @@ class Shard {
   /// an optimization: nothing is saved by it, and a follower that lacks a buffer receives it with the batch.
   [[nodiscard]] virtual std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations,
                                                                      Callback on_staged) = 0;
+  /// Returns `part.data` in the storage in which this site's replica keeps the parts of the value.
+  virtual Buffer place_part(const ValuePart& part) { return part.data; }
   /// Returns the total time for which batches have been overdue: a measure of what the link has cost beyond its
   /// latency.
   virtual Duration get_congested_time() const { return {}; }

@@ -1,6 +1,7 @@
 #include "site/client_service.h"
 
 #include "base/overloaded.h"
+#include "client/primary_routes.h"
 
 namespace neap {
 namespace {
@@ -115,6 +116,7 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
   }
   platform_.reach_fault_point("site.call_accepted");
   OpenCall& open_call = connection.calls[id];
+  open_call.routed_shard = find_routed_shard(call.request);
   const auto submit_to_engine = [&](catalog::Request& request) {
     open_call.engine_request = engine_.submit_request(std::move(request), [this, client, id](catalog::Reply reply) {
       answer_call(client, id, convert_reply(std::move(reply)));
@@ -199,10 +201,18 @@ void ClientService::cancel_work(const OpenCall& call) {
   }
 }
 
+Address ClientService::find_remote_primary(ShardId shard) const {
+  const View& view = status_service_.get_known_view();
+  const auto config = view.shards.find(shard);
+  const SiteInfo* primary = config == view.shards.end() ? nullptr : view.find_site(config->second.primary.site);
+  return primary == nullptr || primary->address == platform_.network.get_local_address() ? "" : primary->address;
+}
+
 void ClientService::answer_call(const Address& client, CallId id, Reply reply) {
   platform_.reach_fault_point("site.call_answered");
   Connection& connection = connections_.at(client);
-  Message answer = encode_site_message(client_protocol::Answer{id, std::move(reply)});
+  Message answer = encode_site_message(
+      client_protocol::Answer{id, std::move(reply), find_remote_primary(connection.calls.at(id).routed_shard)});
   if (answer.get_byte_count() < client_protocol::kLargeAnswerBytes) {
     connection.calls.erase(id);
     client_protocol::send_message(platform_.network, client, std::move(answer));

@@ -39,6 +39,7 @@ class ClientService {
   struct OpenCall {
     std::optional<Engine::RequestId> engine_request;
     std::optional<StatusService::RequestId> status_request;
+    ShardId routed_shard = kNoShard;
     size_t unreleased_bytes = 0;
   };
 
@@ -58,6 +59,8 @@ class ClientService {
   client_protocol::Reply leave_cluster(const client_protocol::LeaveCluster& request);
   OpenCall* find_call(const Address& client, CallId id);
   void cancel_work(const OpenCall& call);
+  /// Returns an empty address if `shard` is unknown or its primary is this site.
+  Address find_remote_primary(ShardId shard) const;
   void answer_call(const Address& client, CallId id, client_protocol::Reply reply);
   void send_large_answers(const Address& client, Connection& connection);
   void send_to_client(const Address& client, const client_protocol::SiteMessage& message);

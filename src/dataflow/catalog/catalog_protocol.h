@@ -2,11 +2,13 @@
 // once. A submission is CreateProgram, then PutInput for the module and each input (in parallel), then StartProgram.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "base/buffer.h"
+#include "replication/value_parts.h"
 #include "task/item_id.h"
 #include "task/log_tail.h"
 
@@ -28,6 +30,13 @@ struct PutItem {  // -> WriteReply
   WriteId write_id;
   Buffer value;
   std::string metadata;  ///< If not empty, a manifest of the chunks of a value too large for programs to access.
+  std::optional<PartedValue> parted_value;  ///< Replaces `value`. The reply is kNotFound if a part is missing.
+};
+
+/// Precedes the PutItem or PutInput of a large value; see part_table.h.
+struct PutPart {  // -> Done
+  ShardId catalog_shard = kNoShard;
+  ValuePart part;
 };
 
 struct DeleteItem {  // -> WriteReply
@@ -71,6 +80,7 @@ struct PutInput {  // -> Done
   ProgramUid program;
   std::string key;  ///< Empty for the module.
   Buffer value;
+  std::optional<PartedValue> parted_value;  ///< As in PutItem.
 };
 
 struct StartProgram {  // -> ProgramStatus
@@ -104,8 +114,9 @@ struct ListPrograms {  // -> ProgramList
   ShardId catalog_shard = kNoShard;
 };
 
-using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
-                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload>;
+using Request =
+    std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
+                 CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart>;
 
 struct Done {};
 

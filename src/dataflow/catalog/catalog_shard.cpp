@@ -23,9 +23,10 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Sha
     : journal_(shard),
       context_{services.platform, membership, shard, journal_},
       ended_programs_(journal_, records),
-      shared_items_(services, shard, ended_programs_, records),
+      parts_(services.platform, shard, records),
+      shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
       uploads_(shard, journal_, records),
-      names_(shared_items_.get_space(), uploads_, journal_, records),
+      names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
       salvage_barrier_(journal_, records) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
@@ -79,6 +80,7 @@ void CatalogShard::begin_salvage() {
 void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
   journal_.collect_changes(mutations);
   get_shared_items().collect_changes(mutations);
+  parts_.collect_changes(mutations);
 }
 
 void CatalogShard::handle_view_change() {
@@ -206,13 +208,12 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
         [send_reply = std::move(send_reply), reply = std::move(reply)]() mutable { send_reply(std::move(reply)); });
     context_.platform.reach_fault_point("request.applied");
   };
-  std::visit(Overloaded{[&](catalog::PutItem& put) {
-                          names_.write_item(put.name, put.write_id, std::move(put.value), std::move(put.metadata),
-                                            std::move(responder));
+  std::visit(Overloaded{[&](catalog::PutItem& put) { names_.put_item(put, std::move(responder)); },
+                        [&](catalog::PutPart& put) {
+                          parts_.add_part(std::move(put.part));
+                          responder(catalog::Done{});
                         },
-                        [&](catalog::DeleteItem& deletion) {
-                          names_.write_item(deletion.name, deletion.write_id, std::nullopt, "", std::move(responder));
-                        },
+                        [&](catalog::DeleteItem& deletion) { names_.delete_item(deletion, std::move(responder)); },
                         [&](catalog::OpenUpload& open) { responder(names_.open_upload(open)); },
                         [&](catalog::GetItem& get) { names_.read_item(get, std::move(responder)); },
                         [&](catalog::ListItems& list) { responder(names_.list_items(list.start_after)); },
@@ -238,10 +239,19 @@ catalog::Reply CatalogShard::create_program(const catalog::CreateProgram& reques
 
 catalog::Reply CatalogShard::put_input(catalog::PutInput& request) {
   ItemSpace& items = get_shared_items();
-  if (Item& item = items.get_item(make_input_item_id(request.program, request.key));
-      !item.state.value.exists && !has_program_ended(request.program)) {
-    items.set_value(item, std::move(request.value));
-    items.seal_item(item);
+  Item& item = items.get_item(make_input_item_id(request.program, request.key));
+  if (item.state.value.exists || has_program_ended(request.program)) {
+    return catalog::Done{};
+  }
+  const std::optional<Buffer> body =
+      request.parted_value ? parts_.find_unlinked_value(*request.parted_value) : request.value;
+  if (!body) {
+    return Failure{Failure::Code::kNotFound, fmt::format("a part of input '{}' is missing", request.key)};
+  }
+  items.set_value(item, body);
+  items.seal_item(item);
+  if (request.parted_value) {
+    parts_.link_value(*request.parted_value, *body, item.id);
   }
   return catalog::Done{};
 }

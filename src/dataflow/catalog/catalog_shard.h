@@ -42,6 +42,7 @@ class CatalogShard : public StateMachine {
   RecordJournal journal_;
   ProgramCoordinator::Context context_;
   TombstoneSet ended_programs_;
+  PartTable parts_;
   SharedItems shared_items_;
   UploadTable uploads_;
   NameTable names_;

@@ -64,14 +64,15 @@ void Gateway::send_request(OutgoingRequest& request) {
 void Gateway::schedule_poll(OutgoingRequest& request) {
   request.timer.start(kPollInterval, [this, &request] {
     const RequestPoll poll{membership_.get_local_process().incarnation, request.id};
-    messenger_.send_message(request.receiver.site, Service::kGateway, Priority::kBulk, encode(GatewayMessage(poll)));
+    messenger_.send_message(request.receiver.site, Service::kGateway, Priority::kBackground,
+                            encode(GatewayMessage(poll)));
     schedule_poll(request);
   });
 }
 
 void Gateway::handle_poll(SiteId sender, const RequestPoll& poll) {
   if (!incoming_requests_.contains({poll.incarnation, poll.id})) {
-    messenger_.send_message(sender, Service::kGateway, Priority::kBulk,
+    messenger_.send_message(sender, Service::kGateway, Priority::kBackground,
                             encode(GatewayMessage(ForwardedReply{poll.incarnation, poll.id})));
   }
 }
@@ -150,7 +151,7 @@ void Gateway::complete_request(RequestId id, catalog::Reply reply) {
 }
 
 void Gateway::send_message(SiteId receiver, Message message) {
-  const Priority priority = message.get_byte_count() <= kMaxControlBytes ? Priority::kControl : Priority::kBulk;
+  const Priority priority = message.get_byte_count() <= kMaxControlBytes ? Priority::kControl : Priority::kBackground;
   messenger_.send_message(receiver, Service::kGateway, priority, std::move(message));
 }
 

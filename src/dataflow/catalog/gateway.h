@@ -2,7 +2,7 @@
 //
 // The gateway keeps no replicated state. It sends a request again when the shard is reconfigured, the link is
 // interrupted, the receiver is not the primary, or a poll shows that the request or its reply was lost; every request
-// is idempotent. A poll and its answer have bulk priority, so they never overtake a large transfer and repeat it.
+// is idempotent. A poll and its answer have the priority of large transfers, so they never overtake and repeat one.
 #pragma once
 
 #include <functional>

@@ -17,8 +17,9 @@ constexpr size_t kListPageSize = 4096;
 
 }  // namespace
 
-NameTable::NameTable(ItemSpace& items, UploadTable& uploads, RecordJournal& journal, const RecordMap& records)
-    : items_(items), uploads_(uploads), journal_(journal), write_history_(journal, records) {
+NameTable::NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, RecordJournal& journal,
+                     const RecordMap& records)
+    : items_(items), uploads_(uploads), parts_(parts), journal_(journal), write_history_(journal, records) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
     names_[key.substr(1)] = decode<NameEntry>(value);
   }
@@ -41,21 +42,41 @@ void NameTable::run_with_permission(const std::string& name, Permission permissi
   items_.add_waiter(item, {&*operation, permission});
 }
 
-void NameTable::write_item(const std::string& name, const catalog::WriteId& write_id, std::optional<Buffer> value,
-                           std::string metadata, Responder responder) {
-  auto apply_write = [this, name, write_id, value = std::move(value),
-                      metadata = std::move(metadata)](Item& item) -> catalog::Reply {
-    if (auto reply = write_history_.find_reply(name, write_id); reply && !NEAP_HAS_DEFECT("repeated_write")) {
-      return *std::move(reply);
+void NameTable::put_item(const catalog::PutItem& request, Responder responder) {
+  const auto apply_write = [this, request](Item& item) -> catalog::Reply {
+    if (!request.parted_value) {
+      return store_value(request.name, item, request.value, request.metadata);
     }
-    catalog::Reply reply = store_value(name, item, value, metadata);
-    write_history_.add_write(name, write_id, reply);
+    const std::optional<Buffer> body = parts_.find_unlinked_value(*request.parted_value);
+    if (!body) {
+      return Failure{Failure::Code::kNotFound, fmt::format("a part of item '{}' is missing", request.name)};
+    }
+    catalog::Reply reply = store_value(request.name, item, body, request.metadata);
+    if (std::holds_alternative<catalog::WriteReply>(reply)) {
+      parts_.link_value(*request.parted_value, *body, item.id);
+    }
     return reply;
   };
-  run_with_permission(name, Permission::kWrite,
-                      [apply_write = std::move(apply_write), responder = std::move(responder)](Item& item) mutable {
-                        responder(apply_write(item));
-                      });
+  write_item(request.name, request.write_id, apply_write, std::move(responder));
+}
+
+void NameTable::delete_item(const catalog::DeleteItem& request, Responder responder) {
+  const auto apply_write = [this, name = request.name](Item& item) { return store_value(name, item, {}, ""); };
+  write_item(request.name, request.write_id, apply_write, std::move(responder));
+}
+
+void NameTable::write_item(const std::string& name, const catalog::WriteId& write_id,
+                           std::function<catalog::Reply(Item& item)> apply_write, Responder responder) {
+  auto apply_once = [this, name, write_id, apply_write = std::move(apply_write),
+                     responder = std::move(responder)](Item& item) mutable {
+    std::optional<catalog::Reply> reply = write_history_.find_reply(name, write_id);
+    if (!reply || NEAP_HAS_DEFECT("repeated_write")) {
+      reply = apply_write(item);
+      write_history_.add_write(name, write_id, *reply);
+    }
+    responder(*std::move(reply));
+  };
+  run_with_permission(name, Permission::kWrite, std::move(apply_once));
 }
 
 catalog::Reply NameTable::store_value(const std::string& name, Item& item, const std::optional<Buffer>& value,

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "dataflow/catalog/part_table.h"
 #include "dataflow/catalog/responder.h"
 #include "dataflow/catalog/upload_table.h"
 #include "dataflow/catalog/write_history.h"
@@ -14,11 +15,10 @@ namespace neap {
 /// a copy to answer a read, and ownership to apply a write, so the write commits together with its WriteHistory entry.
 class NameTable {
  public:
-  NameTable(ItemSpace& items, UploadTable& uploads, RecordJournal& journal, const RecordMap& records);
+  NameTable(ItemSpace& items, UploadTable& uploads, PartTable& parts, RecordJournal& journal, const RecordMap& records);
 
-  /// Stores `value`, or with nullopt deletes the name.
-  void write_item(const std::string& name, const catalog::WriteId& write_id, std::optional<Buffer> value,
-                  std::string metadata, Responder responder);
+  void put_item(const catalog::PutItem& request, Responder responder);
+  void delete_item(const catalog::DeleteItem& request, Responder responder);
   void read_item(const catalog::GetItem& request, Responder responder);
   catalog::ItemList list_items(const std::string& start_after);
   catalog::Reply open_upload(const catalog::OpenUpload& request);
@@ -48,6 +48,10 @@ class NameTable {
   };
 
   void run_with_permission(const std::string& name, Permission permission, Action action);
+  /// Calls `apply_write` with the write permission, unless the write has been applied before.
+  void write_item(const std::string& name, const catalog::WriteId& write_id,
+                  std::function<catalog::Reply(Item& item)> apply_write, Responder responder);
+  /// Stores `value`, or with nullopt deletes the name.
   catalog::Reply store_value(const std::string& name, Item& item, const std::optional<Buffer>& value,
                              const std::string& metadata);
   std::string get_metadata(const std::string& name, const Item& item) const;
@@ -55,6 +59,7 @@ class NameTable {
 
   ItemSpace& items_;
   UploadTable& uploads_;
+  PartTable& parts_;
   RecordJournal& journal_;
   WriteHistory write_history_;
   std::map<std::string, NameEntry> names_;

@@ -114,7 +114,7 @@ TEST_F(SessionTest, SlowTransfersKeepTheirSite) {
   EXPECT_EQ(get_item(client, "name").size(), value.size());
 
   EXPECT_GT(get_elapsed_time(), 60s);
-  EXPECT_EQ(first.requests.size(), 2);
+  EXPECT_EQ(first.requests.size(), value.size() / kPartBytes + 2);  // No request is repeated.
   EXPECT_TRUE(second.requests.empty());
 }
 

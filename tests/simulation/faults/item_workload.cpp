@@ -9,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 using history::Operation;
 
-void record_reply(Operation& operation, const client_protocol::Reply& reply) {
+void record_reply(Operation& operation, const client_protocol::Reply& reply, bool is_parted) {
   using Code = ClientError::Code;
   const auto* error = std::get_if<client_protocol::Error>(&reply);
   const bool is_read = operation.kind == Operation::Kind::kRead;
@@ -20,10 +20,32 @@ void record_reply(Operation& operation, const client_protocol::Reply& reply) {
     operation.existed = std::get<catalog::WriteReply>(std::get<catalog::Reply>(reply)).did_exist;
   } else if (error->code == Code::kOutcomeUnknown) {
     operation.outcome = Operation::Outcome::kUnknown;
-  } else if (error->code == Code::kUnavailable) {
+  } else if (error->code == Code::kUnavailable || (is_parted && error->code == Code::kNotFound)) {
     operation.outcome = Operation::Outcome::kFailed;
   } else if (error->code != Code::kNotFound || !is_read) {
     fail_check("client_reply", fmt::format("{} got \"{}\"", format_operation(operation), error->message));
+  }
+}
+
+/// Sends the value of `put` in three parts, and then `put` without it. It does so even if a part has failed.
+void send_in_parts(ClientSession& session, catalog::PutItem put, const Uid& value_id, Duration timeout,
+                   ClientSession::ReplyHandler on_reply) {
+  constexpr size_t kPartCount = 3;
+  const Buffer value = std::exchange(put.value, {});
+  const PartedValue parted_value{value_id, value.size()};
+  put.parted_value = parted_value;
+  const auto handle_part_end = std::make_shared<Callback>(
+      [&session, put, timeout, on_reply = std::move(on_reply), ended_count = size_t{0}]() mutable {
+        if (++ended_count == kPartCount) {
+          session.send_request(put, timeout, std::move(on_reply));
+        }
+      });
+  for (size_t index = 0; index < kPartCount; ++index) {
+    const size_t offset = value.size() * index / kPartCount;
+    const ValuePart part{parted_value, offset,
+                         value.get_slice(offset, value.size() * (index + 1) / kPartCount - offset)};
+    session.send_request(catalog::PutPart{make_named_item_id(put.name).directory_shard, part}, timeout,
+                         [handle_part_end](const client_protocol::Reply& /*reply*/) { (*handle_part_end)(); });
   }
 }
 
@@ -95,15 +117,21 @@ void ItemWorkload::start_operation(SimulatedClient& client, Kind kind, size_t ke
     request = catalog::DeleteItem{operation.key};
   }
   ++open_count_;
-  client.get_session().send_request(
-      std::move(request), timeout,
-      [this, operation, on_end = std::move(on_end)](const client_protocol::Reply& reply) mutable {
-        --open_count_;
-        operation.end = recorder_.take_timestamp();
-        record_reply(operation, reply);
-        recorder_.add_operation(operation);
-        on_end(operation.outcome == Operation::Outcome::kOk ? nullptr : &std::get<client_protocol::Error>(reply));
-      });
+  const auto* put = std::get_if<catalog::PutItem>(&request);
+  const bool is_parted = put != nullptr && write_count_ % 2 == 0;
+  auto on_reply = [this, operation, is_parted,
+                   on_end = std::move(on_end)](const client_protocol::Reply& reply) mutable {
+    --open_count_;
+    operation.end = recorder_.take_timestamp();
+    record_reply(operation, reply, is_parted);
+    recorder_.add_operation(operation);
+    on_end(operation.outcome == Operation::Outcome::kOk ? nullptr : &std::get<client_protocol::Error>(reply));
+  };
+  if (is_parted) {
+    send_in_parts(client.get_session(), *put, {0, write_count_}, timeout, std::move(on_reply));
+  } else {
+    client.get_session().send_request(std::move(request), timeout, std::move(on_reply));
+  }
 }
 
 void ItemWorkload::start_final_operations(Duration timeout) {
