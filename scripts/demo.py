@@ -74,8 +74,7 @@ def disturb_cluster(cluster: Cluster, forecast: "subprocess.Popen[bytes]") -> No
         program = cluster.find_running_program()
         if program is None:
             raise RuntimeError(f"the forecast ended before a site {event}")
-        # Just after a failover, the total may be missing from the counts.
-        fraction = min(program["completed_units"], program["total_units"]) / max(program["total_units"], 1)
+        fraction = program["completed_units"] / max(program["total_units"], 1)
         print_progress(f"{fraction:4.0%}  site {cluster.get_address(site_index)} {event}")
 
     wait_until(lambda: cluster.find_running_program() is not None)

@@ -105,7 +105,7 @@ struct ProgramInfo {
   // The counts below describe the current attempt. They lag while it runs, and are exact once it has succeeded.
   uint64_t task_count = 0;
   uint64_t run_time_ns = 0;
-  uint64_t completed_units = 0;  ///< Progress, as the program reports it.
+  uint64_t completed_units = 0;  ///< Progress, as the program reports it, up to `total_units`.
   uint64_t total_units = 0;
   uint32_t shard_count = 0;
   /// The last lines of Context::log(), and the number of lines before them. list_programs() omits both.

@@ -18,7 +18,7 @@ uint64_t count_site_cores(const SiteStatus& site) {
 }
 
 std::optional<double> estimate_remaining_run_time_ms(const ProgramInfo& program) {
-  if (program.has_ended() || program.completed_units == 0 || program.completed_units > program.total_units) {
+  if (program.has_ended() || program.completed_units == 0) {
     return std::nullopt;
   }
   return program.run_time_ns / 1e6 * (program.total_units - program.completed_units) / program.completed_units;

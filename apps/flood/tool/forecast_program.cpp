@@ -49,8 +49,8 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
                                    const ProgressCallback& on_progress) {
   double reported_fraction = 0;
   neap::ProgramInfo program = client.wait_for_program(program_id, [&](const neap::ProgramInfo& running) {
-    const double fraction = static_cast<double>(std::min(running.completed_units, running.total_units)) /
-                            static_cast<double>(std::max<uint64_t>(running.total_units, 1));
+    const double fraction =
+        static_cast<double>(running.completed_units) / static_cast<double>(std::max<uint64_t>(running.total_units, 1));
     on_progress(fraction - std::exchange(reported_fraction, fraction));
   });
   if (program.state != neap::ProgramInfo::State::kSucceeded) {

@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using catalog::ProgramPhase;
 
+constexpr const char* kProgressKeyPrefix = "g";
 constexpr FrameId kEntryFrameId{1, 1};
 constexpr uint32_t kMaxAttemptCount = 100;
 constexpr float kShareTolerance = 0.1F;
@@ -35,6 +36,10 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::Cr
 
 ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, const RecordMap& records)
     : context_(context), record_(std::move(record)), output_(context.journal, record_.status.program, records) {
+  if (const auto saved = records.find(make_record_key(kProgressKeyPrefix, record_.status.program));
+      saved != records.end()) {
+    progress_ = decode<AttemptTotals>(saved->second);
+  }
   for (const ShardId shard : record_.participants) {
     detector_.add_participant(shard);
   }
@@ -47,11 +52,11 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
   catalog::ProgramStatus status = record_.status;
   if (!has_ended() && !record_.pending_outcome && !record_.stop) {
-    const AttemptTotals totals = detector_.sum_totals();
-    status.task_count = totals.task_count;
-    status.run_time_ns = totals.run_time_ns;
-    status.completed_units = totals.completed_units;
-    status.total_units = totals.total_units;
+    status.task_count = progress_.task_count;
+    status.run_time_ns = progress_.run_time_ns;
+    // The shard that added units to the total may report later than those that completed them.
+    status.completed_units = std::min(progress_.completed_units, progress_.total_units);
+    status.total_units = progress_.total_units;
     status.shard_count = record_.participants.size();
   }
   return status;
@@ -104,6 +109,8 @@ void ProgramCoordinator::end_attempt() {
     context_.shard.send_message(shard, encode_shard_message(AttemptEnd{get_attempt()}));
   }
   detector_ = {};
+  progress_ = {};
+  context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
   record_.pending_outcome.reset();
   record_.stop.reset();
   confirmation_token_.reset();
@@ -164,6 +171,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
   }
   const float estimated_share = report.frame_count == 0 ? 0 : report.core_share;
   detector_.add_report(sender, std::move(report));
+  advance_progress();
   const auto core_share = static_cast<float>(std::max(detector_.get_core_share(), 1.0));
   if (estimated_share > 0 && std::abs(core_share - estimated_share) > kShareTolerance * core_share) {
     context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), core_share}));
@@ -173,11 +181,19 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
     handle_view_change();
   }
   if (detector_.is_terminated()) {
+    progress_ = detector_.get_totals();  // Earlier totals may count tasks that a failover has undone.
     propose_outcome(describe_deadlock());
   } else if (detector_.is_probe_due()) {
     detector_.start_probe(probe_participants());
     context_.platform.reach_fault_point("attempt.probed");
   }
+}
+
+void ProgramCoordinator::advance_progress() {
+  for (const auto count : kAttemptCounts) {
+    progress_.*count = std::max(progress_.*count, detector_.get_totals().*count);
+  }
+  context_.journal.put_record(make_record_key(kProgressKeyPrefix, record_.status.program), encode(progress_));
 }
 
 uint64_t ProgramCoordinator::probe_participants() {
@@ -206,7 +222,7 @@ void ProgramCoordinator::propose_outcome(std::string error) {
   if (record_.pending_outcome || record_.stop) {
     return;
   }
-  if (error.empty() && !detector_.sum_totals().has_read_named_item) {
+  if (error.empty() && !detector_.get_totals().has_read_named_item) {
     publish_outcome(ProgramPhase::kSucceeded, "");
     return;
   }
@@ -250,9 +266,7 @@ void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
 }
 
 void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>& peers) {
-  if (!record_.stop) {
-    return;  // This primary has been replaced without knowing it, and the answer is for its successor.
-  }
+  NEAP_ASSERT(record_.stop.has_value());
   ProgramStop& stop = *record_.stop;
   stop.stopped_shards.insert(sender);
   record_.participants.erase(sender);

@@ -95,6 +95,7 @@ class ProgramCoordinator {
   catalog::ProgramStatus get_status_with_log() const;
   void send_entry_frame();
   void end_attempt();
+  void advance_progress();
   uint64_t probe_participants();
   std::string describe_deadlock() const;
   void propose_outcome(std::string error);
@@ -109,6 +110,8 @@ class ProgramCoordinator {
   Record record_;
   ProgramOutput output_;
   TerminationDetector detector_;
+  /// The largest totals of this attempt. They have a record of their own, since they change with almost every report.
+  AttemptTotals progress_;
   std::list<PendingRequest> pending_requests_;
   /// Expires with the coordinator or the attempt, which voids a view synchronization that is under way.
   std::shared_ptr<bool> confirmation_token_;

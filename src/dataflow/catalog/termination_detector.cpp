@@ -23,6 +23,10 @@ void TerminationDetector::add_report(ShardId sender, AttemptReport report) {
   core_share_ += static_cast<double>(report.local_core_share) - previous.local_core_share;
   in_flight_count_ += report.activity.sent_count - report.activity.received_count;
   in_flight_count_ -= previous.activity.sent_count - previous.activity.received_count;
+  for (const auto count : kAttemptCounts) {
+    totals_.*count += report.totals.*count - previous.totals.*count;
+  }
+  totals_.has_read_named_item |= report.totals.has_read_named_item;
   previous = std::move(report);
 }
 
@@ -37,18 +41,6 @@ bool TerminationDetector::is_terminated() const {
   // A single report is a consistent snapshot. A deadlock is probed all the same, for its description.
   const bool is_alone = reports_.size() == 1 && reports_.begin()->second.frame_count == 0;
   return is_balanced() && (is_alone || (probe_id_ != 0 && answer_count_ == reports_.size()));
-}
-
-AttemptTotals TerminationDetector::sum_totals() const {
-  AttemptTotals sum;
-  for (const auto& [shard, report] : reports_) {
-    sum.task_count += report.totals.task_count;
-    sum.run_time_ns += report.totals.run_time_ns;
-    sum.completed_units += report.totals.completed_units;
-    sum.total_units += report.totals.total_units;
-    sum.has_read_named_item |= report.totals.has_read_named_item;
-  }
-  return sum;
 }
 
 }  // namespace neap

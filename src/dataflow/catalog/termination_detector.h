@@ -6,12 +6,16 @@
 // moment of the probe, and nothing can ever run again. Frames that are left then are a deadlock.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 
 #include "dataflow/shard_messages.h"
 
 namespace neap {
+
+inline constexpr std::array kAttemptCounts{&AttemptTotals::task_count, &AttemptTotals::run_time_ns,
+                                           &AttemptTotals::completed_units, &AttemptTotals::total_units};
 
 class TerminationDetector {
  public:
@@ -26,13 +30,14 @@ class TerminationDetector {
   bool is_terminated() const;
 
   const std::map<ShardId, AttemptReport>& get_reports() const { return reports_; }
-  AttemptTotals sum_totals() const;
+  const AttemptTotals& get_totals() const { return totals_; }
   double get_core_share() const { return core_share_; }
 
  private:
   bool is_balanced() const { return active_count_ == 0 && in_flight_count_ == 0; }
 
   std::map<ShardId, AttemptReport> reports_;
+  AttemptTotals totals_;  ///< Of `reports_`.
   size_t active_count_ = 0;
   double core_share_ = 0;
   /// Sent minus received, modulo 2^64. The message with the entry frame is the one that no participant sent.

@@ -53,6 +53,26 @@ TEST(Regression, NamedItemsReturnToTheCatalogAfterACancellation) {
   }
 }
 
+TEST(Regression, ProgressCountsSurviveAFailoverOfTheCoordinator) {
+  MonitoredCluster cluster(make_cluster_options(5, 50ms));
+  const ProgramUid program = cluster.get_client().submit_program(
+      {.module_path = NEAP_MODULE_DIRECTORY "/memory_load.so", .arguments = {"hold", "300", "8"}});
+  cluster.run_for(2s);
+  ProgramInfo previous = get_program(cluster.get_client(), program);
+  ASSERT_GT(previous.completed_units, 0);
+  cluster.kill_site(cluster.get_holders(get_catalog_shard(program))[0]);
+  for (int poll_count = 0; poll_count < 500; ++poll_count) {
+    const ProgramInfo current = get_program(cluster.get_client(), program);
+    ASSERT_GE(current.task_count, previous.task_count);
+    ASSERT_GE(current.completed_units, previous.completed_units);
+    ASSERT_GE(current.total_units, current.completed_units);
+    previous = current;
+    cluster.run_for(10ms);
+  }
+  cluster.get_client().put_item("resume", "1");
+  EXPECT_EQ(cluster.get_client().wait_for_program(program).completed_units, 300);
+}
+
 TEST(Regression, ASiteThatLeavesDuringItsJoinTakesNoVoteAway) {
   for (Duration delay{}; delay < 400ms; delay += 10ms) {
     SCOPED_TRACE(delay.count());
