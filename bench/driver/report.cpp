@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/text_output.h"
+#include "driver/core_time.h"
 #include "driver/statistics.h"
 
 namespace neap::bench {
@@ -58,6 +59,7 @@ class ReportBuilder {
 
   Json build_report(const Workload& workload) {
     add_totals();
+    report_["core_time"] = summarize_core_time(cluster_.timeline, bin_s_, result_.events, sequential_s_);
     add_site_spreads();
     add_storm();
     add_drain();
@@ -286,7 +288,7 @@ std::string format_report(const Json& report) {
     if (figure.key() == "timeline" || figure.key() == "leaves") {
       continue;
     }
-    if (figure.key() == "per_site" || figure.value().is_array()) {
+    if (figure.key() == "per_site" || figure.key() == "core_time" || figure.value().is_array()) {
       for (const auto& part : figure.value().items()) {
         rows.push_back({figure.key() + "." + part.key(), format_value(part.value())});
       }

@@ -5,10 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <climits>
 #include <cstring>
 #include <utility>
-
-#include "model/units.h"
 
 namespace flood {
 namespace {
@@ -81,25 +80,14 @@ uint32_t compute_control(const std::byte* words) {
   return control;
 }
 
-uint32_t encode_zigzag(uint32_t difference) { return difference << 1 ^ -(difference >> 31); }
-uint32_t decode_zigzag(uint32_t code) { return code >> 1 ^ -(code & 1); }
-
-/// Returns the multiple of kLayerResolutionM at or below `value`, or 0 if `value` cannot be a depth.
-uint32_t convert_to_multiple(float value) {
-  return static_cast<int32_t>((value > 0 && value <= kMaxDepthM ? value : 0) / kLayerResolutionM);
-}
-
-float convert_from_multiple(uint32_t multiple) {
-  return static_cast<float>(static_cast<int32_t>(multiple)) * kLayerResolutionM;
-}
-
 }  // namespace
 
 template <WordWidths kWidths>
 void WordPacker::pack_words(const void* words, size_t count) {
-  const size_t max_byte_count = byte_count_ + (count + count / kGroupLength + 1) * kWordBytes + sizeof(Quad);
+  const size_t max_byte_count = byte_count_ + (count + count / kQuadLength + 2) * kWordBytes + sizeof(Quad);
   buffer_.resize(std::max(buffer_.size(), max_byte_count));
   std::byte* position = buffer_.data() + byte_count_;
+  std::byte* flags = position;
   Group last_group{};
   for (size_t first = 0; first < count; first += kGroupLength) {
     const std::byte* group = static_cast<const std::byte*>(words) + first * kWordBytes;
@@ -107,11 +95,17 @@ void WordPacker::pack_words(const void* words, size_t count) {
       group = static_cast<std::byte*>(std::memcpy(last_group.data(), group, (count - first) * kWordBytes));
     }
     const uint32_t control = compute_control<kWidths>(group);
-    std::memcpy(position, &control, kWordBytes);
-    position += kWordBytes;
+    const size_t flag_index = first / kGroupLength % CHAR_BIT;
+    if (flag_index == 0) {
+      flags = position++;
+      *flags = {};
+    }
     if (control == 0) {
       continue;
     }
+    *flags |= std::byte{1} << flag_index;
+    std::memcpy(position, &control, kWordBytes);
+    position += kWordBytes;
     has_nonzero_word_ = true;
     for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
       const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
@@ -138,14 +132,18 @@ void WordUnpacker::unpack_words(void* words, size_t count) {
     std::memset(words, 0, count * kWordBytes);
     return;
   }
+  unsigned flags = 1;  // The highest bit that is set marks their end.
   const auto unpack_group = [&](void* group) {
-    uint32_t control = 0;
-    std::memcpy(&control, position, kWordBytes);
-    position += kWordBytes;
-    if (control == 0) {
+    if (flags == 1) {
+      flags = 1 << CHAR_BIT | static_cast<unsigned>(*position++);
+    }
+    if ((std::exchange(flags, flags >> 1) & 1) == 0) {
       std::memset(group, 0, sizeof(Group));
       return;
     }
+    uint32_t control = 0;
+    std::memcpy(&control, position, kWordBytes);
+    position += kWordBytes;
     for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
       const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
       shuffle_bytes(position, layout.unpack_indexes, static_cast<std::byte*>(group) + quad * sizeof(Quad));
@@ -166,6 +164,8 @@ void WordUnpacker::unpack_words(void* words, size_t count) {
 
 template void WordPacker::pack_words<WordWidths::kValues>(const void*, size_t);
 template void WordUnpacker::unpack_words<WordWidths::kValues>(void*, size_t);
+template void WordPacker::pack_words<WordWidths::kDifferences>(const void*, size_t);
+template void WordUnpacker::unpack_words<WordWidths::kDifferences>(void*, size_t);
 
 void pack_rows(WordPacker& packer, std::span<uint32_t> words, size_t row_length, int zero_bit_count) {
   for (size_t end = words.size(); end > row_length; end -= row_length) {
@@ -184,36 +184,6 @@ void unpack_rows(WordUnpacker& unpacker, std::span<uint32_t> words, size_t row_l
     std::transform(row, row + row_length, row - row_length, row, [=](uint32_t code, uint32_t previous) {
       return previous + (decode_zigzag(code) << zero_bit_count);
     });
-  }
-}
-
-std::vector<std::byte> pack_raster(std::span<const float> values) {
-  const auto stores_bits = static_cast<uint32_t>(std::ranges::any_of(values, [](float value) {
-    return std::bit_cast<uint32_t>(convert_from_multiple(convert_to_multiple(value))) != std::bit_cast<uint32_t>(value);
-  }));
-  std::vector<uint32_t> differences(values.size());
-  uint32_t previous = 0;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const uint32_t word =
-        stores_bits != 0 ? std::bit_cast<uint32_t>(values[index]) : convert_to_multiple(values[index]);
-    differences[index] = encode_zigzag(word - std::exchange(previous, word));
-  }
-  WordPacker packer;
-  packer.pack_words(&stores_bits, 1);
-  packer.pack_words<WordWidths::kDifferences>(differences.data(), differences.size());
-  const PackedBytes bytes = packer.finish_sequence();
-  return {bytes.begin(), bytes.end()};
-}
-
-void unpack_raster(PackedBytes bytes, std::span<float> values) {
-  WordUnpacker unpacker(bytes);
-  uint32_t stores_bits = 0;
-  unpacker.unpack_words(&stores_bits, 1);
-  unpacker.unpack_words<WordWidths::kDifferences>(values.data(), values.size());
-  uint32_t word = 0;
-  for (float& value : values) {
-    word += decode_zigzag(std::bit_cast<uint32_t>(value));
-    value = stores_bits != 0 ? std::bit_cast<float>(word) : convert_from_multiple(word);
   }
 }
 

@@ -1,6 +1,7 @@
 // Lossless packing of 32-bit words, most of which are 0 or small (journal/flood-night.md).
 //
-// Each call stores groups of up to 16 words: a control word with two bits for each, then their significant bytes.
+// Each call stores groups of up to 16 words: a control word with two bits for each, then their significant bytes. A
+// byte before every eight groups has a flag for each, and those that are all 0 are omitted.
 #pragma once
 
 #include <cstddef>
@@ -50,14 +51,12 @@ class WordUnpacker {
   const std::byte* position_;
 };
 
+constexpr uint32_t encode_zigzag(uint32_t difference) { return difference << 1 ^ -(difference >> 31); }
+constexpr uint32_t decode_zigzag(uint32_t code) { return code >> 1 ^ -(code & 1); }
+
 /// Packs a row-major array in which adjacent rows are similar, and the lowest `zero_bit_count` bits of each word are 0.
 /// It overwrites `words`.
 void pack_rows(WordPacker& packer, std::span<uint32_t> words, size_t row_length, int zero_bit_count);
 void unpack_rows(WordUnpacker& unpacker, std::span<uint32_t> words, size_t row_length, int zero_bit_count);
-
-/// Packs an array in which adjacent values are similar. If all are multiples of kLayerResolutionM, it stores the
-/// differences of the multiples, and otherwise those of the bit patterns. The result is empty if every value is +0.
-std::vector<std::byte> pack_raster(std::span<const float> values);
-void unpack_raster(PackedBytes bytes, std::span<float> values);
 
 }  // namespace flood

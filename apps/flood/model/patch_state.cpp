@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/round_plan.h"
+
 namespace flood {
 namespace {
 
 /// Narrower strips repeat more halo work, and wider ones miss the caches more often (journal/flood-kernel.md).
-constexpr int kMaxStripWidth = 1024;
+constexpr int kMaxStripWidth = 800;
+static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + kBlockWidth) <= kRowCapacity);
 constexpr size_t kArrivalWordCount = sizeof(Arrival) / sizeof(Word);
 
 }  // namespace

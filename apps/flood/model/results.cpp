@@ -7,6 +7,32 @@
 namespace flood {
 namespace {
 
+constexpr size_t kPeakBlockLength = 64;
+/// One member's peak depths of adjacent cells, in metres.
+using PeakBlock = std::array<float, kPeakBlockLength>;
+
+/// Sorts each cell's values across the blocks with Batcher's odd-even merge sort, which has no data-dependent branch
+/// and so is vectorized.
+void sort_blocks(std::span<PeakBlock> blocks) {
+  const auto order_pair = [](PeakBlock& lower, PeakBlock& upper) {
+    for (size_t cell = 0; cell < kPeakBlockLength; ++cell) {
+      const float first = lower[cell];
+      const float second = upper[cell];
+      lower[cell] = first < second ? first : second;
+      upper[cell] = first > second ? first : second;
+    }
+  };
+  for (size_t run_length = 1; run_length < blocks.size(); run_length *= 2) {
+    for (size_t distance = run_length; distance > 0; distance /= 2) {
+      for (size_t index = 0; index + distance < blocks.size(); ++index) {
+        if ((index & distance) == distance % run_length && (index ^ (index + distance)) < 2 * run_length) {
+          order_pair(blocks[index], blocks[index + distance]);
+        }
+      }
+    }
+  }
+}
+
 float round_to_layer_resolution(double depth_m) {
   const int32_t multiple = (static_cast<int32_t>(depth_m * (2 / kLayerResolutionM)) + 1) / 2;
   return static_cast<float>(multiple) * kLayerResolutionM;
@@ -21,24 +47,38 @@ size_t get_layer_count(const Forecast& forecast) {
 std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
                                   size_t cell_count) {
   std::vector<Layer> layers(get_layer_count(forecast), Layer(cell_count));
-  std::vector<double> depths_m(member_peaks.size());
-  const size_t last_index = depths_m.size() - 1;
-  for (size_t cell = 0; cell < cell_count; ++cell) {
-    std::ranges::transform(member_peaks, depths_m.begin(), [&](auto peaks) {
-      return peaks.empty() ? 0 : convert_to_metres(round_peak_depth(peaks[cell]));
+  std::vector<PeakBlock> blocks(member_peaks.size());
+  const size_t last_index = blocks.size() - 1;
+  for (size_t first_cell = 0; first_cell < cell_count; first_cell += kPeakBlockLength) {
+    const size_t count = std::min(kPeakBlockLength, cell_count - first_cell);
+    std::ranges::transform(member_peaks, blocks.begin(), [&](std::span<const Depth> peaks) {
+      PeakBlock block{};
+      if (!peaks.empty()) {
+        std::ranges::transform(peaks.subspan(first_cell, count), block.begin(), round_peak_depth_m);
+      }
+      return block;
     });
-    std::ranges::sort(depths_m);
+    sort_blocks(blocks);
     auto layer = layers.begin();
-    (*layer++)[cell] = round_to_layer_resolution(depths_m.back());
+    std::copy_n(blocks.back().begin(), count, &(*layer++)[first_cell]);
     for (const double percentile : forecast.percentiles) {
       const double rank = percentile * static_cast<double>(last_index) / 100;
       const auto index = static_cast<size_t>(rank);
-      const double increment_m = depths_m[std::min(index + 1, last_index)] - depths_m[index];
-      (*layer++)[cell] = round_to_layer_resolution(depths_m[index] + increment_m * (rank - static_cast<double>(index)));
+      std::transform(blocks[index].begin(), blocks[index].begin() + count,
+                     blocks[std::min(index + 1, last_index)].begin(), &(*layer++)[first_cell],
+                     [fraction = rank - static_cast<double>(index)](double lower_m, double upper_m) {
+                       return round_to_layer_resolution(lower_m + (upper_m - lower_m) * fraction);
+                     });
     }
     for (const double warning_m : forecast.warning_depths_m) {
-      const auto count = std::ranges::count_if(depths_m, [&](double depth_m) { return depth_m > warning_m; });
-      (*layer++)[cell] = static_cast<float>(count) / static_cast<float>(depths_m.size());
+      const auto threshold_m = static_cast<float>(std::floor(warning_m / kLayerResolutionM)) * kLayerResolutionM;
+      PeakBlock counts{};
+      for (const PeakBlock& block : blocks) {
+        std::ranges::transform(block, counts, counts.begin(),
+                               [=](float depth_m, float sum) { return sum + (depth_m > threshold_m ? 1.0F : 0.0F); });
+      }
+      std::transform(counts.begin(), counts.begin() + count, &(*layer++)[first_cell],
+                     [&](float sum) { return sum / static_cast<float>(blocks.size()); });
     }
   }
   return layers;

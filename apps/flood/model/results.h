@@ -41,12 +41,11 @@ inline size_t get_exceedance_layer_index(const Forecast& forecast, size_t warnin
   return 1 + forecast.percentiles.size() + warning_index;
 }
 
-/// The layers are computed from peak depths that are rounded to kLayerResolutionM, so these bits need not be sent.
-inline constexpr int kPeakZeroBitCount = 7;
-static_assert(kLayerResolutionM * kQuantaPerMetre == 1 << kPeakZeroBitCount);
-
-constexpr Depth round_peak_depth(Depth depth) {
-  return (depth + (1 << (kPeakZeroBitCount - 1))) >> kPeakZeroBitCount << kPeakZeroBitCount;
+/// The layers are computed from peak depths that are rounded to kLayerResolutionM, so further bits need not be sent.
+constexpr float round_peak_depth_m(Depth depth) {
+  constexpr auto kResolution = static_cast<Depth>(kLayerResolutionM * kQuantaPerMetre);
+  const auto multiple = static_cast<int32_t>((depth + kResolution / 2) / kResolution);
+  return static_cast<float>(multiple) * kLayerResolutionM;
 }
 
 /// `member_peaks` has, for each member, `cell_count` peak depths, or none if they are all 0. The arrival times are left

@@ -20,8 +20,9 @@ namespace flood {
 
 /// Every interval of columns that a kernel receives consists of whole blocks, so that it needs no scalar remainder.
 inline constexpr int kBlockWidth = 16;
-/// An odd number of blocks spreads the arrays of a RowBuffer over the cache's sets.
-inline constexpr int kRowCapacity = 77 * kBlockWidth;
+/// The widest strip with its halos, and a block on each side. An odd number of blocks spreads the arrays of a RowBuffer
+/// over the cache's sets.
+inline constexpr int kRowCapacity = 63 * kBlockWidth;
 /// The `rain` of a cell that is not in the domain. Its depth stays 0.
 inline constexpr int32_t kNoCell = -1;
 /// After each round, this many low bits of a discharge are 0, which shortens the packed halos. The rounding error is

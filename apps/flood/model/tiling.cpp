@@ -12,8 +12,6 @@ namespace {
 constexpr double kUpdatesPerMs = 650e3;
 /// The share of an active tile's cells that a round computes, under local storms.
 constexpr double kActiveFraction = 0.7;
-/// Width over height. Halo columns cost more than halo rows, because they are rounded up to blocks.
-constexpr double kAspectRatio = 1.25;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
 
@@ -89,8 +87,7 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
                                                              divide_up(length, kMaxTileSize));
     return std::max(divide_up(length, tile_count), halo_width);
   };
-  const int width =
-      align_to_blocks({0, divide_evenly(model_box.columns.end, std::sqrt(kAspectRatio * tile_cell_count))}).end;
+  const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, std::sqrt(tile_cell_count))}).end;
   Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width), halo_width, update_count};
   if (options.tile_size == 0 && !options.is_in_batch && tiling.get_tile_count() == 1) {
     // Strips of whole rows have cheaper halos than squares, whose columns are rounded up to blocks.

@@ -55,10 +55,9 @@ TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
     totals.stored_volume = std::accumulate(depths.begin(), depths.end(), totals.stored_volume);
     state.copy_row(Plane::kPeakDepth, cells.columns, row, depths.data());
     totals.max_depth = std::max(totals.max_depth, std::ranges::max(depths));
-    std::ranges::transform(depths, &peaks_m[cells.get_offset(cells.columns.begin, row)],
-                           [](Depth peak) { return static_cast<float>(convert_to_metres(round_peak_depth(peak))); });
+    std::ranges::transform(depths, &peaks_m[cells.get_offset(cells.columns.begin, row)], round_peak_depth_m);
   }
-  const std::string bytes = neap::encode_value(TilePeaks{pack_raster(peaks_m), state.get_arrivals()});
+  const std::string bytes = neap::encode_value(TilePeaks{pack_raster(peaks_m, depths.size()), state.get_arrivals()});
   std::memcpy(item.allocate_elements(bytes.size() / sizeof(Word)).data(), bytes.data(), bytes.size());
   return totals;
 }
@@ -81,14 +80,15 @@ void compute_statistics(neap::Context& context, neap::Rewrite<Word> local_peaks,
                         const std::vector<neap::Read<Word>>& other_peaks, const ForecastInput& input, TileIndex tile) {
   std::vector<std::span<const Word>> items(other_peaks.begin(), other_peaks.end());
   items.push_back(local_peaks.get_old_elements());
-  const size_t cell_count = input.tiling.get_cells(tile).get_cell_count();
+  const Box cells = input.tiling.get_cells(tile);
+  const size_t cell_count = cells.get_cell_count();
   std::vector<Depth> depths(items.size() * cell_count);
   std::vector<std::span<const Depth>> member_peaks(input.forecast.member_count);
   Layer depths_m(cell_count);
   Layer earliest_s(cell_count);
   for (size_t index = 0; index < items.size(); ++index) {
     const auto peaks = neap::decode_value<TilePeaks>(std::as_bytes(items[index]));
-    unpack_raster(peaks.depths_m, depths_m);
+    RasterUnpacker(peaks.depths_m, cells.columns.get_length()).unpack_rows(depths_m);
     std::ranges::transform(depths_m, &depths[index * cell_count],
                            [](float depth_m) { return static_cast<Depth>(depth_m * kQuantaPerMetre); });
     merge_arrivals(peaks.arrivals, earliest_s);
@@ -97,7 +97,8 @@ void compute_statistics(neap::Context& context, neap::Rewrite<Word> local_peaks,
   std::vector<Layer> layers = compute_layers(input.forecast, member_peaks, cell_count);
   layers.back() = std::move(earliest_s);
   for (uint32_t index = 0; index < layers.size(); ++index) {
-    if (const LayerOutput output{index, tile, pack_raster(layers[index])}; !output.packed_values.empty()) {
+    if (const LayerOutput output{index, tile, pack_raster(layers[index], cells.columns.get_length())};
+        !output.packed_values.empty()) {
       context.emit_value({kLayerOutputPrefix, index, tile}, output);
     }
   }

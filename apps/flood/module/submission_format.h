@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "model/packing.h"
+#include "model/packed_raster.h"
 #include "model/results.h"
 #include "model/tiling.h"
 

@@ -11,21 +11,6 @@
 #include "tool/patch_data.h"
 
 namespace flood {
-namespace {
-
-void copy_layer_output(const Scenario& scenario, const LayerOutput& output, std::vector<Layer>& layers) {
-  const Box raster = scenario.forecast.grid.get_raster_box();
-  const Box cells = scenario.tiling.get_cells(output.tile);
-  Layer values(cells.get_cell_count());
-  unpack_raster(output.packed_values, values);
-  const auto [columns, rows] = intersect(cells, raster);
-  for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
-    std::copy_n(&values.at(cells.get_offset(columns.begin, row)), columns.get_length(),
-                &layers.at(output.layer_index)[raster.get_offset(columns.begin, row)]);
-  }
-}
-
-}  // namespace
 
 std::string submit_forecast(neap::Client& client, const std::filesystem::path& module_path,
                             const std::string& program_name, const Scenario& scenario) {
@@ -60,26 +45,21 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
   return program;
 }
 
-void allocate_layers(const Forecast& forecast, ForecastResult& result) {
-  result.layers.resize(get_layer_count(forecast));
-  for (Layer& layer : result.layers) {
-    layer.resize(forecast.grid.get_raster_box().get_cell_count());
-  }
-}
-
 void read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
                  ForecastResult& result) {
   const Scenario* scenario = nullptr;
   client.read_output(program_id, [&](std::string_view key, std::string_view value) {
     if (key == kDescriptionKey) {
       scenario = &get_scenario(value);
-      allocate_layers(scenario->forecast, result);
+      result.layers.assign(get_layer_count(scenario->forecast), {scenario->forecast.grid.get_raster_box()});
     } else if (scenario == nullptr) {
       throw_error("program {} is not a flood forecast", program_id);
     } else if (key.starts_with(kMemberOutputPrefix)) {
       result.members.push_back(neap::decode_value<MemberTotals>(value));
     } else {
-      copy_layer_output(*scenario, neap::decode_value<LayerOutput>(value), result.layers);
+      auto output = neap::decode_value<LayerOutput>(value);
+      result.layers.at(output.layer_index)
+          .parts.push_back({scenario->tiling.get_cells(output.tile), std::move(output.packed_values)});
     }
   });
   if (scenario == nullptr || std::ssize(result.members) != scenario->forecast.member_count) {

@@ -16,9 +16,6 @@ std::string submit_forecast(neap::Client& client, const std::filesystem::path& m
 neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,
                                    const ProgressCallback& on_progress);
 
-/// Does nothing if `result` already has its layers.
-void allocate_layers(const Forecast& forecast, ForecastResult& result);
-
 /// Receives the program's encoded description (description.h).
 using ScenarioProvider = std::function<const Scenario&(std::string_view description)>;
 

@@ -102,8 +102,11 @@ std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const Fo
   for (size_t index = forecast.warning_depths_m.size(); index-- > 0;) {
     FloodWarning& warning =
         warnings.emplace_back(evaluate_warning(forecast, peaks_m, forecast.warning_depths_m[index]));
-    const auto cell_count = std::ranges::count_if(result.layers[get_exceedance_layer_index(forecast, index)],
-                                                  [](float fraction) { return fraction > 0; });
+    RasterReader reader(result.layers[get_exceedance_layer_index(forecast, index)]);
+    size_t cell_count = 0;
+    for (int row = 0; row < forecast.grid.row_count; ++row) {
+      cell_count += std::ranges::count_if(reader.read_next_row(), [](float fraction) { return fraction > 0; });
+    }
     warning.earliest_time_s.reset();
     warning.area_m2 = static_cast<double>(cell_count) * forecast.grid.cell_width_m * forecast.grid.cell_height_m;
   }

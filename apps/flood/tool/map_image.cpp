@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 
+#include "model/units.h"
 #include "tool/gdal_support.h"
 
 namespace flood {
@@ -98,7 +99,8 @@ std::vector<uint8_t> shade_terrain(const Terrain& terrain) {
   return shading;
 }
 
-std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const Layer& layer, const MapStyle& style) {
+std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const PackedRaster& layer,
+                       const MapStyle& style) {
   const int scale = get_cells_per_pixel(grid);
   const Box image = get_image_box(grid);
   // The bits of non-negative floats sort as their values do. Negating the bits reverses that order, except that 0 stays
@@ -106,10 +108,11 @@ std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const
   const auto apply_order = [is_reversed = style.shows_minimum](uint32_t bits) { return is_reversed ? -bits : bits; };
   std::vector<uint8_t> pixels(shading.begin(), shading.end());
   std::vector<uint32_t> column_keys;
+  RasterReader reader(layer);
   for (int image_row = 0; image_row < image.rows.end; ++image_row) {
     column_keys.assign(image.columns.end * scale, 0);
     for (int row = image_row * scale; row < std::min((image_row + 1) * scale, grid.row_count); ++row) {
-      const float* values = &layer[grid.get_raster_box().get_offset(0, row)];
+      const float* values = reader.read_next_row().data();
       std::transform(
           values, values + grid.column_count, column_keys.begin(), column_keys.begin(),
           [&](float value, uint32_t key) { return std::max(key, apply_order(std::bit_cast<uint32_t>(value))); });

@@ -70,25 +70,29 @@ float select_nodata(std::optional<double> terrain_nodata, double max_value) {
 }
 
 /// Bypasses GDAL's block cache. All threads share it, so the order in which it writes a file's blocks can vary.
-void write_blocks(GDALRasterBand& band, const Terrain& terrain, const Layer& values, float nodata, float min_value) {
+void write_blocks(GDALRasterBand& band, const Terrain& terrain, const PackedRaster& values, float nodata,
+                  float min_value) {
   const Box raster = terrain.grid.get_raster_box();
   int width = 0;
   int height = 0;
   band.GetBlockSize(&width, &height);
-  Layer block;
-  for (int first_row = 0; first_row < raster.rows.end; first_row += height) {
-    for (int first_column = 0; first_column < raster.columns.end; first_column += width) {
-      const Box box{{first_column, first_column + width}, {first_row, first_row + height}};
-      block.assign(box.get_cell_count(), nodata);
-      const auto [columns, rows] = intersect(box, raster);
-      for (int row = rows.begin; row < rows.end; ++row) {
-        for (int column = columns.begin; column < columns.end; ++column) {
-          const size_t offset = raster.get_offset(column, row);
-          block[box.get_offset(column, row)] =
-              is_domain_bed(terrain.bed_m[offset]) && values[offset] >= min_value ? values[offset] : nodata;
-        }
+  std::vector<std::vector<float>> blocks((raster.columns.end - 1) / width + 1);
+  RasterReader reader(values);
+  for (int row = 0; row < raster.rows.end; ++row) {
+    const std::span<const float> row_values = reader.read_next_row();
+    for (int column = 0; column < raster.columns.end; column += width) {
+      std::vector<float>& block = blocks[column / width];
+      if (row % height == 0) {
+        block.assign(static_cast<size_t>(width) * height, nodata);
       }
-      check_gdal(band.WriteBlock(first_column / width, first_row / height, block.data()) == CE_None);
+      const std::span<const float> part = row_values.subspan(column, std::min(width, raster.columns.end - column));
+      std::transform(part.begin(), part.end(), &terrain.bed_m[raster.get_offset(column, row)],
+                     &block[static_cast<size_t>(row % height) * width], [=](float value, float bed_m) {
+                       return is_domain_bed(bed_m) && value >= min_value ? value : nodata;
+                     });
+      if ((row + 1) % height == 0 || row + 1 == raster.rows.end) {
+        check_gdal(band.WriteBlock(column / width, row / height, block.data()) == CE_None);
+      }
     }
   }
 }
@@ -142,7 +146,8 @@ std::vector<float> read_roughness(const std::filesystem::path& path, const Terra
   throw_error("roughness {}: {}", path.string(), error.what());
 }
 
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const Layer& values, ValueRange range) try {
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const PackedRaster& values,
+                 ValueRange range) try {
   initialize_gdal();
   const float nodata = select_nodata(terrain.georeference.nodata_value, range.maximum);
   const int width = terrain.grid.column_count;

@@ -70,8 +70,8 @@ std::string format_warnings(const Scenario& scenario, std::span<const FloodWarni
 }
 
 /// The legend shows the bounds of `style` divided by `legend_unit`. North is up.
-std::string format_map(const Scenario& scenario, const std::string& caption, const Layer& layer, const MapStyle& style,
-                       double legend_unit) {
+std::string format_map(const Scenario& scenario, const std::string& caption, const PackedRaster& layer,
+                       const MapStyle& style, double legend_unit) {
   const Grid& grid = scenario.forecast.grid;
   const double aspect = grid.column_count * grid.cell_width_m / (grid.row_count * grid.cell_height_m);
   const int x_sign = scenario.terrain.georeference.transform[1] > 0 ? 1 : -1;

@@ -16,17 +16,8 @@ class RuntimeBackend : public Backend {
     const std::string program_id = submit_forecast(client_, module_path_, scenario.name, scenario);
     on_submitted();
     try {
-      // The page faults of a large result take seconds, so they overlap the end of the computation.
-      constexpr double kAllocationFraction = 0.9;
       ForecastRun run;
-      double completed_fraction = 0;
-      const neap::ProgramInfo program = wait_for_success(client_, program_id, [&](double fraction) {
-        on_progress(fraction);
-        completed_fraction += fraction;
-        if (completed_fraction > kAllocationFraction) {
-          allocate_layers(scenario.forecast, run.result);
-        }
-      });
+      const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
       read_result(
           client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; }, run.result);
       run.cpu_s = static_cast<double>(program.run_time_ns) / 1e9;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/forecast.h"
+#include "model/packed_raster.h"
 #include "model/results.h"
 #include "model/tiling.h"
 #include "tool/terrain.h"
@@ -39,10 +40,8 @@ struct Scenario {
 };
 
 struct ForecastResult {
-  std::vector<Layer> layers;  ///< Of the raster, row-major.
+  std::vector<PackedRaster> layers;  ///< See Layer.
   std::vector<MemberTotals> members;
-
-  bool operator==(const ForecastResult&) const = default;
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the

@@ -103,9 +103,13 @@ ForecastResult combine_members(const Forecast& forecast, std::span<const MemberR
     result.members.push_back(member.totals);
     member_peaks.emplace_back(member.peak_depths);
   }
-  result.layers = compute_layers(forecast, member_peaks, forecast.grid.get_raster_box().get_cell_count());
+  const Box raster = forecast.grid.get_raster_box();
+  std::vector<Layer> layers = compute_layers(forecast, member_peaks, raster.get_cell_count());
   for (const MemberRun& member : members) {
-    merge_arrivals(member.arrivals, result.layers.back());
+    merge_arrivals(member.arrivals, layers.back());
+  }
+  for (const Layer& layer : layers) {
+    result.layers.push_back({raster, {{raster, pack_raster(layer, raster.columns.end)}}});
   }
   return result;
 }

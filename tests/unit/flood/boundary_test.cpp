@@ -29,6 +29,8 @@ class BoundaryTest : public FileTest {
     scenario = load_scenario(write_file("scenario.toml", "terrain = 'terrain.asc'\n" + settings));
     const MemberRun run = run_member(scenario, 0, kDefaultKernels, [](double) {});
     result = combine_members(scenario.forecast, {&run, 1});
+    max_depths_m = result.layers.front().unpack_values();
+    arrival_times_s = result.layers.back().unpack_values();
     EXPECT_EQ(get_volume_error(result), 0);
   }
 
@@ -38,6 +40,8 @@ class BoundaryTest : public FileTest {
 
   Scenario scenario;
   ForecastResult result;
+  Layer max_depths_m;
+  Layer arrival_times_s;
 };
 
 /// A wave that advances over a level plane at a constant speed u has the depth (7/3 n^2 u^2 (u t - x))^(3/7).
@@ -64,15 +68,15 @@ TEST_F(BoundaryTest, FloodWaveOverAPlaneMatchesTheAnalyticSolution) {
 
       double squared_error_sum = 0;
       for (int column = 0; column < kFrontColumn; ++column) {
-        squared_error_sum += std::pow(result.layers.front()[column] - get_depth_m(10 * column, duration_s), 2);
+        squared_error_sum += std::pow(max_depths_m[column] - get_depth_m(10 * column, duration_s), 2);
       }
       EXPECT_LT(std::sqrt(squared_error_sum / kFrontColumn),
                 0.02 + 1.75 * speed_m_per_s * speed_m_per_s / kGravityMPerS2);
-      const auto wet_count = std::ranges::count_if(result.layers.front(), [](float depth_m) { return depth_m > 0.01; });
+      const auto wet_count = std::ranges::count_if(max_depths_m, [](float depth_m) { return depth_m > 0.01; });
       EXPECT_NEAR(static_cast<double>(wet_count) / 3, kFrontColumn, 3);
       const double arrival_s = (1500 + std::pow(0.1, 7.0 / 3) / factor) / speed_m_per_s;
-      EXPECT_NEAR(result.layers.back()[150], arrival_s, 120);  // The longest round.
-      EXPECT_EQ(result.layers.back()[200], 0);
+      EXPECT_NEAR(arrival_times_s[150], arrival_s, 120);  // The longest round.
+      EXPECT_EQ(arrival_times_s[200], 0);
     }
   }
 }

@@ -1,4 +1,5 @@
 #include <numeric>
+#include <random>
 
 #include "fixtures.h"
 #include "model/results.h"
@@ -20,6 +21,31 @@ TEST(EnsembleTest, LayersInterpolatePercentilesAndCountExceedances) {
     values.push_back(layer.at(0));
   }
   EXPECT_THAT(values, ElementsAre(4, 0, 1.5, FloatNear(3.4F, kLayerResolutionM / 2), 4, 0.75, 0.5, 0));
+}
+
+TEST(EnsembleTest, PercentilesAreTheSortedPeaksForEveryMemberCount) {
+  constexpr size_t kCellCount = 150;
+  std::mt19937 generator(GTEST_FLAG_GET(random_seed));
+  for (int member_count = 2; member_count < 40; ++member_count) {
+    Forecast forecast{.percentiles = {}};
+    std::vector<Depth> depths;
+    for (int rank = 0; rank < member_count; ++rank) {
+      forecast.percentiles.push_back(100.0 * rank / (member_count - 1));
+      depths.push_back(static_cast<Depth>(rank * kQuantaPerMetre));
+    }
+    std::vector<std::vector<Depth>> peaks(member_count);
+    for (size_t cell = 0; cell < kCellCount; ++cell) {
+      std::ranges::shuffle(depths, generator);
+      for (int member = 0; member < member_count; ++member) {
+        peaks[member].push_back(depths[member]);
+      }
+    }
+    const auto layers =
+        compute_layers(forecast, std::vector<std::span<const Depth>>(peaks.begin(), peaks.end()), kCellCount);
+    for (int rank = 0; rank < member_count; ++rank) {
+      ASSERT_THAT(layers[1 + rank], testing::Each(rank)) << member_count << " members";
+    }
+  }
 }
 
 TEST(EnsembleTest, MembersAreSeededAndWithinTheirSpread) {

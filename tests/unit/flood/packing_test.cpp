@@ -5,16 +5,17 @@
 #include <random>
 
 #include "fixtures.h"
+#include "model/packed_raster.h"
 #include "model/units.h"
 
 namespace flood {
 namespace {
 
 /// Returns the packed size.
-size_t expect_exact_round_trip(const std::vector<float>& values) {
-  const std::vector<std::byte> bytes = pack_raster(values);
+size_t expect_exact_round_trip(const std::vector<float>& values, size_t row_length = 1) {
+  const std::vector<std::byte> bytes = pack_raster(values, row_length);
   std::vector<float> unpacked(values.size(), 7);
-  unpack_raster(bytes, unpacked);
+  RasterUnpacker(bytes, row_length).unpack_rows(unpacked);
   for (size_t index = 0; index < values.size(); ++index) {
     EXPECT_EQ(std::bit_cast<uint32_t>(unpacked[index]), std::bit_cast<uint32_t>(values[index])) << index;
   }
@@ -23,7 +24,7 @@ size_t expect_exact_round_trip(const std::vector<float>& values) {
 
 TEST(PackingTest, RowsOfEveryLengthAndWidthRoundTrip) {
   std::mt19937 generator(GTEST_FLAG_GET(random_seed));
-  std::vector<std::vector<uint32_t>> rows(70);
+  std::vector<std::vector<uint32_t>> rows(300);
   WordPacker packer;
   for (size_t length = 0; length < rows.size(); ++length) {
     for (size_t index = 0; index < length; ++index) {
@@ -43,6 +44,19 @@ TEST(PackingTest, RowsOfEveryLengthAndWidthRoundTrip) {
   }
 }
 
+TEST(PackingTest, RowDifferencesRoundTripWithZeroBits) {
+  std::mt19937 generator(GTEST_FLAG_GET(random_seed));
+  std::vector<uint32_t> expected(size_t{17} * 96);
+  std::ranges::generate(expected, [&] { return generator() << 8; });
+  std::vector<uint32_t> words = expected;
+  WordPacker packer;
+  pack_rows(packer, words, 17, 8);
+  EXPECT_LT(packer.finish_sequence().size(), 3.3 * words.size());
+  WordUnpacker unpacker(packer.finish_sequence());
+  unpack_rows(unpacker, words, 17, 8);
+  EXPECT_EQ(words, expected);
+}
+
 TEST(PackingTest, RastersRoundTripAndShrink) {
   EXPECT_EQ(expect_exact_round_trip(std::vector<float>(100)), 0);
   expect_exact_round_trip({0, -0.0F});
@@ -50,9 +64,9 @@ TEST(PackingTest, RastersRoundTripAndShrink) {
   expect_exact_round_trip({kOutsideBed, 1.0F / 3, kWallBed, std::numeric_limits<float>::quiet_NaN(), 1e-40F});
   std::vector<float> depths_m(1000);
   for (size_t index = 0; index < depths_m.size(); ++index) {
-    depths_m[index] = static_cast<float>(5000 + index % 50) * kLayerResolutionM;
+    depths_m[index] = static_cast<float>(5000 + index % 97) * kLayerResolutionM;
   }
-  EXPECT_LT(expect_exact_round_trip(depths_m), 1300);
+  EXPECT_LT(expect_exact_round_trip(depths_m, 125), 1500);
 }
 
 }  // namespace
