@@ -17,12 +17,13 @@ ROW_TITLES = {
     "stencil-1": "Stencil efficiency at 1 ms, %",
     "stencil-10": "Stencil efficiency at 10 ms, %",
     "stencil-100": "Stencil efficiency at 100 ms, %",
-    "hot-items": "Hot-item updates a second",
+    "hot-items": "Hot-item updates a second, which the peers sum in each writer",
+    "hot-actor": "Hot-item updates a second, which the peers send to an actor",
     "kill": "Time lost to one killed site, s",
 }
 SYSTEMS = ["Neap", "Ray", "Dask", "MPI"]
-# MPI has no tasks, and aborts when a rank dies.
-UNSUPPORTED_CELLS = {("MPI", "empty-tasks"), ("MPI", "kill")}
+# MPI has no tasks or actors, and aborts when a rank dies.
+UNSUPPORTED_CELLS = {("MPI", "empty-tasks"), ("MPI", "hot-actor"), ("MPI", "kill")}
 # TCP, like the other systems, instead of shared memory. With `-m mpi4py`, an exception aborts all ranks.
 MPI_COMMAND = (
     "MPIR_CVAR_NOLOCAL=1 MPIR_CVAR_CH4_NETMOD=ofi FI_PROVIDER=tcp "

@@ -32,6 +32,15 @@ def start_worker(index: int) -> subprocess.Popen[bytes]:
     return subprocess.Popen(["dask", "worker", SCHEDULER_ADDRESS, *options, *SERVER_OPTIONS], env=os.environ | SETTINGS)
 
 
+def send_updates(actor: Any, round_index: int, writer: int, state: task_bodies.HotState) -> None:
+    for target, delta in task_bodies.generate_deltas(round_index, writer, state):
+        actor.add_delta(target, delta).result()
+
+
+def finish_actor_round(actor: Any, state: task_bodies.HotState, *_writer_results: None) -> task_bodies.HotState:
+    return task_bodies.finish_round(state, actor.take_arrays().result())
+
+
 class Dask(Peer):
     def __init__(self) -> None:
         self.scheduler = subprocess.Popen(
@@ -90,9 +99,9 @@ class Dask(Peer):
         wait(futures)
         return time.perf_counter() - start_s, self.client.gather(futures)
 
-    def run_hot_rounds(self, round_count: int) -> Timing:
+    def time_rounds(self, advance_rounds: Callable[[int], int], round_count: int) -> Timing:
         self.wait_until_idle()
-        return super().run_hot_rounds(round_count)
+        return super().time_rounds(advance_rounds, round_count)
 
     def advance_rounds(self, round_count: int) -> int:
         token = uuid.uuid4().hex
@@ -103,6 +112,17 @@ class Dask(Peer):
             tasks += [Task(key, task_bodies.aggregate_updates, index, key[-1], state) for key in keys]
             tasks.append(Task((f"finish-{token}", index, 0), task_bodies.finish_round, state, *map(TaskRef, keys)))
         return int(self.submit_graph(tasks, 1)[0].result()[1])
+
+    def advance_actor_rounds(self, round_count: int) -> int:
+        def submit_to(worker: int, *call: Any, **options: Any) -> Any:
+            return self.client.submit(*call, workers=[f"worker{worker}"], pure=False, **options)
+
+        actor_future = submit_to(0, task_bodies.Accumulator, actor=True)
+        actor, state = actor_future.result(), submit_to(0, task_bodies.create_hot_state)
+        for index in range(round_count):
+            writers = [submit_to(writer, send_updates, actor, index, writer, state) for writer in range(WORKER_COUNT)]
+            state = submit_to(0, finish_actor_round, actor, state, *writers)
+        return int(state.result()[1])
 
     def kill_worker(self) -> None:
         self.workers[-1].kill()

@@ -62,6 +62,13 @@ NEAP_KERNEL_VARIANTS void aggregate_updates(uint64_t round, uint64_t begin, uint
   }
 }
 
+/// Adds one update to `delta`, and returns the index of its target.
+NEAP_KERNEL_VARIANTS uint64_t compute_hot_delta(uint64_t round, uint64_t index, const HotArray* sources, HotArray* delta) {
+  const HotUpdate update = generate_update(kSeed, round, index);
+  apply_update(sources[update.source], update.state, *delta);
+  return update.target;
+}
+
 uint64_t hash_hot_arrays(uint64_t digest, const HotArray* arrays) {
   for (const HotArray& array : std::span(arrays, kHotArrayCount)) {
     digest = absorb_array(digest, array);

@@ -38,6 +38,10 @@ class System(ABC):
     def run_hot_rounds(self, round_count: int) -> Timing:
         """A round has UPDATES_PER_ROUND updates."""
 
+    @abstractmethod
+    def run_separate_updates(self, round_count: int) -> Timing:
+        """As run_hot_rounds, but the program hands each update to the system separately."""
+
 
 class Measurements:
     def __init__(self, system: System, duration_s: float) -> None:
@@ -81,8 +85,9 @@ class Measurements:
         if row == "empty-tasks":
             task_count, timing = self.run_for_duration(self.system.run_empty_tasks, 2000)
             return task_count / timing.wall_s
-        if row == "hot-items":
-            round_count, timing = self.run_for_duration(self.system.run_hot_rounds, 10)
+        if row in ("hot-items", "hot-actor"):
+            run = self.system.run_hot_rounds if row == "hot-items" else self.system.run_separate_updates
+            round_count, timing = self.run_for_duration(run, 3)
             return round_count * UPDATES_PER_ROUND / timing.wall_s
         if row == "shortest-task":
             return self.measure_shortest_task_ms()

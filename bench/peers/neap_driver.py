@@ -32,6 +32,9 @@ class Neap(System):
         report = run_bench("hot-items", 0, round_count * UPDATES_PER_ROUND, f"--round-tasks={ROUND_TASK_COUNT}")
         return Timing(report["makespan_s"])
 
+    def run_separate_updates(self, round_count: int) -> Timing:
+        return self.run_hot_rounds(round_count)
+
 
 if __name__ == "__main__":
     record_rows(Neap())

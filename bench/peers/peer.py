@@ -30,6 +30,10 @@ class Peer(System):
     def advance_rounds(self, round_count: int) -> int:
         """Returns the digest of all rounds."""
 
+    def advance_actor_rounds(self, round_count: int) -> int:
+        """As advance_rounds, but each writer sends each update to one actor, and waits for it."""
+        raise NotImplementedError
+
     def kill_worker(self) -> None:
         raise NotImplementedError
 
@@ -69,8 +73,14 @@ class Peer(System):
         return Timing(wall_s, TILE_COUNT * step_count * (padding_steps * step_s + sweep_s))
 
     def run_hot_rounds(self, round_count: int) -> Timing:
+        return self.time_rounds(self.advance_rounds, round_count)
+
+    def run_separate_updates(self, round_count: int) -> Timing:
+        return self.time_rounds(self.advance_actor_rounds, round_count)
+
+    def time_rounds(self, advance_rounds: Callable[[int], int], round_count: int) -> Timing:
         start_s = time.perf_counter()
-        digest = self.advance_rounds(round_count)
+        digest = advance_rounds(round_count)
         wall_s = time.perf_counter() - start_s
         check_answer(digest, call_kernel("get_hot_items_answer", round_count, UPDATES_PER_ROUND))
         return Timing(wall_s)

@@ -35,6 +35,12 @@ create_tile = ray.remote(num_returns=2)(task_bodies.create_tile)
 advance_tile = ray.remote(num_returns=2)(task_bodies.advance_tile)
 aggregate_updates = ray.remote(task_bodies.aggregate_updates)
 finish_round = ray.remote(task_bodies.finish_round)
+Accumulator = ray.remote(num_cpus=0)(task_bodies.Accumulator)
+
+
+def send_updates(actor: Any, round_index: int, writer: int, state: task_bodies.HotState) -> None:
+    for target, delta in task_bodies.generate_deltas(round_index, writer, state):
+        ray.get(actor.add_delta.remote(target, delta))
 
 
 class Ray(Peer):
@@ -89,6 +95,14 @@ class Ray(Peer):
             partial_sums = [aggregate_updates.remote(round_index, writer, state) for writer in range(WORKER_COUNT)]
             state = finish_round.remote(state, *partial_sums)
         return int(ray.get(state)[1])
+
+    def advance_actor_rounds(self, round_count: int) -> int:
+        actor, run_writer, state = Accumulator.remote(), ray.remote(send_updates), task_bodies.create_hot_state()
+        for round_index in range(round_count):
+            shared_state = ray.put(state)
+            ray.get([run_writer.remote(actor, round_index, writer, shared_state) for writer in range(WORKER_COUNT)])
+            state = task_bodies.finish_round(state, ray.get(actor.take_arrays.remote()))
+        return state[1]
 
     def kill_worker(self) -> None:
         raylet = psutil.Process(self.nodes[-1].all_processes["raylet"][0].process.pid)

@@ -3,7 +3,7 @@
 import ctypes
 import functools
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +83,27 @@ def aggregate_updates(round_index: int, writer: int, state: HotState) -> Array:
     first_update = writer * ROUND_TASK_COUNT
     call_kernel("aggregate_updates", round_index, first_update, first_update + ROUND_TASK_COUNT, state[0], targets)
     return targets
+
+
+def generate_deltas(round_index: int, writer: int, state: HotState) -> Iterator[tuple[int, Array]]:
+    """Yields the target index and the delta of each update that `writer` makes in one round."""
+    for index in range(writer * ROUND_TASK_COUNT, (writer + 1) * ROUND_TASK_COUNT):
+        delta = np.zeros(HOT_ARRAYS_SHAPE[1], np.uint64)
+        yield call_kernel("compute_hot_delta", round_index, index, state[0], delta), delta
+
+
+class Accumulator:
+    """The actor that holds a round's arrays."""
+
+    def __init__(self) -> None:
+        self.arrays = np.zeros(HOT_ARRAYS_SHAPE, np.uint64)
+
+    def add_delta(self, target: int, delta: Array) -> None:
+        self.arrays[target] += delta
+
+    def take_arrays(self) -> Array:
+        arrays, self.arrays = self.arrays, np.zeros_like(self.arrays)
+        return arrays
 
 
 def finish_round(state: HotState, *partial_sums: Array) -> HotState:
