@@ -63,7 +63,8 @@ NEAP_KERNEL_VARIANTS void aggregate_updates(uint64_t round, uint64_t begin, uint
 }
 
 /// Adds one update to `delta`, and returns the index of its target.
-NEAP_KERNEL_VARIANTS uint64_t compute_hot_delta(uint64_t round, uint64_t index, const HotArray* sources, HotArray* delta) {
+NEAP_KERNEL_VARIANTS uint64_t compute_hot_delta(uint64_t round, uint64_t index, const HotArray* sources,
+                                                HotArray* delta) {
   const HotUpdate update = generate_update(kSeed, round, index);
   apply_update(sources[update.source], update.state, *delta);
   return update.target;

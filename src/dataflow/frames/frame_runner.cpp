@@ -198,6 +198,9 @@ void FrameRunner::record_run_time(const Run& run) {
   const TaskResult& result = run.result;
   const Duration frame_time(result.run_time_ns / (1 + run.followers.size()));
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (run.frame.header.kind == FrameKind::kUpdate) {
+    graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
+  }
   if (const FrameHeader& header = run.frame.header;
       is_accumulating(header) && !run.has_requested_access && is_mergeable(header, result)) {
     batch_sizer_.record_success(header.spec.microthread, 1 + run.followers.size(), Duration(result.run_time_ns));

@@ -12,6 +12,9 @@ constexpr Duration kBatchTime = 4ms;
 constexpr size_t kMaxBatchFrameCount = 1024;
 /// Moving a contended item takes about 4 ms on an office link.
 constexpr Duration kMaxRepeatedRunTime = 1ms;
+/// On an office link, to the backup and to the thief. Updates that are still on their way here must follow too.
+constexpr Duration kSendTimePerByte = 16ns;
+constexpr Duration kUnmeasuredFrameTime = 100us;
 
 }  // namespace
 
@@ -96,11 +99,18 @@ void UpdateQueue::unblock_group(const Frame& leader) {
   unblocked_frame_count_ += group.frames.size();
 }
 
+bool UpdateQueue::is_worth_sending(const Frame& frame) const {
+  const auto time = frame_times_.find(frame.header.spec.microthread);
+  return kSendTimePerByte * static_cast<int64_t>(frame.byte_count) <
+         (time == frame_times_.end() ? kUnmeasuredFrameTime : time->second);
+}
+
 std::vector<Frame*> UpdateQueue::take_share(absl::FunctionRef<bool(const ItemId&)> can_move) {
   std::vector<Frame*> share;
   const size_t kept_group_count = (groups_.size() + 1) / 2;
   for (auto turn = turns_.rbegin(); turn != turns_.rend() && groups_.size() > kept_group_count; ++turn) {
-    if (const std::list<Frame*>& frames = (*turn)->frames; can_move(frames.front()->header.anchor)) {
+    if (const std::list<Frame*>& frames = (*turn)->frames;
+        is_worth_sending(*frames.front()) && can_move(frames.front()->header.anchor)) {
       share.insert(share.end(), frames.begin(), frames.end());
       groups_.erase(get_key(*share.back()));
       *turn = nullptr;

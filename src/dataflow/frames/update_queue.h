@@ -40,7 +40,9 @@ class UpdateQueue {
   std::vector<Frame*> take_followers(const Frame& leader, size_t max_count);
   void unblock_group(const Frame& leader);
 
-  /// Removes up to half of the groups, among those that are not blocked and whose item satisfies `can_move`.
+  void record_frame_time(uint32_t microthread, Duration frame_time) { frame_times_[microthread] = frame_time; }
+  /// Removes up to half of the groups, among those that are not blocked, whose frames take longer to run than to send,
+  /// and whose item satisfies `can_move`.
   std::vector<Frame*> take_share(absl::FunctionRef<bool(const ItemId&)> can_move);
 
  private:
@@ -52,7 +54,9 @@ class UpdateQueue {
   };
 
   static GroupKey get_key(const Frame& frame);
+  bool is_worth_sending(const Frame& frame) const;
 
+  absl::flat_hash_map<uint32_t, Duration> frame_times_;  ///< By microthread.
   absl::node_hash_map<GroupKey, Group> groups_;
   std::deque<Group*> turns_;  ///< The groups that are not blocked. None of them is empty.
   size_t unblocked_frame_count_ = 0;
