@@ -9,9 +9,9 @@ file(GLOB module_sources CONFIGURE_DEPENDS module/*.cpp)
 file(GLOB tool_sources CONFIGURE_DEPENDS tool/*.cpp)
 
 # Without these, g++ compiles each float minimum or maximum to a comparison and a blend. The kernels compute no NaN or
-# infinity, and the sign of a zero discharge never reaches a depth. Instruction scheduling gains 3%.
+# infinity, and the sign of a zero discharge never reaches a depth. Instruction scheduling gains 2%.
 set_source_files_properties(model/row_kernels.cpp PROPERTIES COMPILE_OPTIONS
-                            "-ffinite-math-only;-fno-signed-zeros;$<$<CXX_COMPILER_ID:GNU>:-fschedule-insns;-fsched-pressure>")
+                            "-ffinite-math-only;-fno-signed-zeros;$<$<CXX_COMPILER_ID:GNU>:-fschedule-insns>")
 
 # The same relative path holds in the build tree and in an installation.
 set(module_directory lib/neap)

@@ -11,6 +11,7 @@ namespace {
 /// Narrower strips repeat more halo work, and wider ones miss the caches more often (journal/flood-kernel.md).
 constexpr int kMaxStripWidth = 800;
 static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + kBlockWidth) <= kRowCapacity);
+constexpr int kPrefetchRowCount = 12;
 constexpr size_t kArrivalWordCount = sizeof(Arrival) / sizeof(Word);
 
 }  // namespace
@@ -87,7 +88,14 @@ void StateView::extract_halo(const Box& box, Halo& halo) const {
   const auto [columns, rows] = halo.box;
   halo.words.resize(kFlowPlanes.size() * halo.box.get_cell_count());
   for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
+    // The CPU does not prefetch a few columns of long rows.
+    const int later_row = row + kPrefetchRowCount;
+    const Interval later_columns = intersect(columns, get_stored_columns(later_row));
     for (const Plane plane : kFlowPlanes) {
+      if (!later_columns.is_empty()) {
+        __builtin_prefetch(get_pointer(plane, later_columns.begin, later_row));
+        __builtin_prefetch(get_pointer(plane, later_columns.end - 1, later_row));
+      }
       copy_row(plane, columns, row, &halo.words[halo.get_offset(plane, columns.begin, row)]);
     }
   }

@@ -12,6 +12,9 @@ namespace {
 constexpr double kUpdatesPerMs = 650e3;
 /// The share of an active tile's cells that a round computes, under local storms.
 constexpr double kActiveFraction = 0.7;
+/// A forecast that is not in a batch has this many tiles in all, unless their halos would cost over 12%.
+constexpr double kLoneTileCount = 128;
+constexpr double kMinLoneTileCellCount = 400 * 400;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
 
@@ -80,7 +83,11 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);
   const double update_count = options.task_ms * kUpdatesPerMs;
-  const double tile_cell_count = update_count / kActiveFraction / forecast.steps_per_round;
+  double tile_cell_count = update_count / kActiveFraction / forecast.steps_per_round;
+  if (!options.is_in_batch) {
+    const double share = static_cast<double>(model_box.get_cell_count()) * forecast.member_count / kLoneTileCount;
+    tile_cell_count = std::min(tile_cell_count, std::max(share, kMinLoneTileCellCount));
+  }
   const auto divide_evenly = [&](int length, double ideal_size) {
     const int tile_count = options.tile_size != 0 ? divide_up(length, options.tile_size)
                                                   : std::max(static_cast<int>(std::round(length / ideal_size)),

@@ -43,7 +43,7 @@ struct TilingOptions {
   /// The largest side of a tile, which is rounded up to the halo width and to whole blocks. 0 derives it from
   /// `task_ms`.
   int tile_size = 0;
-  /// Whether other forecasts supply the parallelism, so that a terrain that fits in one tile need not be split.
+  /// Whether other forecasts supply the parallelism, so that the tiles need not be smaller than `task_ms` asks for.
   bool is_in_batch = false;
 };
 
