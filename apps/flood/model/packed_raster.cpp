@@ -37,7 +37,7 @@ std::vector<std::byte> pack_raster(std::span<const float> values, size_t row_len
           stores_bits != 0 ? std::bit_cast<uint32_t>(values[index]) : convert_to_multiple(values[index]);
       codes[index] = encode_zigzag(word - std::exchange(last_row[index], word));
     }
-    packer.pack_words<WordWidths::kDifferences>(codes.data(), row_length);
+    packer.pack_words(codes.data(), row_length);
   }
   const PackedBytes bytes = packer.finish_sequence();
   return {bytes.begin(), bytes.end()};
@@ -50,7 +50,7 @@ RasterUnpacker::RasterUnpacker(PackedBytes bytes, size_t row_length) : unpacker_
 void RasterUnpacker::unpack_rows(std::span<float> values) {
   const bool stores_bits = stores_bits_ != 0;
   for (const std::span<uint32_t> words = last_row_; !values.empty(); values = values.subspan(words.size())) {
-    unpacker_.unpack_words<WordWidths::kDifferences>(values.data(), words.size());
+    unpacker_.unpack_words(values.data(), words.size());
     for (size_t index = 0; index < words.size(); ++index) {
       words[index] += decode_zigzag(std::bit_cast<uint32_t>(values[index]));
       values[index] = stores_bits ? std::bit_cast<float>(words[index]) : convert_from_multiple(words[index]);

@@ -29,16 +29,15 @@ struct QuadLayout {
   uint8_t byte_count;
 };
 
-constexpr unsigned get_width(WordWidths widths, unsigned code) { return static_cast<unsigned>(widths) >> 4 * code & 7; }
+constexpr unsigned get_width(unsigned code) { return (1U << code) / 2; }
 
-template <WordWidths kWidths>
 constexpr auto kQuadLayouts = [] {
   std::array<QuadLayout, 256> layouts{};
   for (unsigned control = 0; control < layouts.size(); ++control) {
     QuadLayout& layout = layouts[control];
     layout.unpack_indexes.fill(kZeroByteIndex);
     for (unsigned index = 0; index < sizeof(Quad); ++index) {
-      if (index % kWordBytes < get_width(kWidths, control >> 2 * (index / kWordBytes) & 3)) {
+      if (index % kWordBytes < get_width(control >> 2 * (index / kWordBytes) & 3)) {
         layout.unpack_indexes[index] = layout.byte_count;
         layout.pack_indexes[layout.byte_count++] = index;
       }
@@ -61,7 +60,6 @@ void shuffle_bytes(const void* source, const ByteIndexes& indexes, void* destina
   std::memcpy(destination, &output, sizeof(output));
 }
 
-template <WordWidths kWidths>
 uint32_t compute_control(const std::byte* words) {
   uint32_t control = 0;
   for (size_t quad = 0; quad < kGroupLength / kQuadLength; quad += 2) {
@@ -69,7 +67,7 @@ uint32_t compute_control(const std::byte* words) {
     std::memcpy(pair.data(), words + quad * sizeof(Quad), sizeof(pair));
     // Returns two equal bits for each of the eight words.
     const auto find_wider_words = [&](unsigned code) -> uint32_t {
-      const unsigned shift = 8 * get_width(kWidths, code);
+      const unsigned shift = 8 * get_width(code);
       return 0xffff ^ _mm_movemask_epi8(_mm_packs_epi32(std::bit_cast<__m128i>(pair[0] >> shift == 0),
                                                         std::bit_cast<__m128i>(pair[1] >> shift == 0)));
     };
@@ -82,7 +80,6 @@ uint32_t compute_control(const std::byte* words) {
 
 }  // namespace
 
-template <WordWidths kWidths>
 void WordPacker::pack_words(const void* words, size_t count) {
   const size_t max_byte_count = byte_count_ + (count + count / kQuadLength + 2) * kWordBytes + sizeof(Quad);
   buffer_.resize(std::max(buffer_.size(), max_byte_count));
@@ -94,7 +91,7 @@ void WordPacker::pack_words(const void* words, size_t count) {
     if (count - first < kGroupLength) {
       group = static_cast<std::byte*>(std::memcpy(last_group.data(), group, (count - first) * kWordBytes));
     }
-    const uint32_t control = compute_control<kWidths>(group);
+    const uint32_t control = compute_control(group);
     const size_t flag_index = first / kGroupLength % CHAR_BIT;
     if (flag_index == 0) {
       flags = position++;
@@ -108,7 +105,7 @@ void WordPacker::pack_words(const void* words, size_t count) {
     position += kWordBytes;
     has_nonzero_word_ = true;
     for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
-      const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
+      const QuadLayout& layout = kQuadLayouts[control >> 8 * quad & 0xff];
       shuffle_bytes(group + quad * sizeof(Quad), layout.pack_indexes, position);
       position += layout.byte_count;
     }
@@ -125,7 +122,6 @@ PackedBytes WordPacker::finish_sequence() {
   return {buffer_.data(), byte_count_ + sizeof(Quad)};
 }
 
-template <WordWidths kWidths>
 void WordUnpacker::unpack_words(void* words, size_t count) {
   const std::byte* position = position_;
   if (position == nullptr) {
@@ -145,7 +141,7 @@ void WordUnpacker::unpack_words(void* words, size_t count) {
     std::memcpy(&control, position, kWordBytes);
     position += kWordBytes;
     for (size_t quad = 0; quad < kGroupLength / kQuadLength; ++quad) {
-      const QuadLayout& layout = kQuadLayouts<kWidths>[control >> 8 * quad & 0xff];
+      const QuadLayout& layout = kQuadLayouts[control >> 8 * quad & 0xff];
       shuffle_bytes(position, layout.unpack_indexes, static_cast<std::byte*>(group) + quad * sizeof(Quad));
       position += layout.byte_count;
     }
@@ -160,31 +156,6 @@ void WordUnpacker::unpack_words(void* words, size_t count) {
     std::memcpy(group, last_group.data(), count * kWordBytes);
   }
   position_ = position;
-}
-
-template void WordPacker::pack_words<WordWidths::kValues>(const void*, size_t);
-template void WordUnpacker::unpack_words<WordWidths::kValues>(void*, size_t);
-template void WordPacker::pack_words<WordWidths::kDifferences>(const void*, size_t);
-template void WordUnpacker::unpack_words<WordWidths::kDifferences>(void*, size_t);
-
-void pack_rows(WordPacker& packer, std::span<uint32_t> words, size_t row_length, int zero_bit_count) {
-  for (size_t end = words.size(); end > row_length; end -= row_length) {
-    uint32_t* row = &words[end - row_length];
-    std::transform(row, row + row_length, row - row_length, row, [=](uint32_t word, uint32_t previous) {
-      return encode_zigzag(static_cast<int32_t>(word - previous) >> zero_bit_count);
-    });
-  }
-  packer.pack_words(words.data(), words.size());
-}
-
-void unpack_rows(WordUnpacker& unpacker, std::span<uint32_t> words, size_t row_length, int zero_bit_count) {
-  unpacker.unpack_words(words.data(), words.size());
-  for (size_t begin = row_length; begin < words.size(); begin += row_length) {
-    uint32_t* row = &words[begin];
-    std::transform(row, row + row_length, row - row_length, row, [=](uint32_t code, uint32_t previous) {
-      return previous + (decode_zigzag(code) << zero_bit_count);
-    });
-  }
 }
 
 }  // namespace flood

@@ -80,7 +80,9 @@ void StateView::extract_halo(const Box& box, Halo& halo) const {
   halo.box = {};
   halo.wet_box = {};
   for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    halo.box = enclose(halo.box, {intersect(get_stored_columns(row), box.columns), {row, row + 1}});
+    if (!intersect(get_stored_columns(row), box.columns).is_empty()) {
+      halo.box = box;
+    }
     for (int strip = 0; strip < get_strip_count(cells_); ++strip) {
       halo.wet_box = enclose(halo.wet_box, {intersect(get_wet_columns(row, strip), box.columns), {row, row + 1}});
     }

@@ -67,7 +67,7 @@ class StateView {
   /// These give 0 for the cells that are not stored, which may be outside the patch.
   void copy_row(Plane plane, Interval columns, int row, void* destination) const;
   [[nodiscard]] std::vector<Word> copy_plane(Plane plane, const Box& box) const;
-  /// Sets `halo` to the stored part of `box`.
+  /// Sets `halo` to the cells of `box`, or to no cells if none of them is stored.
   void extract_halo(const Box& box, Halo& halo) const;
 
  private:

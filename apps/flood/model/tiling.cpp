@@ -79,6 +79,12 @@ std::vector<TileIndex> Tiling::list_tiles(const Box& positions) const {
   return tiles;
 }
 
+std::vector<TileIndex> Tiling::list_neighbours(TileIndex tile) const {
+  std::vector<TileIndex> tiles = list_tiles(find_positions(dilate(get_cells(tile), 1)));
+  std::erase(tiles, tile);
+  return tiles;
+}
+
 Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);

@@ -31,10 +31,8 @@ struct Tiling {
   [[nodiscard]] TileIndex find_tile(Cell position) const;
   /// Returns the tiles at `positions`, row by row.
   [[nodiscard]] std::vector<TileIndex> list_tiles(const Box& positions) const;
-  /// Returns `tile` and the tiles that overlap its halo, row by row.
-  [[nodiscard]] std::vector<TileIndex> list_neighbourhood(TileIndex tile) const {
-    return list_tiles(find_positions(dilate(get_cells(tile), 1)));
-  }
+  /// Returns the tiles that overlap the halo of `tile`, row by row.
+  [[nodiscard]] std::vector<TileIndex> list_neighbours(TileIndex tile) const;
 };
 
 struct TilingOptions {

@@ -41,15 +41,19 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
                  const std::optional<RoundPlan>& plan, std::span<const TileIndex> next_tiles) {
   TileOrder order{.plan = plan, .report_count = static_cast<uint32_t>(state.active_tiles.size())};
   for (const TileIndex tile : state.active_tiles) {
-    const std::vector<TileIndex> neighbourhood = items.tiling.list_neighbourhood(tile);
-    const auto [order_slot, halo_slots] = get_tile_slots(context, items, tile, round, neighbourhood.size());
+    const std::vector<TileIndex> neighbours = items.tiling.list_neighbours(tile);
+    const auto [order_slot, history_slot, halo_slots] = get_tile_slots(context, items, tile, round, neighbours.size());
+    if (!std::ranges::binary_search(state.rounds.back().tiles, tile)) {
+      context.send(history_slot, HaloHistory{});
+    }
+    order.stays_active = std::ranges::binary_search(next_tiles, tile);
     order.halo_receivers.clear();
-    for (size_t index = 0; index < neighbourhood.size(); ++index) {
-      if (!std::ranges::binary_search(state.rounds.back().tiles, neighbourhood[index])) {
+    for (size_t index = 0; index < neighbours.size(); ++index) {
+      if (!std::ranges::binary_search(state.rounds.back().tiles, neighbours[index])) {
         context.send(halo_slots[index], PackedHalo{});
       }
-      if (std::ranges::binary_search(next_tiles, neighbourhood[index])) {
-        order.halo_receivers.push_back(neighbourhood[index]);
+      if (std::ranges::binary_search(next_tiles, neighbours[index])) {
+        order.halo_receivers.push_back(neighbours[index]);
       }
     }
     context.send(order_slot, order);

@@ -12,7 +12,8 @@
 // - Only a round's *active* tiles get a task. A tile is active in round r if water or rain can come within one cell of
 //   it during round r or r + 1. So the halo of a tile that was inactive in round r cannot affect round r + 1, and
 //   coordinate_round fills its slots with empty tokens.
-// - Tokens order all accesses to a tile: consecutive rounds by an empty halo that the tile sends to itself, and others
+// - Tokens order all accesses to a tile: consecutive rounds by the HaloHistory that the tile sends to itself, and
+// others
 //   through its RoundReport and the chain. So a tile whose last round was r is not active again before r + kPlanLag.
 // - Until a member ends, its frames only exchange tokens, write their anchors, read inputs and accumulate. The runtime
 //   can then log the tokens instead of replicating the tiles in each round.
@@ -24,16 +25,16 @@
 #include <span>
 #include <vector>
 
+#include "model/halo_packing.h"
 #include "model/member_progress.h"
 #include "module/submission_format.h"
 
 namespace flood {
 
-/// A Halo of the sender's cells. The planes are from pack_rows.
-struct PackedHalo {
-  Box box;
-  Box wet_box;
-  PackedBytes planes;
+/// What a tile passes to its own next round, if that follows at once. Its cells are the base of the halos' changes.
+struct HaloHistory {
+  std::vector<TileIndex> receivers;
+  std::vector<Halo> received_halos;  ///< In the order of Tiling::list_neighbours.
 };
 
 /// The items of one attempt at a member.
@@ -48,6 +49,7 @@ struct MemberItems {
 struct TileOrder {
   std::optional<RoundPlan> plan;  ///< None after an unstable round: the frame only consumes its halos.
   std::vector<TileIndex> halo_receivers;
+  bool stays_active = false;
   uint32_t report_index = 0;
   uint32_t report_count = 0;
 };
@@ -90,7 +92,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
 // tile.cpp
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
-                  const TileOrder& order, neap::Tokens<PackedHalo> packed_halos);
+                  const TileOrder& order, HaloHistory history, neap::Tokens<PackedHalo> packed_halos);
 void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
                     neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
                     neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, MemberJob job);
@@ -110,12 +112,12 @@ inline auto get_coordinator_slots(neap::Context& context, const MemberItems& ite
       context.get_input<RainSample>(get_rain_input_key(items.rain_index)), neap::SlotCount(report_count));
 }
 
-/// Returns the order slot of a tile's round, and a halo slot for each tile of Tiling::list_neighbourhood.
+/// Returns the order and history slots of a tile's round, and a halo slot for each tile of Tiling::list_neighbours.
 inline auto get_tile_slots(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
-                           size_t neighbourhood_size) {
+                           size_t neighbour_count) {
   return context.get_keyed_frame<advance_tile>(items.tiles[tile], round, items, tile, round, items.tiles[tile],
                                                context.get_input<std::byte>(get_tile_input_key(tile)), items.series,
-                                               neap::SlotCount(neighbourhood_size));
+                                               neap::SlotCount(neighbour_count));
 }
 
 inline auto get_member_slot(neap::Context& context, const MemberItems& items, uint64_t task_index) {

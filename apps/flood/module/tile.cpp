@@ -1,55 +1,14 @@
 // The tasks that compute rounds. Their static variables keep only allocations, to avoid page faults. Every access is
 // declared, so a task is never suspended while it uses them.
 #include <algorithm>
-#include <array>
 
 #include "module/microthreads.h"
 
 namespace flood {
 namespace {
 
-constexpr size_t kMaxNeighbourhoodSize = 9;
 /// What a round costs for each row, even if it is dry, in cell updates.
 constexpr double kRowCost = 100;
-
-std::span<Word> get_plane_words(Halo& halo, Plane plane) {
-  const size_t cell_count = halo.box.get_cell_count();
-  return std::span(halo.words).subspan(static_cast<int>(plane) * cell_count, cell_count);
-}
-
-int get_zero_bit_count(Plane plane) { return plane == Plane::kDepth ? 0 : kDischargeZeroBitCount; }
-
-/// The result is valid until the next call.
-PackedHalo pack_halo(const StateView& state, const Box& box) {
-  static Halo halo;
-  static WordPacker packer;
-  state.extract_halo(box, halo);
-  packer.clear();
-  for (const Plane plane : kFlowPlanes) {
-    pack_rows(packer, get_plane_words(halo, plane), halo.box.columns.get_length(), get_zero_bit_count(plane));
-  }
-  return {halo.box, halo.wet_box, packer.finish_sequence()};
-}
-
-/// The result is valid until the next call.
-std::span<const Halo> unpack_halos(const neap::Tokens<PackedHalo>& packed_halos) {
-  static std::array<Halo, kMaxNeighbourhoodSize> halos;
-  size_t count = 0;
-  for (const PackedHalo packed : packed_halos) {
-    if (packed.planes.empty()) {
-      continue;
-    }
-    Halo& halo = halos.at(count++);
-    halo.box = packed.box;
-    halo.wet_box = packed.wet_box;
-    halo.words.resize(kFlowPlanes.size() * halo.box.get_cell_count());
-    WordUnpacker unpacker(packed.planes);
-    for (const Plane plane : kFlowPlanes) {
-      unpack_rows(unpacker, get_plane_words(halo, plane), halo.box.columns.get_length(), get_zero_bit_count(plane));
-    }
-  }
-  return std::span(halos).first(count);
-}
 
 RoundResult run_round(const PatchRound& round, const MemberItems& items, const neap::Accumulate<int64_t>& series) {
   static std::vector<RowBuffer> buffers;
@@ -63,10 +22,14 @@ RoundResult run_round(const PatchRound& round, const MemberItems& items, const n
 
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
-                  const TileOrder& order, neap::Tokens<PackedHalo> packed_halos) {
+                  const TileOrder& order, HaloHistory history, neap::Tokens<PackedHalo> packed_halos) {
   const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + kPlanLag, order.report_count);
   if (!order.plan) {
     return context.send(report_slots[order.report_index], RoundReport{});
+  }
+  history.received_halos.resize(packed_halos.size());
+  for (size_t index = 0; index < packed_halos.size(); ++index) {
+    unpack_halo(packed_halos[index], history.received_halos[index]);
   }
   const Tiling& tiling = items.tiling;
   const auto input = neap::decode_value<PatchInput>(tile_input);
@@ -74,15 +37,26 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   // The first tile is the largest. With one size for all, the worker reuses the same buffers.
   StateWriter new_state(input.cells, state.allocate_elements(get_state_capacity(tiling.get_cells(0))));
   const RoundResult result =
-      run_round({kDefaultKernels, input, *order.plan, old_state, unpack_halos(packed_halos), new_state}, items, series);
+      run_round({kDefaultKernels, input, *order.plan, old_state, history.received_halos, new_state}, items, series);
   state.truncate_elements(new_state.get_words().size());
 
+  Halo halo;
+  Halo previous;
+  WordPacker packer;
   for (const TileIndex receiver : order.halo_receivers) {
-    const std::vector<TileIndex> senders = tiling.list_neighbourhood(receiver);
-    const auto [order_slot, halo_slots] = get_tile_slots(context, items, receiver, round + 1, senders.size());
     const Box box = intersect(input.cells, dilate(tiling.get_cells(receiver), tiling.halo_width));
-    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()],
-                 receiver == tile ? PackedHalo{} : pack_halo(new_state, box));
+    new_state.extract_halo(box, halo);
+    old_state.extract_halo(std::ranges::count(history.receivers, receiver) > 0 ? box : Box{}, previous);
+    const std::vector<TileIndex> senders = tiling.list_neighbours(receiver);
+    const auto [order_slot, history_slot, halo_slots] =
+        get_tile_slots(context, items, receiver, round + 1, senders.size());
+    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()], pack_halo(halo, previous, packer));
+  }
+  if (order.stays_active) {
+    history.receivers = order.halo_receivers;
+    const auto [order_slot, history_slot, halo_slots] =
+        get_tile_slots(context, items, tile, round + 1, packed_halos.size());
+    context.send(history_slot, history);
   }
   context.send(report_slots[order.report_index], result.report);
 }

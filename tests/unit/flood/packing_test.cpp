@@ -5,6 +5,7 @@
 #include <random>
 
 #include "fixtures.h"
+#include "model/halo_packing.h"
 #include "model/packed_raster.h"
 #include "model/units.h"
 
@@ -44,17 +45,27 @@ TEST(PackingTest, RowsOfEveryLengthAndWidthRoundTrip) {
   }
 }
 
-TEST(PackingTest, RowDifferencesRoundTripWithZeroBits) {
+TEST(PackingTest, HalosRoundTripAndSmallChangesShrink) {
   std::mt19937 generator(GTEST_FLAG_GET(random_seed));
-  std::vector<uint32_t> expected(size_t{17} * 96);
-  std::ranges::generate(expected, [&] { return generator() << 8; });
-  std::vector<uint32_t> words = expected;
+  Halo sent;
+  Halo received;
   WordPacker packer;
-  pack_rows(packer, words, 17, 8);
-  EXPECT_LT(packer.finish_sequence().size(), 3.3 * words.size());
-  WordUnpacker unpacker(packer.finish_sequence());
-  unpack_rows(unpacker, words, 17, 8);
-  EXPECT_EQ(words, expected);
+  for (const Word change_mask : {~0U, 63U, ~0U, 63U}) {
+    const Halo previous = sent;
+    sent.box = {{0, 17}, {0, 96}};
+    sent.words.resize(kFlowPlanes.size() * sent.box.get_cell_count());
+    for (size_t index = 0; index < sent.words.size(); ++index) {
+      sent.words[index] += (generator() & change_mask)
+                           << (index < sent.box.get_cell_count() ? 0 : kDischargeZeroBitCount);
+    }
+    Halo copy = sent;
+    const PackedHalo packed = pack_halo(copy, previous, packer);
+    EXPECT_EQ(packed.planes.size() < sent.words.size() * 4 / 3, change_mask == 63);
+    unpack_halo(packed, received);
+    EXPECT_EQ(received.words, sent.words);
+  }
+  unpack_halo({}, received);
+  EXPECT_TRUE(received.box.is_empty());
 }
 
 TEST(PackingTest, RastersRoundTripAndShrink) {
