@@ -49,3 +49,41 @@ driver would be limited by memory, which would flatter the cluster's efficiency.
 - The outflow of a steady plane was 0.3% low in its last minute only. The likely cause is that the last two rounds are
   shorter, and θ weighting acts for each step, against a discharge of 0 beyond the outlet. The test now reads an earlier
   minute at the same tolerance.
+
+## Second version: one pass for a round
+
+The first version did 521 million updates a second on AVX-512 and 295 on AVX2. Instruction timings on this core (Zen 5,
+3.3 GHz) gave the roofline: float additions, conversions, minima and maxima share two units, and a block of 16 cells had
+84 of them, or 42 cycles. It took about 100. A third of the time was in `predict`, which streamed 15 scratch rows.
+
+| Change | Effect |
+|---|---|
+| Minima and maxima on the bits, as integers, wherever a sign is known | They use four units, and not the two of the additions |
+| Friction multiplied through by the depth, so the cube root is used once and not to the seventh power | One Newton step is enough: 5 operations fewer for a face. The term's error rose from 3.5e-4 to 9e-4 |
+| Each step is one row behind the last, not two, and scratch values belong to the row | 5 scratch rows for a step, not 15; all 16 steps of 800 columns fit in the L2 cache |
+| Rows have a fixed capacity | Three pointers address all arrays |
+
+They were built together, so their own gains are not known. Million updates a second in a ring that stays in the cache, as
+best / median of 60 alternating runs, on a loaded host:
+
+| Rows of about 800 cells | AVX2 | AVX-512 |
+|---|---|---|
+| Trial: x prediction; y prediction with its correction; x correction; update | 470 / 382 | 676 / 657 |
+| Trial: both predictions in one loop | 408 / 387 | 657 / 639 |
+| Trial: cube roots outside the corrections | 387 / 370 | 643 / 626 |
+| Trial: the update inside the y correction | 379 / 364 | 650 / 634 |
+| **The first trial as plain functions** | 541 / 529 | 1,012 / 986 |
+| **With `-fschedule-insns`** | 545 / 535 | 1,023 / 1,005 |
+
+The trials were lambdas that captured by reference, and had placeholder constants in the cube root. Which of the two cost a
+third was not isolated. Whole tiles of 768 x 750 cells, streamed from memory with their halos, reach 750 to 780 million
+useful updates a second on AVX-512, and about 500 while the host is oversubscribed three times. Prefetching the next row
+of the old state gains 3 to 6%, and that of the new state 1 to 3%. FMA was not tried: the baseline instruction set would
+have to emulate it.
+
+## Wide terrain in the sequential driver
+
+It now advances strips of up to 800 columns; 1,024 and 512 were 3 and 5% slower. Strips with no repeated work would have
+to slant by three blocks a step, which is 768 columns in a round. So they repeat a halo of one block, and the driver
+subtracts that share from the time that it reports. Its wide rows are still 5% slower than contiguous tiles, so
+`neap bench night` multiplies the count of updates by the cost of a small sample, which errs towards a low efficiency.

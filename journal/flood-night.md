@@ -1,4 +1,6 @@
-# Long rounds and packed tiles
+# Rounds, tiles and halos of the night
+
+The first design had long rounds and packed tiles. [Short rounds](#short-rounds-on-unpacked-tiles) replaced it.
 
 ## Problem
 
@@ -63,3 +65,48 @@ whose evictions could otherwise reorder a large file's blocks. That was found by
 - Not built: a block's round as a chain of 10 ms tasks. Each would copy its part of the block, and every token to another
   site would replicate the half-finished blocks too. Skewed tiles have no redundancy, but only a third of them can run at
   once, and the wavefront spans more than the two rounds that the time step allows.
+
+## Short rounds on unpacked tiles
+
+The full night reached 31%, and a quarter of its core time was halo work, packing and copying. Once the runtime replicated
+tiles by lineage, a round's length no longer changed the traffic. A tile of W x H cells repeats 32 / W + 17 / H of its
+work at 16 steps, which is 6.5% for tasks of 10 ms. By calculation, 32 steps would repeat 15%, and 8 steps would double
+every cost of a round, including the daemon's copy of the tile.
+
+- A `Write` access copied the tile before the task began. `Rewrite` gives the old body and an uninitialized new one, and
+  the round streams from one to the other. The daemon still copies the result, which is about 6% of the tasks' time.
+- A member of one tile has no coordinator, and runs as many rounds in a task as fill `task_ms`.
+- Arrival times are a list, because a cell gets one at most once. That saves a fifth of the state.
+- With a lag of four rounds, a tile that became active again after one round would not be ordered after its last task.
+  It now stays inactive for three, and the margin around water is 8 halos, not 4.
+- Gathering 17 columns from long rows was 4% of the workers' time, in the first load of each copy. A prefetch cut it to
+  about 2%.
+
+One member of 2,300² cells with `--local --workers 1`, beside the sequential driver on a loaded host: the worker took 21.5
+and 22.2 CPU seconds, and the driver 20.8 and 19.8 without its halos. The next change added about 1%.
+
+## Halo bytes
+
+A remote halo crosses a link three times, and in the simulator edges of 100 KB left a member 44% busy at 60 MB/s. Bytes
+for each cell of a catchment over a whole night, of 12 unpacked; about 55% of the cells are wet:
+
+| Prediction | 0, 1, 2 or 4 bytes | 0, 4, 8 or 16 bits | Exp-Golomb | Rice |
+|---|---|---|---|---|
+| The row before (0, 2, 3 or 4 bytes) | 3.98 | 3.58 | 3.30 | 6.52 |
+| The last round | 2.81 | 2.83 | 2.13 | 2.96 |
+| **Both** | **2.20** | 1.96 | 1.75 | 3.15 |
+| Linear from two rounds | 1.91 | 1.46 | 1.34 | 2.84 |
+
+The chosen one uses the existing vectorized packer, and one stored halo at the receiver, which adds 7% to a tile's state.
+Two rounds would need four. Discharges are rounded to 24 bits after each round, which saves up to two bytes for a wet cell.
+
+## Start and tail
+
+These were reasoned, and not timed separately.
+
+- Terrain is generated in float32, row by row, and uploaded raw, so that a task reads it in place.
+- Peak depths are rounded to the rasters' resolution before they are packed. Each tile's statistics run at the site of one
+  member's tile and read the others, which moves no ownership. A sorting network replaced a sort for each cell.
+- The command keeps results packed and unpacks them row by row. The full night's rasters were 8.5 GB of first-touch memory.
+- Left: compressing the rasters takes 0.25 µs a cell, or about 4 s on four threads for the largest forecast, and it starts
+  only when all of that forecast's output has arrived.
