@@ -1,20 +1,23 @@
 // Transfers the bodies of large read copies between sites, outside the replicated channels.
 //
-// The owner's grant names a body by its random version and suggests an earlier holder as the source, so the holders of
-// a popular item form a binary tree. A site requests a window of chunks and serves each chunk as soon as it has it,
-// which pipelines the levels of the tree. If the source stalls or has no such body, the site turns to the owner, which
-// keeps the body until the copy is released. All of this is soft state: after a failover the body is fetched again.
+// A grant names a body by its random version, and suggests earlier holders as its sources (body_sources.h).
+//
+//   ChunkRequest -> ChunkData        At once, or when the source has the chunk itself. That pipelines the holders.
+//                -> ChunkMiss        The source has no such body.
+//   ChunkProbe   -> ChunkProbeReply  For a slow request. The reply overtakes queued chunks, so only a dead source is
+//   silent.
+//                   and ChunkMiss    Unless the request still waits. It follows queued chunks, so it proves a loss.
+//
+// A chunk is therefore requested again when it is lost, and never because it is slow. A download whose suggested
+// sources all fail turns to the owner. All of this is soft state: after a failover the body is fetched again.
 #pragma once
 
 #include <list>
 #include <map>
 #include <memory>
 #include <set>
-#include <variant>
 
-#include "membership/membership.h"
-#include "membership/messenger.h"
-#include "platform/platform.h"
+#include "memory/body_download.h"
 
 namespace neap {
 
@@ -25,7 +28,7 @@ class BodyExchange {
   /// Keeps a body available to other sites, and its download going. It must not outlive the exchange.
   class Handle {
    public:
-    Handle(BodyExchange& exchange, const Uid& version, Callback on_complete);
+    Handle(BodyExchange& exchange, const Uid& version, size_t size, Callback on_complete);
     Handle(const Handle&) = delete;
     Handle& operator=(const Handle&) = delete;
     ~Handle();
@@ -45,53 +48,27 @@ class BodyExchange {
 
   std::unique_ptr<Handle> offer_body(const Uid& version, Buffer body);
   /// `on_complete` must not destroy any handle. It is not called if the body is already here.
-  std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, ShardId source, ShardId owner,
+  std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, const BodySources& sources, ShardId owner,
                                      Callback on_complete);
-
-  struct ChunkRequest {
-    Uid version;
-    uint32_t offset = 0;
-  };
-
-  /// An empty `data` means that the site has no such body.
-  struct ChunkReply {
-    Uid version;
-    uint32_t offset = 0;
-    Buffer data;
-  };
-
-  using BodyMessage = std::variant<ChunkRequest, ChunkReply>;
 
  private:
   struct Entry {
-    Entry(EventLoop& loop, const Uid& body_version) : version(body_version), timer(loop) {}
+    Entry(const Uid& version, size_t size) : body(version, size) {}
 
-    bool is_complete() const { return size > 0 && received_bytes == size; }
-
-    Uid version;
-    Buffer body;
-    uint32_t size = 0;
-    uint32_t received_bytes = 0;
-    uint32_t requested_bytes = 0;
-    ShardId source = kNoShard;
-    ShardId owner = kNoShard;
-    SiteId source_site = kNoSite;  ///< Where the outstanding requests went.
-    uint32_t retry_count = 0;      ///< Since the last chunk arrived.
-    Timer timer;
+    ChunkedBody body;
+    std::unique_ptr<BodyDownload> download;  ///< Null once the body is complete.
     std::list<Callback> subscriptions;
-    std::set<std::pair<uint32_t, SiteId>> parked_requests;  ///< Offsets that other sites wait for.
+    std::set<std::pair<uint32_t, SiteId>> parked_requests;  ///< The indexes of chunks that other sites wait for.
   };
 
-  void handle_request(SiteId sender, const ChunkRequest& request);
-  void handle_reply(SiteId sender, const ChunkReply& reply);
-  void request_chunks(Entry& entry);
-  void restart_download(Entry& entry, bool is_source_abandoned);
+  void handle_message(SiteId sender, const BodyMessage& message);
+  /// `entry` is null if there is no such body.
+  void handle_request(SiteId sender, const ChunkRequest& request, Entry* entry);
+  void handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry);
+  void handle_chunk(SiteId sender, const ChunkData& chunk, Entry& entry);
   void publish_progress(Entry& entry);
-  void send_chunk(SiteId receiver, const Entry& entry, uint32_t offset);
 
-  Platform& platform_;
-  const Membership& membership_;
-  Messenger& messenger_;
+  BodyExchangeContext context_;
   std::map<Uid, Entry> entries_;
 };
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/message.h"
+#include "memory/body_sources.h"
 #include "memory/delta_set.h"
 
 namespace neap {
@@ -63,7 +64,7 @@ struct PermissionGrant {
   ValueHeader value;
   DepthMarks marks;
   Buffer small_body;
-  ShardId body_source = kNoShard;
+  BodySources body_sources;
   ShardId owner = kNoShard;
   bool is_relay_shared = false;  ///< A relay between the owner and the receiver serves several shards.
 };

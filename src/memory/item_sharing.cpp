@@ -8,23 +8,24 @@ namespace {
 /// Sending a body of this size takes about as long as opening a connection.
 constexpr uint32_t kMaxRelayedBodyBytes = 256U << 10U;
 
-/// The readers of a large body fetch it from each other in a binary tree, which no other shard should have to join.
+/// The readers of a large body fetch it from each other, and no other shard should have to relay it.
 bool is_large_copy(const ItemState& state, Permission permission) {
   return permission == Permission::kRead && state.value.size > kMaxRelayedBodyBytes;
 }
 
-/// Returns the earlier holder from which the one at `index` fetches the body, or kNoShard for the grantor.
-ShardId choose_body_source(const ItemState& state, size_t index) {
+/// Returns the shards from which the holder at `index` fetches the body.
+BodySources list_body_sources(const ItemState& state, size_t index, ShardId grantor) {
   const std::vector<ShardId>& holders = state.holders;
-  if (index < 2 || index == holders.size()) {
-    return kNoShard;
-  }
   if (state.value.size > kMaxRelayedBodyBytes) {
-    return holders[index / 2 - 1];
+    return choose_body_sources(std::span(holders).first(index));
   }
-  // With the nearest id, the same few connections serve every round.
-  const auto compute_distance = [&](ShardId holder) { return holder ^ holders[index]; };
-  return state.is_owned ? std::ranges::min(std::span(holders).first(index), {}, compute_distance) : kNoShard;
+  BodySources sources{static_cast<uint32_t>(index), {grantor}};
+  if (state.is_owned && index >= 2 && index < holders.size()) {
+    // With the nearest id, the same few connections serve every round.
+    const auto compute_distance = [&](ShardId holder) { return holder ^ holders[index]; };
+    sources.shards = {std::ranges::min(std::span(holders).first(index), {}, compute_distance)};
+  }
+  return sources;
 }
 
 }  // namespace
@@ -119,9 +120,8 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
   }
   const bool is_large = is_large_copy(state, request.permission);
   grant.owner = state.is_owned ? shard_id_ : state.owner;
-  grant.body_source = choose_body_source(state, index);
-  if (grant.body_source == kNoShard) {
-    grant.body_source = is_large ? grant.owner : shard_id_;
+  if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
+    grant.body_sources = list_body_sources(state, index, shard_id_);
   }
   grant.is_relay_shared = !state.is_owned && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
   host_.send_item_message(request.requester, std::move(grant));
@@ -159,7 +159,7 @@ void ItemSpace::receive(ShardId sender, PermissionGrant& grant) {
   if (grant.permission == Permission::kRead) {
     ++services_.counters.copied_item_count;
     if (!is_large_copy(state, grant.permission) || state.queue.empty() || !item.waits.empty()) {
-      load_copy_body(item, grant.body_source);
+      load_copy_body(item, grant.body_sources);
     }
     item.is_recently_used = true;
     evict_cold_copies();
@@ -227,7 +227,7 @@ void ItemSpace::serve_holder(Item& item) {
   // A copy serves the readers that wait for its body before it is released, or frequent writes could starve them.
   const bool is_loading = permission == Permission::kRead &&
                           std::ranges::count(item.waits, permission, &Item::Wait::permission) > 0 &&
-                          !load_copy_body(item, state.owner);
+                          !load_copy_body(item);
   // New pins must not prolong a revocation that already waits for pins.
   if (!state.is_revoked || item.delta_pin_count == 0) {
     wake_waiters(item, permission);

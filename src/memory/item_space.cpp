@@ -74,7 +74,7 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
   }
   if (state.shared_permission == permission) {
     item.is_recently_used = true;
-    return state.is_owned || permission != Permission::kRead || load_copy_body(item, state.owner);
+    return state.is_owned || permission != Permission::kRead || load_copy_body(item);
   }
   if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
     return false;
@@ -103,13 +103,13 @@ void ItemSpace::switch_permission(Item& item, Permission permission) {
   }
 }
 
-bool ItemSpace::load_copy_body(Item& item, ShardId source) {
+bool ItemSpace::load_copy_body(Item& item, const BodySources& sources) {
   const ValueHeader& value = item.state.value;
   if (item.body.size() == value.size) {
     return true;
   }
   if (!item.body_handle) {
-    item.body_handle = services_.body_exchange.fetch_body(value.version, value.size, source, item.state.owner,
+    item.body_handle = services_.body_exchange.fetch_body(value.version, value.size, sources, item.state.owner,
                                                           [this, &item] { schedule_item(item); });
   }
   const Buffer* body = item.body_handle->get_body();

@@ -174,7 +174,7 @@ class ItemSpace {
   bool is_directory(const ItemId& id) const { return id.directory_shard == shard_id_; }
   void schedule_item(Item& item);
   void switch_permission(Item& item, Permission permission);
-  bool load_copy_body(Item& item, ShardId source);
+  bool load_copy_body(Item& item, const BodySources& sources = {});
 
   void send_routed(OwnerMessage message);
   void route_message(OwnerMessage message);

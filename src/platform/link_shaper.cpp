@@ -12,8 +12,12 @@ TimePoint LinkShaper::reserve_transmission(TimePoint now, Priority priority, siz
   const auto duration = std::chrono::ceil<Duration>(
       std::chrono::duration<double, std::micro>(static_cast<double>(byte_count * CHAR_BIT) / link_mbit_));
   total_end_ = std::max(total_end_, now) + duration;
-  if (priority != Priority::kControl) {
+  if (priority == Priority::kBackground) {
     return total_end_;
+  }
+  if (priority == Priority::kBulk) {
+    bulk_end_ = std::min(total_end_, std::max(bulk_end_, now) + 2 * duration);
+    return bulk_end_;
   }
   control_end_ = std::max(control_end_, now) + duration;
   return control_end_;

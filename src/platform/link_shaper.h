@@ -18,12 +18,14 @@ class LinkShaper {
 
   void set_bandwidth(double link_mbit) { link_mbit_ = link_mbit; }
   /// Returns the time at which the last of `byte_count` bytes has crossed the link. Control data waits only for other
-  /// control data, and delays the bulk data that is reserved after it.
+  /// control data, and delays the bulk data that is reserved after it. Bulk data gets at least half of the link, as it
+  /// would from TCP, however much background data has been reserved.
   TimePoint reserve_transmission(TimePoint now, Priority priority, size_t byte_count);
 
  private:
   double link_mbit_;
   TimePoint control_end_ = TimePoint::min();
+  TimePoint bulk_end_ = TimePoint::min();
   TimePoint total_end_ = TimePoint::min();
 };
 

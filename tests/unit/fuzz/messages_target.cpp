@@ -7,7 +7,7 @@
 #include "fuzz/random_value.h"
 #include "membership/site_transport.h"
 #include "membership/view_delta.h"
-#include "memory/body_exchange.h"
+#include "memory/body_messages.h"
 #include "platform/real/frame.h"
 #include "replication/protocol.h"
 #include "site/site_messages.h"
@@ -33,9 +33,9 @@ constexpr std::array kCodecsOf{std::pair(&generate_message<Types>, &check_messag
 
 constexpr auto kCodecs =
     kCodecsOf<ConnectionHello, SiteTransport::Envelope, MembershipMessage, ViewDelta, replication::Envelope,
-              replication::LogPart, ShardMessage, AnchorPayload, StealMessage, Gateway::GatewayMessage,
-              BodyExchange::BodyMessage, status_protocol::StatusMessage, recovery_protocol::RecoveryMessage,
-              client_protocol::ClientMessage, client_protocol::SiteMessage>;
+              replication::LogPart, ShardMessage, AnchorPayload, StealMessage, Gateway::GatewayMessage, BodyMessage,
+              status_protocol::StatusMessage, recovery_protocol::RecoveryMessage, client_protocol::ClientMessage,
+              client_protocol::SiteMessage>;
 
 std::string generate_input(Random& random) {
   const size_t type = random() % kCodecs.size();

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "memory/body_messages.h"
+
+namespace neap {
+
+/// A body that is assembled from verified chunks in any order, and can be served in chunks meanwhile.
+class ChunkedBody {
+ public:
+  static constexpr size_t kChunkBytes = size_t{256} << 10U;
+
+  /// Has no chunks yet. `size` is not 0.
+  ChunkedBody(const Uid& version, size_t size);
+  ChunkedBody(const Uid& version, Buffer complete_body);
+
+  const Uid& get_version() const { return version_; }
+  uint32_t get_chunk_count() const { return checksums_.size(); }
+  bool is_complete() const { return missing_count_ == 0; }
+  bool has_chunk(uint32_t index) const { return index < get_chunk_count() && (is_complete() || checksums_[index]); }
+  /// Requires is_complete().
+  const Buffer& get_buffer() const { return buffer_; }
+
+  /// Requires has_chunk(`index`).
+  ChunkData read_chunk(uint32_t index);
+  /// Adds a missing chunk. Returns false, and changes nothing, if its index, size or checksum is wrong.
+  [[nodiscard]] bool add_chunk(const ChunkData& chunk);
+
+ private:
+  size_t get_chunk_size(uint32_t index) const { return std::min(kChunkBytes, size_ - index * kChunkBytes); }
+
+  Uid version_;
+  size_t size_;
+  Buffer buffer_;
+  std::vector<std::optional<uint64_t>> checksums_;  ///< Of the chunks that were received or read.
+  uint32_t missing_count_;
+};
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_test(memory_simulation_test USES neap_memory neap_platform_simulation)
