@@ -1,27 +1,31 @@
 #include "membership/routing_messenger.h"
 
+#include <set>
+
 namespace neap {
 namespace {
 
-constexpr Duration kSearchTick = std::chrono::milliseconds(200);
-constexpr uint32_t kFirstRelayTick = 2;
-constexpr uint32_t kLastSearchTick = 8;
+constexpr Duration kSearchTick = std::chrono::milliseconds(50);
+constexpr uint32_t kFirstRelayTick = 6;
+constexpr uint32_t kLastSearchTick = 32;
 /// A relayed probe can cost two TLS handshakes, which make an overloaded cluster slower still. So they are limited in
-/// rate, and for a while after a direct reply has come late, a search tries a relay only in its last tick.
-constexpr size_t kMaxRelayProbesPerTick = 3;
+/// rate, and for a while after a direct reply has come late, a search tries a relay only near its end.
+constexpr uint32_t kTicksPerRelayAttempt = 4;
 constexpr Duration kOverloadPeriod = std::chrono::seconds(5);
+/// For this long after a relay has proved necessary, silence is more likely a further broken link than overload.
+constexpr Duration kPartitionPeriod = std::chrono::seconds(10);
+constexpr uint32_t kFirstRelayTickInPartition = 2;
+constexpr size_t kRelayProbesPerTickInPartition = 8;
 /// A dying process may accept and reset a connection or two before its listening socket closes.
 constexpr uint32_t kMaxRedialCount = 3;
 constexpr Duration kRouteConfirmationInterval = std::chrono::seconds(1);
-/// A direct path in use is probed after this long with no message from the peer.
-constexpr Duration kSilenceTimeout = std::chrono::milliseconds(900);
+/// A send probes a direct path if an earlier one has had no answer for this long: less than any protocol's first retry.
+constexpr Duration kSilenceTimeout = std::chrono::milliseconds(200);
 /// It is also probed at this interval, because the peer's messages do not prove that the link works towards the peer.
 constexpr Duration kDirectConfirmationInterval = std::chrono::seconds(4);
 /// A longer pause between sends ends the use of a path. It exceeds the retry intervals of all protocols.
 constexpr Duration kMaxSendPause = std::chrono::milliseconds(2500);
 constexpr size_t kMaxNeighborCount = 6;
-/// A search tries the latest neighbor, then random neighbors, and after this many attempts random members.
-constexpr uint32_t kNeighborAttemptCount = 5;
 
 }  // namespace
 
@@ -64,21 +68,37 @@ void RoutingMessenger::send_message(SiteId receiver, Service service, Priority p
   transport_.send_message(receiver, relay, service, priority, std::move(message));
 }
 
-void RoutingMessenger::record_direct_send(SiteId peer) {
+RoutingMessenger::DirectPathUse& RoutingMessenger::get_direct_path_use(SiteId peer) {
   if (direct_path_uses_.size() > 2 * view_.sites.size()) {
     direct_path_uses_.clear();  // Most entries are of former members.
   }
+  return direct_path_uses_[peer];
+}
+
+void RoutingMessenger::record_direct_send(SiteId peer) {
   const TimePoint now = platform_.loop.get_time();
-  DirectPathUse& use = direct_path_uses_[peer];
-  const bool is_silent =
-      use.send_time > use.receive_time && now > std::max(use.start_time, use.receive_time) + kSilenceTimeout;
+  DirectPathUse& use = get_direct_path_use(peer);
   if (now > use.send_time + kMaxSendPause) {
     use.start_time = now;
-  } else if (is_silent || now > use.start_time + kDirectConfirmationInterval) {
+    use.unanswered_send_time.reset();
+  }
+  use.send_time = now;
+  use.unanswered_send_time = use.unanswered_send_time.value_or(now);
+  const bool is_doubtful = is_partitioned() || now > *use.unanswered_send_time + kSilenceTimeout;
+  if ((is_doubtful && !is_directly_confirmed(peer)) || now > use.start_time + kDirectConfirmationInterval) {
     use.start_time = now;
     probe_peer(peer);
   }
-  use.send_time = now;
+}
+
+bool RoutingMessenger::is_directly_confirmed(SiteId peer) const {
+  const auto use = direct_path_uses_.find(peer);
+  return use != direct_path_uses_.end() &&
+         platform_.loop.get_time() < use->second.confirmation_time + kRouteConfirmationInterval;
+}
+
+bool RoutingMessenger::is_partitioned() const {
+  return !relayed_routes_.empty() && platform_.loop.get_time() < partition_end_time_;
 }
 
 void RoutingMessenger::set_message_handler(Service service, MessageHandler handler) {
@@ -119,21 +139,51 @@ void RoutingMessenger::handle_probe_reply(const Origin& origin) {
   const SiteId peer = origin.process.site;
   const auto search = searches_.extract(peer);
   if (origin.relay == kNoSite) {
+    DirectPathUse& use = get_direct_path_use(peer);
+    use.confirmation_time = platform_.loop.get_time();
+    use.unanswered_send_time.reset();
     if (relayed_routes_.erase(peer) != 0) {
       report_interruption(peer);
     } else if (search && search.mapped().tick_count >= kFirstRelayTick) {
       overload_end_time_ = platform_.loop.get_time() + kOverloadPeriod;
     }
   } else if (search) {
-    RelayedRoute& route = relayed_routes_[peer];
-    route.confirmation_time = platform_.loop.get_time();
-    if (std::exchange(route.relay, origin.relay) != origin.relay) {
-      platform_.logger.debug("relaying to site {:016x} through {}", peer, origin.address);
-      platform_.reach_fault_point("membership.relay_chosen");
-      std::erase_if(relayed_routes_,
-                    [&](const auto& entry) { return entry.first != peer && !view_.sites.contains(entry.first); });
-      report_interruption(peer);
+    confirm_relay(origin);
+  }
+}
+
+void RoutingMessenger::confirm_relay(const Origin& origin) {
+  const SiteId peer = origin.process.site;
+  const TimePoint now = platform_.loop.get_time();
+  const bool was_partitioned = is_partitioned();
+  RelayedRoute& route = relayed_routes_[peer];
+  route.confirmation_time = now;
+  last_relay_ = origin.relay;
+  // Under overload, a relay often wins the first race against a link that works.
+  if (now >= overload_end_time_ || route.relay != kNoSite) {
+    partition_end_time_ = now + kPartitionPeriod;
+  }
+  if (std::exchange(route.relay, origin.relay) != origin.relay) {
+    platform_.logger.debug("relaying to site {:016x} through {}", peer, origin.address);
+    platform_.reach_fault_point("membership.relay_chosen");
+    std::erase_if(relayed_routes_,
+                  [&](const auto& entry) { return entry.first != peer && !view_.sites.contains(entry.first); });
+    report_interruption(peer);
+  }
+  if (!was_partitioned && is_partitioned()) {
+    probe_unanswered_peers();
+  }
+}
+
+void RoutingMessenger::probe_unanswered_peers() {
+  std::set<SiteId> peers;
+  for (const auto& [peer, use] : direct_path_uses_) {
+    if (use.unanswered_send_time && platform_.loop.get_time() < use.send_time + kMaxSendPause) {
+      peers.insert(peer);
     }
+  }
+  for (const SiteId peer : peers) {
+    probe_peer(peer);
   }
 }
 
@@ -141,9 +191,16 @@ void RoutingMessenger::observe_origin(const Origin& origin) {
   remember_neighbor(origin);
   const SiteId peer = origin.process.site;
   if (const auto use = direct_path_uses_.find(peer); use != direct_path_uses_.end()) {
-    use->second.receive_time = platform_.loop.get_time();
+    use->second.unanswered_send_time.reset();
   }
-  if (origin.relay != kNoSite && !relayed_routes_.contains(peer) && !searches_.contains(peer)) {
+  if (origin.relay == kNoSite || relayed_routes_.contains(peer)) {
+    return;
+  }
+  // Without this condition, the messages in flight after a repair would make two sites adopt the relay in turn.
+  if (!is_directly_confirmed(peer)) {
+    confirm_relay(origin);
+    probe_peer(peer);
+  } else if (!searches_.contains(peer)) {
     probe_peer(peer);
     send_probe(peer, origin.relay);
   }
@@ -181,17 +238,22 @@ void RoutingMessenger::advance_searches() {
     return entry.second.tick_count == kLastSearchTick ||
            !(view_.is_site_live(entry.first) || view_.is_voter(entry.first));
   });
-  const uint32_t first_relay_tick = platform_.loop.get_time() < overload_end_time_ ? kLastSearchTick : kFirstRelayTick;
+  const bool is_overloaded = platform_.loop.get_time() < overload_end_time_;
+  const uint32_t routine_relay_tick = is_overloaded ? kLastSearchTick + 1 - kTicksPerRelayAttempt : kFirstRelayTick;
+  const uint32_t first_relay_tick = is_partitioned() ? kFirstRelayTickInPartition : routine_relay_tick;
   std::vector<SiteId> silent_peers;
   for (auto& [peer, search] : searches_) {
-    if (++search.tick_count >= first_relay_tick) {
+    if (++search.tick_count >= std::max(first_relay_tick, search.next_relay_tick)) {
       silent_peers.push_back(peer);
     }
   }
-  for (size_t count = 0; count < kMaxRelayProbesPerTick && !silent_peers.empty(); ++count) {
+  const size_t max_probe_count = is_partitioned() ? kRelayProbesPerTickInPartition : 1;
+  for (size_t count = 0; count < max_probe_count && !silent_peers.empty(); ++count) {
     const SiteId peer = silent_peers[platform_.loop.generate_random() % silent_peers.size()];
     std::erase(silent_peers, peer);
-    probe_relay(peer, searches_.at(peer).relay_attempt_count++);
+    Search& search = searches_.at(peer);
+    search.next_relay_tick = search.tick_count + kTicksPerRelayAttempt;
+    probe_relay(peer, search.relay_attempt_count++);
   }
   schedule_search_tick();
 }
@@ -209,11 +271,17 @@ void RoutingMessenger::send_probe(SiteId peer, SiteId relay, Probe probe) {
 void RoutingMessenger::probe_relay(SiteId peer, uint32_t attempt_index) {
   std::vector<SiteId> relays = neighbors_;
   std::erase(relays, peer);
-  const uint64_t random = platform_.loop.generate_random();
-  if (!relays.empty() && attempt_index < kNeighborAttemptCount) {
-    send_probe(peer, attempt_index == 0 ? relays.back() : relays[random % relays.size()]);
-  } else if (const SiteInfo& info = find_ring_successor(view_, random);
-             info.is_live() && info.process.site != peer && info.process.site != site_) {
+  if (is_partitioned() && last_relay_ != peer) {
+    std::erase(relays, last_relay_);
+    relays.push_back(last_relay_);
+  }
+  if (!relays.empty()) {
+    send_probe(peer, relays[relays.size() - 1 - attempt_index % relays.size()]);
+  }
+  // The links to the neighbors may have broken too.
+  if (const SiteInfo& info = find_ring_successor(view_, platform_.loop.generate_random());
+      (attempt_index > 0 || relays.empty()) && info.is_live() && info.process.site != peer &&
+      info.process.site != site_) {
     send_probe(peer, info.process.site);
   }
 }

@@ -5,11 +5,16 @@
 // in continued use, since TCP takes 20 s to report a link that drops packets. It tries the current path first and then
 // other relays, and ends with the first reply. A direct reply always wins, and a relayed route in use keeps probing the
 // direct link, so it ends soon after the link is repaired.
+//
+// One operation can cross several broken links, so their timeouts must not add up. A site answers through the relay
+// that a message came by. And links rarely break alone: a site that has just needed a relay is *partitioned*, probes
+// each path as it uses it, and tries relays almost at once.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "membership/local_membership.h"
@@ -49,15 +54,23 @@ class RoutingMessenger final : public Messenger {
     uint32_t tick_count = 0;
     uint32_t redial_count = 0;
     uint32_t relay_attempt_count = 0;
+    uint32_t next_relay_tick = 0;
   };
 
   struct DirectPathUse {
     TimePoint start_time;  ///< Of the sends since the last probe or pause.
     TimePoint send_time = TimePoint::min();
-    TimePoint receive_time = TimePoint::min();
+    std::optional<TimePoint> unanswered_send_time;   ///< The first send since the peer's last message.
+    TimePoint confirmation_time = TimePoint::min();  ///< Of the last direct ProbeReply.
   };
 
+  DirectPathUse& get_direct_path_use(SiteId peer);
   void record_direct_send(SiteId peer);
+  bool is_directly_confirmed(SiteId peer) const;
+  bool is_partitioned() const;
+  /// Routes to the sender of a relayed message through the same relay.
+  void confirm_relay(const Origin& origin);
+  void probe_unanswered_peers();
   void handle_disconnect(SiteId peer, DisconnectReason reason);
   void advance_searches();
   void schedule_search_tick();
@@ -78,7 +91,9 @@ class RoutingMessenger final : public Messenger {
   absl::flat_hash_map<SiteId, DirectPathUse> direct_path_uses_;
   std::map<SiteId, Search> searches_;
   std::vector<SiteId> neighbors_;  ///< Sites recently heard on a direct link: the most promising relays.
+  SiteId last_relay_ = kNoSite;
   TimePoint overload_end_time_ = TimePoint::min();
+  TimePoint partition_end_time_ = TimePoint::min();
   Timer search_timer_;
 };
 

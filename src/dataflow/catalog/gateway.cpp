@@ -19,6 +19,8 @@ constexpr Duration kRetryDelay = 5ms;
 constexpr uint32_t kMaxRetryDoublingCount = 6;
 /// No interruption announces a loss at a relay, or on the path of the reply.
 constexpr Duration kPollInterval = 1s;
+/// An unanswered poll also makes the messenger look for a relay.
+constexpr Duration kFirstPollDelay = 250ms;
 
 }  // namespace
 
@@ -58,15 +60,15 @@ void Gateway::send_request(OutgoingRequest& request) {
   request.receiver = config->second.primary;
   request.epoch = config->second.epoch;
   send_message(request.receiver.site, request.message);
-  schedule_poll(request);
+  schedule_poll(request, kFirstPollDelay);
 }
 
-void Gateway::schedule_poll(OutgoingRequest& request) {
-  request.timer.start(kPollInterval, [this, &request] {
+void Gateway::schedule_poll(OutgoingRequest& request, Duration delay) {
+  request.timer.start(delay, [this, &request, delay] {
     const RequestPoll poll{membership_.get_local_process().incarnation, request.id};
     messenger_.send_message(request.receiver.site, Service::kGateway, Priority::kBackground,
                             encode(GatewayMessage(poll)));
-    schedule_poll(request);
+    schedule_poll(request, std::min(2 * delay, kPollInterval));
   });
 }
 

@@ -66,7 +66,7 @@ class Gateway {
   };
 
   void send_request(OutgoingRequest& request);
-  void schedule_poll(OutgoingRequest& request);
+  void schedule_poll(OutgoingRequest& request, Duration delay);
   void handle_poll(SiteId sender, const RequestPoll& poll);
   void schedule_retry(OutgoingRequest& request);
   void handle_request(SiteId sender, ForwardedRequest& request);
