@@ -85,11 +85,14 @@ void WorkShard::finish_replay(AttemptId id) {
   services_.platform.reach_fault_point("lineage.replay_finished");
 }
 
-uint32_t WorkShard::count_logged_workers(const ShardConfig& config) const {
+bool WorkShard::can_backup_replay(const ShardConfig& config) const {
   const SiteInfo* backup = services_.membership.get_view().find_site(config.backup.site);
-  const bool can_backup_replay = backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite;
+  return backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite;
+}
+
+uint32_t WorkShard::count_logged_workers(const ShardConfig& config) const {
   // A checkpoint holds a further copy of each body.
-  return can_backup_replay && config.target_primary != config.backup.site &&
+  return can_backup_replay(config) && config.target_primary != config.backup.site &&
                  !services_.platform.is_under_memory_pressure()
              ? dispatcher_.get_worker_count()
              : 0;
@@ -107,7 +110,12 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
                                config != shards.end();
   const bool may_defer = may_omit_writes && config->second.target_primary == config->second.primary.site;
   const uint32_t logged_worker_count = may_omit_writes ? count_logged_workers(config->second) : 0;
+  // A leaver stops its workers before the view shows the move.
+  const bool is_moving =
+      !is_closing_ && config != shards.end() && can_backup_replay(config->second) &&
+      (dispatcher_.get_worker_count() == 0 || config->second.target_primary == config->second.backup.site);
   batch_delay_ = {};
+  is_delaying_move_ = false;
   for (auto& [id, attempt] : attempts_) {
     if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
       continue;
@@ -115,7 +123,8 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     const size_t first_index = mutations.size();
     attempt.link.collect_changes(mutations);
     attempt.graph.collect_changes(mutations);
-    attempt.lineage.collect_changes(mutations, first_index, logged_worker_count);
+    attempt.lineage.collect_changes(mutations, first_index, logged_worker_count, is_moving);
+    is_delaying_move_ |= is_moving && attempt.lineage.has_unfinished_checkpoint();
     const auto checkpoint = std::span(mutations).subspan(first_index);
     attempt.checkpoint_timer.record_checkpoint(checkpoint);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.

@@ -19,6 +19,8 @@ class WorkShard : public StateMachine {
 
   void collect_changes(std::vector<Mutation>& mutations) override;
   Duration get_batch_delay() const override { return batch_delay_; }
+  bool is_delaying_move() const override { return is_delaying_move_; }
+  void prepare_close() override { is_closing_ = true; }
   void handle_message(ShardId sender, const Message& message) override;
 
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
@@ -46,6 +48,7 @@ class WorkShard : public StateMachine {
 
   void restore_attempt(const AttemptId& id, const RecordMap& records);
   void finish_replay(AttemptId id);
+  bool can_backup_replay(const ShardConfig& config) const;
   /// Returns the number of workers whose outputs may be logged instead of replicated: 0 unless a replay is affordable.
   uint32_t count_logged_workers(const ShardConfig& config) const;
   void handle_envelope(ShardId sender, AttemptEnvelope& envelope, const Message& message);
@@ -67,6 +70,8 @@ class WorkShard : public StateMachine {
   /// The attempts that are not restored yet.
   std::map<AttemptId, AttemptReplay> replays_;
   Duration batch_delay_{};
+  bool is_delaying_move_ = false;
+  bool is_closing_ = false;
 };
 
 }  // namespace neap

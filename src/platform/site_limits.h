@@ -21,6 +21,9 @@ struct SiteLimits {
   Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
   /// The size of the groups in the trees that relay the permissions of hot items. At least 2.
   size_t permission_fan_out = 8;
+  /// A moving shard sends up to this much of an attempt's logged outputs in one batch. It stages a larger amount, so
+  /// that its messages do not wait behind it.
+  size_t max_unstaged_move_bytes = size_t{128} << 20U;
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -56,6 +56,7 @@ std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> 
 void Primary::stop_state_machine() {
   // All copies of a shard in epoch 0 are empty, which is why the view may assign its primary freely.
   if (!is_stopped() && context_.get_config().epoch > 0) {
+    state_machine_->prepare_close();
     cut_batch();
   }
   state_machine_.reset();
@@ -137,7 +138,14 @@ void Primary::release_saved_batches() {
 
 void Primary::advance_swap() {
   if (!is_stopped() && followers_.is_swap_due()) {
-    stop_state_machine();
+    if (!state_machine_->is_delaying_move()) {
+      cut_batch();
+    }
+    if (state_machine_->is_delaying_move()) {
+      context_.get_platform().reach_fault_point("replication.swap_delayed");
+      return;
+    }
+    state_machine_.reset();
     context_.get_platform().reach_fault_point("replication.swap_started");
   }
   if (!is_stopped()) {

@@ -82,6 +82,11 @@ class StateMachine {
   virtual void collect_changes(std::vector<Mutation>& mutations) = 0;
   /// Called after collect_changes(). Returns how long the next batch, and so each message sent meanwhile, should wait.
   virtual Duration get_batch_delay() const { return {}; }
+  /// Called after collect_changes(). Returns whether a planned move must wait for a later batch, which the state
+  /// machine will ask for.
+  virtual bool is_delaying_move() const { return false; }
+  /// Announces that the next collect_changes() is the last, because the site exits with its replicas.
+  virtual void prepare_close() {}
   /// Never called for a `sender` that is lost in the local view.
   virtual void handle_message(ShardId sender, const Message& message) = 0;
 };

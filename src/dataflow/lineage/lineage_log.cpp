@@ -150,19 +150,22 @@ void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
   bodies_.release_bodies(released_ids);
 }
 
-void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count) {
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count,
+                                 bool is_moving) {
   is_enabled_ = worker_count > 0;
   rewrite_mutations(std::span(mutations).subspan(first_index));
-  if (checkpoint_ && (checkpoint_->is_staged || !is_enabled_)) {
+  const bool must_finish =
+      !is_enabled_ && !(is_moving && bodies_.get_derived_bytes() > platform_.limits->max_unstaged_move_bytes);
+  if (checkpoint_ && (checkpoint_->is_staged || must_finish)) {
     staging_timer_.cancel();
     finish_checkpoint(std::move(*checkpoint_), mutations);
     checkpoint_.reset();
   }
   if (!checkpoint_ && (generation_.task_count > 0 || generation_.is_overdue)) {
-    if (!is_enabled_ || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
+    if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
       uncollected_tasks_.clear();
       finish_checkpoint(close_generation(), mutations);
-    } else if (is_checkpoint_due(worker_count)) {
+    } else if (!is_enabled_ || is_checkpoint_due(worker_count)) {
       staging_timer_.start(
           {}, [this, &checkpoint = checkpoint_.emplace(close_generation())] { stage_checkpoint(checkpoint); });
     }

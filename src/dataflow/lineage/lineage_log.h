@@ -31,8 +31,10 @@ class LineageLog {
   void log_task(LoggedTask task, TaskResult& result);
 
   /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own. With a `worker_count` of 0,
-  /// it saves all derived bodies in this batch, and logs nothing until the next call.
-  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count);
+  /// it logs nothing until the next call, and saves all derived bodies: in this batch, unless they are many and the
+  /// shard `is_moving`.
+  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count, bool is_moving);
+  bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
 
  private:
   struct Generation {

@@ -71,6 +71,17 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
   EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
 }
 
+TEST(Lineage, LeaverStagesALargeCheckpointBeforeItsShardMoves) {
+  LineageFixture fixture(3);
+  const ProgramUid program = fixture.submit_module("memory_load", {"hold", "512", "1048576"});
+  const size_t leaver = fixture.find_busiest_site();
+  fixture.cluster.stop_site(leaver);
+  ASSERT_TRUE(fixture.cluster.wait_until_exited(leaver));
+  EXPECT_GT(fixture.count_fault_point("replication.swap_delayed"), 0);
+  EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
+  EXPECT_EQ(get_program(fixture.client, program).attempt_number, 1);
+}
+
 TEST(Lineage, ProgramRestartsIfATaskDoesNotReproduceItsOutputs) {
   LineageFixture fixture(4);
   const ProgramUid program = fixture.submit_ring(true);
