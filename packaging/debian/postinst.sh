@@ -1,6 +1,7 @@
 #!/bin/sh
 set -e
-if [ "$1" = configure ]; then
+# prerm has stopped the site, so it must also start after a failed upgrade or removal.
+if [ "$1" = configure ] || [ "$1" = abort-upgrade ] || [ "$1" = abort-remove ]; then
   adduser --quiet --system --group --no-create-home --home /nonexistent neap
   # This keeps the unit disabled if the administrator has disabled it.
   deb-systemd-helper enable neap.service >/dev/null
