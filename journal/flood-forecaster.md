@@ -66,3 +66,20 @@ link, where the order should matter more, was not measured.
 - GDAL 3.6's `GetMetadataItem` does not find a NetCDF file's subdatasets. A test file with two variables found it.
 - An invalid scenario left the previous night's summary in place, because the directory was opened after loading. Found by
   reading; all directories are now opened when the command starts.
+
+## Files from real producers
+
+The first tests used files that GDAL wrote, with consecutive intervals, and the reader ignored the start of a GRIB2
+interval. The GRIB2 files below are one ECMWF field, rewritten by ecCodes in each centre's layout, with 186 mm in 3 hours.
+
+| Layout | Before | With the declared intervals |
+|---|---|---|
+| GFS mean rates over hours 0–1, 0–2, 2–3 | **171 mm, with no message** | 186 mm |
+| ECMWF running totals with no step 0 | 155 mm: the first hour was dropped | 186 mm |
+| The same with `accumulation = "interval"` | **309 mm, with no message** | Refused |
+| ICON totals, which are encoded as an accumulated rate | **3,600 times too much**, refused only above 0.7 mm | 186 mm |
+| GFS totals, which overlap and repeat | Refused: GDAL names each interval length as a variable | 186 mm |
+
+Real MRMS radar (GRIB2), KNMI Harmonie and Bureau of Meteorology files (NetCDF, one with axes in km), and the output of
+`grib_to_netcdf` and CDO, were read correctly. CCSDS packing, ICON's own grid and an RMI file were refused with no
+remedy; the errors now name one.

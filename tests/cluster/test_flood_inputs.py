@@ -1,6 +1,7 @@
 """neap-flood with boundaries, gauges and gridded rainfall, and forecasts that are detached and collected."""
 
 import csv
+import itertools
 import json
 import random
 import shutil
@@ -165,25 +166,34 @@ def write_netcdf(path, values, unit, minutes, west=-105.1):
     add_variable("temperature", dimensions, 0 * values, "K")
 
 
-def write_grib(path):
+# The parameter number, the statistic (0 is a mean, 1 a total), and each message's start and end in half hours.
+GRIB_LAYOUTS = {
+    "grib_intervals": (8, 1, [(0, 1), (1, 2), (2, 3), (3, 4)]),
+    "grib_accumulated_rate": (52, 1, [(0, 0), (0, 1), (0, 2), (0, 3), (0, 4)]),
+    "grib_running_without_step_0": (52, 1, [(1, 2), (1, 3), (1, 4)]),
+    "grib_overlapping_totals": (8, 1, [(0, 1), (0, 1), (0, 2), (0, 2), (2, 3), (0, 3), (2, 4), (0, 4)]),
+    "grib_overlapping_means": (7, 0, [(0, 1), (0, 2), (2, 3), (2, 4)]),
+}
+
+
+def write_grib(path, parameter, statistic, steps):
     messages = []
-    for step in range(4):
-        for member in range(2):
-            source = gdal.GetDriverByName("MEM").Create("", 2, 2, 1, gdal.GDT_Float32)
-            source.SetGeoTransform([-105.1, 0.1, 0, 40.1, 0, -0.1])
-            source.SetProjection("EPSG:4326")
-            source.WriteArray(AMOUNTS_MM[member, step])
-            hour, minute = divmod(18 * 60 + 30 * (step + 1), 60)
-            # Product template 11: one member's total precipitation over 30 minutes.
-            product = f"1 8 4 0 0 0 0 0 {30 * step} 1 0 0 255 0 0 3 {member} 2 2024 5 31 {hour} {minute} 0"
-            options = [
-                "DISCIPLINE=0",
-                "IDS=CENTER=7 MASTER_TABLE=2 REF_TIME=2024-05-31T18:00:00Z",
-                "PDS_PDTN=11",
-                f"PDS_TEMPLATE_ASSEMBLED_VALUES={product} 1 0 1 2 0 30 255 0",
-            ]
-            gdal.Translate(str(path), source, format="GRIB", creationOptions=options)
-            messages.append(path.read_bytes())
+    for (start, end), member in itertools.product(steps, range(2)):
+        source = gdal.GetDriverByName("MEM").Create("", 2, 2, 1, gdal.GDT_Float32)
+        source.SetGeoTransform([-105.1, 0.1, 0, 40.1, 0, -0.1])
+        source.SetProjection("EPSG:4326")
+        source.WriteArray(AMOUNTS_MM[member, start:end].sum(axis=0) / (1 if statistic else 1800 * (end - start)))
+        hour, minute = divmod(18 * 60 + 30 * end, 60)
+        # Product template 11: a statistic of one member over an interval.
+        product = f"1 {parameter} 4 0 0 0 0 0 {30 * start} 1 0 0 255 0 0 3 {member} 2 2024 5 31 {hour} {minute} 0"
+        options = [
+            "DISCIPLINE=0",
+            "IDS=CENTER=7 MASTER_TABLE=2 REF_TIME=2024-05-31T18:00:00Z",
+            "PDS_PDTN=11",
+            f"PDS_TEMPLATE_ASSEMBLED_VALUES={product} 1 0 {statistic} 2 0 {30 * (end - start)} 255 0",
+        ]
+        gdal.Translate(str(path), source, format="GRIB", creationOptions=options)
+        messages.append(path.read_bytes())
     path.write_bytes(b"".join(messages))
 
 
@@ -197,7 +207,7 @@ def write_grid_scenario(directory, settings):
     return path
 
 
-@pytest.mark.parametrize("form", ["rate", "interval", "running", "files", "grib"])
+@pytest.mark.parametrize("form", ["rate", "interval", "running", "files", *GRIB_LAYOUTS])
 def test_every_form_of_gridded_rainfall_falls_where_and_when_it_should(tmp_path, form):
     table = "file = 'rain.nc'\nvariable = 'rain'\n"
     if form == "rate":
@@ -213,14 +223,30 @@ def test_every_form_of_gridded_rainfall_falls_where_and_when_it_should(tmp_path,
             write_netcdf(tmp_path / f"{member}.nc", 2 * AMOUNTS_MM[[member]], "mm/h", [0, 30, 60, 90])
         table = "file = ['0.nc', '1.nc']\nvariable = 'rain'"
     else:
-        write_grib(tmp_path / "rain.grib2")
-        table = "file = 'rain.grib2'\naccumulation = 'interval'"
+        write_grib(tmp_path / "rain.grib2", *GRIB_LAYOUTS[form])
+        table = "file = 'rain.grib2'"
     scenario = write_grid_scenario(tmp_path, f"start_time = 2024-05-31T20:30:00+02:00\n[rainfall_grid]\n{table}")
     compare_local_with_sequential([scenario], tmp_path)
     volumes_m3 = [member["rain_volume_m3"] for member in read_members(tmp_path / "local")]
     assert volumes_m3 == pytest.approx([40_000 * 0.004 * (2 + 3), 40_000 * 0.010 * (2 + 3)], rel=1e-4)
     depths_m = gdal.Open(str(tmp_path / "local" / "depth_max.tif")).ReadAsArray()
     assert depths_m[10, [10, 30]] == pytest.approx([0.02, 0.05], rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "statistic, steps, setting, expected_text",
+    [
+        (1, [(0, 1), (0, 2)], "accumulation = 'interval'", "contradicts accumulation"),
+        (1, [(0, 1), (1, 2)], "accumulation = 'running'", "contradicts accumulation"),
+        (1, [(0, 1), (2, 3)], "", "starts at 2024-05-31T19:00:00Z, but the previous one ends at 2024-05-31T18:30:00Z"),
+        (2, [(0, 1), (1, 2)], "", "either means or totals"),
+    ],
+)
+def test_inconsistent_grib_intervals_are_refused(tmp_path, statistic, steps, setting, expected_text):
+    write_grib(tmp_path / "rain.grib2", 8, statistic, steps)
+    scenario = write_grid_scenario(tmp_path, f"[rainfall_grid]\nfile = 'rain.grib2'\n{setting}")
+    arguments = list_run_arguments([scenario], tmp_path / "output", *SEQUENTIAL)
+    assert expected_text in run_command(*arguments, expected_exit_code=1).stderr
 
 
 def test_each_member_gets_its_own_rainfall_file(tmp_path):

@@ -107,40 +107,103 @@ BandsByMember list_netcdf_bands(RainfallBands& file) {
   return members;
 }
 
+/// The fields of a GRIB2 product definition template. A GRIB1 band has the defaults.
+struct GribProduct {
+  std::string name;
+  double member = 0;
+  std::optional<int> statistic;  ///< GRIB2 code table 4.10, if the value is for an interval.
+};
+
+GribProduct read_grib_product(GDALRasterBand& band) {
+  // Templates 1 and 11 describe a member, and 8 and 11 a statistic over an interval.
+  const std::string number = get_metadata(band, "GRIB_PDS_PDTN");
+  const std::vector<std::string> fields = absl::StrSplit(get_metadata(band, "GRIB_PDS_TEMPLATE_ASSEMBLED_VALUES"), ' ');
+  const auto get_field = [&](size_t index) { return index < fields.size() ? CPLAtof(fields[index].c_str()) : 0; };
+  GribProduct product{get_metadata(band, "GRIB_ELEMENT")};
+  if (number == "1" || number == "11") {
+    product.member = get_field(16);
+  }
+  if (number == "8" || number == "11") {
+    product.statistic = static_cast<int>(get_field(number == "8" ? 23 : 26));
+    // GDAL appends the interval's length to some names, as in APCP03.
+    static const std::regex kLengthSuffix(R"(\d\d+$)");
+    product.name = std::regex_replace(product.name, kLengthSuffix, "");
+  }
+  if (product.name == "unknown") {
+    product.name =
+        fmt::format("{}.{}.{}", CPLAtof(get_metadata(band, "GRIB_DISCIPLINE").c_str()), get_field(0), get_field(1));
+  }
+  return product;
+}
+
 BandsByMember list_grib_bands(RainfallBands& file, const std::string& variable) {
-  // GRIB2 product templates 1 and 11 describe a member, and 8 and 11 a statistic over an interval.
-  constexpr size_t kPerturbationNumberIndex = 16;
+  constexpr int kMean = 0;
+  constexpr int kAccumulation = 1;
   std::set<std::string> names;
+  std::set<std::optional<int>> statistics;
   BandsByMember members;
   for (GDALRasterBand* band : file.dataset->GetBands()) {
-    if (*names.insert(get_metadata(*band, "GRIB_ELEMENT")).first != variable && !variable.empty()) {
+    const GribProduct product = read_grib_product(*band);
+    if (*names.insert(product.name).first != variable && !variable.empty()) {
       continue;
     }
-    const std::string product = get_metadata(*band, "GRIB_PDS_PDTN");
-    const std::vector<std::string> fields =
-        absl::StrSplit(get_metadata(*band, "GRIB_PDS_TEMPLATE_ASSEMBLED_VALUES"), ' ');
-    const bool is_member = (product == "1" || product == "11") && fields.size() > kPerturbationNumberIndex;
-    members[{is_member ? CPLAtof(fields[kPerturbationNumberIndex].c_str()) : 0}].push_back(
-        {band, absl::FromUnixSeconds(CPLAtoGIntBig(get_metadata(*band, "GRIB_VALID_TIME").c_str()))});
+    const auto get_seconds = [band](const char* key) { return CPLAtoGIntBig(get_metadata(*band, key).c_str()); };
+    RainfallBand entry{band, absl::FromUnixSeconds(get_seconds("GRIB_VALID_TIME"))};
+    if (product.statistic) {
+      entry.start_time = absl::FromUnixSeconds(get_seconds("GRIB_REF_TIME") + get_seconds("GRIB_FORECAST_SECONDS"));
+      if (entry.start_time >= entry.time) {
+        continue;
+      }
+    }
+    members[{product.member}].push_back(entry);
+    statistics.insert(product.statistic);
     file.unit = get_metadata(*band, "GRIB_UNIT");
-    file.is_time_at_interval_end = product == "8" || product == "11";
   }
   check_variable(names, variable);
+  file.is_accumulated = statistics.contains(kAccumulation);
+  file.has_intervals = file.is_accumulated || statistics.contains(kMean);
+  statistics.erase(std::nullopt);
+  if (members.empty() || statistics.size() != (file.has_intervals ? 1 : 0)) {
+    throw_error(
+        "the variable must be instantaneous, or have either means or totals over intervals; select them with "
+        "grib_copy");
+  }
+  if (file.has_intervals) {
+    // GFS has instantaneous and mean rates under one name. Only the means give the right volume.
+    for (auto& [coordinates, bands] : members) {
+      std::erase_if(bands, [](const RainfallBand& band) { return band.start_time == band.time; });
+    }
+  }
   return members;
+}
+
+GDALDatasetUniquePtr open_rainfall_raster(const std::filesystem::path& path) try {
+  return open_raster(path);
+} catch (const std::runtime_error&) {
+  if (GDALIdentifyDriver(path.c_str(), nullptr) != GDALGetDriverByName("GRIB")) {
+    throw;
+  }
+  throw_error(
+      "GDAL cannot decode this GRIB file; convert CCSDS packing with `grib_set -r -s packingType=grid_simple`, "
+      "or an unstructured or reduced grid with `cdo remapnn`");
 }
 
 }  // namespace
 
 RainfallBands list_rainfall_bands(const std::filesystem::path& path, const std::string& variable) {
-  RainfallBands file{open_raster(path)};
+  RainfallBands file{open_rainfall_raster(path)};
   const std::string format = file.dataset->GetDriverName();
   if (format == "netCDF") {
     select_netcdf_variable(file.dataset, variable);
   } else if (format != "GRIB") {
     throw_error("the format is {}, but must be NetCDF or GRIB, whose bands have times", format);
   }
+  if (std::array<double, 6> transform{}; file.dataset->GetGeoTransform(transform.data()) != CE_None) {
+    throw_error("the variable has no regular x and y coordinates; convert it to a regular grid with `cdo remapnn`");
+  }
   for (auto& [coordinates, bands] : format == "GRIB" ? list_grib_bands(file, variable) : list_netcdf_bands(file)) {
-    std::ranges::stable_sort(bands, {}, &RainfallBand::time);
+    std::ranges::stable_sort(
+        bands, {}, [](const RainfallBand& band) { return std::pair(band.time, band.time - band.start_time); });
     file.members.push_back(std::move(bands));
   }
   return file;

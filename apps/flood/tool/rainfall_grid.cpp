@@ -13,6 +13,7 @@
 #include "tool/error.h"
 #include "tool/rainfall_bands.h"
 #include "tool/rainfall_file.h"
+#include "tool/rainfall_intervals.h"
 
 namespace flood {
 namespace {
@@ -22,12 +23,11 @@ constexpr size_t kMaxCellCount = 65'536;
 /// One member's samples are one input.
 constexpr size_t kMaxMemberSampleCount = 4'000'000;
 /// Lossy packing makes running totals decrease, and zeros negative, by up to about this.
-constexpr double kPackingErrorMm = 0.05;
+constexpr double kPackingErrorMm = 0.1;
 
 struct Encoding {
   double scale = 1;  ///< To mm/h or mm.
   bool is_rate = false;
-  Accumulation accumulation = Accumulation::kNone;
 };
 
 Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
@@ -52,7 +52,11 @@ Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& o
   if (!kUnits.contains(key)) {
     throw_error(R"(the unit "{}" is unknown; set unit to "mm/h", "mm/s", "m/s", "mm" or "m")", unit);
   }
-  Encoding encoding = kUnits.at(key);
+  const Encoding encoding = kUnits.at(key);
+  if (file.has_intervals) {
+    const bool is_integral = file.is_accumulated && encoding.is_rate && options.unit.empty();
+    return is_integral ? Encoding{encoding.scale / 3600} : encoding;
+  }
   if (!encoding.is_rate && options.accumulation == Accumulation::kNone) {
     throw_error(
         "the unit \"{}\" is an amount; set accumulation = \"interval\" if a value is the rain since the previous time, "
@@ -62,8 +66,6 @@ Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& o
   if (encoding.is_rate && options.accumulation == Accumulation::kRunning) {
     throw_error("the unit \"{}\" is a rate, so accumulation cannot be \"running\"", unit);
   }
-  encoding.accumulation =
-      encoding.is_rate && file.is_time_at_interval_end ? Accumulation::kInterval : options.accumulation;
   return encoding;
 }
 
@@ -145,55 +147,6 @@ Window map_terrain(GDALDataset& dataset, const Terrain& terrain, std::vector<flo
   return window;
 }
 
-std::string describe_band(const RainfallBand& band) {
-  return fmt::format("band {} ({})", band.band->GetBand(), format_timestamp({band.time, true}));
-}
-
-/// The rain of an interval is `band`, minus `baseline` if there is one.
-struct RainInterval {
-  double start_s = 0;
-  double end_s = 0;
-  const RainfallBand* band = nullptr;
-  const RainfallBand* baseline = nullptr;
-};
-
-/// Returns the intervals that overlap the forecast. The first contains its start.
-std::vector<RainInterval> list_intervals(std::span<const RainfallBand> bands, Accumulation accumulation,
-                                         TimeAxis& axis) {
-  if (bands.size() < 2) {
-    throw_error("{} is the only time of its member, but at least two are needed", describe_band(bands[0]));
-  }
-  const absl::Time first_time =
-      accumulation == Accumulation::kInterval ? bands[0].time - (bands[1].time - bands[0].time) : bands[0].time;
-  axis.start = axis.start.value_or(Timestamp{first_time, true});
-  if (!axis.start->has_offset) {
-    throw_error("its times are in UTC, so start_time needs a UTC offset, such as Z");
-  }
-  const auto get_time_s = [&](absl::Time time) { return absl::ToDoubleSeconds(time - axis.start->time); };
-  std::vector<double> times_s(bands.size());
-  std::ranges::transform(bands, times_s.begin(), get_time_s, &RainfallBand::time);
-  axis.check_times(times_s, [&](size_t index) { return describe_band(bands[index]); });
-  if (accumulation == Accumulation::kInterval) {
-    times_s.insert(times_s.begin(), get_time_s(first_time));
-  } else if (accumulation == Accumulation::kNone) {
-    times_s.push_back(2 * times_s.back() - times_s[times_s.size() - 2]);
-  }
-  if (times_s.front() > 0 || times_s.back() <= 0) {
-    throw_error("its times from {} to {} do not cover the start time {}; check start_time",
-                format_timestamp(*axis.start, times_s.front()), format_timestamp(*axis.start, times_s.back()),
-                format_timestamp(*axis.start));
-  }
-  const bool is_running = accumulation == Accumulation::kRunning;
-  std::vector<RainInterval> intervals;
-  for (size_t index = 0; index + 1 < times_s.size() && times_s[index] < axis.duration_s; ++index) {
-    if (times_s[index + 1] > 0) {
-      intervals.push_back({times_s[index], times_s[index + 1], &bands[is_running ? index + 1 : index],
-                           is_running ? &bands[index] : nullptr});
-    }
-  }
-  return intervals;
-}
-
 [[noreturn]] void reject_cell(const RainfallBand& band, const Box& box, size_t index, std::string_view problem) {
   throw_error("{}, row {}, column {}: {}", describe_band(band), box.rows.begin + index / box.columns.get_length() + 1,
               box.columns.begin + index % box.columns.get_length() + 1, problem);
@@ -211,6 +164,20 @@ std::vector<double> read_window(const RainfallBand& band, const Window& window) 
   return values;
 }
 
+/// GFS repeats its first totals. Any other repeated time is a further member or forecast.
+void check_repeated_bands(std::span<const RainfallBand> bands, bool has_intervals, const Window& window) {
+  const auto band = std::ranges::adjacent_find(bands, [&](const RainfallBand& first, const RainfallBand& second) {
+    return first.time == second.time && first.start_time == second.start_time &&
+           (!has_intervals || read_window(first, window) != read_window(second, window));
+  });
+  if (band != bands.end()) {
+    throw_error(
+        "{} repeats the time of band {}; if they are members, write a file for each, as with `grib_copy FILE "
+        "member-[number].grib`",
+        describe_band(band[1]), band->band->GetBand());
+  }
+}
+
 std::vector<RainSample> read_member(std::span<const RainInterval> intervals, const Encoding& encoding,
                                     const Window& window, double duration_s) {
   const size_t cell_count = window.box.get_cell_count();
@@ -223,10 +190,14 @@ std::vector<RainSample> read_member(std::span<const RainInterval> intervals, con
     const std::vector<double> values = read_window(*interval.band, window);
     const std::vector<double> baseline =
         interval.baseline == nullptr ? std::vector<double>(cell_count) : read_window(*interval.baseline, window);
-    const double length_h = (interval.end_s - interval.start_s) / 3600;
+    const double length_h = absl::ToDoubleHours(interval.end_time - interval.start_time);
+    const double baseline_length_h =
+        interval.baseline == nullptr ? 0 : absl::ToDoubleHours(interval.baseline->time - interval.baseline->start_time);
     for (size_t index = 0; index < cell_count; ++index) {
-      const double rate_mm_per_h =
-          (values[index] - baseline[index]) * encoding.scale / (encoding.is_rate ? 1 : length_h);
+      const double increase = (values[index] - baseline[index]) * encoding.scale;
+      const double rate_mm_per_h = encoding.is_rate
+                                       ? values[index] * encoding.scale + increase * baseline_length_h / length_h
+                                       : increase / length_h;
       if (rate_mm_per_h * (encoding.is_rate ? 1 : length_h) < -kPackingErrorMm || rate_mm_per_h > kMaxRainMmPerH) {
         reject_cell(*interval.band, window.box, index,
                     fmt::format("the rate of {:.6g} mm/h is {}; check unit and accumulation", rate_mm_per_h,
@@ -253,7 +224,14 @@ RainfallGrid read_rainfall_grid(const std::filesystem::path& path, const Rainfal
   grid.cell_count = static_cast<int>(window.box.get_cell_count());
   double end_s = axis.duration_s;
   for (const std::vector<RainfallBand>& bands : file.members) {
-    const std::vector<RainInterval> intervals = list_intervals(bands, encoding.accumulation, axis);
+    if (bands.size() < 2) {
+      throw_error("a member has {} times, but at least two are needed", bands.size());
+    }
+    check_repeated_bands(bands, file.has_intervals, window);
+    const std::vector<RainInterval> intervals =
+        select_intervals(file.has_intervals ? list_declared_intervals(bands, options.accumulation)
+                                            : list_implied_intervals(bands, options.accumulation),
+                         axis);
     if (grid.cell_count * intervals.size() * file.members.size() > kMaxRainSampleCount) {
       throw_error("it has {} members with {} cells at {} times, but the limit of their product is {}",
                   file.members.size(), grid.cell_count, intervals.size(), kMaxRainSampleCount);

@@ -1,0 +1,96 @@
+#include "tool/rainfall_intervals.h"
+
+#include <algorithm>
+
+#include "tool/error.h"
+
+namespace flood {
+namespace {
+
+/// Returns the interval from the time of `previous` to that of `current`. All bands of a span have the same time.
+RainInterval find_interval(std::span<const RainfallBand> previous, std::span<const RainfallBand> current) {
+  const absl::Time start_time = previous.empty() ? current[0].start_time : previous[0].time;
+  for (const RainfallBand& band : current) {
+    const auto baseline = std::ranges::find(previous, band.start_time, &RainfallBand::start_time);
+    if (band.start_time == start_time || baseline != previous.end()) {
+      return {start_time, band.time, &band, baseline == previous.end() ? nullptr : &*baseline};
+    }
+  }
+  throw_error("the interval of {} starts at {}, but the previous one ends at {}; supply consecutive intervals",
+              describe_band(current[0]), format_timestamp({current[0].start_time, true}),
+              format_timestamp({start_time, true}));
+}
+
+}  // namespace
+
+std::string describe_band(const RainfallBand& band) {
+  return fmt::format("band {} ({})", band.band->GetBand(), format_timestamp({band.time, true}));
+}
+
+std::vector<RainInterval> list_implied_intervals(std::span<const RainfallBand> bands, Accumulation accumulation) {
+  std::vector<RainInterval> intervals;
+  if (accumulation == Accumulation::kInterval) {
+    intervals.push_back({bands[0].time - (bands[1].time - bands[0].time), bands[0].time, bands.data()});
+  }
+  for (size_t index = 0; index + 1 < bands.size(); ++index) {
+    intervals.push_back({bands[index].time, bands[index + 1].time,
+                         &bands[accumulation == Accumulation::kNone ? index : index + 1],
+                         accumulation == Accumulation::kRunning ? &bands[index] : nullptr});
+  }
+  if (accumulation == Accumulation::kNone) {
+    const RainInterval last = intervals.back();
+    intervals.push_back({last.end_time, last.end_time + (last.end_time - last.start_time), &bands.back()});
+  }
+  return intervals;
+}
+
+std::vector<RainInterval> list_declared_intervals(std::span<const RainfallBand> bands, Accumulation accumulation) {
+  std::vector<RainInterval> intervals;
+  for (std::span<const RainfallBand> previous; !bands.empty(); bands = bands.subspan(previous.size())) {
+    const std::span current(bands.begin(), std::ranges::upper_bound(bands, bands[0].time, {}, &RainfallBand::time));
+    const RainInterval& interval = intervals.emplace_back(find_interval(previous, current));
+    if (!previous.empty() &&
+        accumulation == (interval.baseline == nullptr ? Accumulation::kRunning : Accumulation::kInterval)) {
+      throw_error("{} declares an interval from {}, which contradicts accumulation; remove that key",
+                  describe_band(*interval.band), format_timestamp({interval.band->start_time, true}));
+    }
+    previous = current;
+  }
+  // In an extract of later steps, the first running total covers all omitted ones, and serves only as a baseline.
+  if (intervals.size() > 1 && intervals[1].baseline != nullptr &&
+      intervals[0].end_time - intervals[0].start_time > intervals[1].end_time - intervals[1].start_time) {
+    intervals.erase(intervals.begin());
+  }
+  return intervals;
+}
+
+std::vector<RainInterval> select_intervals(std::vector<RainInterval> intervals, TimeAxis& axis) {
+  const Timestamp start = axis.start.value_or(Timestamp{intervals[0].start_time, true});
+  if (!start.has_offset) {
+    throw_error("its times are in UTC, so start_time needs a UTC offset, such as Z");
+  }
+  axis.start = start;
+  std::vector<const RainfallBand*> bands;
+  if (intervals[0].baseline != nullptr) {
+    bands.push_back(intervals[0].baseline);
+  }
+  for (RainInterval& interval : intervals) {
+    interval.end_s = absl::ToDoubleSeconds(interval.end_time - start.time);
+    bands.push_back(interval.band);
+  }
+  std::vector<double> times_s(bands.size());
+  std::ranges::transform(bands, times_s.begin(),
+                         [&](const RainfallBand* band) { return absl::ToDoubleSeconds(band->time - start.time); });
+  axis.check_times(times_s, [&](size_t index) { return describe_band(*bands[index]); });
+  if (intervals.front().start_time > start.time || intervals.back().end_time <= start.time) {
+    throw_error("its times from {} to {} do not cover the start time {}; check start_time",
+                format_timestamp({intervals.front().start_time, true}),
+                format_timestamp({intervals.back().end_time, true}), format_timestamp(start));
+  }
+  std::erase_if(intervals, [&](const RainInterval& interval) {
+    return interval.end_time <= start.time || interval.start_time >= start.time + absl::Seconds(axis.duration_s);
+  });
+  return intervals;
+}
+
+}  // namespace flood
