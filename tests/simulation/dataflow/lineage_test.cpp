@@ -62,6 +62,27 @@ TEST(Lineage, FailoverRecomputesTilesAndCommitsNoTaskTwice) {
   EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
 }
 
+TEST(Lineage, IncompleteBackupReplaysFromTheBodiesOfItsPredecessor) {
+  const std::string expected_output = compute_expected_output();
+  LineageFixture fixture(6);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  const ProgramUid program = fixture.submit_ring();
+  SimulatedHost& predecessor = fixture.cluster.get_host(fixture.find_busiest_site());
+  predecessor.pause_process();
+  simulator.set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
+    if (name == "replication.incomplete_candidate_proposed" && predecessor.is_paused()) {
+      HostOptions options = host.get_options();
+      options.link_mbit = 10;
+      host.set_options(options);
+      simulator.schedule_timer(300ms, [&host] { host.crash_process(); });
+      predecessor.resume_process();
+    }
+  });
+  EXPECT_EQ(fixture.wait_for_output(program), expected_output);
+  EXPECT_GT(fixture.count_fault_point("replication.values_fetched"), 0);
+  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+}
+
 TEST(Lineage, GracefulLeaveRecomputesNothing) {
   LineageFixture fixture(4);
   const ProgramUid program = fixture.submit_ring();
