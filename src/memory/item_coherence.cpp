@@ -84,6 +84,9 @@ void ItemSpace::serve_queue(Item& item) {
         return;
       }
       switch_permission(item, request.permission);
+      if (request.permission == Permission::kRead) {
+        push_copies(item);
+      }
     }
     state.queue.erase(state.queue.begin());
     table_.mark_changed(item, ItemTable::kState);

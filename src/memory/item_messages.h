@@ -29,6 +29,8 @@ struct ValueHeader {
 struct PermissionRequest {
   ShardId requester = kNoShard;
   Permission permission = Permission::kRead;
+
+  bool operator==(const PermissionRequest&) const = default;
 };
 
 /// A request, or a payload of the layer above, on its way to the item's owner.
@@ -87,6 +89,7 @@ struct PermissionRelease {
   ItemId item;
   DepthMarks marks;
   DeltaSet deltas;
+  bool subscribes = false;  ///< Asks for a copy if the item is read next. The receiver may forget this.
 };
 
 /// After a shard reset: from the owner of a named item to its directory, which becomes the owner.

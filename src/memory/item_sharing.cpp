@@ -74,7 +74,9 @@ bool ItemSpace::redirect_request(const Item& item, const PermissionRequest& requ
 void ItemSpace::queue_request(Item& item, const PermissionRequest& request) {
   services_.platform.reach_fault_point(request.permission == Permission::kWrite ? "ownership.queued"
                                                                                 : "permission.queued");
-  item.state.queue.push_back(request);
+  if (request.permission != Permission::kRead || std::ranges::count(item.state.queue, request) == 0) {
+    item.state.queue.push_back(request);
+  }
   table_.mark_changed(item, ItemTable::kState);
   schedule_item(item);
 }
@@ -95,7 +97,7 @@ void ItemSpace::relay_permission(Item& item, Permission permission) {
     return request.permission == permission;
   });
   if (grant_count > 0) {
-    item.is_recently_used = true;
+    mark_used(item);
     table_.mark_changed(item, ItemTable::kState);
     services_.platform.reach_fault_point("permission.relayed");
   }
@@ -128,6 +130,20 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
   services_.platform.reach_fault_point("permission.granted");
 }
 
+void ItemSpace::push_copies(Item& item) {
+  for (const ShardId subscriber : round_predictor_.take_subscribers(item.id)) {
+    queue_request(item, {subscriber, Permission::kRead});
+    services_.platform.reach_fault_point("copy.pushed");
+  }
+}
+
+void ItemSpace::mark_used(Item& item) {
+  item.is_recently_used = true;
+  if (std::exchange(item.is_unused_push, false)) {
+    round_predictor_.record_pushed_copy(item.id, true);
+  }
+}
+
 void ItemSpace::offer_body(Item& item) {
   if (item.state.shared_permission == Permission::kRead && item.body.size() > kMaxSmallBodyBytes && !item.body_handle) {
     item.body_handle = services_.body_exchange.offer_body(item.state.value.version, item.body);
@@ -141,6 +157,7 @@ void ItemSpace::receive(ShardId sender, PermissionGrant& grant) {
   }
   Item& item = table_.insert_item(grant.item);
   ItemState& state = item.state;
+  const bool was_requested = (item.requested_permissions & get_permission_bit(grant.permission)) != 0;
   item.requested_permissions &= ~get_permission_bit(grant.permission);
   schedule_item(item);
   if (state.is_owned || state.shared_permission) {
@@ -162,10 +179,13 @@ void ItemSpace::receive(ShardId sender, PermissionGrant& grant) {
       load_copy_body(item, grant.body_sources);
     }
     item.is_recently_used = true;
+    item.is_unused_push = !was_requested;
+    round_predictor_.record_read_grant(item.id, was_requested);
+    push_copies(item);
     evict_cold_copies();
   } else {
-    release_predictor_.record_grant(item.id, grant.value.version);
-    if (release_predictor_.should_release(item.id)) {
+    round_predictor_.record_delta_grant(item.id, grant.value.version);
+    if (round_predictor_.should_release(item.id)) {
       releasable_ids_.insert(item.id);
     }
   }
@@ -237,7 +257,7 @@ void ItemSpace::serve_holder(Item& item) {
     return;
   }
   if (is_idle_ && permission != Permission::kRead) {
-    release_predictor_.record_idle_release(item.id, state.value.version);
+    round_predictor_.record_idle_release(item.id, state.value.version);
   }
   if (!state.is_revoked) {
     services_.platform.reach_fault_point("permission.released_early");
@@ -245,6 +265,11 @@ void ItemSpace::serve_holder(Item& item) {
   releasable_ids_.erase(item.id);
   PermissionRelease release{item.id, {}, std::exchange(item.deltas, {})};
   release.marks.merge_mode(state.marks, permission);
+  release.subscribes = permission != Permission::kRead && !is_large_copy(state, Permission::kRead) &&
+                       round_predictor_.should_subscribe(item.id);
+  if (std::exchange(item.is_unused_push, false)) {
+    round_predictor_.record_pushed_copy(item.id, false);
+  }
   host_.send_item_message(state.grantor, std::move(release));
   state.is_revoked = false;
   clear_value(item);
@@ -260,6 +285,9 @@ void ItemSpace::receive(ShardId sender, PermissionRelease& release) {
   const auto grant = std::ranges::find(grants, sender);
   NEAP_ASSERT(grant != grants.end());
   grants.erase(grant);
+  if (release.subscribes) {
+    round_predictor_.add_subscriber(item->id, sender);
+  }
   const Permission permission = state.shared_permission.value_or(Permission::kRead);
   erase_ended_marks(release.marks);
   state.marks.merge_mode(release.marks, permission);

@@ -73,11 +73,14 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
     return false;
   }
   if (state.shared_permission == permission) {
-    item.is_recently_used = true;
+    mark_used(item);
     return state.is_owned || permission != Permission::kRead || load_copy_body(item);
   }
   if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
     return false;
+  }
+  if (state.shared_permission && permission == Permission::kRead) {
+    push_copies(item);
   }
   // An owner with no holders reads under its write permission.
   switch_permission(item, permission == Permission::kRead ? Permission::kWrite : permission);

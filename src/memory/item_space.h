@@ -13,7 +13,8 @@
 // asks its own parent.
 //
 // Each grant is answered by exactly one release, which may also come before any revocation: when a copy is evicted,
-// when the ReleasePredictor expects no further delta, or when a repeated request has been granted twice.
+// when the RoundPredictor expects no further delta, or when a repeated request has been granted twice. A release of
+// deltas can subscribe to the next value, whose copies then go down the same tree as soon as any shard reads it.
 //
 // A message for the owner goes to the sender's hint, or else to the item's directory shard. A shard that is not the
 // owner passes it to the directory, which forwards it to the registered owner. If it comes back, the item has moved,
@@ -200,6 +201,9 @@ class ItemSpace {
   void queue_request(Item& item, const PermissionRequest& request);
   void relay_permission(Item& item, Permission permission);
   void grant_permission(Item& item, const PermissionRequest& request);
+  /// Queues a read request for each subscriber of `item`.
+  void push_copies(Item& item);
+  void mark_used(Item& item);
   void offer_body(Item& item);
   void transfer_ownership(Item& item, ShardId receiver);
   void revoke_holders(Item& item);
@@ -231,7 +235,7 @@ class ItemSpace {
   ItemSpaceHost& host_;
   ItemTable table_;
   PermissionTree tree_;
-  ReleasePredictor release_predictor_;
+  RoundPredictor round_predictor_;
   std::set<ItemId> releasable_ids_;  ///< The delta permissions held that are released when the shard is idle.
   bool has_programs_ = true;
   bool is_idle_ = true;

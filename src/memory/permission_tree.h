@@ -7,7 +7,7 @@
 #pragma once
 
 #include "membership/membership.h"
-#include "memory/release_predictor.h"
+#include "memory/round_predictor.h"
 
 namespace neap {
 

@@ -50,6 +50,24 @@ struct Max {
   }
 };
 
+template <class Operator>
+void combine_with(std::span<std::byte> target, std::span<const std::byte> operand) {
+  auto left = Operator::kIdentity;
+  auto right = Operator::kIdentity;
+  for (size_t offset = 0; offset < target.size(); offset += sizeof left) {
+    std::memcpy(&left, &target[offset], sizeof left);
+    std::memcpy(&right, &operand[offset], sizeof right);
+    left = Operator::combine(left, right);
+    std::memcpy(&target[offset], &left, sizeof left);
+  }
+}
+
+template <class Operator>
+[[gnu::target("avx2"), gnu::flatten]] void combine_with_avx2(std::span<std::byte> target,
+                                                             std::span<const std::byte> operand) {
+  combine_with<Operator>(target, operand);
+}
+
 template <class Visitor>
 void visit_operator(AccessMode mode, const Visitor& visitor) {
   switch (mode) {
@@ -85,14 +103,7 @@ void visit_operator(AccessMode mode, const Visitor& visitor) {
 void combine_elements(AccessMode mode, std::span<std::byte> target, std::span<const std::byte> operand) {
   NEAP_ASSERT(target.size() == operand.size() && target.size() % get_element_size(mode) == 0);
   visit_operator(mode, [target, operand]<class Operator>(Operator /*operator*/) {
-    auto left = Operator::kIdentity;
-    auto right = Operator::kIdentity;
-    for (size_t offset = 0; offset < target.size(); offset += sizeof left) {
-      std::memcpy(&left, &target[offset], sizeof left);
-      std::memcpy(&right, &operand[offset], sizeof right);
-      left = Operator::combine(left, right);
-      std::memcpy(&target[offset], &left, sizeof left);
-    }
+    (__builtin_cpu_supports("avx2") ? combine_with_avx2<Operator> : combine_with<Operator>)(target, operand);
   });
 }
 

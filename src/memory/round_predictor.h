@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <set>
+
+#include "task/item_id.h"
+
+namespace neap {
+
+/// A bounded set of saturating counters, one for each collection or single item.
+class ItemScores {
+ public:
+  bool is_positive(const ItemId& item) const {
+    const auto entry = scores_.find(item.low);
+    return entry != scores_.end() && entry->second > 0;
+  }
+
+  void add_score(const ItemId& item, int change) {
+    if (scores_.size() >= kMaxEntryCount) {
+      scores_.clear();
+    }
+    int& score = scores_[item.low];
+    score = std::clamp(score + change, -kMaxScore, kMaxScore);
+  }
+
+  static constexpr size_t kMaxEntryCount = 1024;
+
+ private:
+  static constexpr int kMaxScore = 32;
+
+  absl::flat_hash_map<uint64_t, int> scores_;
+};
+
+/// Recognizes rounds in which many shards add deltas to an item and then read it. All of it is soft state.
+class RoundPredictor {
+ public:
+  /// Returns whether to release a delta permission as soon as the shard has no ready frame, so that the deltas are
+  /// merged while the last tasks of the round still run elsewhere.
+  bool should_release(const ItemId& item) const { return release_scores_.is_positive(item); }
+  /// Returns whether this shard, or one that it relayed to, will read `item` after its deltas are merged.
+  bool should_subscribe(const ItemId& item) const {
+    return read_scores_.is_positive(item) || subscribers_.contains(item);
+  }
+
+  /// The shard had no ready frames when it released its delta permission for `version` of `item`.
+  void record_idle_release(const ItemId& item, const Uid& version) {
+    if (released_versions_.size() >= ItemScores::kMaxEntryCount) {
+      released_versions_.clear();
+    }
+    released_versions_[item] = version;
+    release_scores_.add_score(item, 1);
+  }
+
+  void record_delta_grant(const ItemId& item, const Uid& version) {
+    if (const auto node = released_versions_.extract(item); !node.empty() && node.mapped() == version) {
+      release_scores_.add_score(item, -kMispredictionCost);
+    }
+  }
+
+  void record_read_grant(const ItemId& item, bool was_requested) {
+    if (released_versions_.erase(item) > 0 && was_requested) {
+      read_scores_.add_score(item, 1);
+    }
+  }
+
+  void record_pushed_copy(const ItemId& item, bool was_used) { read_scores_.add_score(item, was_used ? 1 : -1); }
+
+  void add_subscriber(const ItemId& item, ShardId shard) {
+    if (subscribers_.size() >= ItemScores::kMaxEntryCount) {
+      subscribers_.clear();
+    }
+    subscribers_[item].insert(shard);
+  }
+
+  std::set<ShardId> take_subscribers(const ItemId& item) {
+    auto node = subscribers_.extract(item);
+    return node.empty() ? std::set<ShardId>() : std::move(node.mapped());
+  }
+
+ private:
+  static constexpr int kMispredictionCost = 3;
+
+  ItemScores release_scores_;
+  ItemScores read_scores_;
+  absl::flat_hash_map<ItemId, std::set<ShardId>> subscribers_;
+  absl::flat_hash_map<ItemId, Uid> released_versions_;
+};
+
+}  // namespace neap
