@@ -78,7 +78,8 @@ every cost of a round, including the daemon's copy of the tile.
 - A member of one tile has no coordinator, and runs as many rounds in a task as fill `task_ms`.
 - Arrival times are a list, because a cell gets one at most once. That saves a fifth of the state.
 - With a lag of four rounds, a tile that became active again after one round would not be ordered after its last task.
-  It now stays inactive for three, and the margin around water is 8 halos, not 4.
+  It now stays inactive for three, and the margin around water is 8 halos, not 4. A comparison of outputs passed
+  without this rule, because the race needs a late task; the test now uses the happens-before check.
 - Gathering 17 columns from long rows was 4% of the workers' time, in the first load of each copy. A prefetch cut it to
   about 2%.
 

@@ -126,24 +126,6 @@ def test_strips_of_wide_patches_equal_narrow_tiles(tmp_path, steps_per_round):
     assert whole["task_count"] < round_count
 
 
-def test_tiles_that_become_active_again_equal_sequential_driver(tmp_path):
-    """Showers that wet no cell start at growing intervals, so tiles are inactive for every small number of rounds."""
-    start_times_s = [50 * index + 3 * index**2 for index in range(12)]
-    showers = "".join(f"{time_s},100\n{time_s + 1},0\n" for time_s in start_times_s)
-    scenario = write_scenario(
-        tmp_path,
-        "showers",
-        rain_rows=showers + "980,900",
-        terrain=format_generated_terrain(40, 40),
-        members=1,
-        max_gap_s=1000,
-        steps_per_round=2,
-        tile_size=32,
-    )
-    (report,) = compare_local_with_sequential([scenario], tmp_path)
-    assert report["task_count"] < 5 * read_members(tmp_path / "local")[0]["step_count"] / 2
-
-
 def write_shaft_scenario(directory, shaft_depth_m):
     def get_elevation_m(column, row):
         return 0.3 * (abs(column - 31) + abs(row - 20)) or -shaft_depth_m

@@ -12,6 +12,8 @@ namespace {
 constexpr double kUpdatesPerMs = 650e3;
 /// The share of an active tile's cells that a round computes, under local storms.
 constexpr double kActiveFraction = 0.7;
+/// A state of any shape with this many cells fits in one item.
+constexpr int kMaxTileCellCount = 2'600'000;
 /// A forecast that is not in a batch has this many tiles in all, unless their halos would cost over 12%.
 constexpr double kLoneTileCount = 128;
 constexpr double kMinLoneTileCellCount = 400 * 400;
@@ -89,19 +91,21 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   const Box model_box = forecast.grid.get_model_box();
   const int halo_width = get_halo_width(forecast.steps_per_round);
   const double update_count = options.task_ms * kUpdatesPerMs;
-  double tile_cell_count = update_count / kActiveFraction / forecast.steps_per_round;
+  double tile_cell_count =
+      std::min<double>(update_count / kActiveFraction / forecast.steps_per_round, kMaxTileCellCount);
   if (!options.is_in_batch) {
     const double share = static_cast<double>(model_box.get_cell_count()) * forecast.member_count / kLoneTileCount;
     tile_cell_count = std::min(tile_cell_count, std::max(share, kMinLoneTileCellCount));
   }
-  const auto divide_evenly = [&](int length, double ideal_size) {
+  const auto divide_evenly = [&](int length, double ideal_size, int max_size = kMaxTileCellCount) {
     const int tile_count = options.tile_size != 0 ? divide_up(length, options.tile_size)
                                                   : std::max(static_cast<int>(std::round(length / ideal_size)),
-                                                             divide_up(length, kMaxTileSize));
+                                                             divide_up(length, max_size));
     return std::max(divide_up(length, tile_count), halo_width);
   };
   const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, std::sqrt(tile_cell_count))}).end;
-  Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width), halo_width, update_count};
+  Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width, kMaxTileCellCount / width),
+                halo_width, update_count};
   if (options.tile_size == 0 && !options.is_in_batch && tiling.get_tile_count() == 1) {
     // Strips of whole rows have cheaper halos than squares, whose columns are rounded up to blocks.
     tiling.tile_height = std::max(divide_up(model_box.rows.end, kSmallTerrainTileCount), halo_width);
