@@ -21,7 +21,7 @@ constexpr auto kSiteMetrics = std::to_array<SiteMetric>({
     {"sent_batch_bytes", "site_replicated_bytes_total", "Bytes of changes sent to backups"},
     {"sent_catch_up_bytes", "site_catch_up_bytes_total", "Bytes of shard copies sent"},
     {"frame_count", "site_frames", "Frames in the shards of which the site is the primary"},
-    {"held_bytes", "site_held_bytes", "Bytes of replicas, which a leave must move"},
+    {"held_bytes", "site_held_bytes", "Bytes of replicas and recent task outputs, which a leave must move"},
 });
 
 std::string format_label(std::string_view name, std::string_view value) {

@@ -148,7 +148,7 @@ std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
           {"private_item_count", engine.private_item_count},
           {"primary_count", replication.primary_count},
           {"replica_count", replication.replica_count},
-          {"held_bytes", replication.held_bytes},
+          {"held_bytes", replication.held_bytes + engine.derived_bytes},
           {"memory_cap_bytes", report.memory.cap_bytes},
           {"resident_bytes", report.memory.resident_bytes},
           {"spilled_bytes", report.memory.spilled_bytes},

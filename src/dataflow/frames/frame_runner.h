@@ -48,6 +48,7 @@ class FrameRunner {
 
   AttemptLink& get_link() const { return link_; }
   FrameGraph& get_graph() const { return graph_; }
+  const LineageLog& get_lineage() const { return lineage_; }
   size_t get_run_count() const { return runs_.size(); }
   /// Returns the number of runs that wait for other shards.
   size_t get_fetching_count() const { return fetching_count_; }

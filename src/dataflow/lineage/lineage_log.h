@@ -34,6 +34,7 @@ class LineageLog {
   /// it logs nothing until the next call, and saves all derived bodies: in this batch, unless they are many and the
   /// shard `is_moving`.
   void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count, bool is_moving);
+  uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
   bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
 
  private:

@@ -132,6 +132,7 @@ void Dispatcher::fill_counters(EngineCounters& counters) const {
   counters.running_task_count = running_tasks_.size() + replayed_tasks_.size();
   for (const FrameRunner* runner : runners_) {
     counters.frame_count += runner->get_graph().get_frame_count();
+    counters.derived_bytes += runner->get_lineage().get_derived_bytes();
     counters.private_item_count += runner->get_graph().get_items().get_item_count();
   }
 }
