@@ -30,9 +30,9 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   const double volume_error = get_volume_error(run.result);
   const bool is_sequential = run.task_count == 0;
   const uint64_t work_count = is_sequential ? run.update_counts.wet : run.task_count;
-  batch.print_result(
-      stderr, scenario.name,
-      fmt::format("{} {} in {:.2f} CPU seconds", work_count, is_sequential ? "cell updates" : "tasks", run.cpu_s));
+  batch.print_result(stderr, scenario.name,
+                     fmt::format("{} {} in {:.2f} {} seconds", work_count, is_sequential ? "cell updates" : "tasks",
+                                 run.cpu_s, is_sequential ? "CPU" : "worker"));
   batch.print_result(stdout, scenario.name,
                      fmt::format("max depth {:.3f} m, volume error {:.2g}, results in {}", max_depth_m, volume_error,
                                  output_path.string()));
