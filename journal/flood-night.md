@@ -111,3 +111,5 @@ These were reasoned, and not timed separately.
 - The command keeps results packed and unpacks them row by row. The full night's rasters were 8.5 GB of first-touch memory.
 - Left: compressing the rasters takes 0.25 µs a cell, or about 4 s on four threads for the largest forecast, and it starts
   only when all of that forecast's output has arrived.
+- GDAL's `NUM_THREADS` gave the same bytes and saved 0.5 s on 16 million cells. It is not used: the threaded encoder was
+  fixed for a deadlock in 3.7.3, and Debian 12 has 3.6.

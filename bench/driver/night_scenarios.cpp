@@ -23,8 +23,8 @@ constexpr double kUpdateGrowthExponent = 1.38;
 /// For each cell, once the pits are full.
 constexpr double kMaxUpdatesPerSimulatedS = 1.5;
 constexpr double kMinUpdatesPerCell = 2000;
-/// With the default rounds, the largest possible tile takes this long.
-constexpr double kMaxDefaultTileMs = 50;
+/// The item size limits the mean task of a member with several tiles to this, even with rounds of 32 steps.
+constexpr double kMaxTileMs = 50;
 /// A smaller catchment can be one tile, whose tasks have any number of rounds.
 constexpr double kMaxTileCellCount = 1.75e6;
 
@@ -53,7 +53,7 @@ ForecastScenario generate_forecast(std::string name, const NightSize& size, uint
       "storms.count = 3\nstorms.radius_m = {:.0f}\nstorms.speed_m_per_s = {:.4f}\n",
       size.simulated_s, member_count, generator() >> 32, std::ceil(side * aspect), std::ceil(side / aspect), kCellSizeM,
       std::ceil(side * kCellSizeM / 4), std::min(100.0, side * kCellSizeM / size.simulated_s));
-  if (size.task_ms > kMaxDefaultTileMs && size.cell_count > kMaxTileCellCount) {
+  if (size.task_ms > kMaxTileMs && size.cell_count > kMaxTileCellCount) {
     scenario.settings += "steps_per_round = 32\n";
   }
   return scenario;
@@ -69,6 +69,14 @@ NightSize size_night(double work_s, double task_ms, double state_bytes) {
   const double time_ratio = std::pow(updates_per_cell / kReferenceUpdatesPerCell, 1 / kUpdateGrowthExponent);
   size.simulated_s =
       std::clamp(std::max(kReferenceSimulatedS * time_ratio, updates_per_cell / kMaxUpdatesPerSimulatedS), 60.0, 1e6);
+  double large_share = 0;
+  for (int rank = 1; rank < kForecastCount && size.cell_count * compute_zipf_share(rank) > kMaxTileCellCount; ++rank) {
+    large_share += compute_zipf_share(rank);
+  }
+  if (size.task_ms > kMaxTileMs) {
+    // The catchments of one tile make up the mean.
+    size.task_ms *= (1 - large_share) / std::max(1 - large_share * size.task_ms / kMaxTileMs, (1 - large_share) / 2);
+  }
   return size;
 }
 
