@@ -80,7 +80,7 @@ None has been clean yet.
 |---|---|---|
 | 7,000,000 | 7014931, 7031619, 7044309 | Fixed; see [sole-voter.md](sole-voter.md) |
 | 9,000,000 | 9024545, 9097029 | Fixed, as above |
-| 11,000,000, at commit e6c5aed | 11002120, 11049640 | **Open.** The first site gets an old disk, two other disks are destroyed, and it elects itself. That exceeds P1, but in 11002120 an acknowledged submission is then reported as absent, where it should stall |
+| 11,000,000, at commit e6c5aed | 11002120, 11049640 | No trace of the cluster is left, which is now a stated limit; see [sole-voter.md](sole-voter.md) |
 | | 11079975 | Fixed. A durable shard obtained a named item after the test's last delete and kept it, as it kept every item until the next write. A shard with no program now returns its items |
 
 The open seeds are not in `failed_seeds.txt`, and reproduce only at that commit. [fault-point-counts.md](fault-point-counts.md)

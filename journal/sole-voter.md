@@ -48,6 +48,7 @@ empty peers can be restored, so no other bootstrap protocol helps.
 The monitor used to notice a fork only if two views happened to be compared. It now fails at the election of any disk from
 before the second voter, unless it saw the erased state itself, in the sites' memory and on their disks. Only then, and only
 in seeds with unlimited disk loss, the supervisor stops all sites. The faults that are drawn are unchanged.
+A temporary build that favoured small clusters and old and lost disks erased the cluster in 7 of 5,000 seeds, and failed none.
 
 ## Cases that could be told apart, and were not
 

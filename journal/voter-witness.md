@@ -1,7 +1,7 @@
 # Two of three voters restart without the third
 
 A restarted voter may have an old disk, so a restart needed all three voters. If one had lost its disk, even a graceful
-restart of one other stopped the cluster until `neap recover`. In `LostVoter.OtherTwoLeaveAndReturn`, that is every case.
+restart of one other stopped the cluster until `neap recover`. In `LostVoter.OtherTwoLeaveAndReturn`, that is all 54 cases.
 
 | Option | Result |
 |---|---|
@@ -13,6 +13,10 @@ restart of one other stopped the cluster until `neap recover`. In `LostVoter.Oth
 `raft_quorum.h` has the argument, and `RaftRandomSchedules.ClosuresKeepThemConsistent` tests it with old disks. Closures do not
 count while the voters change, so the leader adds no voter until it has a quorum without them. Otherwise the entry that adds
 the replacement could never commit.
+
+The first version of that test passed even with obsolete closures accepted: it seldom had three voters, a long partition and a
+closed disk together. It now favours those, and fails for that defect and for one that ignores the witness. The real code passed
+33,000 schedules.
 
 A crash writes no closure. Two crashed voters and an absent one cannot be told from one old disk and a voter that is down
 with the newest entries, so that case still waits.

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 class RaftScheduler {
  public:
   RaftScheduler(uint64_t seed, bool writes_closures)
-      : writes_closures_(writes_closures), random_(seed), nodes_(3 + seed % 4) {
+      : writes_closures_(writes_closures), random_(seed), nodes_(3 + (writes_closures ? seed % 4 / 3 * 2 : seed % 4)) {
     std::vector<SiteId> voters(2 + draw_index(nodes_.size() - 1));
     absl::c_iota(voters, 1);
     for (SiteId site = 1; site <= nodes_.size(); ++site) {
@@ -40,7 +40,7 @@ class RaftScheduler {
       install_snapshot(site);
     } else if (action < 188 && raft.is_leader()) {
       get_node(site).read = {.term = raft.get_state().term, .round = raft.begin_read(), .min_index = committed_.size()};
-    } else if (action >= 188 && action < 191 && writes_closures_) {
+    } else if (action == 188 && writes_closures_) {
       write_closure(site);
     } else if (action >= 193 && action < 198 && raft.get_deadline()) {
       now_ += 2s;
@@ -101,6 +101,9 @@ class RaftScheduler {
       old_disk_site_ = site;
       std::vector<RaftState>& disks = get_node(site).disks;
       disks.resize(disks.size() - draw_index(std::min<size_t>(disks.size(), draw_index(2) == 0 ? 4 : 100)));
+      while (writes_closures_ && disks.size() > 1 && !disks.back().closure) {
+        disks.pop_back();
+      }
       restart_node(site);
     }
   }
@@ -140,7 +143,7 @@ class RaftScheduler {
     std::swap(source[draw_index(source.size())], source.back());
     Packet packet = std::move(source.back());
     source.pop_back();
-    if (draw_index(100) == 0) {
+    if (draw_index(writes_closures_ ? 300 : 100) == 0) {
       partition_mask_ = draw_index(2) == 0 ? 0 : random_();
     }
     const bool is_blocked = ((partition_mask_ >> packet.sender) & 1) != ((partition_mask_ >> packet.receiver) & 1);
