@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "dataflow/blocked_write_monitor.h"
 #include "dataflow/catalog/catalog_shard.h"
 #include "dataflow/catalog/gateway.h"
 #include "dataflow/checking/shard_checking_executor.h"
@@ -123,6 +124,13 @@ class SiteEngine final : public Engine {
     return kNoShard;
   }
 
+  bool is_write_blocked_by(ShardId holder) const {
+    const auto is_blocked = [holder](const auto& entry) {
+      return entry.second->get_shared_items().is_blocked_by(holder);
+    };
+    return std::ranges::any_of(catalog_shards_, is_blocked) || std::ranges::any_of(work_shards_, is_blocked);
+  }
+
   void handle_view_change(const ViewChange& change) {
     const View& view = membership_.get_view();
     // A shard that came and went between two views is in no ViewChange, so losses are counted instead.
@@ -160,6 +168,8 @@ class SiteEngine final : public Engine {
   Thief thief_;
   Victim victim_;
   Gateway gateway_;
+  BlockedWriteMonitor blocked_write_monitor_{memory_.platform, membership_,
+                                             [this](ShardId holder) { return is_write_blocked_by(holder); }};
 };
 
 }  // namespace

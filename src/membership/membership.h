@@ -34,7 +34,15 @@ struct AbandonReplica {
   bool operator==(const AbandonReplica&) const = default;
 };
 
-using ShardProposal = std::variant<ReconfigureShard, AbandonReplica>;
+/// Declares a shard lost before its grace period has ended. It is dropped unless is_shard_suspect() holds.
+struct AbandonShard {
+  ShardId shard = kNoShard;
+  uint64_t expected_epoch = 0;
+
+  bool operator==(const AbandonShard&) const = default;
+};
+
+using ShardProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

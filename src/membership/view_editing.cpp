@@ -1,6 +1,7 @@
 #include "membership/view_editing.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/injected_defect.h"
 
@@ -69,6 +70,12 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
   }
 }
 
+bool lacks_all_copies(const ShardConfig& config, absl::FunctionRef<bool(SiteId)> is_site_dead) {
+  return config.kind == ShardKind::kRecomputable &&
+         (config.is_primary_abandoned || is_site_dead(config.primary.site)) &&
+         (config.is_backup_abandoned || is_site_dead(config.backup.site) || is_site_dead(config.predecessor));
+}
+
 }  // namespace
 
 void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
@@ -96,6 +103,13 @@ void apply_failure(View& draft, const ProcessId& process) {
   }
 }
 
+bool is_shard_suspect(const View& view, const ShardConfig& config) {
+  return lacks_all_copies(config, [&view](SiteId site) {
+    const SiteInfo* info = view.find_site(site);
+    return info != nullptr && info->state == SiteState::kSuspect;
+  });
+}
+
 bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
   const auto [shard, epoch] =
       std::visit([](const auto& change) { return std::pair(change.shard, change.expected_epoch); }, proposal);
@@ -107,6 +121,9 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
   if (const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal)) {
     return epoch > 0 ||
            (reconfiguration->primary == config.primary && view.sites.contains(reconfiguration->backup.site));
+  }
+  if (std::holds_alternative<AbandonShard>(proposal)) {
+    return is_shard_suspect(view, config);
   }
   const ProcessId& replica = std::get<AbandonReplica>(proposal).replica;
   return config.kind == ShardKind::kRecomputable && epoch > 0 &&
@@ -125,6 +142,8 @@ void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_
   if (const auto* abandonment = std::get_if<AbandonReplica>(&proposal)) {
     ShardConfig& config = draft.shards.at(abandonment->shard);
     (abandonment->replica == config.primary ? config.is_primary_abandoned : config.is_backup_abandoned) = true;
+  } else if (const auto* loss = std::get_if<AbandonShard>(&proposal)) {
+    draft.shards.erase(loss->shard);
   } else {
     apply_reconfiguration(draft, std::get<ReconfigureShard>(proposal), sender_view_number);
   }
@@ -138,11 +157,7 @@ void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites) {
     }
   }
   std::erase_if(draft.shards, [&](const auto& entry) {
-    const ShardConfig& config = entry.second;
-    return config.kind == ShardKind::kRecomputable &&
-           (config.is_primary_abandoned || dead_sites.contains(config.primary.site)) &&
-           (config.is_backup_abandoned || dead_sites.contains(config.backup.site) ||
-            dead_sites.contains(config.predecessor));
+    return lacks_all_copies(entry.second, [&](SiteId site) { return dead_sites.contains(site); });
   });
 }
 

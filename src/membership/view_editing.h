@@ -29,4 +29,7 @@ void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites);
 /// other leaving site, and only replaced sites are removed.
 void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, bool are_voters_final);
 
+/// Returns whether the shard would be lost if the grace periods of all suspect sites had ended.
+bool is_shard_suspect(const View& view, const ShardConfig& config);
+
 }  // namespace neap

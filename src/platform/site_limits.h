@@ -24,6 +24,8 @@ struct SiteLimits {
   /// A moving shard sends up to this much of an attempt's logged outputs in one batch. It stages a larger amount, so
   /// that its messages do not wait behind it.
   size_t max_unstaged_move_bytes = size_t{128} << 20U;
+  /// A recomputable shard whose replicas have been suspect for this long is lost if a write waits for its copy.
+  Duration blocked_write_timeout = std::chrono::seconds(10);
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

@@ -134,10 +134,8 @@ def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
     else:
         pytest.fail("no pair of sites held both replicas of a program's shard")
     attempt_numbers = {program_id: cluster.get_program(program_id)["attempt_number"] for program_id in stalled_ids}
-    # The put must revoke the shard's copy of the item. The shard is lost after 3 minutes.
-    error = cluster.run_neap("put", "go", "-", "--timeout", 10, stdin=b"done", expected_exit_code=4).stderr
-    assert all(address in error for address in addresses), error
-    cluster.run_neap("put", "go", "-", "--timeout", 280, stdin=b"done")
+    # The put must revoke the shard's copy of the item, and ends its grace period of 3 minutes early.
+    cluster.run_neap("put", "go", "-", "--timeout", 120, stdin=b"done")
     for program_id in stalled_ids:
         result = cluster.run_json("result", program_id)
         assert result["attempt_number"] > attempt_numbers[program_id]

@@ -49,6 +49,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.checkpoint_run_time_per_byte = trade_off_random.draw_value<Duration>({100ns, 10us, 100us, 1ms});
   options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 8});
   options.host.limits.max_unstaged_move_bytes = trade_off_random.draw_value({0, 1 << 27});
+  options.host.limits.blocked_write_timeout = trade_off_random.draw_value<Duration>({100ms, 1s, 10s, 10s});
   options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
   return options;
 }
@@ -117,8 +118,10 @@ class Scenario {
       finish_item_operations(kObservationPeriod);
       ++report_.counters[cluster_.is_stable() ? "scenario.uncovered_and_recovered" : "scenario.uncovered_and_stalled"];
     }
-    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted()) {
-      fail_check("no_lost_frames", "a shard was lost although no site crashed or was away for minutes");
+    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted() &&
+        simulator_.get_fault_point_count("revocation.timed_out") == 0) {
+      fail_check("no_lost_frames",
+                 "a shard was lost although no site crashed, was away for minutes or blocked a write");
     }
     check_history();
     report_.trace_hash = simulator_.get_trace_hash();
