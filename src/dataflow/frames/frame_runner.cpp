@@ -53,8 +53,10 @@ size_t FrameRunner::get_fetch_limit() const {
          dispatcher_.get_executor().get_worker_count();
 }
 
+bool FrameRunner::is_fan_out_exhausted() const { return fan_out_budget_.is_exhausted(dispatcher_.get_worker_count()); }
+
 bool FrameRunner::submit_next_task() {
-  if (get_backlog_count() == 0 || !opener_.open_program()) {
+  if (get_backlog_count() == 0 || is_fan_out_exhausted() || !opener_.open_program()) {
     return false;
   }
   ReadyQueue& ready_queue = graph_.get_ready_queue();
@@ -111,12 +113,14 @@ void FrameRunner::submit_task(Run& run) {
     run.followers = take_accumulating_followers(run.frame, max_count, graph_.get_ready_queue(), memory_, task);
   }
   run.stage = Stage::kRunning;
+  run.expected_fan_out = fan_out_budget_.start_task(task.microthread);
   dispatcher_.submit_task(*this, std::move(task));
 }
 
 void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
   Run& run = runs_.at(task);
   run.stage = Stage::kSuspended;
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
   run.has_requested_access = true;
   if (should_move_to_owner(run, access)) {
     move_to_owner(run, access);
@@ -164,6 +168,8 @@ void FrameRunner::take_back_task(TaskId task) {
 void FrameRunner::handle_task_result(TaskResult result) {
   Run& run = runs_.at(result.id);
   run.stage = Stage::kCommitting;
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
+  fan_out_budget_.record_fan_out(run.frame.header.spec.microthread, result.frames.size());
   if (!result.error.empty() || link_.has_failed()) {
     if (run.followers.empty()) {
       link_.fail_program(std::move(result.error), result.log);
@@ -315,6 +321,7 @@ void FrameRunner::cancel_run(Run& run) {
 }
 
 void FrameRunner::discard_run(Run& run) {
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
   if (run.stage == Stage::kRunning || run.stage == Stage::kSuspended) {
     dispatcher_.cancel_task(run.id);
   }

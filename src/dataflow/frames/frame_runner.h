@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "dataflow/frames/accumulation_batch.h"
+#include "dataflow/frames/fan_out_budget.h"
 #include "dataflow/frames/frame_graph.h"
 #include "dataflow/frames/program_opener.h"
 #include "dataflow/lineage/lineage_log.h"
@@ -29,6 +30,8 @@ class FrameRunner {
 
   /// Submits one task, starting to fetch for the frames before it that cannot run yet. Returns false if there is none.
   bool submit_next_task();
+  /// Returns whether submit_next_task() waits for tasks that keep all workers busy; see FanOutBudget.
+  bool is_fan_out_exhausted() const;
   /// Starts the ready frames of kind kFree.
   void start_frees();
   void handle_task_result(TaskResult result);
@@ -71,6 +74,7 @@ class FrameRunner {
     Stage stage = Stage::kAcquiring;
     bool is_fetching = false;
     bool has_requested_access = false;
+    uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and accumulation_batch.h.
     std::vector<ItemId> remote_frees;
     std::vector<ItemSnapshot> declared_items;
@@ -109,6 +113,7 @@ class FrameRunner {
   size_t fetching_count_ = 0;
   std::optional<Duration> mean_run_time_;
   BatchSizer batch_sizer_;
+  FanOutBudget fan_out_budget_;
   SharingCostEstimator sharing_cost_;
 };
 

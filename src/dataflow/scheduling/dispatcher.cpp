@@ -109,6 +109,9 @@ void Dispatcher::dispatch_tasks() {
       }
       while (executor_.has_capacity() && runner->submit_next_task()) {
       }
+      if (runner->is_fan_out_exhausted()) {
+        break;  // A less urgent program's task would delay the next ones of this program.
+      }
     }
   }
   on_dispatched_();
