@@ -1,5 +1,7 @@
 #include "membership/site_departure.h"
 
+#include "membership/voter_selection.h"
+
 namespace neap {
 namespace {
 
@@ -88,14 +90,21 @@ bool SiteDeparture::is_released() const {
   return info == nullptr || (info->process == replica_.get_process() && info->state == SiteState::kOffline);
 }
 
+bool SiteDeparture::is_vote_needed() const {
+  if (!view_.is_voter(replica_.get_process().site)) {
+    return false;
+  }
+  const View next_view = replica_.build_last_logged_view();
+  const auto is_suspect = [&](SiteId voter) { return next_view.sites.at(voter).state == SiteState::kSuspect; };
+  return std::ranges::any_of(view_.sites, [](const auto& entry) { return entry.second.state == SiteState::kLeaving; }) ||
+         (std::ranges::any_of(view_.voters, is_suspect) && (next_view.voters != view_.voters || plan_voter_change(next_view) != VoterChange{}));
+}
+
 void SiteDeparture::check_release() {
   if (!is_departing() || is_join_pending_ || !is_released()) {
     return;
   }
-  const bool is_vote_needed =
-      view_.is_voter(replica_.get_process().site) &&
-      std::ranges::any_of(view_.sites, [](const auto& entry) { return entry.second.state == SiteState::kLeaving; });
-  if (!is_vote_needed) {
+  if (!is_vote_needed()) {
     finish_departure();
   } else if (!exit_timer_.is_pending()) {
     exit_timer_.start(kExitTimeout, [this] { finish_departure(); });

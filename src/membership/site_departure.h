@@ -1,7 +1,8 @@
 // The end of a site process: decides when a leave or an offline exit is complete, and when a leave is blocked.
 //
 // The view *releases* a site by removing it or by listing it as offline. A released voter keeps running for a moment
-// while other sites are still leaving: when all sites leave together, they need its vote to be recorded as offline.
+// while other sites are still leaving: when all sites leave together, they need its vote to be recorded as offline. It
+// also does while a suspect voter is being replaced, because a restart of those four voters would need all four.
 #pragma once
 
 #include <string>
@@ -34,6 +35,7 @@ class SiteDeparture {
 
  private:
   bool is_released() const;
+  bool is_vote_needed() const;
   void check_release();
   void check_quorum();
   /// Returns the other voter that is most likely to be available when this site restarts: see raft_quorum.h.
