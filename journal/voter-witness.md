@@ -18,6 +18,11 @@ The first version of that test passed even with obsolete closures accepted: it s
 closed disk together. It now favours those, and fails for that defect and for one that ignores the witness. The real code passed
 33,000 schedules.
 
+The supervisor had let no process end during the repair of a lost disk. With leaves allowed then, 4 of 400 seeds that had only
+those two faults still stalled. The two voters had exited after the replacement was added and before the lost voter was removed,
+and four voters need all four. They now stay until that change is complete, and 2,000 such seeds pass. The supervisor now allows
+those leaves in seeds with no fault that delays the voters.
+
 A crash writes no closure. Two crashed voters and an absent one cannot be told from one old disk and a voter that is down
 with the newest entries, so that case still waits.
 

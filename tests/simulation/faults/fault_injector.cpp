@@ -64,9 +64,17 @@ void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_vi
   }
 }
 
+bool FaultInjector::is_effect_covered(ProcessEffect effect) const {
+  const auto can_delay_voters = [](const FaultKind& kind) {
+    return kind.effect == ProcessEffect::kNone && kind.name != "joins";
+  };
+  return effect == ProcessEffect::kNone || !supervisor_.is_repairing_loss() ||
+         (effect == ProcessEffect::kGracefulExit && std::ranges::none_of(kinds_, can_delay_voters));
+}
+
 void FaultInjector::inject_fault(size_t index) {
   const FaultKind& kind = kinds_[random_.draw_index(kinds_.size())];
-  if (!is_healed_ && (kind.effect == ProcessEffect::kNone || supervisor_.can_end_process())) {
+  if (!is_healed_ && is_effect_covered(kind.effect)) {
     is_shard_loss_permitted_ |= kind.effect == ProcessEffect::kCrash;
     cluster_.get_host(index).get_logger().info("fault: injecting {}", kind.name);
     ++counters_[fmt::format("fault.{}", kind.name)];

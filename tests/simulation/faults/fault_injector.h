@@ -33,6 +33,8 @@ class FaultInjector {
 
   static std::span<const FaultKind> list_fault_kinds();
 
+  /// Returns whether the promises cover such a fault now: see site_supervisor.h.
+  bool is_effect_covered(ProcessEffect effect) const;
   void inject_fault(size_t index);
   Duration draw_fault_duration();
   size_t draw_site() { return random_.draw_index(cluster_.get_site_count()); }

@@ -85,7 +85,7 @@ void FaultInjector::stop_all_sites(size_t /*index*/) {
   const Duration spread = random_.draw_duration(10us, 1s);
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
     simulator_.schedule_timer(random_.draw_duration(spread / 10, spread), [this, index] {
-      if (!is_healed_ && supervisor_.can_end_process()) {
+      if (!is_healed_ && is_effect_covered(ProcessEffect::kGracefulExit)) {
         stop_site(index);
       }
     });

@@ -2,7 +2,8 @@
 //
 // Any number of crashes is covered. Damage to disks is covered one disk at a time, until the cluster is stable again:
 //   - an old disk, together with any other fault;
-//   - a lost disk, if the cluster could lose any one site then, and no other process ends meanwhile.
+//   - a lost disk, if the cluster could lose any one site then, and no other process crashes meanwhile. Others may
+//     leave if no fault keeps the voters from noticing the loss.
 // With `is_disk_loss_unlimited`, disks are also lost at any other time. Only safety is promised then.
 #pragma once
 
@@ -17,8 +18,8 @@ class SiteSupervisor {
   SiteSupervisor(SimulatedCluster& cluster, InvariantMonitor& monitor, Counters& counters, uint64_t seed,
                  bool is_disk_loss_unlimited);
 
-  /// Returns whether a fault may end a process now.
-  bool can_end_process() const { return !is_repairing_loss_; }
+  /// Returns whether a disk was lost within the promises, and the cluster has yet to become stable.
+  bool is_repairing_loss() const { return is_repairing_loss_; }
   /// Restarts the site `downtime` after its process has ended, whether that has happened or is about to.
   void set_downtime(size_t index, Duration downtime);
 

@@ -163,6 +163,24 @@ TEST(LostVoter, OtherTwoLeaveAndReturn) {
   }
 }
 
+TEST(LostVoter, OtherTwoLeaveWhileItsReplacementJoins) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(seed);
+    MonitoredCluster cluster(make_cluster_options(3, 1ms, seed));
+    cluster.get_client().put_item("saved", "value");
+    cluster.get_host(2).cut_power();
+    cluster.stop_site(0);
+    cluster.stop_site(1);
+    cluster.run_for(seed * 5ms);
+    restart_with_disk(cluster, 2, {});
+    ASSERT_TRUE(cluster.wait_until_exited(0) && cluster.wait_until_exited(1));
+    cluster.restart_site(0);
+    cluster.restart_site(1);
+    ASSERT_TRUE(cluster.wait_until_stable()) << cluster.get_site(0).describe_wait();
+    expect_saved_item(cluster, 2);
+  }
+}
+
 TEST(LostVoter, OtherTwoRestartInTurn) {
   MonitoredCluster cluster(make_cluster_options(3, 1ms));
   cluster.get_client().put_item("saved", "value");
