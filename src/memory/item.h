@@ -68,6 +68,7 @@ struct Item {
   std::unique_ptr<BodyExchange::Handle> body_handle;
   uint32_t requested_permissions = 0;  ///< One bit for each permission with a request under way.
   uint32_t delta_pin_count = 0;
+  uint32_t idle_count_at_use = 0;
   bool is_write_pinned = false;
   bool is_freed = false;
   bool is_scheduled = false;

@@ -138,6 +138,7 @@ void ItemSpace::push_copies(Item& item) {
 }
 
 void ItemSpace::mark_used(Item& item) {
+  item.idle_count_at_use = idle_count_;
   item.is_recently_used = true;
   if (std::exchange(item.is_unused_push, false)) {
     round_predictor_.record_pushed_copy(item.id, true);
@@ -221,6 +222,7 @@ void ItemSpace::start_release(Item& item) {
 
 void ItemSpace::set_idle(bool is_idle) {
   is_idle_ = is_idle;
+  idle_count_ += is_idle ? 1 : 0;
   if (is_idle && !releasable_ids_.empty()) {
     has_become_idle_ = true;
     schedule_service();
@@ -256,8 +258,9 @@ void ItemSpace::serve_holder(Item& item) {
   if ((!state.is_revoked && !is_unused) || item.has_remote_holders() || item.delta_pin_count > 0 || is_loading) {
     return;
   }
-  if (is_idle_ && permission != Permission::kRead) {
-    round_predictor_.record_idle_release(item.id, state.value.version);
+  if (permission != Permission::kRead) {
+    round_predictor_.record_delta_release(item.id, state.value.version,
+                                          is_idle_ || item.idle_count_at_use != idle_count_);
   }
   if (!state.is_revoked) {
     services_.platform.reach_fault_point("permission.released_early");

@@ -238,6 +238,7 @@ class ItemSpace {
   RoundPredictor round_predictor_;
   std::set<ItemId> releasable_ids_;  ///< The delta permissions held that are released when the shard is idle.
   bool has_programs_ = true;
+  uint32_t idle_count_ = 0;  ///< How often the shard has run out of ready frames.
   bool is_idle_ = true;
   bool has_become_idle_ = false;
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;

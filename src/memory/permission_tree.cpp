@@ -7,6 +7,10 @@ namespace {
 constexpr uint64_t kTreeCount = 17;
 constexpr int kInitialScore = 8;
 
+size_t count_levels(size_t shard_count, size_t fan_out) {
+  return shard_count <= fan_out ? 1 : 1 + count_levels((shard_count + fan_out - 1) / fan_out, fan_out);
+}
+
 }  // namespace
 
 const std::vector<ShardId>& PermissionTree::get_shards() {
@@ -17,6 +21,10 @@ const std::vector<ShardId>& PermissionTree::get_shards() {
       if (config.kind == kind_ && view.is_site_live(config.primary.site)) {
         shards_.push_back(id);
       }
+    }
+    const size_t level_count = count_levels(shards_.size(), max_fan_out_);
+    for (fan_out_ = 2; count_levels(shards_.size(), fan_out_) > level_count;) {
+      ++fan_out_;
     }
   }
   return shards_;
@@ -39,7 +47,9 @@ ShardId PermissionTree::find_parent(const ItemId& item, ShardId shard) {
   return kNoShard;
 }
 
-size_t PermissionTree::get_direct_holder_limit() { return std::max(fan_out_, get_shards().size() / fan_out_) / 2; }
+size_t PermissionTree::get_direct_holder_limit() {
+  return std::max(max_fan_out_ / 2, get_shards().size() / max_fan_out_) / 2;
+}
 
 void PermissionTree::record_grant(const ItemId& item, bool is_relay_shared) {
   if (is_predicted_hot(item)) {

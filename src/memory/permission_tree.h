@@ -1,6 +1,6 @@
 // The trees along which the permissions of hot items are relayed.
 //
-// The work shards of one kind, in id order, form groups of `fan_out`, these form groups of `fan_out` groups, and so on.
+// The work shards of one kind, in id order, form groups of equal size, these form groups of as many groups, and so on.
 // In each group, the shard with the lowest key is the parent of the others. The key depends on the item, so the items
 // of a collection have different inner nodes, but not on the view, so shards with different views cannot form a cycle.
 // There are only a few distinct trees, which keeps the number of connections small.
@@ -14,8 +14,9 @@ namespace neap {
 /// One shard's position in the trees, and its prediction of which items are hot. All of it is soft state.
 class PermissionTree {
  public:
-  PermissionTree(const Membership& membership, ShardKind kind, size_t fan_out)
-      : membership_(membership), kind_(kind), fan_out_(fan_out) {}
+  /// The trees have as few levels as `max_fan_out` allows.
+  PermissionTree(const Membership& membership, ShardKind kind, size_t max_fan_out)
+      : membership_(membership), kind_(kind), max_fan_out_(max_fan_out) {}
 
   /// Returns kNoShard for the root.
   ShardId find_parent(const ItemId& item, ShardId shard);
@@ -32,8 +33,9 @@ class PermissionTree {
 
   const Membership& membership_;
   ShardKind kind_;
-  size_t fan_out_;
-  std::optional<uint64_t> view_number_;  ///< Of `shards_`.
+  size_t max_fan_out_;
+  size_t fan_out_ = max_fan_out_;
+  std::optional<uint64_t> view_number_;  ///< Of `fan_out_` and `shards_`.
   std::vector<ShardId> shards_;
   ItemScores hot_scores_;
 };

@@ -44,13 +44,14 @@ class RoundPredictor {
     return read_scores_.is_positive(item) || subscribers_.contains(item);
   }
 
-  /// The shard had no ready frames when it released its delta permission for `version` of `item`.
-  void record_idle_release(const ItemId& item, const Uid& version) {
+  /// The shard releases its delta permission for `version` of `item`. With `was_idle`, it has been idle since its last
+  /// use.
+  void record_delta_release(const ItemId& item, const Uid& version, bool was_idle) {
     if (released_versions_.size() >= ItemScores::kMaxEntryCount) {
       released_versions_.clear();
     }
     released_versions_[item] = version;
-    release_scores_.add_score(item, 1);
+    release_scores_.add_score(item, was_idle ? 1 : 0);
   }
 
   void record_delta_grant(const ItemId& item, const Uid& version) {
@@ -80,7 +81,7 @@ class RoundPredictor {
   }
 
  private:
-  static constexpr int kMispredictionCost = 3;
+  static constexpr int kMispredictionCost = 2;
 
   ItemScores release_scores_;
   ItemScores read_scores_;

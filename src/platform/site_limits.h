@@ -19,8 +19,8 @@ struct SiteLimits {
   size_t min_lineage_bytes = size_t{16} << 10U;
   /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
   Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
-  /// The size of the groups in the trees that relay the permissions of hot items. At least 2.
-  size_t permission_fan_out = 8;
+  /// The largest size of the groups in the trees that relay the permissions of hot items. At least 2.
+  size_t permission_fan_out = 18;
   /// A moving shard sends up to this much of an attempt's logged outputs in one batch. It stages a larger amount, so
   /// that its messages do not wait behind it.
   size_t max_unstaged_move_bytes = size_t{128} << 20U;

@@ -47,7 +47,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.max_backlog_frame_count = trade_off_random.draw_value({2, 8, 32768, 32768});
   options.host.limits.min_lineage_bytes = trade_off_random.draw_value({2048, 2048, 2048, 16384});
   options.host.limits.checkpoint_run_time_per_byte = trade_off_random.draw_value<Duration>({100ns, 10us, 100us, 1ms});
-  options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 8});
+  options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 18});
   options.host.limits.max_unstaged_move_bytes = trade_off_random.draw_value({0, 1 << 27});
   options.host.limits.blocked_write_timeout = trade_off_random.draw_value<Duration>({100ms, 1s, 10s, 10s});
   options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
