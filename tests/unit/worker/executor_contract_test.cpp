@@ -158,8 +158,8 @@ TEST_P(ExecutorContractTest, BatchSharesOneBodyAndFailsIfACallUsesAnotherItem) {
     return wait_for_result(submit_task(std::move(task)));
   };
   const TaskResult result = run_batch({{Operation::kRead, {kItem}}});
-  EXPECT_THAT(result.error, HasSubstr("may only write the batch's item commutatively"));
-  EXPECT_THAT(run_batch({{Operation::kRead, {kElement}}}).error, HasSubstr("may only write the batch's item"));
+  EXPECT_THAT(result.error, HasSubstr("its batch does not permit"));
+  EXPECT_THAT(run_batch({{Operation::kRead, {kElement}}}).error, HasSubstr("its batch does not permit"));
 
   const TaskResult batch = run_batch({{Operation::kWrite, write, 0, 'C'}, {Operation::kRead, {kItem}}});
   ASSERT_EQ(batch.followers.size(), 1);
