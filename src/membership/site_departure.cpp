@@ -96,8 +96,10 @@ bool SiteDeparture::is_vote_needed() const {
   }
   const View next_view = replica_.build_last_logged_view();
   const auto is_suspect = [&](SiteId voter) { return next_view.sites.at(voter).state == SiteState::kSuspect; };
-  return std::ranges::any_of(view_.sites, [](const auto& entry) { return entry.second.state == SiteState::kLeaving; }) ||
-         (std::ranges::any_of(view_.voters, is_suspect) && (next_view.voters != view_.voters || plan_voter_change(next_view) != VoterChange{}));
+  return std::ranges::any_of(view_.sites,
+                             [](const auto& entry) { return entry.second.state == SiteState::kLeaving; }) ||
+         (std::ranges::any_of(view_.voters, is_suspect) &&
+          (next_view.voters != view_.voters || plan_voter_change(next_view) != VoterChange{}));
 }
 
 void SiteDeparture::check_release() {
