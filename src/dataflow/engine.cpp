@@ -38,15 +38,16 @@ class SiteEngine final : public Engine {
       : membership_(membership),
         memory_{platform, membership, {platform, membership, messenger}},
         executor_(executor, membership),
-        dispatcher_(platform, executor_,
-                    [this] {
-                      thief_.update_search();
-                      victim_.schedule_push();
-                    }),
+        dispatcher_(
+            platform, executor_, [this] { victim_.place_frames(); },
+            [this] {
+              thief_.update_search();
+              victim_.schedule_push();
+            }),
         gossip_(platform.loop),
         thief_(platform, membership, messenger, dispatcher_, gossip_,
                [this](ShardKind kind) { return select_shard(kind); }),
-        victim_(platform, membership, messenger, dispatcher_, gossip_),
+        victim_(platform, membership, messenger, dispatcher_, gossip_, thief_),
         gateway_(platform, membership, messenger, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
           return found == catalog_shards_.end() ? nullptr : found->second;
@@ -56,6 +57,10 @@ class SiteEngine final : public Engine {
       std::visit(
           Overloaded{[&](const StealRequest& request) { victim_.handle_request(sender.site, request); },
                      [&](const StealReply& reply) { thief_.handle_reply(sender.site, reply); },
+                     [&](const MigrationProgress& progress) {
+                       thief_.handle_progress(sender.site, progress);
+                       dispatcher_.request_dispatch();
+                     },
                      [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); }},
           decode<StealMessage>(message));
     });

@@ -54,6 +54,7 @@ struct KeyedSlotToken {
   FrameSpec spec;
   uint32_t slot_index = 0;
   SlotValue slot;
+  ShardId neighbour_shard = kNoShard;  ///< Of the sender, if that is a resident anchor; see anchor_placement.h.
 };
 
 struct ReadyFrame {

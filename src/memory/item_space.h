@@ -125,6 +125,8 @@ class ItemSpace {
   void count_request(const ItemId& id, std::string_view name = {});
   /// Returns the shard to which a message for the owner of `id` would go first.
   ShardId get_probable_owner(const ItemId& id);
+  /// `owner` is a guess: a wrong one costs a hop.
+  void set_hint(const ItemId& id, ShardId owner);
 
   // Coherence (item_coherence.cpp and item_sharing.cpp).
 
@@ -182,7 +184,6 @@ class ItemSpace {
   void accept_message(Item& item, const OwnerMessage& message);
   void reject_message(const OwnerMessage& message);
   void record_owner(Item& item, ShardId owner, uint64_t move_count);
-  void set_hint(const ItemId& id, ShardId owner);
   void mark_freed(Item& item);
   void mark_lost(Item& item);
   /// At the directory: returns ValueHeader::is_lost for an item with no entry.

@@ -4,6 +4,15 @@
 #include "memory/record_key.h"
 
 namespace neap {
+namespace {
+
+/// A token this many times smaller than the largest of its frame costs too little to decide where an anchor is placed.
+constexpr size_t kMinorTokenRatio = 8;
+constexpr Duration kMaxStrandedRunTime = std::chrono::milliseconds(1);
+constexpr Duration kDefaultRunTime = std::chrono::milliseconds(10);
+constexpr int kMaxScannedAnchorCount = 64;
+
+}  // namespace
 
 bool FiredKeys::contains(uint32_t microthread, uint64_t key) const {
   const auto next = ranges.upper_bound({microthread, key});
@@ -99,27 +108,90 @@ void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
     return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
   };
   mean_run_time_ = smooth(mean_run_time_);
+  ++frame_count_;
   LiveAnchor& live = live_anchors_.at(anchor);
   count_load(live, -1);
-  live.run_time = smooth(live.run_time);
+  const auto found = anchors_.find(anchor);
+  // An estimate from another site reflects the speed of that site.
+  const bool is_imported =
+      found != anchors_.end() && !std::exchange(found->second.has_run_here, true) && live.run_time > Duration();
+  live.run_time = is_imported ? std::clamp(run_time, Duration(1), 2 * live.run_time) : smooth(live.run_time);
   count_load(live, 1);
-  if (const auto found = anchors_.find(anchor); found != anchors_.end()) {
+  if (found != anchors_.end()) {
     found->second.attachment.run_time_ns = live.run_time.count();
   }
 }
 
-void AnchorTable::record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens) {
+NeighbourIndexes AnchorTable::record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens) {
   const auto found = anchors_.find(anchor);
   if (found == anchors_.end()) {
-    return;
+    return {};
+  }
+  const auto is_sibling = [&](const KeyedToken& token) {
+    return token.anchor.low == anchor.low && token.anchor != anchor;
+  };
+  size_t max_byte_count = 0;
+  for (const KeyedToken& token : sent_tokens) {
+    max_byte_count = std::max(max_byte_count, is_sibling(token) ? token.value.size() : 0);
   }
   std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
+  indexes.clear();
+  found->second.attachment.token_bytes = max_byte_count;
+  NeighbourIndexes remote_indexes;
   for (const KeyedToken& token : sent_tokens) {
-    if (indexes.size() < kMaxNeighbourCount && token.anchor.low == anchor.low && token.anchor != anchor &&
-        std::ranges::count(indexes, token.anchor.index) == 0) {
-      indexes.push_back(token.anchor.index);
+    if (!is_sibling(token) || token.value.size() * kMinorTokenRatio < max_byte_count ||
+        std::ranges::count(indexes, token.anchor.index) > 0) {
+      continue;
+    }
+    if (indexes.size() == kMaxNeighbourCount) {
+      indexes.clear();  // An anchor that feeds so many is next to none of them.
+      found->second.is_interior = false;
+      return {};
+    }
+    indexes.push_back(token.anchor.index);
+    if (!anchors_.contains(token.anchor)) {
+      remote_indexes.push_back(token.anchor.index);
     }
   }
+  found->second.is_interior = remote_indexes.empty();
+  return remote_indexes;
+}
+
+void AnchorTable::begin_departure(const Load& anchor) {
+  departing_anchors_.emplace(anchor.id, anchor.run_time);
+  departing_run_time_ += anchor.run_time;
+}
+
+void AnchorTable::end_departure(const ItemId& anchor) {
+  if (const auto node = departing_anchors_.extract(anchor)) {
+    departing_run_time_ -= node.mapped();
+  }
+}
+
+bool AnchorTable::is_interior(const ItemId& anchor) const {
+  const auto found = anchors_.find(anchor);
+  return found != anchors_.end() && found->second.is_interior;
+}
+
+uint64_t AnchorTable::count_first_firings(const ItemId& anchor) const {
+  const auto found = anchors_.find(anchor);
+  if (found == anchors_.end() || found->second.attachment.fired_keys.ranges.empty()) {
+    return 0;
+  }
+  const auto& ranges = found->second.attachment.fired_keys.ranges;
+  return ranges.size() == 1 && ranges.begin()->first.second == ranges.begin()->second ? 1 : 2;
+}
+
+bool AnchorTable::is_stranded(const ItemId& anchor) const {
+  const auto live = live_anchors_.find(anchor);
+  return live != live_anchors_.end() && live->second.run_time > Duration() &&
+         live->second.run_time < kMaxStrandedRunTime &&
+         (live == live_anchors_.begin() || std::prev(live)->first.low != anchor.low) &&
+         (std::next(live) == live_anchors_.end() || std::next(live)->first.low != anchor.low);
+}
+
+Duration AnchorTable::get_total_run_time() const {
+  return std::max(measured_run_time_ + get_default_run_time() * unmeasured_count_ - departing_run_time_, Duration());
 }
 
 void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
@@ -128,27 +200,44 @@ void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
 }
 
 Duration AnchorTable::get_default_run_time() const {
-  return mean_run_time_ == Duration() ? std::chrono::milliseconds(10) : mean_run_time_;
+  const int64_t measured_count = std::ssize(live_anchors_) - unmeasured_count_;
+  const Duration mean_run_time = measured_count > 0 ? measured_run_time_ / measured_count : mean_run_time_;
+  // The first few frames of a program are often unlike the many that they start.
+  return frame_count_ < unmeasured_count_ || mean_run_time == Duration() ? std::max(mean_run_time, kDefaultRunTime)
+                                                                         : mean_run_time;
 }
 
 std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
   std::vector<Load> loads;
   loads.reserve(live_anchors_.size());
   for (const auto& [id, live] : live_anchors_) {
-    loads.push_back({id, live.run_time == Duration() ? get_default_run_time() : live.run_time});
+    if (departing_anchors_.contains(id)) {
+      continue;
+    }
+    loads.emplace_back().id = id;
+    loads.back().run_time = live.run_time == Duration() ? get_default_run_time() : live.run_time;
     if (const auto found = anchors_.find(id); found != anchors_.end()) {
       const std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
       loads.back().neighbour_indexes.assign(indexes.begin(), indexes.end());
+      loads.back().token_bytes = found->second.attachment.token_bytes;
     }
   }
   return loads;
 }
 
-void AnchorTable::append_collections(std::vector<uint64_t>& collections, size_t max_count) const {
-  for (auto live = live_anchors_.begin(); live != live_anchors_.end() && collections.size() < max_count;
-       live = live_anchors_.upper_bound({live->first.high, live->first.low, UINT64_MAX, ItemKind::kInput})) {
-    collections.push_back(live->first.low);
+std::vector<uint64_t> AnchorTable::list_collections(size_t max_count) const {
+  std::vector<uint64_t> collections;
+  auto live = live_anchors_.begin();
+  for (int count = 0; count < kMaxScannedAnchorCount && live != live_anchors_.end() && collections.size() < max_count;
+       ++count) {
+    if (live->second.run_time == Duration() || departing_anchors_.contains(live->first)) {
+      ++live;
+    } else {
+      collections.push_back(live->first.low);
+      live = live_anchors_.upper_bound({live->first.high, live->first.low, UINT64_MAX, ItemKind::kInput});
+    }
   }
+  return collections;
 }
 
 void AnchorTable::mark_changed(const ItemId& anchor) {

@@ -24,7 +24,7 @@ struct FiredKeys {
 };
 
 inline constexpr size_t kMaxNeighbourCount = 8;
-/// The first other anchors of the same collection to which an anchor's frames have sent tokens.
+/// The other anchors of the same collection to which an anchor's last frame sent its largest tokens.
 using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
 
 /// What moves with an anchor's item.
@@ -32,6 +32,7 @@ struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
   std::vector<uint64_t> neighbour_indexes;
+  uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
 };
 
 /// For each anchor that a shard owns: its fired keys, which are replicated, its waiting frames, and the measured run
@@ -42,11 +43,14 @@ class AnchorTable {
     ItemId id;
     Duration run_time{};
     NeighbourIndexes neighbour_indexes;
+    uint64_t token_bytes = 0;
   };
 
   struct Anchor {
     AnchorAttachment attachment;
     absl::btree_set<FrameId> waiting_frames;
+    bool has_run_here = false;
+    bool is_interior = false;  ///< All its neighbours were in this shard when it last ran.
   };
 
   AnchorTable(Shard& shard, std::string key_prefix, const RecordMap& records);
@@ -61,7 +65,17 @@ class AnchorTable {
   void add_live_frame(const ItemId& anchor);
   void remove_live_frame(const ItemId& anchor);
   void record_run_time(const ItemId& anchor, Duration run_time);
-  void record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
+  /// Returns the neighbours that are not in this shard.
+  NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
+  /// A departing anchor is promised to a thief, and no longer counts as load.
+  void begin_departure(const Load& anchor);
+  void end_departure(const ItemId& anchor);
+  bool is_interior(const ItemId& anchor) const;
+  /// Returns the number of frames that have fired on `anchor`, up to 2.
+  uint64_t count_first_firings(const ItemId& anchor) const;
+  /// Returns whether `anchor` is the only live one of its collection, and its frames take less time than a remote
+  /// token.
+  bool is_stranded(const ItemId& anchor) const;
 
   uint32_t get_frame_count(const ItemId& anchor) const;
   /// Returns a view of the owned anchors that have fired keys or waiting frames.
@@ -69,13 +83,13 @@ class AnchorTable {
   Anchor take_anchor(const ItemId& anchor);
   void put_attachment(const ItemId& anchor, AnchorAttachment attachment);
 
-  /// Returns the live anchors in id order. One that has never run is estimated from the others.
+  /// Returns the live anchors that stay, in id order. One that has never run is estimated from the others.
   std::vector<Load> list_loads() const;
   /// Returns the sum over list_loads(), in constant time.
-  Duration get_total_run_time() const { return measured_run_time_ + get_default_run_time() * unmeasured_count_; }
+  Duration get_total_run_time() const;
   bool has_measured_anchor() const { return measured_run_time_ > Duration(); }
-  /// Appends the low id word of each collection with a live anchor, until `collections` has `max_count` entries.
-  void append_collections(std::vector<uint64_t>& collections, size_t max_count) const;
+  /// Returns the low id word of up to `max_count` collections with a live anchor that has run.
+  std::vector<uint64_t> list_collections(size_t max_count) const;
   size_t get_live_count() const { return live_anchors_.size(); }
 
   void collect_changes(std::vector<Mutation>& mutations);
@@ -95,9 +109,12 @@ class AnchorTable {
   absl::btree_map<ItemId, Anchor> anchors_;
   absl::btree_set<ItemId> changed_ids_;
   absl::btree_map<ItemId, LiveAnchor> live_anchors_;
+  absl::btree_map<ItemId, Duration> departing_anchors_;
+  Duration departing_run_time_{};
   Duration measured_run_time_{};
   int64_t unmeasured_count_ = 0;
   Duration mean_run_time_{};
+  int64_t frame_count_ = 0;  ///< That have run.
 };
 
 }  // namespace neap

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "dataflow/frames/pool_interval.h"
 #include "platform/event_loop.h"
 #include "task/task.h"
 
@@ -23,6 +24,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kContinuation;
   ItemId anchor;
   uint64_t key = 0;
+  PoolInterval pool_interval;  ///< Unlike the rest, a hint that may change.
 };
 
 struct SlotValue {
@@ -40,6 +42,11 @@ struct Frame {
   uint32_t empty_slot_count = 0;
   size_t byte_count = 0;  ///< Of the arguments and the slots.
   TimePoint ready_time;
+
+  // Bookkeeping of the AnchorPlacement, for a keyed frame.
+  bool is_interior = false;            ///< No other shard is expected to wait for it.
+  ShardId neighbour_shard = kNoShard;  ///< Of the largest token that names one.
+  size_t neighbour_token_bytes = 0;
 
   // Bookkeeping of the FrameTable.
   bool is_saved = false;

@@ -62,7 +62,6 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
 }
 
 void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
-  const bool was_waiting = ready_queue_.empty();
   std::visit(
       Overloaded{[&](ItemMessage& content) { handle_item_message(sender, std::move(content)); },
                  [&](ProducerPause& pause) { link_.get_backlog_throttle().start_pause(Duration(pause.duration_ns)); },
@@ -73,9 +72,6 @@ void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
                    }
                  }},
       message);
-  if (was_waiting && !ready_queue_.empty()) {
-    last_waking_shard_ = sender;
-  }
 }
 
 void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
@@ -121,9 +117,13 @@ void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
 }
 
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
+  std::optional<uint64_t> resident_collection;
   if (frame.header.kind == FrameKind::kKeyed) {
     ++frames_since_remote_token_;
-    anchors_.record_neighbours(frame.header.anchor, result.keyed_tokens);
+    placement_.record_sent_tokens(frame.header.anchor, result.keyed_tokens);
+    if (placement_.is_resident(frame.header.anchor)) {
+      resident_collection = frame.header.anchor.low;
+    }
     anchors_.record_run_time(
         frame.header.anchor,
         congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()));
@@ -132,10 +132,12 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   const uint32_t microthread = frame.header.spec.microthread;
   ready_queue_.record_fan_out(microthread, result.frames.size() + result.keyed_tokens.size());
   link_.get_backlog_throttle().record_run_time(Duration(result.run_time_ns));
+  IntervalDivider intervals(frame.header.pool_interval, result.frames);
   erase_frame(frame);
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth};
+    header.pool_interval = header.spec.slot_count == 0 ? intervals.take_last_interval() : PoolInterval();
     const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
     if (anchor) {
       header.kind = FrameKind::kUpdate;
@@ -157,8 +159,11 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
     }
   }
   for (KeyedToken& token : result.keyed_tokens) {
-    send_to_anchor(token.anchor,
-                   KeyedSlotToken{token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}});
+    const ShardId neighbour_shard = token.anchor.low == resident_collection ? link_.get_shard().get_id() : kNoShard;
+    send_to_anchor(
+        token.anchor,
+        KeyedSlotToken{
+            token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}, neighbour_shard});
   }
 }
 
@@ -240,6 +245,7 @@ void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) 
                                    describe_frame(frame->header)));
     return;
   }
+  AnchorPlacement::record_received_token(*frame, token);
   fill_slot(*frame, token.slot_index, std::move(token.slot));
 }
 
@@ -258,6 +264,7 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
   if (frame.empty_slot_count == 0) {
     if (header.kind == FrameKind::kKeyed) {
       anchors_.mark_fired(header.anchor, header.id, header.spec.microthread, header.key);
+      placement_.place_frame(frame, link_.get_shard().get_id());
     }
     mark_ready(frame);
   }
@@ -346,7 +353,7 @@ void FrameGraph::send_item_message(ShardId receiver, ItemMessage message) {
 }
 
 Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& payloads) {
-  const AnchorTable::Anchor anchor = anchors_.take_anchor(item);
+  AnchorTable::Anchor anchor = anchors_.take_anchor(item);
   for (const FrameId& id : anchor.waiting_frames) {
     Frame& frame = *frames_.find_frame(id);
     for (uint32_t index = 0; index < frame.slots.size(); ++index) {
@@ -357,11 +364,11 @@ Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& 
     }
     erase_frame(frame);
   }
-  return encode(anchor.attachment);
+  return encode(placement_.export_anchor(item, std::move(anchor.attachment)));
 }
 
 void FrameGraph::import_attachment(const ItemId& item, const Message& attachment) {
-  anchors_.put_attachment(item, decode<AnchorAttachment>(attachment));
+  placement_.import_anchor(item, decode<MovedAnchor>(attachment));
 }
 
 void FrameGraph::handle_race(const ItemId& item, const Race& race) {

@@ -7,6 +7,7 @@
 #include "dataflow/frames/element_reclaimer.h"
 #include "dataflow/frames/frame_table.h"
 #include "dataflow/frames/ready_queue.h"
+#include "dataflow/scheduling/anchor_placement.h"
 #include "dataflow/scheduling/congestion_meter.h"
 #include "memory/item_space.h"
 
@@ -44,12 +45,13 @@ class FrameGraph : private ItemSpaceHost {
 
   ItemSpace& get_items() { return items_; }
   ReadyQueue& get_ready_queue() { return ready_queue_; }
+  AnchorTable& get_anchors() { return anchors_; }
   const AnchorTable& get_anchors() const { return anchors_; }
+  CongestionMeter& get_congestion_meter() { return congestion_; }
+  AnchorPlacement& get_placement() { return placement_; }
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
   TimePoint get_last_ready_time() const { return last_ready_time_; }
-  /// Returns the shard whose message last made a frame ready when none was.
-  ShardId get_last_waking_shard() const { return last_waking_shard_; }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -91,10 +93,10 @@ class FrameGraph : private ItemSpaceHost {
   ReadyQueue ready_queue_{platform_.limits->max_backlog_frame_count};
   ItemSpace items_;
   ElementReclaimer reclaimer_;
+  AnchorPlacement placement_{anchors_, items_};
   CongestionMeter congestion_;
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
   int64_t ready_update_count_ = 0;
-  ShardId last_waking_shard_ = kNoShard;
   TimePoint last_ready_time_ = platform_.loop.get_time();
   uint64_t frames_since_remote_token_ = UINT32_MAX;
 };

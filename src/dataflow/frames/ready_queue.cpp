@@ -12,6 +12,7 @@ constexpr size_t kMaxRecursionStackSize = 64;
 constexpr ptrdiff_t kConsumerSearchLength = 16;
 /// Consumers overtake only this many other frames, which they might otherwise turn into the next backlog.
 constexpr size_t kMaxOvertakenCount = 16;
+constexpr size_t kMinBurstSiblingCount = 3;
 constexpr size_t kMinJoinBacklogSize = 5;
 
 /// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
@@ -30,7 +31,7 @@ std::vector<Frame*> take_alternate_frames(std::deque<Frame*>& frames, size_t cou
 void ReadyQueue::push_frame(Frame& frame) {
   if (frame.header.kind == FrameKind::kKeyed) {
     const ItemId& anchor = frame.header.anchor;
-    keyed_[{anchor.low, frame.depth, anchor.index, frame.header.id}] = &frame;
+    keyed_[{anchor.low, frame.depth, frame.is_interior, anchor.index, frame.header.id}] = &frame;
     collection_turns_.push_back(anchor.low);
   } else if (frame.header.kind == FrameKind::kUpdate) {
     updates_.push_frame(frame);
@@ -38,6 +39,7 @@ void ReadyQueue::push_frame(Frame& frame) {
     frees_.push_back(&frame);
   } else {
     (frame.slots.empty() ? spawned_ : joins_).push_back(&frame);
+    has_new_interval_ |= frame.header.pool_interval.length > 0;
   }
 }
 
@@ -85,7 +87,7 @@ Frame& ReadyQueue::pop_frame() {
 }
 
 ReadyQueue::KeyedFrames::const_iterator ReadyQueue::find_keyed_frame(uint64_t collection) const {
-  const auto first = keyed_.lower_bound({collection, 0, 0, {}});
+  const auto first = keyed_.lower_bound({collection, 0, false, 0, {}});
   return first != keyed_.end() && std::get<0>(first->first) == collection ? first : keyed_.end();
 }
 
@@ -101,6 +103,30 @@ std::vector<Frame*> ReadyQueue::take_keyed_frames(std::span<const ItemId> anchor
     }
   }
   return frames;
+}
+
+bool ReadyQueue::has_burst() const {
+  return spawned_.size() >= kMinBurstSiblingCount &&
+         spawned_[kMinBurstSiblingCount - 1]->depth == spawned_.front()->depth;
+}
+
+void ReadyQueue::assign_intervals(PoolInterval interval) {
+  for (auto frame = spawned_.begin(); frame != spawned_.end();) {
+    const auto end =
+        std::find_if(frame, spawned_.end(), [&](const Frame* other) { return other->depth != (*frame)->depth; });
+    // The newer frames descend from one further sibling, which has already run.
+    IntervalDivider divider(interval, end - frame + (end == spawned_.end() ? 0 : 1));
+    for (; frame != end; ++frame) {
+      (*frame)->header.pool_interval = divider.take_last_interval();
+    }
+    interval = divider.take_last_interval();
+  }
+  has_new_interval_ = true;
+}
+
+void ReadyQueue::take_spread_frames(absl::FunctionRef<bool(Frame&)> take_frame) {
+  has_new_interval_ = false;
+  std::erase_if(spawned_, [&](Frame* frame) { return frame->header.pool_interval.length > 0 && take_frame(*frame); });
 }
 
 bool ReadyQueue::is_oldest_a_join() const {

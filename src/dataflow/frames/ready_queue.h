@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <bitset>
 #include <deque>
@@ -13,7 +14,8 @@ namespace neap {
 
 /// The ready frames of one attempt in one shard, in the order in which they run there:
 ///   1. updates and joins, oldest first: others wait for them, and they release memory;
-///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind;
+///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind.
+///      Of one depth, those that feed other shards are first;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
 /// Above `max_spawned_count` spawned frames, one that does not increase their number runs first.
 class ReadyQueue {
@@ -38,14 +40,24 @@ class ReadyQueue {
   /// Removes about half of the work that the continuation frames stand for.
   std::vector<Frame*> take_continuation_share();
 
+  // For the Spreader.
+  /// Returns whether the oldest spawned frames are so many siblings that halving would be slow to spread them.
+  bool has_burst() const;
+  /// Divides `interval` among the spawned frames, taking them for the stack of a regular recursion.
+  void assign_intervals(PoolInterval interval);
+  /// Returns whether a frame has got an interval, or arrived with one, since take_spread_frames().
+  bool has_new_interval() const { return has_new_interval_; }
+  /// Removes the spawned frames that have an interval and for which `take_frame` returns true.
+  void take_spread_frames(absl::FunctionRef<bool(Frame&)> take_frame);
+
   /// `collection` is the low word of the anchors' id.
   bool has_keyed_frame(uint64_t collection) const { return find_keyed_frame(collection) != keyed_.end(); }
   /// Removes the keyed frames whose anchor is in `anchors`.
   std::vector<Frame*> take_keyed_frames(std::span<const ItemId> anchors);
 
  private:
-  /// By collection, depth, index and frame id.
-  using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, uint64_t, FrameId>, Frame*>;
+  /// By collection, depth, Frame::is_interior, index and frame id.
+  using KeyedFrames = absl::btree_map<std::tuple<uint64_t, uint64_t, bool, uint64_t, FrameId>, Frame*>;
 
   KeyedFrames::const_iterator find_keyed_frame(uint64_t collection) const;
   /// Thieves get a backlog of joins before the frames that those spawn, whose tokens would all come back here.
@@ -65,6 +77,7 @@ class ReadyQueue {
   /// One entry for each keyed frame pushed, so a collection's share of the turns is its share of the frames.
   std::deque<uint64_t> collection_turns_;
   std::deque<Frame*> spawned_;
+  bool has_new_interval_ = false;
 };
 
 }  // namespace neap

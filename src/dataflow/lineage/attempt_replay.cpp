@@ -78,7 +78,8 @@ void AttemptReplay::handle_access_request(TaskId task, const abi::Access& access
 void AttemptReplay::handle_task_result(TaskResult result) {
   const Run run = std::move(runs_.extract(result.id).mapped());
   const std::vector<Buffer*> outputs = list_output_bodies(result);
-  if (!result.error.empty() || compute_checksum(outputs) != run.task.output_checksum) {
+  if (!result.error.empty() ||
+      compute_checksum(outputs, context_.services.platform.limits->max_checksum_bytes) != run.task.output_checksum) {
     reject_run(run);
   } else {
     plan_.complete_task(run.step_index, outputs);

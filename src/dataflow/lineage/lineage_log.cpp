@@ -66,7 +66,7 @@ bool LineageLog::is_worth_logging(TaskResult& result) const {
 void LineageLog::log_task(LoggedTask task, TaskResult& result) {
   const std::vector<Buffer*> outputs = list_output_bodies(result);
   const LogKey key{generation_.number, next_id_, outputs.size()};
-  task.output_checksum = compute_checksum(outputs);
+  task.output_checksum = compute_checksum(outputs, platform_.limits->max_checksum_bytes);
   Message record = encode(task);
 
   uint64_t new_bytes = record.header.size();

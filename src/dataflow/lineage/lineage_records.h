@@ -41,7 +41,7 @@ struct LoggedTask {
 /// Returns the buffers of `result` that records hold as attachments.
 std::vector<Buffer*> list_output_bodies(TaskResult& result);
 uint64_t count_body_bytes(std::span<Buffer* const> bodies);
-uint64_t compute_checksum(std::span<Buffer* const> bodies);
+uint64_t compute_checksum(std::span<Buffer* const> bodies, size_t max_body_bytes);
 
 /// Returns the attachment that stands for body `id` in a record. It is shorter than any real attachment.
 Buffer make_body_reference(BodyId id);

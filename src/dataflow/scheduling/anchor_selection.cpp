@@ -5,6 +5,10 @@
 namespace neap {
 namespace {
 
+constexpr int kCheapAnchorRatio = 8;
+/// What a token for another shard is charged. It crosses three links, but in parallel with the tasks.
+constexpr Duration kTokenTimePerByte = std::chrono::nanoseconds(20);
+
 /// The greatest is selected first.
 struct SelectionPriority {
   int64_t removed_edge_count = 0;
@@ -17,8 +21,21 @@ struct SelectionPriority {
 
 }  // namespace
 
+Duration sum_run_times(std::span<const AnchorTable::Load> anchors) {
+  Duration time{};
+  for (const AnchorTable::Load& anchor : anchors) {
+    time += anchor.run_time;
+  }
+  return time;
+}
+
 std::vector<AnchorTable::Load> select_anchors(std::span<const AnchorTable::Load> candidates, Duration quota,
                                               absl::FunctionRef<bool(uint64_t index)> is_at_receiver) {
+  const Duration total_time = sum_run_times(candidates);
+  if (total_time <= quota) {
+    return {candidates.begin(), candidates.end()};
+  }
+  const Duration min_run_time = total_time / (kCheapAnchorRatio * std::ssize(candidates) + 1);
   std::vector<SelectionPriority> priorities;
   std::vector<std::vector<size_t>> sender_positions(candidates.size());
   absl::btree_set<SelectionPriority, std::greater<>> queue;
@@ -34,12 +51,21 @@ std::vector<AnchorTable::Load> select_anchors(std::span<const AnchorTable::Load>
         ++priority.removed_edge_count;
       }
     }
-    queue.insert(priority);
+    // Moving an anchor that is cheap and has no neighbours would only outdate the hints of those that feed it.
+    if (!candidates[position].neighbour_indexes.empty() || candidates[position].run_time >= min_run_time) {
+      queue.insert(priority);
+    }
   }
   std::vector<AnchorTable::Load> selection;
-  while (!queue.empty() && candidates[queue.begin()->position].run_time * 3 / 4 <= quota) {
-    const size_t position = queue.begin()->position;
+  while (!queue.empty()) {
+    const auto [removed_edge_count, contact_rank, position] = *queue.begin();
     queue.erase(queue.begin());
+    const AnchorTable::Load& anchor = candidates[position];
+    const Duration edge_time = std::min(kTokenTimePerByte * static_cast<int64_t>(anchor.token_bytes),
+                                        total_time / (4 * std::ssize(candidates)));
+    if (anchor.run_time * 3 / 4 - edge_time * removed_edge_count > quota) {
+      continue;
+    }
     quota -= selection.emplace_back(candidates[position]).run_time;
     for (const size_t sender_position : sender_positions[position]) {
       if (SelectionPriority& priority = priorities[sender_position]; queue.erase(priority) > 0) {

@@ -25,6 +25,9 @@ class CongestionMeter {
     return std::chrono::duration_cast<Duration>(run_time * std::clamp(ratio, 1.0, kMaxRatio));
   }
 
+  /// Discards the congestion since the last frame.
+  void skip_sample() { last_total_.reset(); }
+
  private:
   /// Longer than the congestion of one steal or one failover, which must not cause further steals.
   static constexpr Duration kWindow = std::chrono::seconds(4);

@@ -2,6 +2,7 @@
 
 #include "dataflow/frames/frame_runner.h"
 #include "dataflow/lineage/attempt_replay.h"
+#include "dataflow/scheduling/time_sharing.h"
 
 namespace neap {
 namespace {
@@ -14,30 +15,13 @@ constexpr Duration kThrottlePollInterval = 5ms;
 constexpr Duration kTimeSlice = 50ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
 constexpr Duration kTaskOverhead = 2us;
-/// Delaying a stencil that spans sites idles all of them, so it gets a larger share. The other programs here make up
-/// for that by spreading to more sites.
-constexpr float kCoupledChargeRate = 0.125F;
-constexpr float kMaxChargeRate = 16;
-
-/// Returns the weight of a runner's run time. A program that has more cores in the pool gets less of this site.
-float get_charge_rate(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
-  if (runner.get_graph().is_coupled()) {
-    return kCoupledChargeRate;
-  }
-  float ratio = 1;
-  for (const FrameRunner* other : runners) {
-    if (other != &runner && other->get_backlog_count() > 0) {
-      ratio = std::max(ratio, runner.get_link().get_info().core_share / other->get_link().get_info().core_share);
-    }
-  }
-  return std::min(ratio * ratio, kMaxChargeRate);
-}
 
 }  // namespace
 
-Dispatcher::Dispatcher(Platform& platform, Executor& executor, std::function<void()> on_dispatched)
+Dispatcher::Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched)
     : platform_(platform),
       executor_(executor),
+      on_dispatching_(std::move(on_dispatching)),
       on_dispatched_(std::move(on_dispatched)),
       dispatch_timer_(platform.loop) {
   executor.set_listener(this);
@@ -93,6 +77,7 @@ void Dispatcher::request_dispatch() {
 }
 
 void Dispatcher::dispatch_tasks() {
+  on_dispatching_();
   for (FrameRunner* runner : runners_) {
     runner->start_frees();
   }
@@ -189,9 +174,10 @@ void Dispatcher::handle_task_result(TaskResult result) {
   FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
   const Duration task_time(result.run_time_ns);
   Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
-  run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice);
+  const TimeShare share = compute_time_share(runner, runners_);
+  run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice - share.credit);
   run_time_floor_ = std::max(run_time_floor_, run_time);
-  run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * get_charge_rate(runner, runners_));
+  run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * share.charge_rate);
   total_run_time_ += task_time;
   runner.handle_task_result(std::move(result));
 }

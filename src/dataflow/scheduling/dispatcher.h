@@ -18,8 +18,8 @@ class FrameRunner;
 /// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
 class Dispatcher : private ExecutorListener {
  public:
-  /// `on_dispatched` is called whenever the executor has been given all that it can take.
-  Dispatcher(Platform& platform, Executor& executor, std::function<void()> on_dispatched);
+  /// The callbacks run before and after the executor is given all that it can take.
+  Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched);
 
   void add_runner(FrameRunner& runner);
   void remove_runner(FrameRunner& runner);
@@ -67,7 +67,8 @@ class Dispatcher : private ExecutorListener {
 
   Platform& platform_;
   Executor& executor_;
-  std::function<void()> on_dispatched_;
+  Callback on_dispatching_;
+  Callback on_dispatched_;
   std::vector<FrameRunner*> runners_;
   absl::flat_hash_map<ProgramUid, Program> programs_;
   absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;

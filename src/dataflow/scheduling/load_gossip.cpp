@@ -5,8 +5,10 @@
 namespace neap {
 namespace {
 
-/// Idle sites exchange hints about once in each round of their tiles, and a load is the time of one round.
-constexpr int64_t kLifetimeRoundCount = 8;
+constexpr size_t kMaxEntryCount = 48;
+constexpr size_t kMaxForwardedHintCount = 4;
+/// A load is the time of one round of tiles, and changes within a few rounds.
+constexpr int64_t kLifetimeRoundCount = 16;
 constexpr int64_t kMinLifetimeNs = 100'000'000;
 constexpr int64_t kMaxLifetimeNs = 2'000'000'000;
 
@@ -19,30 +21,37 @@ double get_weight(const LoadHint& hint) {
 
 }  // namespace
 
-LoadHint LoadGossip::get_hint() const {
-  if (hint_.site == kNoSite) {
-    return {};
+std::vector<LoadHint> LoadGossip::list_hints(const LoadHint& local_hint) const {
+  const TimePoint now = loop_.get_time();
+  std::vector<LoadHint> hints;
+  hints.reserve(entries_.size() + 1);
+  for (auto [hint, measurement_time] : entries_) {
+    hint.age_ns = (now - measurement_time).count();
+    if (hint.site != local_hint.site && get_weight(hint) > 0) {
+      hints.push_back(hint);
+    }
   }
-  LoadHint aged = hint_;
-  aged.age_ns += (loop_.get_time() - receive_time_).count();
-  return get_weight(aged) > 0 ? aged : LoadHint{};
+  const auto end = hints.begin() + static_cast<ptrdiff_t>(std::min(hints.size(), kMaxForwardedHintCount));
+  std::ranges::partial_sort(hints, end, {},
+                            [](const LoadHint& hint) { return std::pair(hint.deadline_unix_ms, -get_weight(hint)); });
+  hints.erase(end, hints.end());
+  hints.push_back(local_hint);
+  return hints;
 }
 
-void LoadGossip::merge_hint(const LoadHint& hint) {
+void LoadGossip::merge_hints(const std::vector<LoadHint>& hints) {
   const TimePoint now = loop_.get_time();
-  std::erase_if(measurement_times_, [now](const auto& entry) { return (now - entry.second).count() > kMaxLifetimeNs; });
-  const TimePoint measurement_time = now - Duration(hint.age_ns);
-  if (const auto known = measurement_times_.find(hint.site);
-      known != measurement_times_.end() && known->second > measurement_time) {
-    return;
-  }
-  const LoadHint current = get_hint();
-  if (hint.site == current.site ||
-      (get_weight(hint) > 0 && std::pair(hint.deadline_unix_ms, -get_weight(hint)) <
-                                   std::pair(current.deadline_unix_ms, -get_weight(current)))) {
-    measurement_times_[hint.site] = measurement_time;
-    hint_ = hint;
-    receive_time_ = now;
+  for (const LoadHint& hint : hints) {
+    const Entry entry{hint, now - Duration(hint.age_ns)};
+    auto replaced = std::ranges::find(entries_, hint.site, [](const Entry& known) { return known.hint.site; });
+    if (replaced == entries_.end() && entries_.size() == kMaxEntryCount) {
+      replaced = std::ranges::min_element(entries_, {}, &Entry::measurement_time);
+    }
+    if (replaced == entries_.end()) {
+      entries_.push_back(entry);
+    } else if (replaced->measurement_time <= entry.measurement_time) {
+      *replaced = entry;
+    }
   }
 }
 

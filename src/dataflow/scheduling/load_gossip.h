@@ -1,26 +1,29 @@
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "dataflow/scheduling/steal_messages.h"
 
 namespace neap {
 
-/// The most loaded site that this one has heard of. A hint loses weight as it ages, so newer ones displace it.
+/// The loads of the sites that this one has recently heard of. A hint loses weight as it ages.
 class LoadGossip {
  public:
   explicit LoadGossip(const EventLoop& loop) : loop_(loop) {}
 
-  /// Returns a hint with no site if none is recent.
-  LoadHint get_hint() const;
-  void merge_hint(const LoadHint& hint);
+  /// Returns the hints for a message: a few of other sites, most urgent and then heaviest first, and last `local_hint`.
+  std::vector<LoadHint> list_hints(const LoadHint& local_hint) const;
+  void merge_hints(const std::vector<LoadHint>& hints);
 
  private:
+  struct Entry {
+    LoadHint hint;
+    TimePoint measurement_time;
+  };
+
   const EventLoop& loop_;
-  LoadHint hint_;
-  TimePoint receive_time_;
-  /// When the loads of recently hinted sites were last measured, so that an outdated hint cannot come back.
-  std::map<SiteId, TimePoint> measurement_times_;
+  /// Light sites stay too, so that an outdated hint of one cannot come back.
+  std::vector<Entry> entries_;
 };
 
 }  // namespace neap

@@ -7,13 +7,16 @@
 // out the two sites' loads, so work spreads exponentially. A busy site probes too, slowly: that is how an urgent or a
 // starved program spreads over a full pool.
 //
-// Requests and replies carry the most loaded site that the sender has heard of, and a thief asks that site first. So
-// the one overloaded site of a large pool is found in a logarithmic number of probes.
+// A site with a part of a collection also probes its peers, the sites with the neighbouring tiles, so load diffuses
+// among the parts. Requests and replies carry the most loaded sites that the sender has heard of, so the few overloaded
+// sites of a large pool are found in a logarithmic number of probes.
 #pragma once
 
 #include <variant>
 
+#include "base/codec.h"
 #include "dataflow/shard_messages.h"
+#include "membership/messenger.h"
 #include "membership/view.h"
 #include "platform/event_loop.h"
 
@@ -24,7 +27,13 @@ struct LoadHint {
   int64_t load_ns = 0;                   ///< SiteLoad::surplus_time for each worker.
   int64_t deadline_unix_ms = INT64_MAX;  ///< Of its most urgent backlog. An earlier one outweighs any load.
   int64_t age_ns = 0;
-  uint64_t program_tag = 0;  ///< Of the program that has most of the load.
+};
+
+/// Anchors of one collection that a thief has.
+struct CollectionPart {
+  uint64_t program_tag = 0;
+  uint64_t collection = 0;  ///< The low word of their id, which other programs may use too.
+  ShardId shard = kNoShard;
 };
 
 struct StealRequest {
@@ -38,24 +47,54 @@ struct StealRequest {
   /// Where the thief takes work of each storage class, or kNoShard.
   ShardId durable_shard = kNoShard;
   ShardId recomputable_shard = kNoShard;
-  int64_t load_ns = 0;  ///< Work that the thief already has, although none may be ready; see measure_load().
+  uint32_t worker_count = 1;
+  // The fields of the thief's SiteLoad.
+  int64_t load_ns = 0;
+  int64_t round_ns = 0;
+  int64_t coupled_round_ns = 0;
   int64_t round_trip_ns = 0;
-  Urgency urgency;  ///< Of the program that a busy thief runs.
-  LoadHint hint;
-  bool accepts_anchors = true;        ///< False under memory pressure, since an anchor brings data that stays.
-  std::vector<uint64_t> collections;  ///< Some of those of which the thief has a part.
+  Urgency urgency;              ///< Of the program that a busy thief runs.
+  bool accepts_anchors = true;  ///< False under memory pressure, since an anchor brings data that stays.
+  /// The thief has just begun its search, and would rather follow a hint than start a part from a lightly loaded site.
+  bool is_selective = false;
+  bool is_coupled = false;
+  bool is_receiving = false;  ///< Anchors are on their way to the thief, so its loads are too low.
+  std::vector<CollectionPart> parts;
+  std::vector<LoadHint> hints;
 };
 
 struct StealReply {
   bool is_work_sent = false;
-  LoadHint victim_load;  ///< After any steal.
-  LoadHint hint;
+  bool is_migration_started = false;  ///< MigrationProgress follows.
+  bool is_victim_empty = false;       ///< It has an idle worker and no load.
+  std::vector<LoadHint> hints;
+};
+
+/// See migrator.h.
+struct MigrationProgress {
+  bool is_complete = false;
+  bool is_bulk = false;
+  int64_t save_time_ns = 0;  ///< Of the last chunk, which takes about as long again to reach the thief.
 };
 
 struct LifelineCancellation {};
 
-using StealMessage = std::variant<StealRequest, StealReply, LifelineCancellation>;
+using StealMessage = std::variant<StealRequest, StealReply, MigrationProgress, LifelineCancellation>;
+
+inline void send_steal_message(Messenger& messenger, SiteId receiver, const StealMessage& message) {
+  messenger.send_message(receiver, Service::kScheduler, Priority::kControl, encode(message));
+}
 
 inline bool is_working_site(const SiteInfo& site) { return site.state == SiteState::kActive && site.worker_count > 0; }
+
+inline bool is_working_site(const View& view, SiteId id) {
+  const auto site = view.sites.find(id);
+  return site != view.sites.end() && is_working_site(site->second);
+}
+
+inline bool is_working_shard(const View& view, const ShardConfig& config) {
+  const auto site = view.sites.find(config.primary.site);
+  return site != view.sites.end() && site->second.process == config.primary && is_working_site(site->second);
+}
 
 }  // namespace neap

@@ -1,6 +1,5 @@
 #include "dataflow/scheduling/thief.h"
 
-#include "base/codec.h"
 #include "dataflow/scheduling/steal_policy.h"
 
 namespace neap {
@@ -14,6 +13,12 @@ constexpr uint32_t kImmediateProbeCount = 3;
 constexpr uint32_t kBackoffProbeCount = 8;
 constexpr Duration kFirstBackoff = 10ms;
 constexpr Duration kBusyProbeInterval = 200ms;
+/// A site with anchors is idle for a moment in most rounds, so its backoff outlasts each wait, and ends here.
+constexpr Duration kMaxStencilBackoff = 80ms;
+/// About this many sites of the pool follow the hint of a site with twice their load.
+constexpr double kHintFollowerCount = 32;
+/// A thief that is still idle this long into a migration looks for a collection to run meanwhile.
+constexpr Duration kMigrationProbeDelay = 2s;
 constexpr Duration kProbeTimeout = 50ms;
 constexpr Duration kDeliveryTimeout = 250ms;
 /// A site that waits for tokens or items usually gets them within a few round trips.
@@ -44,17 +49,43 @@ void Thief::update_search() {
     }
     return;
   }
-  refusal_count_ = 0;
-  if (idle_start_time_) {
-    idle_start_time_.reset();
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  const Duration transient_idle_time = kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_;
+  idle_start_time_ = idle_start_time_ ? std::nullopt : std::optional(now);
+  if (!idle_start_time_) {
     cancel_lifelines();
+  }
+  if (load.round_time > Duration()) {
+    if (probed_site_ == kNoSite) {
+      const Duration delay = get_probe_delay() - (now - probe_time_);
+      schedule_probe(std::max(delay, idle_start_time_ ? transient_idle_time : Duration()));
+    }
+  } else if (idle_start_time_) {
+    refusal_count_ = 0;
+    schedule_probe(load.time > Duration() ? transient_idle_time : Duration());
+  } else {
     refusal_count_ = kImmediateProbeCount;
     schedule_probe(kBusyProbeInterval);
-    return;
   }
-  idle_start_time_ = platform_.loop.get_time();
-  const bool is_work_expected = measure_load(dispatcher_.get_runners(), *idle_start_time_).time > Duration();
-  schedule_probe(is_work_expected ? kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_ : Duration());
+}
+
+bool Thief::knows_loaded_site() const { return Duration(gossip_.list_hints({}).front().load_ns) > kFirstBackoff; }
+
+Duration Thief::get_probe_delay() const {
+  if (refusal_count_ < kImmediateProbeCount) {
+    return {};
+  }
+  const TimePoint now = platform_.loop.get_time();
+  const Duration backoff = kFirstBackoff * (1U << std::min(refusal_count_ - kImmediateProbeCount, kBackoffProbeCount));
+  if (measure_load(dispatcher_, now).round_time == Duration()) {
+    return !idle_start_time_     ? kBusyProbeInterval
+           : knows_loaded_site() ? std::min(backoff, kBusyProbeInterval)
+                                 : backoff;
+  }
+  // In a long stall, the probes become rarer.
+  return std::min(backoff,
+                  idle_start_time_ ? std::max(kMaxStencilBackoff, (now - *idle_start_time_) / 2) : kBusyProbeInterval);
 }
 
 void Thief::schedule_probe(Duration delay) {
@@ -64,12 +95,19 @@ void Thief::schedule_probe(Duration delay) {
 
 StealRequest Thief::make_request(Kind kind) const {
   StealRequest request{kind, select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable)};
-  request.load_ns = measure_load(dispatcher_.get_runners(), platform_.loop.get_time()).time.count() /
-                    std::max(dispatcher_.get_worker_count(), 1U);
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  request.worker_count = std::max(dispatcher_.get_worker_count(), 1U);
+  request.load_ns = load.time.count();
+  request.round_ns = load.round_time.count();
+  request.coupled_round_ns = load.coupled_round_time.count();
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
-  request.collections = list_collections(dispatcher_.get_runners());
-  request.hint = gossip_.get_hint();
+  request.is_selective = kind == Kind::kBusy || refusal_count_ + 1 < kImmediateProbeCount;
+  request.is_coupled = load.is_coupled;
+  request.is_receiving = is_receiving_anchors();
+  request.parts = list_parts(dispatcher_.get_runners());
+  request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
   request.accepts_anchors = !platform_.is_under_memory_pressure();
   return request;
 }
@@ -98,30 +136,52 @@ const std::vector<ProcessId>& Thief::get_neighbours() {
   return neighbours;
 }
 
-/// Returns the site whose token last ended a wait of one of the stencils here, or kNoSite.
-SiteId Thief::find_slowest_peer() const {
+/// Returns a random site with neighbours of the anchors here, or kNoSite.
+SiteId Thief::choose_peer() const {
   const auto& shards = membership_.get_view().shards;
   std::vector<SiteId> sites;
   for (const FrameRunner* runner : dispatcher_.get_runners()) {
-    const FrameGraph& graph = runner->get_graph();
-    const auto config = graph.is_coupled() ? shards.find(graph.get_last_waking_shard()) : shards.end();
-    if (config != shards.end() && config->second.primary != membership_.get_local_process()) {
-      sites.push_back(config->second.primary.site);
+    for (const ShardId shard : runner->get_graph().get_placement().list_peer_shards()) {
+      if (const auto config = shards.find(shard);
+          config != shards.end() && config->second.primary != membership_.get_local_process()) {
+        sites.push_back(config->second.primary.site);
+      }
     }
   }
   return sites.empty() ? kNoSite : sites[platform_.loop.generate_random() % sites.size()];
 }
 
-SiteId Thief::choose_victim(const StealRequest& request) {
-  const LoadHint& hint = request.hint;
-  const bool is_refused =
-      hint.site == refused_hint_.site && hint.load_ns <= refused_hint_.load_ns && refusal_count_ > 0;
-  if (hint.site != kNoSite && hint.site != membership_.get_local_process().site && !is_refused &&
-      (Duration(hint.load_ns) > get_min_victim_load(request) || hint.deadline_unix_ms < urgency_.deadline_unix_ms)) {
-    refused_hint_ = hint;
+SiteId Thief::choose_hinted_site(const StealRequest& request) const {
+  std::vector<LoadHint> hints(request.hints.begin(), request.hints.end() - 1);
+  std::erase_if(hints, [this](const LoadHint& hint) {
+    return refusal_count_ > 0 && std::ranges::count(refused_sites_, hint.site) > 0;
+  });
+  if (hints.empty()) {
+    return kNoSite;
+  }
+  // Thieves that know the same hints spread over those that are about as good as the best.
+  std::erase_if(hints, [best = hints.front()](const LoadHint& hint) {
+    return hint.deadline_unix_ms > best.deadline_unix_ms || hint.load_ns < best.load_ns * 3 / 4;
+  });
+  const LoadHint& hint = hints[platform_.loop.generate_random() % hints.size()];
+  if (hint.deadline_unix_ms < urgency_.deadline_unix_ms) {
     return hint.site;
   }
-  if (const SiteId site = find_slowest_peer(); idle_start_time_ && refusal_count_ == 1 && site != kNoSite) {
+  if (request.parts.empty()) {
+    return Duration(hint.load_ns) > get_min_victim_load(request) ? hint.site : kNoSite;
+  }
+  const double excess_ratio =
+      static_cast<double>(hint.load_ns - request.load_ns) / static_cast<double>(request.load_ns + 1);
+  const uint64_t site_rank =
+      platform_.loop.generate_random() % std::max<size_t>(membership_.get_view().sites.size(), 1);
+  return static_cast<double>(site_rank) < excess_ratio * kHintFollowerCount ? hint.site : kNoSite;
+}
+
+SiteId Thief::choose_victim(const StealRequest& request) {
+  if (const SiteId site = choose_hinted_site(request); site != kNoSite) {
+    return site;
+  }
+  if (const SiteId site = refusal_count_ % 2 == 0 ? choose_peer() : kNoSite; site != kNoSite) {
     return site;
   }
   const std::vector<ProcessId>& neighbours = get_neighbours();
@@ -132,18 +192,22 @@ void Thief::send_probe() {
   if (dispatcher_.get_worker_count() == 0) {
     return;
   }
+  if (const Duration delay = migration_start_time_ + kMigrationProbeDelay - platform_.loop.get_time();
+      is_receiving_anchors() && delay > Duration()) {
+    schedule_probe(delay);
+    return;
+  }
   if (idle_start_time_ && refusal_count_ == 0 && !dispatcher_.list_backlogged_runners().empty()) {
     // The worker is idle only because the frames here wait for a module or for items; more frames would wait too.
     ++refusal_count_;
     schedule_probe(kDeliveryTimeout);
     return;
   }
-  gossip_.merge_hint(make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time()));
   const StealRequest request = make_request(idle_start_time_ ? Kind::kIdle : Kind::kBusy);
   probed_site_ = choose_victim(request);
   probe_time_ = platform_.loop.get_time();
   if (probed_site_ != kNoSite) {
-    send_message(probed_site_, request);
+    send_steal_message(messenger_, probed_site_, request);
     platform_.reach_fault_point("steal.requested");
   }
   probe_timer_.start(probed_site_ != kNoSite ? kProbeTimeout + 4 * round_trip_ : Duration(),
@@ -151,14 +215,19 @@ void Thief::send_probe() {
 }
 
 void Thief::handle_reply(SiteId victim, const StealReply& reply) {
-  gossip_.merge_hint(reply.victim_load);
-  gossip_.merge_hint(reply.hint);
+  gossip_.merge_hints(reply.hints);
+  empty_victim_count_ = reply.is_victim_empty && !reply.is_work_sent ? empty_victim_count_ + 1 : 0;
   if (victim == probed_site_) {
     // A slow sample says more about the victim's queue or a new connection than about the link.
     const Duration sample = platform_.loop.get_time() - probe_time_;
     round_trip_ = round_trip_ == Duration() ? sample : std::min(sample, round_trip_ + round_trip_ / 8);
   }
-  if (reply.is_work_sent && idle_start_time_) {
+  if (reply.is_migration_started) {
+    cancel_lifelines();
+    migration_start_time_ = platform_.loop.get_time();
+    await_anchors(victim, kMigrationTimeout);
+    schedule_probe(kMigrationProbeDelay);
+  } else if (reply.is_work_sent && idle_start_time_) {
     platform_.reach_fault_point("steal.announced");
     idle_start_time_ = platform_.loop.get_time();
     refusal_count_ = 0;
@@ -170,25 +239,31 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
   }
 }
 
+void Thief::handle_progress(SiteId victim, const MigrationProgress& progress) {
+  is_migration_bulk_ = progress.is_bulk;
+  await_anchors(victim, progress.is_complete ? Duration(progress.save_time_ns) * 3 / 2 + kMinTransientIdleTime
+                                             : kMigrationTimeout);
+}
+
+void Thief::await_anchors(SiteId victim, Duration timeout) {
+  migration_timers_.try_emplace(victim, platform_.loop).first->second.start(timeout, [this, victim] {
+    migration_timers_.erase(victim);
+    refusal_count_ = 0;
+    schedule_probe({});
+  });
+}
+
 void Thief::handle_refusal() {
-  if (++refusal_count_ < kImmediateProbeCount) {
-    send_probe();
-    return;
-  }
-  if (!idle_start_time_) {
-    schedule_probe(kBusyProbeInterval);
-    return;
-  }
-  const Duration load(make_request(Kind::kLifeline).load_ns);
+  refused_sites_.at(++refusal_count_ % refused_sites_.size()) = probed_site_;
+  schedule_probe(get_probe_delay());
   // Several lifelines could each fill the small gap of a loaded site, and overload it.
-  if (load == Duration()) {
+  if (refusal_count_ >= kImmediateProbeCount && idle_start_time_ && !is_receiving_anchors() &&
+      measure_load(dispatcher_, platform_.loop.get_time()).time == Duration()) {
     needs_lifelines_ = true;
     register_lifelines();
-  }
-  const uint32_t backoff_count = refusal_count_ - kImmediateProbeCount;
-  schedule_probe(kFirstBackoff * (1U << std::min(backoff_count, kBackoffProbeCount)));
-  if (backoff_count >= kBackoffProbeCount && load == Duration()) {
-    probe_timer_.cancel();
+    if (refusal_count_ >= kImmediateProbeCount + kBackoffProbeCount && !knows_loaded_site()) {
+      probe_timer_.cancel();
+    }
   }
 }
 
@@ -196,7 +271,7 @@ void Thief::register_lifelines() {
   const std::vector<ProcessId>& neighbours = get_neighbours();
   for (const ProcessId& lifeline : lifelines_) {
     if (std::ranges::count(neighbours, lifeline) == 0) {
-      send_message(lifeline.site, LifelineCancellation{});
+      send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
     }
   }
   const StealRequest request = make_request(Kind::kLifeline);
@@ -205,7 +280,7 @@ void Thief::register_lifelines() {
   };
   for (const ProcessId& neighbour : neighbours) {
     if (!lifelines_.contains(neighbour) || get_terms(request) != get_terms(lifeline_request_)) {
-      send_message(neighbour.site, request);
+      send_steal_message(messenger_, neighbour.site, request);
     }
   }
   lifelines_ = {neighbours.begin(), neighbours.end()};
@@ -216,7 +291,7 @@ void Thief::cancel_lifelines() {
   needs_lifelines_ = false;
   lifeline_timer_.cancel();
   for (const ProcessId& lifeline : std::exchange(lifelines_, {})) {
-    send_message(lifeline.site, LifelineCancellation{});
+    send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
   }
 }
 
@@ -231,10 +306,6 @@ void Thief::handle_interruption(SiteId peer) {
   if (std::erase_if(lifelines_, [peer](const ProcessId& lifeline) { return lifeline.site == peer; }) > 0) {
     refresh_lifelines();
   }
-}
-
-void Thief::send_message(SiteId receiver, const StealMessage& message) {
-  messenger_.send_message(receiver, Service::kScheduler, Priority::kControl, encode(message));
 }
 
 }  // namespace neap

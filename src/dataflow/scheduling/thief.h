@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <set>
@@ -25,19 +26,31 @@ class Thief {
   /// Brings the neighbours and the registrations up to date with the view and the local shards.
   void refresh_lifelines();
   void handle_reply(SiteId victim, const StealReply& reply);
+  void handle_progress(SiteId victim, const MigrationProgress& progress);
   void handle_interruption(SiteId peer);
+  /// While this holds, the site's measured load is too low.
+  bool is_receiving_anchors() const { return !migration_timers_.empty(); }
+  bool is_receiving_bulk() const { return is_receiving_anchors() && is_migration_bulk_; }
+  /// Returns whether the last sites that were probed had no work, and none has arrived since.
+  bool is_pool_idle() const { return empty_victim_count_ >= kMinEmptyVictimCount; }
+  void record_pool_activity() { empty_victim_count_ = 0; }
 
  private:
+  static constexpr uint32_t kMinEmptyVictimCount = 2;
+
   void schedule_probe(Duration delay);
+  bool knows_loaded_site() const;
+  Duration get_probe_delay() const;
   void send_probe();
-  SiteId find_slowest_peer() const;
+  SiteId choose_peer() const;
+  SiteId choose_hinted_site(const StealRequest& request) const;
   SiteId choose_victim(const StealRequest& request);
   void handle_refusal();
+  void await_anchors(SiteId victim, Duration timeout);
   void register_lifelines();
   void cancel_lifelines();
   StealRequest make_request(StealRequest::Kind kind) const;
   const std::vector<ProcessId>& get_neighbours();
-  void send_message(SiteId receiver, const StealMessage& message);
 
   Platform& platform_;
   const Membership& membership_;
@@ -49,16 +62,20 @@ class Thief {
   std::optional<TimePoint> idle_start_time_;
   Urgency urgency_;
   uint32_t refusal_count_ = 0;
+  uint32_t empty_victim_count_ = 0;
   SiteId probed_site_ = kNoSite;
-  TimePoint probe_time_;
-  /// The load hint that last led to a refusal, which is not followed again.
-  LoadHint refused_hint_;
+  TimePoint probe_time_ = platform_.loop.get_time();
+  /// The last few victims that refused, whose hints are not followed.
+  std::array<SiteId, 4> refused_sites_{};
   Duration round_trip_{};
   bool needs_lifelines_ = false;
   std::set<ProcessId> lifelines_;
   StealRequest lifeline_request_;
   Timer probe_timer_;
   Timer lifeline_timer_;
+  TimePoint migration_start_time_;
+  bool is_migration_bulk_ = false;
+  std::map<SiteId, Timer> migration_timers_;  ///< By victim.
 };
 
 }  // namespace neap

@@ -1,6 +1,5 @@
 #include "dataflow/scheduling/victim.h"
 
-#include "base/codec.h"
 #include "dataflow/scheduling/steal_policy.h"
 
 namespace neap {
@@ -9,20 +8,23 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPushDelay = 1ms;
+constexpr Duration kSaturationMemory = 1s;
+constexpr Duration kBurstDuration = 20ms;
 
 }  // namespace
 
 Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
-               LoadGossip& gossip)
+               LoadGossip& gossip, Thief& local_thief)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       dispatcher_(dispatcher),
       gossip_(gossip),
+      local_thief_(local_thief),
       push_timer_(platform.loop) {}
 
 void Victim::handle_request(SiteId thief, const StealRequest& request) {
-  gossip_.merge_hint(request.hint);
+  gossip_.merge_hints(request.hints);
   if (request.kind == StealRequest::Kind::kLifeline) {
     cancel_lifeline(thief);
   }
@@ -42,32 +44,73 @@ void Victim::cancel_lifeline(SiteId thief) {
   std::erase_if(lifeline_requests_, [thief](const auto& entry) { return entry.first == thief; });
 }
 
-bool Victim::serve_request(SiteId thief, const StealRequest& request) {
-  const auto& sites = membership_.get_view().sites;
-  if (const auto site = sites.find(thief); site == sites.end() || !is_working_site(site->second)) {
+bool Victim::serve_request(SiteId thief, StealRequest request) {
+  if (!is_working_site(membership_.get_view(), thief) || burst_timer_.is_pending()) {
     return false;
   }
   const std::vector<FrameRunner*> runners = dispatcher_.list_backlogged_runners();
   // A lone frame that an idle worker has not started waits for its module, as it would on the thief.
   const bool is_needed_here =
       dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
-  const uint32_t worker_count = std::max(dispatcher_.get_worker_count(), 1U);
-  if (is_needed_here || !share_frames(dispatcher_.get_runners(), request, platform_.loop.get_time(), worker_count)) {
+  request.hints = list_hints();
+  request.accepts_anchors &=
+      !migrator_.has_migration(thief) && admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
+  if (is_needed_here || !share_frames(dispatcher_, migrator_, thief, request, platform_.loop)) {
     return false;
   }
   send_reply(thief, true);
+  place_frames();
   return true;
 }
 
+bool Victim::admit_thief(Duration thief_load) {
+  const bool is_lightest = !saturation_timer_.is_pending() || thief_load <= lightest_refused_load_;
+  if (migrator_.is_saturated() && is_lightest) {
+    lightest_refused_load_ = thief_load;
+    saturation_timer_.start(kSaturationMemory, [] {});
+  }
+  return is_lightest && !migrator_.is_saturated();
+}
+
+std::vector<LoadHint> Victim::list_hints() const {
+  return gossip_.list_hints(
+      make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time()));
+}
+
 void Victim::send_reply(SiteId thief, bool is_work_sent) {
-  const LoadHint load = make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time());
-  gossip_.merge_hint(load);
-  messenger_.send_message(thief, Service::kScheduler, Priority::kControl,
-                          encode(StealMessage(StealReply{is_work_sent, load, gossip_.get_hint()})));
+  const bool is_empty =
+      dispatcher_.has_idle_worker() && measure_load(dispatcher_, platform_.loop.get_time()).time == Duration();
+  send_steal_message(messenger_, thief,
+                     StealReply{is_work_sent, migrator_.has_migration(thief), is_empty, list_hints()});
+}
+
+void Victim::record_burst() {
+  local_thief_.record_pool_activity();
+  burst_timer_.start(kBurstDuration, [this] { schedule_push(); });
+}
+
+void Victim::place_frames() {
+  for (FrameRunner* runner : dispatcher_.get_runners()) {
+    if (migrator_.count_bulk_migrations() > 0 || local_thief_.is_receiving_bulk()) {
+      runner->get_graph().get_congestion_meter().skip_sample();  // Or each migration would cause the next.
+    }
+    const bool may_start_burst =
+        local_thief_.is_pool_idle() &&
+        has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count());
+    if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
+      record_burst();
+    }
+    for (const AnchorPlacement::Move& move : runner->get_graph().get_placement().take_moves()) {
+      runner->give_anchors(move.receiver, std::span(&move.anchor, 1));
+      platform_.reach_fault_point("anchor.placed");
+    }
+  }
+  migrator_.send_chunks();
 }
 
 void Victim::schedule_push() {
-  const bool has_receiver = !lifeline_requests_.empty() || dispatcher_.get_executor().get_worker_count() == 0;
+  const bool has_receiver =
+      !lifeline_requests_.empty() || local_thief_.is_pool_idle() || dispatcher_.get_executor().get_worker_count() == 0;
   if (push_timer_.is_pending()) {
     is_push_repeated_ = true;  // The newest frames will still be too young to move when the timer fires.
   } else if (has_receiver && !dispatcher_.list_backlogged_runners().empty()) {
@@ -85,11 +128,8 @@ void Victim::push_surplus() {
   if (dispatcher_.get_executor().get_worker_count() == 0) {
     evacuate_frames();
   } else {
-    std::erase_if(lifeline_requests_, [this](const auto& entry) {
-      StealRequest request = entry.second;
-      request.hint = gossip_.get_hint();
-      return serve_request(entry.first, request);
-    });
+    place_frames();
+    std::erase_if(lifeline_requests_, [this](const auto& entry) { return serve_request(entry.first, entry.second); });
   }
 }
 

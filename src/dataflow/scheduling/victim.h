@@ -5,6 +5,9 @@
 
 #include "dataflow/scheduling/dispatcher.h"
 #include "dataflow/scheduling/load_gossip.h"
+#include "dataflow/scheduling/migrator.h"
+#include "dataflow/scheduling/spreader.h"
+#include "dataflow/scheduling/thief.h"
 #include "membership/membership.h"
 #include "membership/messenger.h"
 
@@ -14,16 +17,22 @@ namespace neap {
 class Victim {
  public:
   Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
-         LoadGossip& gossip);
+         LoadGossip& gossip, Thief& local_thief);
 
   void handle_request(SiteId thief, const StealRequest& request);
   void cancel_lifeline(SiteId thief);
+  /// Sends the frames and anchors that are due to move. It must be called before frames are dispatched.
+  void place_frames();
   /// Arranges to push any surplus to the registered thieves.
   void schedule_push();
 
  private:
-  bool serve_request(SiteId thief, const StealRequest& request);
+  bool serve_request(SiteId thief, StealRequest request);
+  /// Returns whether a thief may get anchors. When the link is the limit, it is kept for the thieves with least load.
+  bool admit_thief(Duration thief_load);
   void send_reply(SiteId thief, bool is_work_sent);
+  std::vector<LoadHint> list_hints() const;
+  void record_burst();
   void push_surplus();
   void evacuate_frames();
 
@@ -32,9 +41,16 @@ class Victim {
   Messenger& messenger_;
   Dispatcher& dispatcher_;
   LoadGossip& gossip_;
+  Thief& local_thief_;
+  Migrator migrator_{platform_, membership_, messenger_, dispatcher_};
   std::vector<std::pair<SiteId, StealRequest>> lifeline_requests_;  ///< Oldest first; one for each thief.
   bool is_push_repeated_ = false;
   Timer push_timer_;
+  Timer saturation_timer_{platform_.loop};
+  Duration lightest_refused_load_{};  ///< Valid while that timer is pending.
+  Spreader spreader_{platform_, membership_};
+  /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
+  Timer burst_timer_{platform_.loop};
 };
 
 }  // namespace neap

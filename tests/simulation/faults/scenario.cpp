@@ -50,7 +50,9 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 18});
   options.host.limits.max_unstaged_move_bytes = trade_off_random.draw_value({0, 1 << 27});
   options.host.limits.blocked_write_timeout = trade_off_random.draw_value<Duration>({100ms, 1s, 10s, 10s});
-  options.wrap_executor = [&recorder](Executor& executor) { return recorder.wrap_executor(executor); };
+  options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
+    return recorder.wrap_executor(executor);
+  };
   return options;
 }
 

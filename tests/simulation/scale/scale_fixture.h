@@ -9,6 +9,7 @@ namespace neap {
 /// One-worker sites on office links, whose tasks all take about the same simulated time.
 class ScaleFixture : public DataflowFixture {
  public:
+  using DataflowFixture::DataflowFixture;
   ScaleFixture(size_t site_count, Duration task_time, uint64_t seed = 1)
       : DataflowFixture(
             {.seed = seed,

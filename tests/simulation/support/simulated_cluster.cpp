@@ -66,8 +66,9 @@ void SimulatedCluster::restart_site(size_t index) {
   for (const auto& [digest, module] : modules_) {
     slot.executor->register_module(digest, *module);
   }
-  Executor& executor =
-      options_.wrap_executor ? slot.host->adopt_object(options_.wrap_executor(*slot.executor)) : *slot.executor;
+  Executor& executor = options_.wrap_executor
+                           ? slot.host->adopt_object(options_.wrap_executor(*slot.executor, slot.platform->loop))
+                           : *slot.executor;
   slot.site = &slot.host->emplace_object<Site>(*slot.platform, executor, std::move(membership),
                                                [host = slot.host] { host->exit_process(); });
 }

@@ -26,7 +26,7 @@ struct SimulatedClusterOptions {
   /// If set, it adjusts the options of each new process of site `index`. The worker count applies to the executor too.
   std::function<void(size_t index, MembershipOptions& options)> configure_site;
   /// If set, each site uses the executor that it returns, which forwards to `executor`.
-  std::function<std::unique_ptr<Executor>(Executor& executor)> wrap_executor;
+  std::function<std::unique_ptr<Executor>(Executor& executor, EventLoop& loop)> wrap_executor;
   /// If set, each site uses the network that it returns, which forwards to that of `platform`.
   std::function<std::unique_ptr<Network>(Platform& platform)> wrap_network;
 };

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "task/task.h"
+
+namespace neap {
+
+/// A part of the pool's workers, over which a frame's descendants are spread; see scheduling/spreader.h. The workers
+/// form a ring of length 1.
+struct PoolInterval {
+  float begin = 0;
+  float length = 0;
+  bool is_placed = false;  ///< The frame has been sent to the site at `begin`, or was created there.
+};
+
+/// Divides an interval into equal ones.
+class IntervalDivider {
+ public:
+  IntervalDivider(PoolInterval interval, ptrdiff_t count)
+      : begin_(interval.begin), length_(count > 0 ? interval.length / static_cast<float>(count) : 0), count_(count) {}
+
+  /// Makes one interval for each of `frames` that has no slots.
+  IntervalDivider(PoolInterval interval, std::span<const NewFrame> frames)
+      : IntervalDivider(
+            interval, interval.length > 0
+                          ? std::ranges::count(frames, 0U, [](const NewFrame& frame) { return frame.spec.slot_count; })
+                          : 0) {}
+
+  PoolInterval take_last_interval() { return {begin_ + length_ * static_cast<float>(--count_), length_}; }
+
+ private:
+  float begin_;
+  float length_;
+  ptrdiff_t count_;
+};
+
+}  // namespace neap

@@ -1,0 +1,43 @@
+// How much work a site has.
+#pragma once
+
+#include <span>
+
+#include "dataflow/frames/frame_runner.h"
+#include "dataflow/scheduling/dispatcher.h"
+#include "dataflow/scheduling/steal_messages.h"
+
+namespace neap {
+
+/// Frames that will run within this time are not worth the messages of a steal.
+inline constexpr Duration kMinBacklogTime = std::chrono::milliseconds(1);
+
+/// Run times for each worker.
+struct SiteLoad {
+  /// Of one frame on each anchor that has any. Sites with equal round times do not wait for each other.
+  Duration round_time{};
+  /// What a round takes for the stencils that span sites, which the Dispatcher favours over the others.
+  Duration coupled_round_time{};
+  /// `round_time`, plus the time of the other ready frames.
+  Duration time{};
+  /// A thief's load must be below this for a steal to bring the two closer: `time` less about one and a half frames.
+  Duration surplus_time{};
+  bool is_coupled = false;  ///< The site has a part of a stencil that spans sites.
+};
+
+SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now);
+LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now);
+Duration estimate_run_time(const FrameRunner& runner, size_t frame_count);
+/// Returns whether the continuation frames of `runner` have waited, or will wait, for kMinBacklogTime.
+bool has_continuation_surplus(const FrameRunner& runner, TimePoint now, uint32_t worker_count);
+
+/// Returns whether the frames of `runner` wait for something other than their next round, and so are no load.
+bool is_dormant(const FrameRunner& runner, TimePoint now);
+
+/// Returns the value for StealRequest::parts.
+std::vector<CollectionPart> list_parts(std::span<FrameRunner* const> runners);
+
+/// Returns the claim of the most urgent program that is running or ready in `runners`.
+Urgency find_highest_urgency(std::span<FrameRunner* const> runners);
+
+}  // namespace neap
