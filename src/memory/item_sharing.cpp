@@ -14,10 +14,17 @@ bool is_large_copy(const ItemState& state, Permission permission) {
 }
 
 /// Returns the shards from which the holder at `index` fetches the body.
-BodySources list_body_sources(const ItemState& state, size_t index, ShardId grantor) {
+BodySources list_body_sources(const Membership& membership, const ItemState& state, size_t index, ShardId grantor) {
   const std::vector<ShardId>& holders = state.holders;
   if (state.value.size > kMaxRelayedBodyBytes) {
-    return choose_body_sources(std::span(holders).first(index));
+    // Downloads skip a holder on the owner's site, and its substitute would have to serve twice as many.
+    std::vector<ShardId> remote_holders;
+    const auto& shards = membership.get_view().shards;
+    std::ranges::copy_if(std::span(holders).first(index), std::back_inserter(remote_holders), [&](ShardId holder) {
+      const auto config = shards.find(holder);
+      return config == shards.end() || config->second.primary != membership.get_local_process();
+    });
+    return choose_body_sources(remote_holders);
   }
   BodySources sources{static_cast<uint32_t>(index), {grantor}};
   if (state.is_owned && index >= 2 && index < holders.size()) {
@@ -123,7 +130,7 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
   const bool is_large = is_large_copy(state, request.permission);
   grant.owner = state.is_owned ? shard_id_ : state.owner;
   if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
-    grant.body_sources = list_body_sources(state, index, shard_id_);
+    grant.body_sources = list_body_sources(services_.membership, state, index, shard_id_);
   }
   grant.is_relay_shared = !state.is_owned && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
   host_.send_item_message(request.requester, std::move(grant));
