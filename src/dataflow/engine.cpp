@@ -88,7 +88,10 @@ class SiteEngine final : public Engine {
   }
   void cancel_request(RequestId request) override { gateway_.cancel_request(request); }
   std::string explain_request(RequestId request) const override { return gateway_.explain_request(request); }
-  void stop_workers() override { dispatcher_.stop_workers(); }
+  void stop_workers() override {
+    dispatcher_.stop_workers();
+    victim_.begin_leave();
+  }
 
   EngineCounters get_counters() const override {
     EngineCounters counters = counters_;

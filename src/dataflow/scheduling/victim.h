@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "dataflow/scheduling/dispatcher.h"
+#include "dataflow/scheduling/evacuator.h"
 #include "dataflow/scheduling/load_gossip.h"
 #include "dataflow/scheduling/migrator.h"
 #include "dataflow/scheduling/spreader.h"
@@ -25,6 +26,7 @@ class Victim {
   void place_frames();
   /// Arranges to push any surplus to the registered thieves.
   void schedule_push();
+  void begin_leave() { evacuator_.begin_leave(); }
 
  private:
   bool serve_request(SiteId thief, StealRequest request);
@@ -43,6 +45,7 @@ class Victim {
   LoadGossip& gossip_;
   Thief& local_thief_;
   Migrator migrator_{platform_, membership_, messenger_, dispatcher_};
+  Evacuator evacuator_{platform_, membership_, dispatcher_, migrator_};
   std::vector<std::pair<SiteId, StealRequest>> lifeline_requests_;  ///< Oldest first; one for each thief.
   bool is_push_repeated_ = false;
   Timer push_timer_;

@@ -1,0 +1,31 @@
+// Moves the anchors of a leaving site ahead of its shards.
+//
+// A leaver's shard normally moves at once to its backup. If the backup is leaving too, the whole shard is copied first,
+// including items that no frame uses, and a stencil would stand still for that long. The duration of the move is not
+// known here, so anchors leave once they have waited for as long as their migration would take.
+#pragma once
+
+#include "dataflow/scheduling/migrator.h"
+
+namespace neap {
+
+class Evacuator {
+ public:
+  Evacuator(Platform& platform, const Membership& membership, const Dispatcher& dispatcher, Migrator& migrator)
+      : platform_(platform), membership_(membership), dispatcher_(dispatcher), migrator_(migrator) {}
+
+  /// Call it when the workers have stopped for good.
+  void begin_leave() { schedule_evacuation({}); }
+
+ private:
+  void schedule_evacuation(Duration waited_time);
+  void evacuate_anchors(Duration waited_time);
+
+  Platform& platform_;
+  const Membership& membership_;
+  const Dispatcher& dispatcher_;
+  Migrator& migrator_;
+  Timer timer_{platform_.loop};
+};
+
+}  // namespace neap
