@@ -25,7 +25,9 @@ trip). The rejected options were reasoned about, not built, so they have no numb
 - To skip what a returning replica holds, each write has a 64-bit version, from a counter with a random start. Hashing the
   values would read every byte on the event loop. With 1 of 100 records changed, 1 value is sent.
 
-## Incomplete replicas: not built
+## Incomplete replicas: not built at first
+
+[drain-and-crash-stalls.md](drain-and-crash-stalls.md) has the later design.
 
 After a crash, commits wait for a whole copy: 40 ms for 100 kB and 840 ms for 100 MB, of which 800 ms is the link. Resuming
 commits before the bodies arrive would remove that term, but it breaks the invariant that either named replica can be

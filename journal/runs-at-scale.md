@@ -24,6 +24,7 @@ The first attempt never began: its 60 s timeout did not cover replicating 2 GiB 
 sites left within about 35 s, ten of them holding 512 MiB, and a site was killed or frozen every 20 s. All 200 left, 95% within
 10 s, but the stencil stood nearly still for 25 s. The run reached its limit of 100 s with 1.2 million tasks done, so its answer
 was not checked. The cause is not known. The suspect is a shard that saves nothing until a new backup has all its bodies.
+[drain-and-crash-stalls.md](drain-and-crash-stalls.md) has the later diagnosis.
 
 ## The night's timeout was too short
 
