@@ -130,7 +130,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
-  ready_queue_.record_fan_out(microthread, result.frames.size() + result.keyed_tokens.size());
+  ready_queue_.record_task(microthread, result);
   link_.get_backlog_throttle().record_run_time(Duration(result.run_time_ns));
   IntervalDivider intervals(frame.header.pool_interval, result.frames);
   erase_frame(frame);

@@ -241,7 +241,10 @@ void FrameRunner::advance_run(Run& run, Status status) {
     cancel_run(run);
   } else if (run.stage == Stage::kAcquiring) {
     run.stage = Stage::kRunnable;
-    runnable_runs_.push_back(&run);
+    // A frame that waited for many items must not also wait for all the deeper ones that were fetched meanwhile.
+    const Run* first = runnable_runs_.empty() ? &run : runnable_runs_.front();
+    const bool is_overtaken = run.id < first->id && run.frame.depth < first->frame.depth;
+    is_overtaken ? runnable_runs_.push_front(&run) : runnable_runs_.push_back(&run);
   } else if (run.stage == Stage::kSuspended) {
     run.stage = Stage::kRunning;
     dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));

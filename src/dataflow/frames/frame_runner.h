@@ -55,6 +55,8 @@ class FrameRunner {
   size_t get_run_count() const { return runs_.size(); }
   /// Returns the number of runs that wait for other shards.
   size_t get_fetching_count() const { return fetching_count_; }
+  /// Returns the number of runs that have their items and wait for a worker.
+  size_t get_runnable_count() const { return runnable_runs_.size(); }
   /// Returns the number of frames that wait for a worker.
   size_t get_backlog_count() const;
   /// Returns a moving average, or nullopt before the first task has ended.

@@ -14,6 +14,10 @@ constexpr ptrdiff_t kConsumerSearchLength = 16;
 constexpr size_t kMaxOvertakenCount = 16;
 constexpr size_t kMinBurstSiblingCount = 3;
 constexpr size_t kMinJoinBacklogSize = 5;
+constexpr Duration kMaxQuickSplitTime = std::chrono::microseconds(200);
+constexpr Duration kMinLongTaskTime = std::chrono::milliseconds(2);
+/// Quick splits run first below this many spawned frames, and for this many tasks after a long one.
+constexpr size_t kMaxEarlySplitCount = 48;
 
 /// Removes every second one of the oldest frames. Many short tasks in flight give a recursion a long queue too, and
 /// its oldest quarter would be nearly all of the work.
@@ -43,26 +47,37 @@ void ReadyQueue::push_frame(Frame& frame) {
   }
 }
 
-void ReadyQueue::record_fan_out(uint32_t microthread, size_t frame_count) {
-  is_producer_[microthread % is_producer_.size()] = frame_count > 1;
+void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
+  const size_t index = microthread % is_producer_.size();
+  const Duration run_time(result.run_time_ns);
+  is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
+  is_quick_split_[index] =
+      result.frames.size() > 1 && result.writes.empty() && result.keyed_tokens.empty() && run_time < kMaxQuickSplitTime;
+  tasks_since_long_task_ = run_time > kMinLongTaskTime ? 0 : tasks_since_long_task_ + 1;
 }
 
-Frame* ReadyQueue::take_consumer() {
-  const auto end = spawned_.rbegin() + std::min(std::ssize(spawned_), kConsumerSearchLength);
-  const auto found = std::find_if(spawned_.rbegin(), end, [this](const Frame* frame) {
-    return !is_producer_[frame->header.spec.microthread % is_producer_.size()];
+Frame* ReadyQueue::take_spawned_frame(const std::bitset<256>& microthreads, ptrdiff_t search_length) {
+  const auto end = spawned_.rbegin() + std::min(std::ssize(spawned_), search_length);
+  const auto found = std::find_if(spawned_.rbegin(), end, [&microthreads](const Frame* frame) {
+    return microthreads[frame->header.spec.microthread % microthreads.size()];
   });
   if (found == end) {
     return nullptr;
   }
-  Frame* consumer = *found;
+  Frame* frame = *found;
   spawned_.erase(std::next(found).base());
-  return consumer;
+  return frame;
+}
+
+Frame* ReadyQueue::take_quick_split() {
+  return tasks_since_long_task_ < kMaxEarlySplitCount && spawned_.size() < kMaxEarlySplitCount
+             ? take_spawned_frame(is_quick_split_, kMaxEarlySplitCount)
+             : nullptr;
 }
 
 Frame& ReadyQueue::pop_frame() {
   if (Frame* consumer = spawned_.size() > max_spawned_count_ && size() - spawned_.size() < kMaxOvertakenCount
-                            ? take_consumer()
+                            ? take_spawned_frame(~is_producer_, kConsumerSearchLength)
                             : nullptr) {
     return *consumer;
   }
@@ -79,7 +94,7 @@ Frame& ReadyQueue::pop_frame() {
         keyed_.erase(first);
       }
     }
-  } else {
+  } else if (frame = take_quick_split(); frame == nullptr) {
     frame = spawned_.back();
     spawned_.pop_back();
   }
@@ -114,10 +129,18 @@ void ReadyQueue::assign_intervals(PoolInterval interval) {
   for (auto frame = spawned_.begin(); frame != spawned_.end();) {
     const auto end =
         std::find_if(frame, spawned_.end(), [&](const Frame* other) { return other->depth != (*frame)->depth; });
+    // Beside siblings that are known to split further, the others stand for little work, and stay here.
+    const auto is_split = [this](const Frame* other) -> bool {
+      return is_quick_split_[other->header.spec.microthread % is_quick_split_.size()];
+    };
+    const ptrdiff_t split_count = std::count_if(frame, end, is_split);
+    const bool are_all_spread = 2 * split_count < end - frame;
     // The newer frames descend from one further sibling, which has already run.
-    IntervalDivider divider(interval, end - frame + (end == spawned_.end() ? 0 : 1));
+    IntervalDivider divider(interval, (are_all_spread ? end - frame : split_count) + (end == spawned_.end() ? 0 : 1));
     for (; frame != end; ++frame) {
-      (*frame)->header.pool_interval = divider.take_last_interval();
+      if (are_all_spread || is_split(*frame)) {
+        (*frame)->header.pool_interval = divider.take_last_interval();
+      }
     }
     interval = divider.take_last_interval();
   }

@@ -17,13 +17,13 @@ namespace neap {
 ///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind.
 ///      Of one depth, those that feed other shards are first;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
-/// Above `max_spawned_count` spawned frames, one that does not increase their number runs first.
+/// Above `max_spawned_count` spawned frames, one that does not increase their number runs first. Among a few
+/// long tasks, a quick split runs first, since the load that it stands for is otherwise hidden from thieves.
 class ReadyQueue {
  public:
   explicit ReadyQueue(size_t max_spawned_count = SIZE_MAX) : max_spawned_count_(max_spawned_count) {}
 
-  /// A task of `microthread` has created or fed `frame_count` frames.
-  void record_fan_out(uint32_t microthread, size_t frame_count);
+  void record_task(uint32_t microthread, const TaskResult& result);
   void push_frame(Frame& frame);
   /// The queue is not empty.
   Frame& pop_frame();
@@ -66,11 +66,15 @@ class ReadyQueue {
   bool should_finish_join() const;
 
   std::deque<Frame*> frees_;
-  /// Removes one of the newest spawned frames that is not a producer, or returns null.
-  Frame* take_consumer();
+  /// Removes the newest of the last `search_length` spawned frames whose microthread is in `microthreads`, or returns
+  /// null.
+  Frame* take_spawned_frame(const std::bitset<256>& microthreads, ptrdiff_t search_length);
+  Frame* take_quick_split();
 
   size_t max_spawned_count_;
-  std::bitset<256> is_producer_;  ///< By microthread modulo its size: whether the last task fed several frames.
+  std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
+  std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
+  uint64_t tasks_since_long_task_ = 0;
   UpdateQueue updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;

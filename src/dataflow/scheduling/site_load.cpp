@@ -21,9 +21,9 @@ Duration estimate_run_time(const FrameRunner& runner, size_t frame_count) {
 bool has_continuation_surplus(const FrameRunner& runner, TimePoint now, uint32_t worker_count) {
   const ReadyQueue& queue = runner.get_graph().get_ready_queue();
   const Frame* oldest = queue.get_oldest_continuation();
-  return oldest != nullptr &&
-         (now - oldest->ready_time >= kMinBacklogTime ||
-          estimate_run_time(runner, queue.get_continuation_count()) >= kMinBacklogTime * worker_count);
+  const Duration min_time = std::max(kMinBacklogTime, runner.get_sharing_cost(now));
+  return oldest != nullptr && (now - oldest->ready_time >= min_time ||
+                               estimate_run_time(runner, queue.get_continuation_count()) >= min_time * worker_count);
 }
 
 bool is_dormant(const FrameRunner& runner, TimePoint now) {
@@ -41,7 +41,8 @@ SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now) {
     const Duration round_time = is_dormant(*runner, now) ? Duration() : graph.get_anchors().get_total_run_time();
     load.round_time += round_time / worker_count;
     load.coupled_round_time += round_time / worker_count / (graph.is_coupled() ? 1 : kCoupledRoundRatio);
-    load.time += (std::max(round_time, estimate_run_time(*runner, runner->get_fetching_count())) +
+    const size_t started_count = runner->get_fetching_count() + runner->get_runnable_count();
+    load.time += (std::max(round_time, estimate_run_time(*runner, started_count)) +
                   estimate_run_time(*runner, graph.get_ready_queue().get_continuation_count())) /
                  worker_count;
     load.is_coupled |= round_time > Duration() && graph.is_coupled();

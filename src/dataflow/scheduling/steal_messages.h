@@ -22,6 +22,9 @@
 
 namespace neap {
 
+/// A few probes, the transfer of the frames and the fetch of their items.
+inline constexpr int kStealRoundTripCount = 12;
+
 struct LoadHint {
   SiteId site = kNoSite;
   int64_t load_ns = 0;                   ///< SiteLoad::surplus_time for each worker.
@@ -61,6 +64,11 @@ struct StealRequest {
   bool is_receiving = false;  ///< Anchors are on their way to the thief, so its loads are too low.
   std::vector<CollectionPart> parts;
   std::vector<LoadHint> hints;
+
+  /// Returns whether the thief asks for frames only, and will run out of them in about the time that a steal takes.
+  bool is_running_low() const {
+    return !accepts_anchors && round_ns == 0 && load_ns <= kStealRoundTripCount * round_trip_ns;
+  }
 };
 
 struct StealReply {

@@ -27,7 +27,7 @@ bool has_precedence(const FrameRunner& runner, const StealRequest& request, floa
 
 bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
   ReadyQueue& queue = runner.get_graph().get_ready_queue();
-  if (queue.empty()) {
+  if (queue.size() <= runner.get_runnable_count()) {
     runner.cancel_runnable_runs();
   }
   if (!has_continuation_surplus(runner, now, worker_count)) {
@@ -60,7 +60,8 @@ ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
 
 Duration get_min_victim_load(const StealRequest& request) {
   // A busy thief gains nothing at once, so it only relieves a site that would otherwise finish long after the rest.
-  return request.kind == Kind::kBusy ? 4 * Duration(request.load_ns) + 100ms : Duration(request.load_ns);
+  return request.kind == Kind::kBusy && !request.is_running_low() ? 4 * Duration(request.load_ns) + 100ms
+                                                                  : Duration(request.load_ns);
 }
 
 bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief, const StealRequest& request,
@@ -77,10 +78,13 @@ bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief
   const uint32_t worker_count = std::max(dispatcher.get_worker_count(), 1U);
   const SiteLoad load = measure_load(dispatcher, now);
   const bool is_overloaded = load.surplus_time > get_min_victim_load(request);
+  // An idle thief whose frames wait for items is about to be as busy as its load says.
+  const bool needs_frames =
+      request.kind == Kind::kBusy ? is_overloaded : 2 * Duration(request.load_ns - request.round_ns) <= load.time;
   AnchorSharing anchors(loop, migrator, thief, request, load, worker_count);
   for (FrameRunner* runner : candidates) {
     const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);
-    if ((request.kind != Kind::kBusy || is_overloaded || is_entitled) &&
+    if ((needs_frames || is_entitled) &&
         (share_continuations(*runner, request, now, worker_count) || share_updates(*runner, request, worker_count))) {
       return true;
     }

@@ -40,6 +40,27 @@ Thief::Thief(Platform& platform, const Membership& membership, Messenger& messen
       lifeline_timer_(platform.loop) {}
 
 void Thief::update_search() {
+  update_idle_state();
+  if (const bool is_low = is_running_low(); !std::exchange(was_running_low_, is_low) && is_low) {
+    refusal_count_ = 0;
+    if (probed_site_ == kNoSite) {
+      schedule_probe({});
+    }
+  }
+}
+
+bool Thief::is_running_low() const {
+  const auto has_long_tasks = [](const FrameRunner* runner) {
+    return runner->get_run_count() > 0 && estimate_run_time(*runner, 1) > kMinBacklogTime;
+  };
+  if (idle_start_time_ || std::ranges::none_of(dispatcher_.get_runners(), has_long_tasks)) {
+    return false;
+  }
+  const SiteLoad load = measure_load(dispatcher_, platform_.loop.get_time());
+  return load.round_time == Duration() && load.time <= kStealRoundTripCount * round_trip_;
+}
+
+void Thief::update_idle_state() {
   // A site that falls back to a less urgent program looks for more of the one that it ran.
   const Urgency previous_urgency = std::exchange(urgency_, find_highest_urgency(dispatcher_.get_runners()));
   if (dispatcher_.has_idle_worker() == idle_start_time_.has_value()) {
@@ -108,7 +129,7 @@ StealRequest Thief::make_request(Kind kind) const {
   request.is_receiving = is_receiving_anchors();
   request.parts = list_parts(dispatcher_.get_runners());
   request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
-  request.accepts_anchors = !platform_.is_under_memory_pressure();
+  request.accepts_anchors = !was_running_low_ && !platform_.is_under_memory_pressure();
   return request;
 }
 
@@ -233,6 +254,10 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
     refusal_count_ = 0;
     cancel_lifelines();
     schedule_probe(kDeliveryTimeout);
+  } else if (reply.is_work_sent && was_running_low_) {
+    platform_.reach_fault_point("steal.announced_early");
+    refusal_count_ = 0;
+    schedule_probe((1 + kTransientIdleRoundTripCount) * round_trip_);
   } else if (victim == probed_site_) {
     refusal_count_ += reply.is_work_sent ? kImmediateProbeCount : 0;
     handle_refusal();

@@ -42,6 +42,9 @@ class Thief {
   bool knows_loaded_site() const;
   Duration get_probe_delay() const;
   void send_probe();
+  void update_idle_state();
+  /// See StealRequest::is_running_low.
+  bool is_running_low() const;
   SiteId choose_peer() const;
   SiteId choose_hinted_site(const StealRequest& request) const;
   SiteId choose_victim(const StealRequest& request);
@@ -61,6 +64,7 @@ class Thief {
   std::optional<std::vector<ProcessId>> neighbours_;
   std::optional<TimePoint> idle_start_time_;
   Urgency urgency_;
+  bool was_running_low_ = false;
   uint32_t refusal_count_ = 0;
   uint32_t empty_victim_count_ = 0;
   SiteId probed_site_ = kNoSite;
