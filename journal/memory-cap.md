@@ -57,3 +57,21 @@ The cause of the further 5 MiB was not found. In the simulator, the records and 
 Copies are evicted by a second-chance scan that the arrival of a copy triggers, so an idle site does not poll. With only
 the "full" fault and scans 500 ms apart, 1,000 fault seeds never evicted a copy. With pressure in a fifth of the
 scenarios and no minimum interval, 65 do. The cost in speed of not stealing anchors has not been measured.
+
+## Peaks above the cap
+
+Two tests with a cap of 128 MiB failed at random on a loaded machine. Polling `RssAnon`, `RssFile` and `RssShmem`, and
+heaptrack, showed three causes.
+
+- Reads of spilled buffers were noticed only by the sampling thread, which the kernel can delay: up to 48 MiB were mapped
+  between samples. Sends, to a peer, the disk or a worker, now count towards a sample, as allocations do.
+- A worker's ring copied the spilled inputs of all queued tasks into a heap queue, which reached 24 MB. It now keeps
+  references to them.
+- Erasing a replica mapped a page, and the kernel's fault-around, for each of its records in LMDB, but counted as one
+  mutation. Pages could be unmapped only between transactions. `madvise` on the map works within one, and also replaces
+  the restarts of long scans.
+
+| Peak of a site | Before, 16 runs | After, 8 runs |
+|---|---|---|
+| A drain of 12,288 items of 64 KiB | 107 to 140 MiB | 82 to 91 MiB |
+| A restart with 576 MiB of named items | 67 to 182 MiB | 91 to 93 MiB |

@@ -16,6 +16,12 @@ std::atomic<SpillAllocator*> spill_allocator = nullptr;
 
 void set_spill_allocator(SpillAllocator* allocator) { spill_allocator = allocator; }
 
+void count_buffer_read(size_t size) {
+  if (SpillAllocator* allocator = spill_allocator.load()) {
+    allocator->count_read(size);
+  }
+}
+
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) {
     return {};

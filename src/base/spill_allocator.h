@@ -16,9 +16,13 @@ class SpillAllocator {
 
   /// Returns `size` uninitialized bytes, or nothing if the buffer belongs in memory.
   virtual std::optional<Buffer> allocate_spilled_buffer(size_t size) = 0;
+  /// See count_buffer_read().
+  virtual void count_read(size_t /*size*/) {}
 };
 
 /// Makes Buffer::allocate() consult `allocator`, or none if it is null.
 void set_spill_allocator(SpillAllocator* allocator);
+/// Reports a read of `size` bytes of a buffer, which has made them resident if the buffer is spilled.
+void count_buffer_read(size_t size);
 
 }  // namespace neap

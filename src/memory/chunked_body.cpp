@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "base/spill_allocator.h"
 
 namespace neap {
 namespace {
@@ -30,6 +31,7 @@ ChunkData ChunkedBody::read_chunk(uint32_t index) {
   Buffer data = buffer_.get_slice(index * kChunkBytes, get_chunk_size(index));
   std::optional<uint64_t>& checksum = checksums_[index];
   if (!checksum) {
+    count_buffer_read(data.size());
     checksum = compute_checksum(chunk, data);
   }
   return {chunk, *checksum, std::move(data)};

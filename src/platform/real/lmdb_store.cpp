@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <cstring>
 
@@ -80,9 +81,7 @@ class LmdbStore::Transaction {
     MDB_cursor* cursor = nullptr;
     store_.check_status(mdb_cursor_open(transaction, database, &cursor), action_);
     cursor_.reset(cursor);
-    ++store_.transaction_count_;
   }
-  ~Transaction() { --store_.transaction_count_; }
 
   /// Moves to the first record under `prefix`, or returns false.
   bool seek_prefix(std::string_view prefix) {
@@ -111,8 +110,10 @@ class LmdbStore::Transaction {
 
   void apply_mutation(const Mutation& mutation) {
     const std::string key = make_data_key(mutation.key);
+    store_.count_touched_bytes(kFaultAroundBytes);
     if (mutation.kind != Mutation::Kind::kPut) {
       while (seek_prefix(key) && (mutation.kind == Mutation::Kind::kErasePrefix || get_key() == key)) {
+        store_.count_touched_bytes(std::min(key_.mv_size + value_.mv_size, kFaultAroundBytes));
         store_.check_status(mdb_cursor_del(cursor_.get(), 0), action_);
       }
       return;
@@ -159,20 +160,10 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
 void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) {
   const std::lock_guard lock(mutex_);
   const std::string data_prefix = make_data_key(prefix);
-  for (std::optional<std::string> first_key = data_prefix; first_key; unmap_touched_pages()) {
-    first_key = scan_records(data_prefix, *first_key, visitor);
-  }
-}
-
-std::optional<std::string> LmdbStore::scan_records(std::string_view data_prefix, std::string_view first_key,
-                                                   const Storage::Visitor& visitor) {
   Transaction transaction(*this, MDB_RDONLY);
-  for (bool is_found = transaction.seek_prefix(first_key); is_found && transaction.get_key().starts_with(data_prefix);
+  for (bool is_found = transaction.seek_prefix(data_prefix); is_found && transaction.get_key().starts_with(data_prefix);
        is_found = transaction.move_cursor(MDB_NEXT)) {
-    if (touched_bytes_ >= kMaxTouchedBytes && transaction_count_ == 1) {
-      return std::string(transaction.get_key());
-    }
-    touched_bytes_ += transaction.get_key().size() + transaction.get_value().size();
+    count_touched_bytes(transaction.get_key().size() + transaction.get_value().size());
     const std::string_view key = transaction.get_key().substr(1);
     auto value = parse_record(key, std::as_bytes(std::span(transaction.get_value())));
     if (!value) {
@@ -180,21 +171,31 @@ std::optional<std::string> LmdbStore::scan_records(std::string_view data_prefix,
     }
     visitor(key, std::move(*value));
   }
-  return std::nullopt;
 }
 
-// Pages that were read through the map count as resident memory. LMDB replaces the map when its size is set.
-void LmdbStore::unmap_touched_pages() {
-  if (touched_bytes_ >= kMaxTouchedBytes && transaction_count_ == 0) {
-    touched_bytes_ = 0;
-    check_status(mdb_env_set_mapsize(environment_.get(), get_information().me_mapsize), "map");
+// Pages that were read through the map count as resident memory.
+void LmdbStore::count_touched_bytes(size_t byte_count) {
+  if (touched_bytes_ += byte_count; touched_bytes_ > kMaxTouchedBytes) {
+    touched_bytes_ = byte_count;
+    ::madvise(map_.data(), map_.size(), MADV_DONTNEED);
+  }
+}
+
+// LMDB does not report the map's address. A committed key lies in the map, in a page that starts with its own number.
+void LmdbStore::locate_map() {
+  map_ = {};
+  if (Transaction transaction(*this, MDB_RDONLY); transaction.move_cursor(MDB_FIRST)) {
+    const size_t page_bytes = get_statistics().ms_psize;
+    auto* page = static_cast<std::byte*>(make_value(transaction.get_key()).mv_data);
+    page -= reinterpret_cast<uintptr_t>(page) % page_bytes;
+    size_t page_number = 0;
+    std::memcpy(&page_number, page, sizeof(page_number));
+    map_ = {page - page_number * page_bytes, get_information().me_mapsize};
   }
 }
 
 void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
   const std::lock_guard lock(mutex_);
-  unmap_touched_pages();
-  touched_bytes_ += mutations.size() * kFaultAroundBytes;
   while (true) {
     try {
       Transaction transaction(*this, 0);
@@ -250,6 +251,7 @@ MDB_stat LmdbStore::get_statistics() const {
 void LmdbStore::resize_map(size_t map_bytes) {
   check_status(::truncate(path_.c_str(), static_cast<off_t>(map_bytes)) == 0 ? MDB_SUCCESS : errno, "write");
   check_status(mdb_env_set_mapsize(environment_.get(), map_bytes), "map");
+  locate_map();
 }
 
 // A record whose key is damaged would be missing from the scan of its prefix, so all records are checked once.

@@ -28,10 +28,9 @@ class LmdbStore {
  private:
   class Transaction;
 
-  /// Returns the key at which to continue, if the scan has touched too many pages.
-  std::optional<std::string> scan_records(std::string_view data_prefix, std::string_view first_key,
-                                          const Storage::Visitor& visitor);
-  void unmap_touched_pages();
+  /// Adds to `touched_bytes_`, and unmaps all pages once it is large. Pointers into the map stay valid.
+  void count_touched_bytes(size_t byte_count);
+  void locate_map();
   void check_status(int status, std::string_view action) const;
   void open_environment();
   MDB_envinfo get_information() const;
@@ -45,8 +44,8 @@ class LmdbStore {
   /// Replaces LMDB's lock file, and keeps the map from moving during a scan. A visitor may start another scan.
   std::recursive_mutex mutex_;
   std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
-  size_t transaction_count_ = 0;  ///< A visitor may start a nested scan.
-  size_t touched_bytes_ = 0;      ///< An estimate of the map's resident pages.
+  std::span<std::byte> map_;  ///< Empty until a new store first grows.
+  size_t touched_bytes_ = 0;  ///< An estimate of the map's resident pages.
 };
 
 }  // namespace neap

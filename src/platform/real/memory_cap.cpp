@@ -36,11 +36,21 @@ MemoryCap::MemoryCap(RealEventLoop& loop, SharedArena& memory_arena, std::filesy
 
 MemoryCap::~MemoryCap() { set_spill_allocator(nullptr); }
 
-std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+void MemoryCap::count_unsampled_bytes(size_t size) {
   unsampled_bytes_ += size;
   if (unsampled_bytes_ > cap_bytes_ / kSamplesPerCap) {
     enforce_cap();
   }
+}
+
+void MemoryCap::count_read(size_t size) {
+  if (spill_arena_ != nullptr) {
+    count_unsampled_bytes(size);
+  }
+}
+
+std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+  count_unsampled_bytes(size);
   if (!is_over_spill_threshold(size)) {
     return std::nullopt;
   }

@@ -5,8 +5,8 @@
 // mapped file in the data directory. Above 50% of the cap, the file's pages are unmapped; the kernel writes them back
 // and reloads them on access. A buffer never moves, so its users cannot tell where it is.
 //
-// Resident memory is sampled after each 1/64 of the cap in allocations, and by a thread, since reading a spilled
-// buffer also makes it resident.
+// Resident memory is sampled after each 1/64 of the cap in allocations and reported reads, since reading a spilled
+// buffer also makes it resident. A thread samples it for all other reads.
 #pragma once
 
 #include <atomic>
@@ -29,6 +29,7 @@ class MemoryCap final : public SpillAllocator {
   ~MemoryCap() override;
 
   std::optional<Buffer> allocate_spilled_buffer(size_t size) override;
+  void count_read(size_t size) override;
   MemoryUsage get_usage() const;
   bool is_under_pressure() const { return is_over_spill_threshold(get_spilled_bytes()); }
 
@@ -36,6 +37,7 @@ class MemoryCap final : public SpillAllocator {
   bool is_over_spill_threshold(size_t added_bytes) const;
   uint64_t get_spilled_bytes() const;
   SharedArena& open_spill_arena();
+  void count_unsampled_bytes(size_t size);
   void enforce_cap();
   void run_monitor(const std::stop_token& stop);
 

@@ -5,6 +5,7 @@
 
 #include "base/assert.h"
 #include "base/codec.h"
+#include "base/spill_allocator.h"
 #include "platform/network_handlers.h"
 
 namespace neap {
@@ -21,6 +22,7 @@ void MessageStreamWriter::append_message(Port port, Message message) {
 void MessageStreamWriter::take_bytes(std::span<std::byte> destination) {
   NEAP_ASSERT(destination.size() <= pending_byte_count_);
   pending_byte_count_ -= destination.size();
+  count_buffer_read(destination.size());
   while (!messages_.empty()) {
     const auto part = get_current_part().subspan(part_offset_);
     const size_t byte_count = std::min(part.size(), destination.size());

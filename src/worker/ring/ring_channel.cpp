@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/spill_allocator.h"
 
 namespace neap {
 namespace {
@@ -72,21 +73,52 @@ void RingChannel::queue_message(const Message& message) {
     size += get_encoded_size(attachment);
   }
   const RecordHeader header{size, compute_check_word(size, sent_message_count_)};
-  unsent_.append_bytes(std::as_bytes(std::span(&header, 1)));
-  queue_part(message.header);
+  queue_bytes(std::as_bytes(std::span(&header, 1)));
+  // A header may be borrowed, and so may any buffer at the end that trusts its peer.
+  queue_part(message.header, /*may_retain=*/false);
   for (const Buffer& attachment : message.attachments) {
-    queue_part(attachment);
+    queue_part(attachment, !peer_.is_trusted);
   }
   ++sent_message_count_;
 }
 
-void RingChannel::queue_part(const Buffer& part) {
+void RingChannel::queue_bytes(std::span<const std::byte> bytes) {
+  unsent_.append_bytes(bytes);
+  queued_position_ += bytes.size();
+}
+
+void RingChannel::queue_part(const Buffer& part, bool may_retain) {
   const PartHeader header{part.size(), own_arena_.find_offset(part).value_or(kInlineOffset)};
-  unsent_.append_bytes(std::as_bytes(std::span(&header, 1)));
-  if (header.arena_offset == kInlineOffset) {
-    unsent_.append_bytes(part.as_span());
-  } else {
+  queue_bytes(std::as_bytes(std::span(&header, 1)));
+  if (header.arena_offset != kInlineOffset) {
     referenced_buffers_.emplace_back(sent_message_count_, part);
+  } else if (may_retain && part.size() >= kMinSpilledBufferBytes) {
+    unsent_buffers_.emplace_back(queued_position_, part);
+    queued_position_ += part.size();
+  } else {
+    queue_bytes(part.as_span());
+  }
+}
+
+void RingChannel::take_unsent_bytes(std::span<std::byte> destination) {
+  while (!destination.empty()) {
+    const uint64_t buffer_position = unsent_buffers_.empty() ? queued_position_ : unsent_buffers_.front().first;
+    const bool is_in_buffer = buffer_position <= write_position_;
+    const auto source = is_in_buffer
+                            ? unsent_buffers_.front().second.as_span().subspan(write_position_ - buffer_position)
+                            : unsent_.get_bytes().first(buffer_position - write_position_);
+    const size_t size = std::min(source.size(), destination.size());
+    std::memcpy(destination.data(), source.data(), size);
+    destination = destination.subspan(size);
+    write_position_ += size;
+    if (!is_in_buffer) {
+      unsent_.remove_bytes(size);
+      continue;
+    }
+    count_buffer_read(size);
+    if (size == source.size()) {
+      unsent_buffers_.pop_front();
+    }
   }
 }
 
@@ -95,12 +127,11 @@ bool RingChannel::flush_messages() {
     return false;
   }
   const size_t free_bytes = kRingBytes - get_used_bytes(write_position_, output_.read_position.load());
-  const size_t size = std::min(free_bytes, unsent_.get_bytes().size());
+  const size_t size = std::min(free_bytes, queued_position_ - write_position_);
   for (const auto piece : get_ring_pieces(output_, write_position_, size)) {
-    std::memcpy(piece.data(), unsent_.get_bytes().data(), piece.size());
-    unsent_.remove_bytes(piece.size());
+    take_unsent_bytes(piece);
   }
-  output_.write_position.store(write_position_ += size, std::memory_order_release);
+  output_.write_position.store(write_position_, std::memory_order_release);
   return size > 0;
 }
 

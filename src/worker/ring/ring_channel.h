@@ -46,7 +46,7 @@ class RingChannel {
   /// Returns the next complete message, or null. The message and its header's bytes are valid until the next call.
   const Message* receive_message();
 
-  bool has_unsent_bytes() const { return !unsent_.get_bytes().empty(); }
+  bool has_unsent_bytes() const { return !unsent_.get_bytes().empty() || !unsent_buffers_.empty(); }
   bool can_send_bytes() const { return write_position_ - output_.read_position.load() != kRingBytes; }
   bool can_receive_bytes() const { return input_.write_position.load() != read_position_; }
 
@@ -63,7 +63,9 @@ class RingChannel {
     size_t begin_ = 0;
   };
 
-  void queue_part(const Buffer& part);
+  void queue_bytes(std::span<const std::byte> bytes);
+  void queue_part(const Buffer& part, bool may_retain);
+  void take_unsent_bytes(std::span<std::byte> destination);
   bool read_ring();
   std::optional<std::span<const std::byte>> take_record();
   void parse_record(std::span<const std::byte> record);
@@ -76,7 +78,10 @@ class RingChannel {
   uint64_t read_position_ = 0;
   uint64_t sent_message_count_ = 0;
   uint64_t received_message_count_ = 0;
+  uint64_t queued_position_ = 0;
   ByteQueue unsent_;
+  /// Large inline parts with their positions. They are mostly spilled, so copies would defeat the memory cap.
+  std::deque<std::pair<uint64_t, Buffer>> unsent_buffers_;
   ByteQueue unparsed_;
   /// Arena buffers that the peer may still read, with the sequence numbers of their messages.
   std::deque<std::pair<uint64_t, Buffer>> referenced_buffers_;

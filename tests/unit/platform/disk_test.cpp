@@ -3,6 +3,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "platform/real/process_memory.h"
 #include "test_environment.h"
 
 namespace neap {
@@ -30,6 +31,18 @@ TEST_F(DiskTest, DataDirectoryIsLocked) {
   reopen_storage();
   EXPECT_THAT([&] { open_disk_storage(loop, directory.get_path()); },
               ThrowsMessage<StorageError>(HasSubstr("in use by another process")));
+}
+
+TEST_F(DiskTest, ErasingManyRecordsKeepsFewPagesResident) {
+  Storage& store = reopen_storage();
+  std::vector<Mutation> mutations(1000, {.value = {make_pattern_buffer(60'000), {}}});
+  for (size_t index = 0; index < mutations.size(); ++index) {
+    mutations[index].key = fmt::format("a/{}", index);
+  }
+  sync_batch(*this, store, mutations);
+  const uint64_t initial_bytes = read_resident_memory().file_bytes;
+  sync_batch(*this, store, {{Mutation::Kind::kErasePrefix, "a/"}});
+  EXPECT_LT(read_resident_memory().file_bytes, initial_bytes + 30'000'000);
 }
 
 TEST_F(DiskTest, DetectsADamagedValue) { expect_damage_detected("stored value", "stored valuE", "checksum mismatch"); }

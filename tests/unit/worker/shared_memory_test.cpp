@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -61,6 +62,32 @@ TEST_F(SharedMemoryTest, ArenaReusesFreedBlocksAndReleasesUnusedOnes) {
   EXPECT_EQ(arena.get_retained_bytes(), 0);
   EXPECT_EQ(arena.find_offset(allocate_filled(kBlockBytes, 4)), offset);
   EXPECT_EQ(std::ranges::count(live.as_span(), std::byte{1}), kBlockBytes);
+}
+
+TEST_F(SharedMemoryTest, RingQueuesLargeAttachmentsInOrderWithoutCopies) {
+  const auto ring = std::make_unique<SharedRing>();
+  RingChannel channel = make_loopback_channel(*ring);
+  std::mt19937 generator(1);
+  Message expected{Buffer::copy_from("header"), {}};
+  for (const size_t size : {size_t{5000}, size_t{3}, kRingBytes + 1}) {
+    const auto bytes = std::make_shared<std::vector<std::byte>>(size);
+    std::ranges::generate(*bytes, [&generator] { return static_cast<std::byte>(generator()); });
+    expected.attachments.emplace_back(std::shared_ptr<std::byte>(bytes, bytes->data()), size);
+  }
+  const auto get_heap_bytes = [] { return ::mallinfo2().uordblks + ::mallinfo2().hblkhd; };
+  const size_t initial_bytes = get_heap_bytes();
+  constexpr int kMessageCount = 100;
+  for (int count = 0; count < kMessageCount; ++count) {
+    channel.queue_message(expected);
+  }
+  EXPECT_LT(get_heap_bytes(), initial_bytes + kRingBytes);
+  int received_count = 0;
+  while (channel.flush_messages()) {
+    for (; const Message* message = channel.receive_message(); ++received_count) {
+      EXPECT_TRUE(*message == expected);
+    }
+  }
+  EXPECT_EQ(received_count, kMessageCount);
 }
 
 TEST_F(SharedMemoryTest, ThreadsNeverShareABlock) {
