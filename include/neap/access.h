@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstring>
 #include <functional>
 #include <span>
 #include <vector>
@@ -141,9 +142,16 @@ class Rewrite {
   /// They stay valid after allocate_elements.
   const Read<T>& get_old_elements() const { return old_elements_; }
 
-  /// Returns the item's `count` new elements. They are uninitialized, so each must be written or truncated. The task
-  /// must not have written the item before.
+  /// Returns the item's `count` new, zeroed elements. The task must not have written the item before.
   std::span<T> allocate_elements(size_t count) {
+    const std::span<T> elements = allocate_uninitialized_elements(count);
+    std::memset(static_cast<void*>(elements.data()), 0, elements.size_bytes());
+    return elements;
+  }
+
+  /// As allocate_elements, but the bytes are left from this program's earlier tasks. Unless each is written or
+  /// truncated, the output depends on the schedule.
+  std::span<T> allocate_uninitialized_elements(size_t count) {
     abi::ItemView view;
     host_.call<&abi::Host::allocate_item>(&get_item().get_id(), internal::to_item_bytes<T>("element count", count),
                                           &view);

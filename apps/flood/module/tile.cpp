@@ -35,7 +35,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   const auto input = neap::decode_value<PatchInput>(tile_input);
   const StateView old_state(input.cells, state.get_old_elements());
   // The first tile is the largest. With one size for all, the worker reuses the same buffers.
-  StateWriter new_state(input.cells, state.allocate_elements(get_state_capacity(tiling.get_cells(0))));
+  StateWriter new_state(input.cells, state.allocate_uninitialized_elements(get_state_capacity(tiling.get_cells(0))));
   const RoundResult result =
       run_round({kDefaultKernels, input, *order.plan, old_state, history.received_halos, new_state}, items, series);
   state.truncate_elements(new_state.get_words().size());
@@ -70,7 +70,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   MemberProgress& progress = job.progress;
   // The rounds write to the item and to `spare_words` in turn.
   static std::vector<Word> spare_words;
-  const std::span<Word> item_words = state.allocate_elements(capacity);
+  const std::span<Word> item_words = state.allocate_uninitialized_elements(capacity);
   std::span<const Word> words = state.get_old_elements();
   bool is_stable = true;
   double cost = 0;

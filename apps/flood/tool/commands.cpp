@@ -156,7 +156,7 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
 int detach_forecasts(const CommandOptions& options, neap::Client client, const fs::path& module_path) {
   const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& /*on_submitted*/) {
     const std::string program_id =
-        submit_forecast(client, module_path, std::string(kDetachedPrefix) + scenario.name, scenario);
+        client.submit_program(make_submission(module_path, std::string(kDetachedPrefix) + scenario.name, scenario));
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
     return Json{{"program_id", program_id}};
   };

@@ -12,8 +12,8 @@
 
 namespace flood {
 
-std::string submit_forecast(neap::Client& client, const std::filesystem::path& module_path,
-                            const std::string& program_name, const Scenario& scenario) {
+neap::Submission make_submission(const std::filesystem::path& module_path, const std::string& program_name,
+                                 const Scenario& scenario) {
   std::vector<neap::SubmissionInput> inputs = {
       {std::string(kForecastInputKey), neap::encode_value(ForecastInput{scenario.forecast, scenario.tiling})},
       {std::string(kDescriptionKey), encode_description(scenario)}};
@@ -26,8 +26,7 @@ std::string submit_forecast(neap::Client& client, const std::filesystem::path& m
                         return neap::encode_value(PatchData(scenario, scenario.tiling.get_cells(tile)).get_input());
                       }});
   }
-  return client.submit_program(
-      {.module_path = module_path, .name = program_name, .inputs = std::move(inputs), .deadline = scenario.deadline});
+  return {.module_path = module_path, .name = program_name, .inputs = std::move(inputs), .deadline = scenario.deadline};
 }
 
 neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,

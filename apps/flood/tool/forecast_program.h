@@ -8,9 +8,9 @@
 
 namespace flood {
 
-/// Returns the program's id.
-std::string submit_forecast(neap::Client& client, const std::filesystem::path& module_path,
-                            const std::string& program_name, const Scenario& scenario);
+/// `scenario` must outlive the result.
+neap::Submission make_submission(const std::filesystem::path& module_path, const std::string& program_name,
+                                 const Scenario& scenario);
 
 /// Throws if the program fails or is cancelled.
 neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,

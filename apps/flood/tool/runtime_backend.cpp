@@ -13,7 +13,7 @@ class RuntimeBackend : public Backend {
 
   ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
                            const ProgressCallback& on_progress) override {
-    const std::string program_id = submit_forecast(client_, module_path_, scenario.name, scenario);
+    const std::string program_id = client_.submit_program(make_submission(module_path_, scenario.name, scenario));
     on_submitted();
     try {
       ForecastRun run;

@@ -37,6 +37,14 @@ void write_scattered_ranges(neap::Context& context, neap::Item<char> item, size_
   }
 }
 
+/// Leaves all but one element unwritten, in memory that has just held other values.
+void rewrite_first_element(neap::Context& context, neap::Rewrite<int> values) {
+  constexpr size_t kCount = 200;
+  context.free(context.create_item(std::vector<int>(kCount, 7)));
+  values.allocate_elements(kCount)[0] = values.get_old_elements()[0] + 1;
+  context.spawn<print_sum>(values.get_item());
+}
+
 }  // namespace
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
@@ -50,6 +58,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   } else if (program == "scattered_ranges") {
     const auto range_count = arguments.get<size_t>(1);
     context.spawn<write_scattered_ranges>(context.create_item<char>(2 * range_count), range_count);
+  } else if (program == "partial_rewrite") {
+    context.spawn<rewrite_first_element>(context.create_item(std::vector{41}));
   } else if (program == "seal") {
     context.seal(context.get_named_item("name"));
   } else if (program == "replace") {

@@ -18,6 +18,8 @@ TEST_F(EdgeCase, ReadOfAnEmptyRangeRacesWithAWrite) {
   EXPECT_THAT(run_program({"existence_race"}), HasSubstr("data race"));
 }
 
+TEST_F(EdgeCase, ElementsThatARewriteOmitsAreZero) { EXPECT_EQ(run_program({"partial_rewrite"}), "42"); }
+
 TEST_F(EdgeCase, LargeRangeWriteWithManyPatchesIsReplicated) {
   const ProgramUid program = submit_module("edge_cases", {"patched_range"});
   cluster.get_simulator().run_for(5s);
