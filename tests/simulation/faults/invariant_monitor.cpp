@@ -2,6 +2,7 @@
 
 #include "faults/check_failure.h"
 #include "faults/stored_records.h"
+#include "membership/view_editing.h"
 
 namespace neap::faults {
 namespace {
@@ -27,6 +28,13 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
     check_election(site_index);
   } else if (name == "membership.sole_voter_round_repeated" && is_cluster_erased(site_index)) {
     erased_cluster_voter_ = cluster_.get_site(site_index).get_report().process;
+  } else if (name == "revocation.timed_out") {
+    const View& view = cluster_.get_site(site_index).get_view();
+    for (const auto& [shard, config] : view.shards) {
+      if (is_shard_suspect(view, config)) {
+        timed_out_shards_.insert(shard);
+      }
+    }
   } else if (name == "replication.batch_saved") {
     check_saved_batches(site_index);
   } else if ((name == "ownership.received" || name == "replication.state_machine_restored") &&
@@ -140,8 +148,9 @@ void InvariantMonitor::record_view(size_t site_index) {
   }
   site_indexes_[site.get_report().process] = site_index;
   if (view.number > view_.number) {
-    has_lost_shard_ |= std::ranges::any_of(
-        view_.shards, [&view](const auto& entry) { return entry.second.epoch > 0 && view.is_shard_lost(entry.first); });
+    has_lost_shard_ |= std::ranges::any_of(view_.shards, [&](const auto& entry) {
+      return entry.second.epoch > 0 && view.is_shard_lost(entry.first) && !timed_out_shards_.contains(entry.first);
+    });
     view_ = view;
   } else if (view.number == view_.number && view != view_) {
     fail_check("agreed_views",

@@ -37,6 +37,7 @@ class InvariantMonitor {
   /// Returns the newest view that any site has had.
   const View& get_newest_view() const { return view_; }
   /// Returns whether a shard that may have held state has been declared lost.
+  /// Ignores a shard whose replicas were suspect to a site at which a blocked write timed out.
   bool has_lost_shard() const { return has_lost_shard_; }
   /// Returns the index in the cluster of a site that has been a member, or of a host.
   std::optional<size_t> find_site_index(SiteId site) const;
@@ -71,6 +72,7 @@ class InvariantMonitor {
   std::map<std::pair<size_t, ShardId>, replication::LogPosition> checked_positions_;
   uint64_t ownership_event_count_ = 0;
   bool has_lost_shard_ = false;
+  std::set<ShardId> timed_out_shards_;
 };
 
 }  // namespace neap::faults

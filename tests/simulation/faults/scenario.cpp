@@ -120,8 +120,7 @@ class Scenario {
       finish_item_operations(kObservationPeriod);
       ++report_.counters[cluster_.is_stable() ? "scenario.uncovered_and_recovered" : "scenario.uncovered_and_stalled"];
     }
-    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted() &&
-        simulator_.get_fault_point_count("revocation.timed_out") == 0) {
+    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted()) {
       fail_check("no_lost_frames",
                  "a shard was lost although no site crashed, was away for minutes or blocked a write");
     }
