@@ -81,9 +81,8 @@ void ItemSpace::set_has_programs(bool has_programs) {
 }
 
 bool ItemSpace::is_blocked_by(ShardId holder) {
-  return std::ranges::any_of(table_.list_ids(), [&](const ItemId& id) {
-    return std::ranges::count(find_item(id)->state.awaited_releases, holder) > 0;
-  });
+  return table_.has_item(
+      [holder](const Item& item) { return std::ranges::count(item.state.awaited_releases, holder) > 0; });
 }
 
 void ItemSpace::evict_unused_copy(Item& item) {

@@ -6,6 +6,8 @@
 namespace neap {
 namespace {
 
+constexpr size_t kMaxStaleIdCount = 8000;
+
 std::optional<Message> encode_part(const Item& item, ItemTable::Part part) {
   if (part == ItemTable::kState) {
     return encode(item.state);
@@ -70,6 +72,12 @@ void ItemTable::erase_item(Item& item) {
     shard_.mark_changed();
   }
   items_.erase(items_.find(item.id));
+  // Items come and go while a shard has no backup and cuts no batch.
+  if (changed_ids_.size() > 2 * items_.size() + kMaxStaleIdCount) {
+    std::erase_if(changed_ids_, [this](const ItemId& id) { return !items_.contains(id); });
+    std::ranges::sort(changed_ids_);
+    changed_ids_.erase(std::ranges::unique(changed_ids_).begin(), changed_ids_.end());
+  }
 }
 
 std::vector<ItemId> ItemTable::list_ids() const {

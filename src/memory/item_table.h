@@ -25,6 +25,10 @@ class ItemTable {
   void erase_item(Item& item);
   /// Returns all ids in ascending order.
   std::vector<ItemId> list_ids() const;
+  /// Unlike list_ids(), it copies and sorts nothing.
+  bool has_item(const std::predicate<const Item&> auto& predicate) const {
+    return std::ranges::any_of(items_, [&predicate](const auto& entry) { return predicate(entry.second); });
+  }
   size_t size() const { return items_.size(); }
 
   void mark_changed(Item& item, uint8_t parts);

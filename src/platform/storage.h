@@ -29,6 +29,9 @@ struct Mutation {
   std::string key;
   Message value;  ///< Used by kPut only.
 
+  bool affects_key(std::string_view other_key) const {
+    return kind == Kind::kErasePrefix ? other_key.starts_with(key) : other_key == key;
+  }
   /// Storage::write_batch() asserts this. Only kErasePrefix may have an empty key.
   bool is_within_limits() const {
     return (!key.empty() || kind == Kind::kErasePrefix) && key.size() <= kMaxKeyBytes &&

@@ -65,7 +65,7 @@ bool CatchUp::observe_change(const Change& change) {
   }
   for (DeferredRecords* deferred : {&unshared_records_, &shared_records_}) {
     auto entry = deferred->lower_bound(change.mutation.key);
-    while (entry != deferred->end() && change.affects_key(entry->first)) {
+    while (entry != deferred->end() && change.mutation.affects_key(entry->first)) {
       entry = deferred->erase(entry);
     }
   }

@@ -33,9 +33,6 @@ struct Change {
   uint64_t version = 0;
   ValueState value_state = ValueState::kPresent;
 
-  bool affects_key(std::string_view key) const {
-    return mutation.kind == Mutation::Kind::kErasePrefix ? key.starts_with(mutation.key) : key == mutation.key;
-  }
   size_t estimate_encoded_bytes() const {
     constexpr size_t kFixedBytes = 22;
     return kFixedBytes + mutation.key.size() + mutation.value.get_byte_count();

@@ -40,7 +40,7 @@ void apply_change(VersionedRecords& records, Change change, uint64_t generation,
     return;
   }
   auto entry = records.lower_bound(change.mutation.key);
-  while (entry != records.end() && change.affects_key(entry->first)) {
+  while (entry != records.end() && change.mutation.affects_key(entry->first)) {
     on_displaced(*entry);
     entry = records.erase(entry);
   }

@@ -112,7 +112,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  },
                  [&](AttemptLoss& loss) {
                    if (ProgramCoordinator* coordinator = find_coordinator(loss.attempt)) {
-                     coordinator->restart_program("failed over to a site without workers");
+                     coordinator->restart_program("could not recompute its items after a failover");
                    }
                  },
                  [&](AttemptStopped& stopped) {

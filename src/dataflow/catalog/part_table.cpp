@@ -85,9 +85,7 @@ void PartTable::collect_changes(std::vector<Mutation>& mutations) {
   // The last mutation of a body record decides. A new body that has left the shard already may have none.
   std::set<std::string> ended_keys(new_link_keys_.begin(), new_link_keys_.end());
   for (Mutation& mutation : mutations) {
-    for (auto link = links_.lower_bound(mutation.key);
-         link != links_.end() && (mutation.kind == Mutation::Kind::kErasePrefix ? link->first.starts_with(mutation.key)
-                                                                                : link->first == mutation.key);
+    for (auto link = links_.lower_bound(mutation.key); link != links_.end() && mutation.affects_key(link->first);
          ++link) {
       const std::vector<Buffer>& attachments = mutation.value.attachments;
       const Buffer& body = link->second.new_body;

@@ -36,7 +36,9 @@ void FiredKeys::insert(uint32_t microthread, uint64_t key) {
 AnchorTable::AnchorTable(Shard& shard, std::string key_prefix, const RecordMap& records)
     : shard_(shard), key_prefix_(std::move(key_prefix)) {
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
-    anchors_[read_key_part<ItemId>(key, key_prefix_.size())].attachment.fired_keys = decode<FiredKeys>(value);
+    Anchor& anchor = anchors_[read_key_part<ItemId>(key, key_prefix_.size())];
+    anchor.attachment.fired_keys = decode<FiredKeys>(value);
+    anchor.has_record = true;
   }
 }
 
@@ -68,7 +70,11 @@ AnchorTable::Anchor AnchorTable::take_anchor(const ItemId& anchor) {
   if (!node) {
     return {};
   }
-  mark_changed(anchor);
+  changed_ids_.erase(node.key());
+  if (node.mapped().has_record) {
+    erased_ids_.push_back(node.key());
+    shard_.mark_changed();
+  }
   return std::move(node.mapped());
 }
 
@@ -246,13 +252,13 @@ void AnchorTable::mark_changed(const ItemId& anchor) {
 }
 
 void AnchorTable::collect_changes(std::vector<Mutation>& mutations) {
+  for (const ItemId& id : std::exchange(erased_ids_, {})) {
+    mutations.push_back({Mutation::Kind::kErase, make_record_key(key_prefix_, id)});
+  }
   for (const ItemId& id : changed_ids_) {
-    if (const auto found = anchors_.find(id); found != anchors_.end()) {
-      mutations.push_back(
-          {Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(found->second.attachment.fired_keys)});
-    } else {
-      mutations.push_back({Mutation::Kind::kErase, make_record_key(key_prefix_, id)});
-    }
+    Anchor& anchor = anchors_.at(id);
+    anchor.has_record = true;
+    mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(anchor.attachment.fired_keys)});
   }
   changed_ids_.clear();
 }

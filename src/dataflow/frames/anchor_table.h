@@ -49,6 +49,7 @@ class AnchorTable {
   struct Anchor {
     AnchorAttachment attachment;
     absl::btree_set<FrameId> waiting_frames;
+    bool has_record = false;
     bool has_run_here = false;
     bool is_interior = false;  ///< All its neighbours were in this shard when it last ran.
   };
@@ -108,6 +109,7 @@ class AnchorTable {
   std::string key_prefix_;
   absl::btree_map<ItemId, Anchor> anchors_;
   absl::btree_set<ItemId> changed_ids_;
+  std::vector<ItemId> erased_ids_;
   absl::btree_map<ItemId, LiveAnchor> live_anchors_;
   absl::btree_map<ItemId, Duration> departing_anchors_;
   Duration departing_run_time_{};

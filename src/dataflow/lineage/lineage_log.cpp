@@ -15,6 +15,8 @@ constexpr Duration kMaxGenerationAge = 10s;
 constexpr uint64_t kMaxLogRatio = 4;
 constexpr uint64_t kMaxInputBudget = 2 * uint64_t{abi::kMaxItemBytes};
 constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
+/// Tasks run on while a shard has no backup and cuts no batch. Past this size they are not logged until the next one.
+constexpr uint64_t kMaxUncollectedInputBytes = uint64_t{64} << 20U;
 
 }  // namespace
 
@@ -55,7 +57,7 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
 }
 
 bool LineageLog::is_worth_logging(TaskResult& result) const {
-  if (!is_enabled_) {
+  if (!is_enabled_ || uncollected_input_bytes_ >= kMaxUncollectedInputBytes) {
     return false;
   }
   const uint64_t output_bytes = count_body_bytes(list_output_bodies(result));
@@ -110,6 +112,7 @@ void LineageLog::log_task(LoggedTask task, TaskResult& result) {
   }
   generation_.byte_count += new_bytes;
   generation_.run_time += Duration(result.run_time_ns);
+  uncollected_input_bytes_ += new_bytes;
   uncollected_task_bytes_ += record.get_byte_count();
   uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
   platform_.reach_fault_point("lineage.task_logged");
@@ -132,16 +135,14 @@ std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
 
 void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
   std::vector<BodyId> released_ids;
-  for (auto& [kind, key, value] : mutations) {
-    for (auto entry = body_ids_by_key_.lower_bound(key);
-         entry != body_ids_by_key_.end() &&
-         (kind == Mutation::Kind::kErasePrefix ? entry->first.starts_with(key) : entry->first == key);
-         entry = body_ids_by_key_.erase(entry)) {
+  for (Mutation& mutation : mutations) {
+    for (auto entry = body_ids_by_key_.lower_bound(mutation.key);
+         entry != body_ids_by_key_.end() && mutation.affects_key(entry->first); entry = body_ids_by_key_.erase(entry)) {
       released_ids.insert(released_ids.end(), entry->second.begin(), entry->second.end());
     }
-    for (Buffer& attachment : value.attachments) {
+    for (Buffer& attachment : mutation.value.attachments) {
       if (const auto id = retain_attachment(attachment)) {
-        body_ids_by_key_[key].push_back(*id);
+        body_ids_by_key_[mutation.key].push_back(*id);
         attachment = make_body_reference(*id);
       }
     }
@@ -173,6 +174,7 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
   std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
   uncollected_tasks_.clear();
   uncollected_task_bytes_ = 0;
+  uncollected_input_bytes_ = 0;
   bodies_.collect_changes(mutations);
 }
 

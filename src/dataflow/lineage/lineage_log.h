@@ -84,6 +84,7 @@ class LineageLog {
   uint64_t oldest_generation_number_ = 0;
   std::vector<Mutation> uncollected_tasks_;
   uint64_t uncollected_task_bytes_ = 0;
+  uint64_t uncollected_input_bytes_ = 0;  ///< Those records, and the new bodies that they refer to.
   std::vector<BodyId> previous_read_ids_;
   std::optional<Checkpoint> checkpoint_;
   Timer age_timer_;

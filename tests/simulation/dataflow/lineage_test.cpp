@@ -83,6 +83,27 @@ TEST(Lineage, IncompleteBackupReplaysFromTheBodiesOfItsPredecessor) {
   EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
 }
 
+TEST(Lineage, LogIsBoundedWhileTheShardHasNoBackup) {
+  constexpr uint64_t kInputBytesPerTask = 3 * 250 * sizeof(int64_t);
+  DataflowFixture fixture({.site_count = 2, .executor = {.min_task_duration = 330us, .max_task_duration = 330us}});
+  Simulator& simulator = fixture.cluster.get_simulator();
+  const std::vector<std::string> arguments{"1", "4000", "250", "25000"};
+  const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
+  simulator.run_for(1s);
+  const size_t backup = fixture.read_counter(&EngineCounters::frame_count)[0] > 0 ? 1 : 0;
+  fixture.cluster.get_host(backup).pause_process();
+  simulator.run_for(22s);
+  ASSERT_GT(fixture.read_counter(&EngineCounters::committed_frame_count)[1 - backup], 20'000);
+  EXPECT_THAT(simulator.get_fault_point_count("lineage.task_logged") * kInputBytesPerTask,
+              testing::AllOf(testing::Gt(0), testing::Lt(80'000'000)));
+
+  fixture.cluster.get_host(backup).resume_process();
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  fixture.cluster.restart_site(1 - backup);
+  EXPECT_EQ(fixture.wait_for_output(program), fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments)));
+  EXPECT_EQ(simulator.get_fault_point_count("attempt.restarted"), 0);
+}
+
 TEST(Lineage, GracefulLeaveRecomputesNothing) {
   LineageFixture fixture(4);
   const ProgramUid program = fixture.submit_ring();
@@ -90,6 +111,29 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
   EXPECT_GT(fixture.count_fault_point("lineage.task_logged"), 0);
   EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
   EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
+}
+
+TEST(Lineage, JoinsAndOverlappingLeavesRecomputeNothing) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SimulatedClusterOptions options{.seed = seed, .site_count = 6, .executor = {.max_task_duration = 200ms}};
+    options.host.limits.checkpoint_run_time_per_byte = 1ms;
+    DataflowFixture fixture(options);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    fixture.submit_module("hashed_ring", {"14", "4000", "600", "1000"});
+    for (size_t index = 0; index < options.site_count; index += 2) {
+      simulator.run_for(3s);
+      fixture.cluster.stop_site(index);
+      simulator.run_for(4ms * seed);
+      fixture.cluster.stop_site(index + 1);
+      ASSERT_TRUE(fixture.cluster.wait_until_exited(index) && fixture.cluster.wait_until_exited(index + 1));
+      simulator.run_for(3s);
+      fixture.cluster.restart_site(index);
+      fixture.cluster.restart_site(index + 1);
+      ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    }
+    EXPECT_GT(simulator.get_fault_point_count("lineage.task_logged"), 0);
+    EXPECT_EQ(simulator.get_fault_point_count("lineage.task_replayed"), 0) << "seed " << seed;
+  }
 }
 
 TEST(Lineage, LeaverStagesALargeCheckpointBeforeItsShardMoves) {
