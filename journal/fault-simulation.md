@@ -85,3 +85,9 @@ None has been clean yet.
 
 The open seeds are not in `failed_seeds.txt`, and reproduce only at that commit. [fault-point-counts.md](fault-point-counts.md)
 has the last run's fault points.
+
+## A protocol that the seeds missed
+
+`replication.values_fetched` was reached in 1 of 5,000 seeds: it needs a suspect backup that returns with its memory, and a crash of
+the primary while the next backup is incomplete. A leave followed by a crash never reached it, since a leaver's successor is complete.
+The fault `pause_and_primary_crash` waits for that view. With it as half of all faults, 16 of 3,000 seeds fetched values, and none failed.

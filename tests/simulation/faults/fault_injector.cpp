@@ -66,7 +66,7 @@ void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_vi
 
 bool FaultInjector::is_effect_covered(ProcessEffect effect) const {
   const auto can_delay_voters = [](const FaultKind& kind) {
-    return kind.effect == ProcessEffect::kNone && kind.name != "joins";
+    return (kind.effect == ProcessEffect::kNone && kind.name != "joins") || kind.name.starts_with("pause");
   };
   return effect == ProcessEffect::kNone || !supervisor_.is_repairing_loss() ||
          (effect == ProcessEffect::kGracefulExit && std::ranges::none_of(kinds_, can_delay_voters));

@@ -58,6 +58,9 @@ class FaultInjector {
   void stop_all_sites(size_t index);
   void add_sites(size_t index);
   void pause_site(size_t index);
+  /// Makes a new backup fetch its missing values from the paused one.
+  void pause_backup_and_crash_primary(size_t index);
+  void crash_primary_of_incomplete_backup(TimePoint deadline);
   void isolate_site(size_t index);
   void isolate_replica_pair(size_t index);
   void split_network(size_t index);

@@ -13,6 +13,7 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"replica_pair_crash", kCrash, &Self::crash_replica_pair},
       {"total_power_loss", kCrash, &Self::cut_all_power},
       {"all_but_one_crash", kCrash, &Self::crash_other_sites},
+      {"pause_and_primary_crash", kCrash, &Self::pause_backup_and_crash_primary},
       {"all_but_one_leave", kGracefulExit, &Self::stop_other_sites},
       {"leave", kGracefulExit, &Self::stop_site},
       {"overlapping_leaves", kGracefulExit, &Self::stop_some_sites},
@@ -121,6 +122,29 @@ void FaultInjector::block_links(
       simulator_.unblock_link(*sender, *receiver);
     }
   });
+}
+
+void FaultInjector::pause_backup_and_crash_primary(size_t index) {
+  constexpr Duration kPauseDuration = 4s;  // Long enough to become suspect.
+  SimulatedHost& host = cluster_.get_host(index);
+  host.pause_process();
+  simulator_.schedule_timer(kPauseDuration, [&host] { host.resume_process(); });
+  last_undo_time_ = std::max(last_undo_time_, simulator_.get_time() + kPauseDuration);
+  crash_primary_of_incomplete_backup(simulator_.get_time() + kPauseDuration);
+}
+
+void FaultInjector::crash_primary_of_incomplete_backup(TimePoint deadline) {
+  if (is_healed_ || simulator_.get_time() > deadline || !is_effect_covered(ProcessEffect::kCrash)) {
+    return;
+  }
+  for (const auto& [shard, config] : monitor_.get_newest_view().shards) {
+    if (const auto index =
+            config.is_backup_incomplete() ? monitor_.find_site_index(config.primary.site) : std::nullopt) {
+      crash_site(*index);
+      return;
+    }
+  }
+  simulator_.schedule_timer(2ms, [this, deadline] { crash_primary_of_incomplete_backup(deadline); });
 }
 
 void FaultInjector::isolate_site(size_t index) {
