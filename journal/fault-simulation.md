@@ -91,3 +91,7 @@ has the last run's fault points.
 `replication.values_fetched` was reached in 1 of 5,000 seeds: it needs a suspect backup that returns with its memory, and a crash of
 the primary while the next backup is incomplete. A leave followed by a crash never reached it, since a leaver's successor is complete.
 The fault `pause_and_primary_crash` waits for that view. With it as half of all faults, 16 of 3,000 seeds fetched values, and none failed.
+
+The new fault changed every seed, and `InjectedDefect.skipped_named_invalidation` then failed. It had passed by luck: assertions ended
+1,162 of 4,000 runs before their history was checked, and no other run showed a stale read. The defect now also gets past those
+assertions, and 54 of 500 seeds fail `linearizability`. The rarest other defect, `forgotten_outcome`, shows in 6 of 2,000.

@@ -158,6 +158,9 @@ void ItemSpace::clear_value(Item& item) {
 void ItemSpace::receive(ShardId sender, OwnershipTransfer& transfer) {
   Item& item = table_.insert_item(transfer.item);
   ItemState& state = item.state;
+  if (NEAP_HAS_DEFECT("skipped_named_invalidation")) {
+    state.shared_permission.reset();  // The assertion would end the run before its history is checked.
+  }
   NEAP_ASSERT(!state.is_owned && !state.shared_permission);
   state.value = transfer.value;
   erase_ended_marks(transfer.marks);

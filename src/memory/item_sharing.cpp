@@ -1,5 +1,6 @@
 // How a shared permission is granted, relayed, revoked and released.
 #include "base/assert.h"
+#include "base/injected_defect.h"
 #include "memory/item_space.h"
 
 namespace neap {
@@ -289,6 +290,12 @@ void ItemSpace::serve_holder(Item& item) {
 
 void ItemSpace::receive(ShardId sender, PermissionRelease& release) {
   Item* item = find_item(release.item);
+  if (NEAP_HAS_DEFECT("skipped_named_invalidation") &&
+      (item == nullptr ||
+       std::ranges::count(item->state.holders, sender) + std::ranges::count(item->state.awaited_releases, sender) ==
+           0)) {
+    return;
+  }
   NEAP_ASSERT(item != nullptr);
   ItemState& state = item->state;
   auto& grants = std::ranges::count(state.awaited_releases, sender) > 0 ? state.awaited_releases : state.holders;
