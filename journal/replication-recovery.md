@@ -52,3 +52,5 @@ fails without the rule.
 - By reading the storage limits: a record of the maximum size exceeded the disk's limit once its version was added.
 - By seeds 103683, 103707 and 104505: a new site became a voter before its id was on disk. After a crash it returned under
   another id, and the voters had no quorum ever again.
+- By seed 700634: a late proposal made a backup of a voter that the view had already released. It was still listed, as
+  offline, and exited without saving its copy. An offline site can no longer be added to a configuration.

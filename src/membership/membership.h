@@ -12,7 +12,7 @@ namespace neap {
 /// Compare-and-swap of a shard's replicas: if its epoch is `expected_epoch`, sets them and increments the epoch.
 ///
 /// If it adds a process that has left or restarted, it only increments the epoch. In epoch 0, it is applied if
-/// `primary` is the current primary and the site of `backup` is a member, and is dropped otherwise.
+/// `primary` is the current primary and the site of `backup` has not left, and is dropped otherwise.
 struct ReconfigureShard {
   ShardId shard = kNoShard;
   uint64_t expected_epoch = 0;

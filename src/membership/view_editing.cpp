@@ -45,9 +45,16 @@ bool stays_abandoned(const View& draft, const ShardConfig& config, const Process
                                          (replica == config.backup && config.is_backup_abandoned));
 }
 
+/// A released voter stays in the view as an offline site.
+bool has_site_left(const View& view, SiteId site) {
+  const SiteInfo* info = view.find_site(site);
+  return info == nullptr || info->state == SiteState::kOffline;
+}
+
 /// A candidate that has left or restarted must not displace a replica.
 bool can_hold_replica(const View& view, const ShardConfig& config, const ProcessId& process) {
-  return process == config.primary || process == config.backup || view.has_process(process);
+  return process == config.primary || process == config.backup ||
+         (view.has_process(process) && !has_site_left(view, process.site));
 }
 
 void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64_t sender_view_number) {
@@ -120,7 +127,7 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
   const ShardConfig& config = entry->second;
   if (const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal)) {
     return epoch > 0 ||
-           (reconfiguration->primary == config.primary && view.sites.contains(reconfiguration->backup.site));
+           (reconfiguration->primary == config.primary && !has_site_left(view, reconfiguration->backup.site));
   }
   if (std::holds_alternative<AbandonShard>(proposal)) {
     return is_shard_suspect(view, config);

@@ -127,7 +127,7 @@ void Victim::schedule_push() {
 }
 
 void Victim::push_surplus() {
-  // A leaving site does not evacuate: its shards are about to move whole, to the backups that already hold their data.
+  // This excludes a leaving site, whose shards are about to move whole: see evacuator.h.
   if (dispatcher_.get_executor().get_worker_count() == 0) {
     evacuate_frames();
   } else {

@@ -310,7 +310,7 @@ auto generate_seeds(uint64_t default_count) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(400), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRepairTest, generate_seeds(200), testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultTest, testing::Values(103683, 103707, 104505),
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultTest, testing::Values(103683, 103707, 104505, 700634),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -62,6 +62,17 @@ TEST(ViewEditing, DepartedCandidateOnlyIncrementsEpochOnce) {
   EXPECT_TRUE(view.shards.at(1) == expected);
 }
 
+TEST(ViewEditing, OfflineCandidateBecomesNoReplica) {
+  for (const uint64_t epoch : {0, 1}) {
+    View view = build_view(3);
+    announce_site(view, make_site(3), SiteState::kOffline);
+    const ProcessId backup = epoch == 0 ? ProcessId{} : make_site(2).process;
+    view.shards.at(1) = {.epoch = epoch, .primary = make_site(1).process, .backup = backup};
+    apply_proposal(view, ReconfigureShard{1, epoch, make_site(1).process, make_site(3).process}, view.number);
+    EXPECT_TRUE(view.shards.at(1).backup == backup) << epoch;
+  }
+}
+
 TEST(ViewEditing, OfflineReplicaIsAwaitedEvenIfItsAddressIsReused) {
   View view = build_view(3);
   const auto [shard, config] = *view.shards.rbegin();
