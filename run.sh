@@ -49,6 +49,39 @@ build_all() {
   build_targets all
 }
 
+build_sanitizers_and_lint() {
+  scripts/run_sanitizers.sh address --build-only >/dev/null
+  scripts/run_sanitizers.sh thread --build-only >/dev/null
+  "$python" scripts/lint.py
+}
+
+run_test_suites() {
+  local sanitizer_job_count=$1
+  ctest --test-dir build --parallel "$(nproc)" --timeout 1200 --no-tests=error --output-on-failure --progress
+  # Each test runs several sites with their workers.
+  "$python" -m pytest -ra --numprocesses "$((($(nproc) + 3) / 4))"
+  printf '%s\n' address thread | xargs -n 1 -P "$sanitizer_job_count" scripts/run_sanitizers.sh
+}
+
+run_tests() {
+  if (($(nproc) < 16)); then
+    run_test_suites 1
+    "$python" scripts/lint.py
+    return
+  fi
+  # The tests leave most cores of a large machine unused. A job above idle priority would starve their workers.
+  set -m # The job gets its own process group.
+  (chrt --idle --pid 0 "$BASHPID" && build_sanitizers_and_lint) </dev/null &>build/lint.log &
+  set +m
+  trap 'kill -- "-$!" 2>/dev/null || true' EXIT
+  run_test_suites 2
+  local exit_code=0
+  wait "$!" || exit_code=$?
+  trap - EXIT
+  cat build/lint.log
+  return "$exit_code"
+}
+
 case ${1:-demo} in
   demo)
     build_programs
@@ -63,11 +96,7 @@ case ${1:-demo} in
     ;;
   test)
     build_all
-    ctest --test-dir build --parallel "$(nproc)" --timeout 1200 --no-tests=error --output-on-failure --progress
-    # Each test runs several sites with their workers.
-    "$python" -m pytest -ra --numprocesses "$((($(nproc) + 3) / 4))"
-    printf '%s\n' address thread | xargs -n 1 -P "$(($(nproc) >= 16 ? 2 : 1))" scripts/run_sanitizers.sh
-    "$python" scripts/lint.py
+    run_tests
     ;;
   package)
     build_all

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: run_sanitizers.sh address|thread
+# Usage: run_sanitizers.sh address|thread [--build-only]
 # Builds a part of Neap in build/address (with ASan and UBSan) or build/thread (with TSan), and runs its tests.
 # The normal build must be complete.
 set -euo pipefail
@@ -33,7 +33,7 @@ case $variant in
     export GTEST_FILTER='-Simulated*:Tls*' # These have one thread, and are slow with TSan.
     ;;
   *)
-    echo "Usage: $0 address|thread" >&2
+    echo "Usage: $0 address|thread [--build-only]" >&2
     exit 2
     ;;
 esac
@@ -47,9 +47,13 @@ check_reports() {
   fi
 }
 
-cmake -B "$build_directory" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
-  -DNEAP_SANITIZERS="$sanitizers"
-cmake --build "$build_directory" --parallel "$job_count" --target "${programs[@]}" "${unit_tests[@]}"
+{
+  flock 9 # ./run.sh test builds ahead in the background.
+  cmake -B "$build_directory" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache -DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold \
+    -DNEAP_SANITIZERS="$sanitizers"
+  cmake --build "$build_directory" --parallel "$job_count" --target "${programs[@]}" "${unit_tests[@]}"
+} 9>"$build_directory.lock"
+[[ ${2:-} != --build-only ]] || exit 0
 if [[ $variant == thread ]]; then
   # The sandboxed worker does not start with TSan's runtime, and it has only one thread.
   cp build/bin/neap-worker "$build_directory/bin"
