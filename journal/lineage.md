@@ -43,3 +43,7 @@ Single runs of three other ideas, on a build that gave 35%, 54% and 78% in the s
 | That, and tokens that collect for up to 12 ms instead of 4 | 38% | 60% | 83% |
 | Nice 19 and jemalloc | 37% | 61% | 82% |
 | Nice 19 and mimalloc | 39% | 63% | 83% |
+
+Nice 19 was kept. In the first 25 s of a night with six sites on each of seven eight-core machines, it raised the task count
+from 52,100 to 55,800 (one run each). A quarter of the workers' elapsed time had been spent preempted, while a quarter of the
+cores idled. Normal priority gained another 1%, and so did keeping 1 GiB of freed buffers instead of 256 MiB.

@@ -55,7 +55,7 @@ Worker& WorkerSet::start_worker(Program& program) {
 
 void WorkerSet::remove_worker(Worker& worker) {
   NEAP_ASSERT(worker.runs.empty());
-  // At idle priority on a loaded machine, a process can take long to die.
+  // At low priority on a loaded machine, a process can take long to die.
   const auto killed = killed_processes_.insert(killed_processes_.end(), {worker.connection.release_process()});
   killed->process->kill_process();
   killed->exit_watch = loop_.watch_descriptor(killed->process->get_exit_descriptor(),

@@ -91,7 +91,9 @@ void install_system_call_filter() {
 
 void lower_priority() {
   const sched_param parameters{};
-  check_system_call(::sched_setscheduler(0, SCHED_IDLE, &parameters), "sched_setscheduler");
+  // A core that runs a SCHED_IDLE process counts as free, so the site would preempt its workers while other cores idle.
+  check_system_call(::sched_setscheduler(0, SCHED_BATCH, &parameters), "sched_setscheduler");
+  check_system_call(::setpriority(PRIO_PROCESS, 0, PRIO_MAX - 1), "setpriority");
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
 

@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -105,7 +107,7 @@ TEST_F(WorkerPoolTest, AllowsPrintingAndSorting) {
   }
 }
 
-TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasIdlePriority) {
+TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasTheLowestPriority) {
   std::array<int, 2> pipe_ends{};
   ASSERT_EQ(::pipe2(pipe_ends.data(), O_NONBLOCK), 0);
   const FileDescriptor read_end(pipe_ends[0], "pipe2");
@@ -116,7 +118,8 @@ TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasIdlePriority) {
   EXPECT_EQ(::read(read_end.get_number(), &byte, 1), 0) << "the worker holds the pipe's write end";
   EXPECT_THAT(get_outputs(run_script({{kEmitEnvironment}})), ElementsAre());
   EXPECT_EQ(::getpgid(pid), pid);
-  EXPECT_EQ(::sched_getscheduler(pid), SCHED_IDLE);
+  EXPECT_EQ(::sched_getscheduler(pid), SCHED_BATCH);
+  EXPECT_EQ(::getpriority(PRIO_PROCESS, pid), 19);
 }
 
 TEST_F(WorkerPoolTest, SurvivesOverwrittenSharedMemory) {
