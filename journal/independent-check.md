@@ -69,3 +69,61 @@ A frame passes through `FrameGraph`, `ReadyQueue`, `FrameRunner`, `Transaction` 
 `ClientSession`, `ClientService`, `Gateway`, `CatalogShard` and `NameTable`. Both paths are direct. A search for repeated
 code found lists of fields and constants, and no protocol logic. Two things remain: `src/dataflow` holds the catalog,
 frames and stealing in one directory, and `Descriptor` and `FileDescriptor` both own a descriptor.
+
+# The second check
+
+It read `src/replication`, Raft, the memory cap, and the runtime changes after `b3245f2`: lineage, incomplete backups,
+permission trees, sibling batches, put parts, direct routes, the sole voter's guard, handshake threads and the body exchange.
+Of the flood changes it read the tasks and the packing, but not the kernels or the input files.
+
+## Faults
+
+| Fault | Found | Fix |
+|---|---|---|
+| Tasks run on while a shard has no backup and cuts no batch, and the lineage log kept every task's inputs: 139 MB in 23 simulated seconds | Reproduced | Logging stops at 64 MiB until the next batch |
+| The same kind, older: each item or anchor that came and went left its id behind | Reproduced | Both tables keep net changes only |
+| `Rewrite::allocate_elements` returned old memory: a program printed 1419 instead of 42. A worker's arena serves one program, so no other program's data was in it | Reproduced | It zeroes. The flood tasks call `allocate_uninitialized_elements` |
+| The store derived its map's address from a page number on disk. If that was damaged while the site ran, `MADV_DONTNEED` went to another range | Reproduced: the damage was accepted | The address must hold LMDB's first page |
+| A blocked write sorted all item ids once a second for each suspect shard | Reading | A scan with no sort |
+| A replay with a wrong checksum was reported as a site without workers | Reading | The message covers both |
+
+Three suspicions were wrong, and their tests stay:
+
+- An undefined byte in a flood task's output would restart the forecast after each crash. 365 tasks that were replayed in
+  memory with other contents all matched (`ForecastReplayTest`).
+- A move in two steps might replay tasks with no crash. None did in 12 seeds of joins and overlapping leaves.
+- In 1,500 seeds of `simulate_faults`, 43 replayed a task and none fetched from a predecessor, so faults might hide where the
+  two meet. `OverlappingRepair` aims at that on slow links. In 1,296 seeds it found no restart, wrong result or leak. Its first
+  version also demanded a replay in every seed, which 2 seeds lacked; it now demands two a seed on average.
+
+## Caveats that remain
+
+- A disk copy from between `neap recover` with one survivor and the next join keeps its history id. If it is restored, it
+  elects itself, and could later mix its views with the cluster's. This was read, not reproduced. A fix needs histories that
+  name their predecessors.
+- A replay holds all its messages, so backpressure does not reach a producer until it ends.
+- An erased cluster cannot be told from a new one.
+
+## Tests and checks that were changed
+
+| Change | Verdict |
+|---|---|
+| `no_lost_frames` permitted every loss in a seed in which a blocked write timed out | **Weaker.** It now permits only the loss of a shard that was suspect to that site |
+| The cluster test of a blocked `put` no longer checks its explanation | As strict: `BlockedWrite` checks it, and the limit fell from 280 s to 120 s |
+| Half of the simulated puts use parts, and may fail with "not found" | As strict: the history check demands that such a put had no effect |
+| Sites stop when the cluster is erased | Stricter: each election of an old sole voter is checked, and the stop needs a seed with unlimited disk loss |
+| Sites may leave during the repair of a lost disk, but not in a seed with pauses or network faults | Stricter: before, none could |
+| Released sites stay away with a sole voter too; `is_stable` waits for a requested leave | Stricter |
+| New workloads, faults and limits change what each seed does | As strict. The old workloads remain, `stencil` at a share of 4.3% instead of 5.6%. The seeds in `failed_seeds.txt` no longer repeat their faults; the directed tests do |
+| `skipped_named_invalidation` skips two assertions | As strict: only under that defect, which `linearizability` must still catch |
+| `LargeShardIsCopiedAtTheRateOfTheLink` | Stricter: the same limit for the copy, and 100 ms for the stall |
+| The spill failure test uses a site without workers | As strict: it demands the spill error. A site with workers is no longer covered, but could pass with another error before |
+| A burst of handshakes is checked by CPU share, not by passes of the loop | As strict for the new design: on the loop the share is 1 |
+| The sole voter of the life cycle test has itself as a seed; Raft schedules with closures; a request count with parts; an error text | As strict: the old Raft schedules are unchanged, and the count is exact |
+| `test_dry_tiles_cost_no_tasks` allows 1/6 of the tiles, not 1/8 | Looser by design, and no fault test: planning four rounds ahead widens the margin to as many as 64 of the 400 tiles |
+| The flood test of 128-step rounds became one of strips; the packing test has new data and allows 1,500 bytes, not 1,300 | No fault tests. Rounds have at most 64 steps now, and both still demand exact equality |
+
+## Structure
+
+The layers have no cycle. The one include that runs upwards is the client library's local site. Three files tested whether a
+mutation affects a key, which is now `Mutation::affects_key`.

@@ -4,8 +4,7 @@
 //
 //   ChunkRequest -> ChunkData        At once, or when the source has the chunk itself. That pipelines the holders.
 //                -> ChunkMiss        The source has no such body.
-//   ChunkProbe   -> ChunkProbeReply  For a slow request. The reply overtakes queued chunks, so only a dead source is
-//   silent.
+//   ChunkProbe   -> ChunkProbeReply  For a slow request. It overtakes queued chunks, so only a dead source is silent.
 //                   and ChunkMiss    Unless the request still waits. It follows queued chunks, so it proves a loss.
 //
 // A chunk is therefore requested again when it is lost, and never because it is slow. A download whose suggested

@@ -3,8 +3,7 @@
 // The messages of one batch for one receiver form a packet (several, if they are large). A channel numbers its packets.
 //   1. The batch that sends a packet also writes it as a record, so every later primary sends the same packet.
 //   2. The packet is released when that batch is saved.
-//   3. The receiver (see inbox.h) delivers packets in order, and writes their count in the batch that has their
-//   effects.
+//   3. The receiver (see inbox.h) delivers packets in order, and writes their count in the batch of their effects.
 //   4. When that batch is saved it acknowledges the count, and the sender erases the records with its next batch.
 #pragma once
 

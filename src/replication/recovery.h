@@ -2,8 +2,7 @@
 //
 // While the other replica, the partner, is live and complete, that one catches it up as a candidate. Otherwise:
 //   - If the earlier process closed the copy, it is complete, since nothing can be saved without a named replica. The
-//   site
-//     proposes itself as primary.
+//     site proposes itself as primary.
 //   - Else a recomputable copy is gone, and the site abandons it.
 //   - Else a durable copy may be old. The site waits until the partner's site has restarted too, and they exchange
 //     DiskReports. The site with the greater position proposes itself. That is complete if either disk is current.

@@ -16,6 +16,8 @@ namespace {
 
 constexpr std::string_view kVersionKey = "version";
 constexpr char kDataKeyPrefix = 'd';
+/// The page number 0, the type of a meta page, and LMDB's magic number.
+constexpr std::array<uint32_t, 5> kFirstPagePrefix{0, 0, 0x0008'0000, 0, 0xBEEF'C0DE};
 constexpr size_t kInitialMapBytes = size_t{1} << 20;
 constexpr size_t kMaxTouchedBytes = size_t{8} << 20;
 /// The kernel maps this much around a page that is read.
@@ -190,7 +192,12 @@ void LmdbStore::locate_map() {
     page -= reinterpret_cast<uintptr_t>(page) % page_bytes;
     size_t page_number = 0;
     std::memcpy(&page_number, page, sizeof(page_number));
-    map_ = {page - page_number * page_bytes, get_information().me_mapsize};
+    std::byte* first_page = page - page_number * page_bytes;
+    // Unmapping at a wrong address would silently zero the heap.
+    if (std::memcmp(first_page, kFirstPagePrefix.data(), sizeof kFirstPagePrefix) != 0) {
+      throw StorageError(fmt::format("{} is corrupt: the page number {} is wrong", path_.string(), page_number));
+    }
+    map_ = {first_page, get_information().me_mapsize};
   }
 }
 

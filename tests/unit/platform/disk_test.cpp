@@ -3,6 +3,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "platform/real/lmdb_store.h"
 #include "platform/real/process_memory.h"
 #include "test_environment.h"
 
@@ -43,6 +44,14 @@ TEST_F(DiskTest, ErasingManyRecordsKeepsFewPagesResident) {
   const uint64_t initial_bytes = read_resident_memory().file_bytes;
   sync_batch(*this, store, {{Mutation::Kind::kErasePrefix, "a/"}});
   EXPECT_LT(read_resident_memory().file_bytes, initial_bytes + 30'000'000);
+}
+
+TEST_F(DiskTest, DerivesNoMapAddressFromADamagedPageNumber) {
+  constexpr uint64_t kFirstLeafOffset = uint64_t{2} * 4096;
+  LmdbStore store(directory.get_path());
+  std::fstream(directory.get_path() / "store.mdb").seekp(kFirstLeafOffset).put(1);
+  const std::vector<Mutation> mutations{{.key = "key", .value = {make_pattern_buffer(2'000'000), {}}}};
+  EXPECT_THAT([&] { store.commit_mutations(mutations); }, ThrowsMessage<StorageError>(HasSubstr("page number")));
 }
 
 TEST_F(DiskTest, DetectsADamagedValue) { expect_damage_detected("stored value", "stored valuE", "checksum mismatch"); }
