@@ -32,6 +32,11 @@ Without faults, the cost is one pass over the view's shards a second after a vie
 of over 10 s restarts the programs of a shard that blocks a write. With that timeout, 1 of 1,500 fault seeds proposed a loss; 241
 restarted a program for any reason. A write still waits for a reader whose replicas left gracefully, since P4 keeps its frames.
 
+## Coverage
+
+Shorter timeouts in the fault simulation did not help: 1 of 3,000 seeds proposed a loss, since a reader, a majority, the item's
+owner and a writer must all be on the right sides. A last episode that cuts off a reader's pair raised that to 157 of 3,000.
+
 ## Tests that changed
 
 `no_lost_frames` now permits a loss in a seed in which a write timed out in this way. The cluster test demanded that the `put` was

@@ -13,6 +13,8 @@ class FaultInjector {
                 uint64_t seed, bool is_disk_loss_unlimited);
 
   void inject_random_fault();
+  /// Cuts off both replicas of a recomputable shard that holds a copy of a named item. Returns false if there is none.
+  bool isolate_reader(Duration duration);
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Returns when the last fault so far will be undone.
   TimePoint get_last_undo_time() const { return last_undo_time_; }
@@ -42,7 +44,9 @@ class FaultInjector {
   size_t draw_partner(size_t index);
   void schedule_undo(Callback undo) { simulator_.schedule_timer(draw_fault_duration(), std::move(undo)); }
   /// Blocks each link, of clients too, for whose sender and receiver `is_blocked` returns true.
-  void block_links(const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked);
+  void block_links(const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked,
+                   Duration min_duration = {});
+  void isolate_pair(size_t first_index, size_t second_index, Duration min_duration = {});
   void degrade_host(size_t index, const HostOptions& options);
   /// Applies `inject` to each site but `spared_index`, with the given probability.
   void inject_on_sites(void (FaultInjector::*inject)(size_t index), double probability, size_t spared_index = SIZE_MAX);

@@ -1,4 +1,5 @@
 #include "faults/fault_injector.h"
+#include "faults/stored_records.h"
 
 namespace neap::faults {
 
@@ -106,7 +107,8 @@ void FaultInjector::pause_site(size_t index) {
 }
 
 void FaultInjector::block_links(
-    const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked) {
+    const std::function<bool(const SimulatedHost& sender, const SimulatedHost& receiver)>& is_blocked,
+    Duration min_duration) {
   std::vector<std::pair<const SimulatedHost*, const SimulatedHost*>> links;
   const size_t host_count = simulator_.get_host_count();
   for (size_t link = 0; link < host_count * host_count; ++link) {
@@ -117,7 +119,7 @@ void FaultInjector::block_links(
       links.emplace_back(&sender, &receiver);
     }
   }
-  schedule_undo([this, links] {
+  simulator_.schedule_timer(std::max(draw_fault_duration(), min_duration), [this, links] {
     for (const auto& [sender, receiver] : links) {
       simulator_.unblock_link(*sender, *receiver);
     }
@@ -156,12 +158,37 @@ void FaultInjector::isolate_site(size_t index) {
   });
 }
 
-void FaultInjector::isolate_replica_pair(size_t index) {
-  const std::set side{cluster_.get_host(index).get_index(), cluster_.get_host(draw_partner(index)).get_index()};
-  block_links([&side](const SimulatedHost& sender, const SimulatedHost& receiver) {
-    return side.contains(sender.get_index()) != side.contains(receiver.get_index()) &&
-           sender.get_options().is_listening && receiver.get_options().is_listening;
-  });
+bool FaultInjector::isolate_reader(Duration duration) {
+  for (const auto& [shard, config] : monitor_.get_newest_view().shards) {
+    const auto primary = monitor_.find_site_index(config.primary.site);
+    const auto backup = monitor_.find_site_index(config.backup.site);
+    if (config.kind != ShardKind::kRecomputable || !primary || !backup || !cluster_.is_running(*primary)) {
+      continue;
+    }
+    bool has_copy = false;
+    scan_item_states(cluster_.get_site(*primary).get_replica_manager(), shard,
+                     [&has_copy](std::string_view /*key*/, const ItemId& id, const ItemState& state) {
+                       has_copy |= id.kind == ItemKind::kNamed && state.shared_permission.has_value();
+                     });
+    if (has_copy) {
+      isolate_pair(*primary, *backup, duration);
+      ++counters_["fault.reader_isolation"];
+      return true;
+    }
+  }
+  return false;
+}
+
+void FaultInjector::isolate_replica_pair(size_t index) { isolate_pair(index, draw_partner(index)); }
+
+void FaultInjector::isolate_pair(size_t first_index, size_t second_index, Duration min_duration) {
+  const std::set side{cluster_.get_host(first_index).get_index(), cluster_.get_host(second_index).get_index()};
+  block_links(
+      [&side](const SimulatedHost& sender, const SimulatedHost& receiver) {
+        return side.contains(sender.get_index()) != side.contains(receiver.get_index()) &&
+               sender.get_options().is_listening && receiver.get_options().is_listening;
+      },
+      min_duration);
 }
 
 void FaultInjector::split_network(size_t /*index*/) {

@@ -58,6 +58,11 @@ class ProgramGenerator {
                    uint32_t key_count);
 
   ProgramCase draw_program();
+  /// Returns a program that is not durable, and reads named items.
+  ProgramCase draw_named_reader() {
+    is_durable_ = false;
+    return draw_named_operations();
+  }
 
  private:
   using Generator = ProgramCase (ProgramGenerator::*)();
