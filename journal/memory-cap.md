@@ -49,8 +49,55 @@ Freed elements kept their depth marks and directory entries; see element-reclama
 | 8 million | 28.3 | 30.1 | 31.0 |
 | 80 million | 33.6 | 35.0 | 37.5 |
 
-The cause of the further 5 MiB was not found. In the simulator, the records and entries of a pipeline peak at 603 with
+The next section has the cause of the further 5 MiB. In the simulator, the records and entries of a pipeline peak at 603 with
 2,000 tasks and 604 with 20,000.
+
+## Hundreds of depth-first stacks
+
+The first guess was fragmentation. `smaps` showed that only the heap grew, but `mallinfo2` showed that most of it was in use,
+and that this part fell again as the run went on. It followed the frame count, which peaked at 11,800 on a site where one
+depth-first stack has under 100. A worker holds 392 tiny tasks. When all are forks, each level of the tree leaves 392 times the
+fan-out in the ready queue. So memory grows with the depth, the logarithm of the task count, and each frame is also a record in
+two replicas. Nothing leaks.
+
+A model of the queue tried limits by a global mean fan-out, by the mean at each depth, and by the distance from the deepest task.
+They either left the peak growing as before or emptied the batches. `FanOutBudget` uses each microthread's mean instead, which
+helps only if forks and leaves are different microthreads. Three sites, 6 million tasks, two runs each on a loaded host, with a
+budget that still counted the task's own frame:
+
+| Budget, in frames | Peak frames | Median peak MiB | Daemon CPU s | MB sent | Mean tasks in the worker |
+|---|---|---|---|---|---|
+| None | 11,028; 10,266 | 36.4; 33.2 | 20.8; 25.2 | 278; 296 | 362; 323 |
+| 400 | 5,848; 6,606 | 31.8; 31.4 | 18.9; 23.7 | 207; 279 | 336; 305 |
+| 200 | 3,096; 4,050 | 26.0; 26.6 | 14.9; 18.4 | 113; 157 | 218; 200 |
+| 100 | 1,911; 2,104 | 24.3; 24.6 | 13.9; 14.7 | 91; 85 | 106; 105 |
+
+The budget is 192 frames, net of the tasks' own, so that it hardly binds for `fibonacci`. It is not lower because short worker
+queues were slow on an idle host (task-cost.md). On six sites, the median peak for 8 million tasks fell from 33.5 to 34.5 MiB to
+28.5 to 30.1 in three pairs of runs, with 9 to 21% less daemon CPU time. For 80 million it fell from 43.1, at an earlier commit,
+to 32.7. So the growth is about 4 MiB for each factor of ten, not none.
+
+## 10 GB on 20 sites
+
+A quarter of the night's state, on one host: `memory_load hold 9537 1048576` with `--memory 1G`, which is a quarter of the default
+on a 16 GB desktop. The sites held 459 to 1,839 MiB each with their backups, and spilled 12,060 MiB in all. Peak resident memory
+was 508 to 529 MiB. Filling took 14 s and reading 15 s, and the sum was right. The page cache of this host could hold all spill
+files, so these times say nothing about a disk.
+
+## Offloading
+
+The design moved owned items before it spilled. That is built, but by default it starts only when the disk is nearly full, where
+the alternative is an exit. One host with office links; each pair of runs ran at the same time:
+
+| Workload | Default | `--offload-early` |
+|---|---|---|
+| 1,200 MiB on 3 sites with a 1 GiB cap, then 9 join: MiB still spilled after 23 s | 1,344; 1,345; 1,345 | 549; 509; 389 |
+| Seconds to read it all back | 6.2; 8.1; 6.3 | 4.5; 4.9; 7.1 |
+| `night --sites 12 --tasks 12000 --data-mib 600 --memory 256M --crash-interval 0`: seconds | 92; 150; 128 | 101; 152; 116 |
+| GB sent | 16.2; 15.8; 19.2 | 20.0; 23.9; 16.3 |
+
+The host was loaded. A night gains nothing, and sends more in two runs of three. In these nights the daemons peaked at
+195 of 256 MiB. The benchmark's own figure, up to 390 MiB, includes the worker, which the cap does not cover.
 
 ## Memory pressure
 

@@ -94,6 +94,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
           ->check(make_range_validator(0, 1e6)),
       command.add_option("--link-rtt-ms", site.link_rtt_ms, "Emulated round trip")->check(make_range_validator(0, 1e4)),
       command.add_flag("--ship-each-write", site.trade_offs.ships_each_write, "Replicate every change at once"),
+      command.add_flag("--offload-early", site.trade_offs.offloads_before_spilling,
+                       "Move cold items to other sites instead of spilling them"),
       command.add_flag("--move-frames", site.trade_offs.moves_frames_to_items, "Run a frame where its written item is"),
       command.add_flag("--compress", site.trade_offs.compresses_bodies, "Compress the item bodies that the site sends"),
       command.add_option("--log-level", site.log_level, "Least severity to log")

@@ -6,6 +6,7 @@
 #include "dataflow/catalog/catalog_shard.h"
 #include "dataflow/catalog/gateway.h"
 #include "dataflow/checking/shard_checking_executor.h"
+#include "dataflow/item_offloader.h"
 #include "dataflow/salvage.h"
 #include "dataflow/scheduling/thief.h"
 #include "dataflow/scheduling/victim.h"
@@ -43,11 +44,13 @@ class SiteEngine final : public Engine {
             [this] {
               thief_.update_search();
               victim_.schedule_push();
+              offloader_.schedule_check();
             }),
         gossip_(platform.loop),
         thief_(platform, membership, messenger, dispatcher_, gossip_,
                [this](ShardKind kind) { return select_shard(kind); }),
         victim_(platform, membership, messenger, dispatcher_, gossip_, thief_),
+        offloader_(platform, membership, messenger, dispatcher_),
         gateway_(platform, membership, messenger, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
           return found == catalog_shards_.end() ? nullptr : found->second;
@@ -175,6 +178,7 @@ class SiteEngine final : public Engine {
   LoadGossip gossip_;
   Thief thief_;
   Victim victim_;
+  ItemOffloader offloader_;
   Gateway gateway_;
   BlockedWriteMonitor blocked_write_monitor_{memory_.platform, membership_,
                                              [this](ShardId holder) { return is_write_blocked_by(holder); }};

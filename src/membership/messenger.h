@@ -7,7 +7,7 @@
 namespace neap {
 
 /// Selects the receiving layer.
-enum class Service : uint8_t { kMembership, kReplication, kScheduler, kGateway, kStatus, kBody, kRecovery };
+enum class Service : uint8_t { kMembership, kReplication, kScheduler, kGateway, kStatus, kBody, kRecovery, kOffload };
 
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.
 ///

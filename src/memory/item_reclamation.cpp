@@ -1,4 +1,5 @@
 // How the entries of shared items and absent elements are reclaimed. The others go with their program attempt.
+#include "base/spill_allocator.h"
 #include "memory/item_space.h"
 
 namespace neap {
@@ -6,6 +7,7 @@ namespace {
 
 /// Keeps the scans of a large table to a few percent of the site's time.
 constexpr Duration kEvictionIntervalPerEntry = std::chrono::microseconds(10);
+constexpr size_t kOffloadBatchBytes = size_t{16} << 20U;
 
 }  // namespace
 
@@ -103,7 +105,7 @@ void ItemSpace::return_unused_item(Item& item) {
   }
 }
 
-void ItemSpace::evict_cold_copies() {
+void ItemSpace::scan_cold_items() {
   const Platform& platform = services_.platform;
   if (platform.loop.get_time() < next_eviction_time_) {
     return;
@@ -113,15 +115,43 @@ void ItemSpace::evict_cold_copies() {
   if (!platform.is_under_memory_pressure()) {
     return;
   }
+  cold_ids_.clear();
   for (const ItemId& id : table_.list_ids()) {
     Item& item = *find_item(id);
     // The copies of an input are never revoked.
-    if (!std::exchange(item.is_recently_used, false) && id.kind != ItemKind::kInput && !item.state.is_owned &&
-        item.state.shared_permission == Permission::kRead && item.waits.empty()) {
+    if (std::exchange(item.is_recently_used, false) || id.kind == ItemKind::kInput || !item.waits.empty()) {
+      continue;
+    }
+    if (!item.state.is_owned && item.state.shared_permission == Permission::kRead) {
       start_release(item);
       platform.reach_fault_point("copy.evicted");
+    } else if (item.state.is_owned && !is_shared_item(id) && !item.has_remote_holders() &&
+               item.body.size() >= kMinSpilledBufferBytes && !host_.has_frames(id)) {
+      cold_ids_.push_back(id);
     }
   }
+}
+
+bool ItemSpace::find_cold_items() {
+  if (cold_ids_.empty()) {
+    scan_cold_items();
+  }
+  return !cold_ids_.empty();
+}
+
+size_t ItemSpace::offload_cold_items(ShardId receiver, size_t max_bytes) {
+  size_t byte_count = 0;
+  for (; !cold_ids_.empty() && byte_count < kOffloadBatchBytes; cold_ids_.pop_back()) {
+    Item* item = find_item(cold_ids_.back());
+    if (item == nullptr || item->is_recently_used || !item->state.is_owned || item->has_remote_holders() ||
+        host_.has_frames(item->id) || byte_count + item->body.size() > max_bytes) {
+      continue;
+    }
+    byte_count += item->body.size();
+    offer_ownership(item->id, receiver);
+    services_.platform.reach_fault_point("ownership.offloaded");
+  }
+  return byte_count;
 }
 
 std::set<ShardId> ItemSpace::list_registered_owners() {

@@ -191,7 +191,7 @@ void ItemSpace::receive(ShardId sender, PermissionGrant& grant) {
     item.is_unused_push = !was_requested;
     round_predictor_.record_read_grant(item.id, was_requested);
     push_copies(item);
-    evict_cold_copies();
+    scan_cold_items();
   } else {
     round_predictor_.record_delta_grant(item.id, grant.value.version);
     if (round_predictor_.should_release(item.id)) {

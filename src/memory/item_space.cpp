@@ -72,6 +72,7 @@ bool ItemSpace::try_permission(Item& item, Permission permission) {
   if (item.is_write_pinned) {
     return false;
   }
+  item.is_recently_used = true;
   if (state.shared_permission == permission) {
     mark_used(item);
     return state.is_owned || permission != Permission::kRead || load_copy_body(item);

@@ -70,6 +70,8 @@ class ItemSpaceHost {
   /// Removes and returns the state that moves with `item`, and appends payloads that follow it to the new owner.
   virtual Message export_attachment(const ItemId& /*item*/, std::vector<Message>& /*payloads*/) { return {}; }
   virtual void import_attachment(const ItemId& /*item*/, const Message& /*attachment*/) {}
+  /// Returns whether frames are anchored on `item`, so that moving it would move work.
+  virtual bool has_frames(const ItemId& /*item*/) const { return false; }
   /// Returns whether the program with this tag (see DepthMarks) is known to have ended.
   virtual bool has_program_ended(uint64_t /*program_tag*/) const { return false; }
   /// ItemSpace::release_element() would succeed now.
@@ -147,6 +149,13 @@ class ItemSpace {
   /// entry instead and returns its state.
   std::optional<AbsentElement> release_element(const ItemId& id);
 
+  // Memory pressure (item_reclamation.cpp).
+
+  /// Returns whether there are owned items that are worth moving away. It may evict copies.
+  bool find_cold_items();
+  /// Moves a batch of those items to `receiver`, and returns its size, which is at most `max_bytes`.
+  size_t offload_cold_items(ShardId receiver, size_t max_bytes);
+
   // Reclamation of shared items (item_reclamation.cpp).
 
   /// Voids the copies and requests of shards that the view has declared lost.
@@ -215,8 +224,8 @@ class ItemSpace {
   void evict_unused_copy(Item& item);
   /// Moves an owned item to its directory, unless a program in another shard still uses it.
   void return_unused_item(Item& item);
-  /// Under memory pressure, evicts the read copies that have not been used since the previous scan.
-  void evict_cold_copies();
+  /// Under memory pressure, finds the items that have not been used since the previous scan, and evicts the copies.
+  void scan_cold_items();
   /// Marks that were under way when their program ended escape forget_program().
   void erase_ended_marks(DepthMarks& marks) const;
 
@@ -244,6 +253,7 @@ class ItemSpace {
   bool has_become_idle_ = false;
   absl::flat_hash_map<ItemId, ShardId> owner_hints_;
   std::deque<ItemId> scheduled_ids_;
+  std::vector<ItemId> cold_ids_;
   TimePoint next_eviction_time_ = TimePoint::min();
   Timer service_timer_;
 };

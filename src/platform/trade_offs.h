@@ -2,7 +2,7 @@
 
 namespace neap {
 
-/// Switches to the other side of three design choices. Each affects only speed, and sites may differ in them.
+/// Switches to the other side of design choices. Each affects only speed, and sites may differ in them.
 /// journal/trade-offs.md has the measurements.
 struct TradeOffs {
   /// Ships every change to the backup at once, instead of the net effect of a batch. A crash then repeats almost no
@@ -16,6 +16,10 @@ struct TradeOffs {
   /// Compresses bulk traffic, which is mostly item bodies, with LZ4. Off because a night gains no time even at 100
   /// Mbit/s, and its daemons use up to a fifth more CPU. Turn it on for compressible items on slow links.
   bool compresses_bodies = false;
+  /// Moves cold items to other sites as soon as this one spills, instead of once its disk is nearly full. Held data
+  /// then spreads to sites that join, and 60 to 70% less stays on disk. Off because a night under a tight cap is no
+  /// faster, and sends about a fifth more bytes (journal/memory-cap.md). Turn it on if disks are slower than links.
+  bool offloads_before_spilling = false;
 };
 
 }  // namespace neap

@@ -64,6 +64,7 @@ class FrameGraph : private ItemSpaceHost {
   void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
   Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;
   void import_attachment(const ItemId& item, const Message& attachment) override;
+  bool has_frames(const ItemId& item) const override { return anchors_.get_frame_count(item) > 0; }
   void handle_absent_element(const ItemId& element) override { reclaimer_.add_candidate(element); }
   std::optional<AbsentElement> restore_element(const ItemId& element) override {
     return reclaimer_.restore_element(element);

@@ -362,6 +362,12 @@ void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors
   on_frame_removed_();
 }
 
+size_t FrameRunner::give_cold_items(ShardId receiver, size_t max_bytes) {
+  const size_t byte_count = graph_.get_items().offload_cold_items(receiver, max_bytes);
+  on_frame_removed_();
+  return byte_count;
+}
+
 absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
   absl::flat_hash_set<ItemId> anchors;
   for (const auto& [id, run] : runs_) {

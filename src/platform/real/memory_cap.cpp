@@ -78,13 +78,13 @@ MemoryUsage MemoryCap::get_usage() const {
           .resident_bytes = resident_bytes_,
           .spilled_bytes = get_spilled_bytes(),
           .evicted_bytes = evicted_bytes_,
+          .available_bytes =
+              get_spill_threshold() - std::min(get_unevictable_bytes() + get_spilled_bytes(), get_spill_threshold()),
           .is_full = (get_spilled_bytes() > 0 || is_over_spill_threshold(0)) &&
                      std::filesystem::space(data_directory_).available < kReservedDiskBytes};
 }
 
-bool MemoryCap::is_over_spill_threshold(size_t added_bytes) const {
-  return unevictable_bytes_ + memory_arena_.get_committed_bytes() + added_bytes > cap_bytes_ / 100 * kSpillPercent;
-}
+uint64_t MemoryCap::get_spill_threshold() const { return cap_bytes_ / 100 * kSpillPercent; }
 
 uint64_t MemoryCap::get_spilled_bytes() const {
   const SharedArena* arena = spill_arena_;

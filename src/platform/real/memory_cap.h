@@ -34,7 +34,11 @@ class MemoryCap final : public SpillAllocator {
   bool is_under_pressure() const { return is_over_spill_threshold(get_spilled_bytes()); }
 
  private:
-  bool is_over_spill_threshold(size_t added_bytes) const;
+  uint64_t get_spill_threshold() const;
+  uint64_t get_unevictable_bytes() const { return unevictable_bytes_ + memory_arena_.get_committed_bytes(); }
+  bool is_over_spill_threshold(size_t added_bytes) const {
+    return get_unevictable_bytes() + added_bytes > get_spill_threshold();
+  }
   uint64_t get_spilled_bytes() const;
   SharedArena& open_spill_arena();
   void count_unsampled_bytes(size_t size);

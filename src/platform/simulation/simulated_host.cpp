@@ -57,7 +57,10 @@ Platform& SimulatedHost::start_process() {
   process_->platform.is_under_memory_pressure = [this] {
     return options_.is_under_memory_pressure || options_.is_full;
   };
-  process_->platform.get_memory_usage = [this] { return MemoryUsage{.is_full = options_.is_full}; };
+  process_->platform.get_memory_usage = [this] {
+    return MemoryUsage{.available_bytes = process_->platform.is_under_memory_pressure() ? 0 : UINT64_MAX,
+                       .is_full = options_.is_full};
+  };
   return process_->platform;
 }
 

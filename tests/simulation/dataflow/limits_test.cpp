@@ -47,6 +47,30 @@ TEST(Limits, LeaveWaitsWhileTheOtherSitesAreFull) {
   EXPECT_TRUE(fixture.cluster.wait_until_stable());
 }
 
+TEST(Limits, ColdItemsLeaveASiteThatIsFullOrOffloadsEarly) {
+  for (const std::string state : {"spilling", "offloading", "full"}) {
+    SCOPED_TRACE(state);
+    DataflowFixture fixture({.site_count = 6,
+                             .host = {.trade_offs = {.offloads_before_spilling = state == "offloading"}},
+                             .executor = {.max_task_duration = 20ms}});
+    const ProgramUid program = fixture.submit_module("memory_load", {"hold", "300", "65536"});
+    fixture.cluster.get_simulator().run_for(3s);
+    const std::vector<uint64_t> counts = fixture.read_counter(&EngineCounters::committed_frame_count);
+    const size_t index = std::ranges::min_element(counts) - counts.begin();
+    ASSERT_GT(counts[index], 2);
+    HostOptions options = fixture.cluster.get_host(index).get_options();
+    options.is_under_memory_pressure = true;
+    options.is_full = state == "full";
+    fixture.cluster.get_host(index).set_options(options);
+    fixture.cluster.get_simulator().run_for(30s);
+    // Each task but the entry task has filled one item.
+    EXPECT_NEAR(fixture.cluster.get_simulator().get_fault_point_count("ownership.offloaded"),
+                state == "spilling" ? 0 : counts[index], state == "spilling" ? 0 : 1);
+    fixture.client.put_item("resume", "1");
+    EXPECT_EQ(fixture.wait_for_output(program), fmt::format("{}\n", 300ULL * 8192 * (300 + 8192 - 2) / 2));
+  }
+}
+
 TEST(Limits, ResultsExpireAfterTheRetentionDespiteRestarts) {
   DataflowFixture fixture({.host = {.limits = {.result_retention = 200s}}});
   const ProgramUid program = fixture.submit_module("fibonacci", {"10"});

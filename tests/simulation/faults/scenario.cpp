@@ -50,6 +50,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 18});
   options.host.limits.max_unstaged_move_bytes = trade_off_random.draw_value({0, 1 << 27});
   options.host.limits.blocked_write_timeout = trade_off_random.draw_value<Duration>({100ms, 1s, 10s, 10s});
+  options.host.trade_offs.offloads_before_spilling = trade_off_random.draw_chance(0.25);
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };
@@ -99,6 +100,12 @@ class Scenario {
         generator_(modules, recorder_, random_.draw_bits(), cluster_.get_site_count(), key_count_),
         programs_(cluster_, report_.counters),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
+    // Items move only if some sites are under memory pressure and others are not.
+    for (size_t index = 0; index < cluster_.get_site_count(); index += 3) {
+      HostOptions options = cluster_.get_host(index).get_options();
+      options.is_under_memory_pressure |= options.trade_offs.offloads_before_spilling;
+      cluster_.get_host(index).set_options(options);
+    }
     simulator_.set_fault_point_hook([this](const SimulatedHost& host, std::string_view name) {
       monitor_.handle_fault_point(host, name);
       if (is_injecting_) {
@@ -112,6 +119,9 @@ class Scenario {
       demand_stability();
     }
     run_episodes();
+    if (cluster_.get_site_count() >= 5 && random_.draw_chance(0.3)) {
+      run_isolated_reader();
+    }
     injector_.heal_cluster();
     if (is_progress_promised_) {
       demand_completion();
@@ -165,6 +175,20 @@ class Scenario {
         simulator_.run_for(1s);
       }
       simulator_.run_for(random_.draw_duration(10ms, 3s));
+    }
+  }
+
+  /// Clients write while a reader runs on behind a partition, which random faults arrange in under 0.1% of the seeds.
+  void run_isolated_reader() {
+    programs_.start_program(generator_.draw_named_reader());
+    const Duration duration = 5s + cluster_.get_host(0).get_options().limits.blocked_write_timeout;
+    for (int poll_count = 0; poll_count < 200; ++poll_count) {
+      simulator_.run_for(5ms);
+      if (injector_.isolate_reader(duration)) {
+        items_.add_operations(10);
+        simulator_.run_for(duration);
+        return;
+      }
     }
   }
 
