@@ -64,6 +64,9 @@ All were found by reading, and each has a test in `OldFirstDisk` or `SoleVoter`.
 The first version of the last fix dropped the leader's `AppendRequest` while the second voter fetched that snapshot, which
 delayed each bootstrap by a heartbeat of 0.6 s. The message is now kept.
 
+A forced recovery also leaves a sole voter, so it resets the history id. Views on the two sides of a recovery are compared by number
+alone, since the recovered view must replace the old one.
+
 ## The two tests that the guard had weakened
 
 - **Seed 1401.** The supervisor again retires any site that the cluster has released, also with one voter. The fault was the

@@ -3,8 +3,6 @@
 namespace neap {
 namespace {
 
-constexpr uint64_t kForcedViewIncrement = uint64_t{1} << 32U;
-
 void reset_shards(View& draft, const RecoveryOrder& order) {
   // No program survives a reset, so a work shard is kept only for the named items that it may own.
   std::erase_if(draft.shards, [&](const auto& entry) {
@@ -45,6 +43,7 @@ void apply_recovery_order(View& draft, const RecoveryOrder& order) {
 View force_recovery_order(View view, const RecoveryOrder& order) {
   view.number += kForcedViewIncrement;
   view.term += kForcedViewIncrement;
+  view.history_id = 0;
   view.voters = {order.successor};
   view.leader = order.successor;
   apply_recovery_order(view, order);

@@ -1,6 +1,7 @@
 #include "membership/site_transport.h"
 
 #include "base/codec.h"
+#include "membership/recovery_order.h"
 
 namespace neap {
 namespace {
@@ -13,6 +14,7 @@ bool is_foreign(const SiteTransport::Envelope& envelope, const View& view) {
     return false;
   }
   const bool is_same_history = envelope.history_id == view.history_id ||
+                               envelope.view_number / kForcedViewIncrement != view.number / kForcedViewIncrement ||
                                (envelope.history_id == 0 && envelope.view_number < view.number) ||
                                (view.history_id == 0 && view.number < envelope.view_number);
   return envelope.cluster_id != view.cluster_id || !is_same_history;

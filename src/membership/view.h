@@ -89,6 +89,7 @@ struct View {
   Uid cluster_id;
   /// 0 until the second voter is added, and then random. An old disk of the first site can start the cluster again;
   /// sites of different histories ignore each other, and a view with no history is replaced whole, never extended.
+  /// A forced recovery resets it to 0.
   uint64_t history_id = 0;
   uint64_t number = 0;
   std::map<SiteId, SiteInfo> sites;

@@ -1,4 +1,5 @@
 // Voters whose disks are old or lost, with the saved data that depends on them.
+#include "client/recovery_operations.h"
 #include "monitored_cluster.h"
 
 namespace neap::faults {
@@ -112,24 +113,45 @@ TEST(OldFirstDisk, SiteWithNoOtherSeedDiscardsItsOwnViews) {
   }
 }
 
-TEST(OldFirstDisk, SecondHistoryNeverReplacesTheFirst) {
-  SimulatedCluster cluster({.site_count = 3, .configure_site = use_first_site_as_only_seed});
-  const SimulatedDisk old_disk = form_cluster(cluster);
+/// Starts a second history from `old_disk`, and expects the first, which holds the saved item, to ignore it.
+void expect_separate_histories(SimulatedCluster& cluster, const SimulatedDisk& old_disk) {
   cluster.kill_site(0);
   ASSERT_TRUE(cluster.wait_until_stable());
-  cluster.add_site();
-  cluster.get_simulator().partition_hosts({&cluster.get_host(0), &cluster.get_host(3)});
+  const size_t new_index = cluster.add_site();
+  const size_t old_index = new_index - 1;
+  cluster.get_simulator().partition_hosts({&cluster.get_host(0), &cluster.get_host(new_index)});
   restart_with_disk(cluster, 0, old_disk);
   for (int count = 0; count < 30; ++count) {
     cluster.get_simulator().run_for(2s);
-    cluster.restart_site(3);
+    cluster.restart_site(new_index);
   }
-  const View first_view = cluster.get_site(1).get_view();
+  const View first_view = cluster.get_site(old_index).get_view();
   ASSERT_GT(cluster.get_site(0).get_view().number, first_view.number);
   cluster.get_simulator().heal_network();
   cluster.get_simulator().run_for(1min);
-  EXPECT_TRUE(cluster.get_site(1).get_view() == first_view);
-  expect_saved_item(cluster, 1);
+  EXPECT_TRUE(cluster.get_site(old_index).get_view() == first_view);
+  expect_saved_item(cluster, old_index);
+}
+
+TEST(OldFirstDisk, SecondHistoryNeverReplacesTheFirst) {
+  SimulatedCluster cluster({.site_count = 3, .configure_site = use_first_site_as_only_seed});
+  expect_separate_histories(cluster, form_cluster(cluster));
+}
+
+TEST(OldFirstDisk, SecondHistoryAfterARecoveryNeverReplacesTheFirst) {
+  SimulatedCluster cluster({.site_count = 2});
+  ASSERT_TRUE(cluster.wait_until_stable());
+  cluster.get_host(1).cut_power();
+  cluster.get_simulator().run_for(10s);
+  SimulatedClient& client = cluster.add_client({0});
+  recover_cluster(client, plan_recovery(client));
+  cluster.get_simulator().run_for(10s);
+  const SimulatedDisk old_disk{cluster.get_host(0).get_disk().records};
+  cluster.add_site();
+  cluster.add_site();
+  ASSERT_TRUE(cluster.wait_until_stable());
+  client.put_item("saved", "value");
+  expect_separate_histories(cluster, old_disk);
 }
 
 /// Destroys the disk of one of three voters. The others leave `leave_interval` apart, and all three return.
