@@ -11,6 +11,8 @@ constexpr const char* kAttemptKeyPrefix = "a";
 constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
 /// About the time that a token takes on an office link anyway (journal/stencil-cost.md).
 constexpr Duration kMaxTokenDelay = std::chrono::milliseconds(4);
+/// Other sites wait for the grants and releases of a shard that accumulates (journal/hot-item-rounds.md).
+constexpr Duration kMaxAccumulationDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -131,6 +133,9 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     if (may_defer && attempts_.size() == 1) {
       batch_delay_ =
           attempt.has_short_task_backlog() ? compute_checkpoint_delay(checkpoint) : attempt.compute_token_delay();
+      if (attempt.runner.get_sharing_cost(services_.platform.loop.get_time()) > Duration()) {
+        batch_delay_ = std::min(batch_delay_, kMaxAccumulationDelay);
+      }
     }
   }
   if (batch_delay_ > Duration()) {
