@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxUploadCount = 64;
 constexpr size_t kMaxUploadBytes = size_t{64} << 20;
+constexpr size_t kInitialPartCount = 6;
 
 }  // namespace
 
@@ -27,8 +28,8 @@ void UploadPipeline::start_upload(catalog::Request request, size_t byte_count) {
   in_flight_bytes_ += byte_count;
 }
 
-void UploadPipeline::finish_uploads() {
-  while (!uploads_.empty()) {
+void UploadPipeline::finish_uploads(size_t remaining_count) {
+  while (uploads_.size() > remaining_count) {
     finish_oldest_upload();
   }
 }
@@ -48,6 +49,8 @@ PartedValue upload_parts(RequestChannel& channel, const ItemId& item, std::strin
   const PartedValue parted_value{value_id, value.size()};
   UploadPipeline pipeline(channel);
   for (size_t offset = 0; offset < value.size(); offset += kPartBytes) {
+    // The window starts small, since the first parts may take the slower route through the gateway.
+    pipeline.finish_uploads(kInitialPartCount + offset / kPartBytes / 4);
     const Buffer data = Buffer::copy_from(value.substr(offset, kPartBytes));
     pipeline.start_upload(catalog::PutPart{item.directory_shard, {parted_value, offset, data}}, data.size());
   }

@@ -56,7 +56,8 @@ class UploadPipeline {
 
   /// First waits for earlier uploads if too many are in flight.
   void start_upload(catalog::Request request, size_t byte_count);
-  void finish_uploads();
+  /// Waits for all but the latest `remaining_count` uploads.
+  void finish_uploads(size_t remaining_count = 0);
 
  private:
   void finish_oldest_upload();

@@ -94,8 +94,25 @@ TEST_P(TransferTest, AClientWhosePartsExpireSendsTheValueWhole) {
   const std::string value = make_value(3'000'000, 'a');
   client.put_item("name", value);
   EXPECT_EQ(simulator.get_fault_point_count("parts.expired"), 1);
+  simulator.run_for(2 * PartTable::kExpiryInterval);  // The parts that followed the pause expire too.
   EXPECT_TRUE(get_item(client, "name") == value);
   EXPECT_NEAR(count_held_bytes(), 2 * value.size(), 100'000);
+}
+
+TEST_P(TransferTest, ALargeInputUsesTheWholeLinkSurvivesRestartsAndEndsWithItsProgram) {
+  const std::string value = make_value(32'000'001, 'a');
+  const TimePoint start_time = client.get_time();
+  const ProgramUid program = client.submit_program(
+      {.module_path = ECHO_INPUTS_MODULE, .arguments = {"key"}, .inputs = {{.key = "key", .value = value}}});
+  EXPECT_LT(client.get_time() - start_time, get_time_limit(value.size()) + 20ms);  // For its creation and start.
+  for (size_t index = 0; index < kSiteCount; ++index) {
+    cluster.restart_site(index);
+  }
+  client.wait_for_program(program);
+  EXPECT_TRUE(get_output(client, program).at(0).value == value);
+  remove_program(client, program);
+  cluster.get_simulator().run_for(1s);
+  EXPECT_LT(count_held_bytes(), 100'000);
 }
 
 TEST_P(TransferTest, APartOutsideItsValueIsRefused) {

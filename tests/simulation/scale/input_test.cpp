@@ -32,7 +32,8 @@ class InputStorage final : public SpillAllocator {
 };
 
 /// Returns the time, in single transfers, within which 400 sites each get from their first request to their last input.
-double measure_distribution(size_t input_count, const std::function<void(ScaleFixture&)>& inject_faults = {}) {
+/// `inject_fault` is applied to two holders near the root of the tree.
+double measure_distribution(size_t input_count, const std::function<void(SimulatedHost&)>& inject_fault = {}) {
   InputStorage storage;
   ScaleFixture fixture(kSiteCount, kTaskTime);
   Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/input_scan.so",
@@ -43,25 +44,33 @@ double measure_distribution(size_t input_count, const std::function<void(ScaleFi
     submission.inputs.push_back({.key = std::to_string(index), .value = std::string(size, 1)});
   }
   std::map<size_t, TimePoint> request_times;
+  std::vector<SimulatedHost*> holders;
   std::vector<Duration> durations(kSiteCount, 1h);
   fixture.simulator.set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
     if (name == "permission.requested") {
       request_times.try_emplace(host.get_index(), fixture.simulator.get_time());
+    } else if (name == "body.chunk_received") {
+      durations[host.get_index()] = 1h;  // Until the body is complete.
+      if (std::ranges::count(holders, &host) == 0) {
+        holders.push_back(&host);
+      }
     } else if (name == "body.received") {
       durations[host.get_index()] = fixture.simulator.get_time() - request_times.at(host.get_index());
     }
   });
   const ProgramUid program = fixture.client.submit_program(submission);
   EXPECT_TRUE(fixture.simulator.run_until([&] { return request_times.size() > 1; }, 10s));
-  if (inject_faults) {
-    inject_faults(fixture);
-  }
   EXPECT_TRUE(fixture.simulator.run_until([&] { return request_times.size() > kSiteCount / 2; }, 500ms))
       << "the downloads do not overlap";
+  if (inject_fault) {
+    EXPECT_TRUE(fixture.simulator.run_until([&] { return holders.size() > kSiteCount / 2; }, 1s));
+    inject_fault(*holders.at(2));
+    inject_fault(*holders.at(5));
+  }
   // A shard that lost both its sites restarts the program minutes later, which fetches the inputs again.
   fixture.simulator.run_for(5s);
   fixture.simulator.set_fault_point_hook({});
-  if (!inject_faults) {
+  if (!inject_fault) {
     EXPECT_EQ(fixture.wait_for_output(program), std::to_string(kTaskCount * input_count));
   }
   std::ranges::sort(durations);
@@ -74,23 +83,13 @@ TEST(SealedInput, OneItemReaches400SitesWithinThreeTransfers) { EXPECT_LT(measur
 TEST(SealedInput, ManyItemsReach400SitesWithinThreeTransfers) { EXPECT_LT(measure_distribution(32), 3); }
 
 TEST(SealedInput, HoldersThatFailAreReplacedByOtherHolders) {
-  const auto fail_sites = [](ScaleFixture& fixture) {
-    fixture.simulator.run_for(300ms);
-    for (size_t index = 50; index < kSiteCount; index += 40) {
-      fixture.cluster.get_host(index).cut_power();
-    }
-  };
   // Detecting a silent holder takes as long as two transfers.
-  EXPECT_LT(measure_distribution(1, fail_sites), 6);
+  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.cut_power(); }), 8);
 }
 
 TEST(SealedInput, SlowHoldersAreBypassed) {
-  const auto slow_sites = [](ScaleFixture& fixture) {
-    for (size_t index = 50; index < kSiteCount; index += 20) {
-      fixture.cluster.get_host(index).set_options({.link_mbit = 100});
-    }
-  };
-  EXPECT_LT(measure_distribution(1, slow_sites), 6);  // Below a slow holder it would take 20 transfers.
+  // The sites below such a holder would otherwise take 20 transfers.
+  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.set_options({.link_mbit = 100}); }), 8);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // A site's reaction to input that a correct peer does not send, or sends only after a failure.
+#include <poll.h>
 #include <asio/io_context.hpp>
 #include <asio/write.hpp>
 
@@ -154,6 +155,21 @@ TEST_F(WireInputTest, KeyExchangesOfABurstOfConnectionsRunOffTheLoopThread) {
   EXPECT_LT((read_cpu_time_s(CLOCK_THREAD_CPUTIME_ID) - thread_start_s) /
                 (read_cpu_time_s(CLOCK_PROCESS_CPUTIME_ID) - process_start_s),
             0.9);
+}
+
+TEST_F(WireInputTest, NetworkThatEndsDuringHandshakesClosesTheirSockets) {
+  const auto& site = start_site();
+  std::deque<MockPeer> peers;
+  while (peers.size() < 32) {
+    peers.emplace_back(*this, site).start_handshake();
+  }
+  ASSERT_TRUE(run_until([&] { return peers.front().get_socket().available() > 0; }));
+  stop_process(site);
+  for (MockPeer& peer : peers) {
+    pollfd entry{.fd = peer.get_socket().native_handle(), .events = POLLRDHUP};
+    EXPECT_EQ(::poll(&entry, 1, kTestTimeout / 1ms), 1);
+  }
+  transfer_text(*this, start_client(), start_site(), "the loop still works");
 }
 
 TEST_F(WireInputTest, SilentConnectionHoldsItsSlotOnlyUntilTheHandshakeTimeout) {
