@@ -41,3 +41,9 @@ fail any test in which a site crashed by itself, even if failover hid the crash.
   a detached program found it.
 - The first archive lacked `neap-worker`, which had no install rule. The test that unpacks the archive found it.
 - `./run.sh test` in a minimal Debian root found that the test of an external project needs `make`.
+
+## A loopback address for each test process
+
+Nothing reserves the port of a stopped site, so a concurrent test's `cluster up` could draw it. That was found by reading,
+not by a failure. Reserving the port after the site's exit would leave a window, so each test process has its own address in
+127.64.0.0/10 instead.
