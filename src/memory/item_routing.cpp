@@ -37,6 +37,13 @@ void ItemSpace::send_routed(OwnerMessage message) {
 
 void ItemSpace::receive(ShardId sender, OwnerMessage& message) {
   message.is_forwarded = sender != message.origin;
+  if (const auto hint = owner_hints_.find(message.item); hint != owner_hints_.end() && !message.is_forwarded &&
+                                                         std::holds_alternative<Message>(message.content) &&
+                                                         !is_shared_item(message.item) && !is_owned(message.item)) {
+    services_.platform.reach_fault_point("directory.bypassed");
+    host_.send_item_message(hint->second, std::move(message));
+    return;
+  }
   route_message(std::move(message));
 }
 

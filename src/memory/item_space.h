@@ -18,8 +18,9 @@
 //
 // A message for the owner goes to the sender's hint, or else to the item's directory shard. A shard that is not the
 // owner passes it to the directory, which forwards it to the registered owner. If it comes back, the item has moved,
-// and the directory parks it until the new owner registers. There are no forwarding chains. An item that has never been
-// written is owned by its directory shard, and creating an item takes no message.
+// and the directory parks it until the new owner registers. There are no forwarding chains: only the first receiver of
+// a payload tries a hint of its own. An item that has never been written is owned by its directory shard, and creating
+// an item takes no message.
 //
 // Channels are exactly-once and this state commits with them, so the protocol has no timeouts or retries. A pin delays
 // other requests while a frame runs or collects its permissions. Frames wait for pins in ascending order of item id,

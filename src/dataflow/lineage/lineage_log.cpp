@@ -9,7 +9,9 @@ using namespace std::chrono_literals;
 using State = BodyTable::State;
 
 /// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
-constexpr Duration kMaxRunTimePerWorker = 4s;
+constexpr Duration kMaxRunTimePerWorker = 8s;
+/// The checkpoints of a state of this size fill the link for long enough to delay tokens, and come half as often.
+constexpr double kLargeStateBytes = 16e6;
 constexpr Duration kMaxGenerationAge = 10s;
 /// A generation's records stay within this multiple of the bodies that they stand for.
 constexpr uint64_t kMaxLogRatio = 4;
@@ -180,8 +182,10 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 
 bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
   const uint64_t byte_count = bodies_.get_derived_bytes();
-  const Duration interval = std::min(platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(byte_count),
-                                     kMaxRunTimePerWorker * worker_count);
+  const double weighted_bytes =
+      static_cast<double>(byte_count) * (1 + static_cast<double>(byte_count) / kLargeStateBytes);
+  const auto interval = std::min<std::chrono::duration<double>>(
+      platform_.limits->checkpoint_run_time_per_byte * weighted_bytes, kMaxRunTimePerWorker * worker_count);
   return generation_.is_overdue || generation_.run_time >= interval ||
          generation_.byte_count >= kMaxLogRatio * byte_count;
 }

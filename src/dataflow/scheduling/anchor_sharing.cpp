@@ -15,8 +15,12 @@ using Kind = StealRequest::Kind;
 constexpr Duration kTokenProcessingTime = 200us;
 /// About a second of an office link. A larger share would mostly move again, while other thieves wait for the link.
 constexpr size_t kMaxPartBytes = 48'000'000;
+/// A share of this many times those bytes is limited to them.
+constexpr double kOversizedShareRatio = 1.5;
 /// A group is at most this many times as large as a part that is cut from it.
 constexpr double kMaxCutRatio = 3;
+/// Loads that differ by less than one part in this many count as equal.
+constexpr int kNoiseDivisor = 40;
 // The ratios of a victim's round time to a thief's above which the thief gets...
 constexpr double kIdleLoadRatio = 1.3;       // whole groups, if it is idle;
 constexpr double kBusyLoadRatio = 2;         // whole groups, if it is busy;
@@ -28,9 +32,11 @@ constexpr double kFarBetterVictimRatio = 8;
 /// To the victim's backup, to the thief and to its backup, on shared office links.
 constexpr Duration kTransitTimePerByte = 50ns;
 constexpr Duration kMoveWindow = 500ms;
+/// To cut one part of a collection gains less, since the others must shrink too.
+constexpr double kFurtherCutDivisor = 2;
 constexpr double kMaxWindowCount = 64;
 /// Between two of its windows, a move gains this many times what its stall costs.
-constexpr double kStallPaybackRatio = 3;
+constexpr double kStallPaybackRatio = 6;
 
 double divide_times(Duration dividend, Duration divisor) {
   return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count() + 1);
@@ -80,7 +86,7 @@ bool AnchorSharing::is_move_due(const Group& group, double gain) const {
 }
 
 Duration AnchorSharing::give_anchors(const Group& group, Duration quota, double gain) {
-  if (!is_move_due(group, gain)) {
+  if (!is_move_due(group, gain) || (request_.follows_burst && group.byte_count > 0)) {
     return {};
   }
   FrameRunner& runner = *group.runner;
@@ -100,55 +106,78 @@ Duration AnchorSharing::give_anchors(const Group& group, Duration quota, double 
   return time;
 }
 
+Duration AnchorSharing::compute_max_part_time(const Group& group) const {
+  const size_t max_byte_count = kMaxPartBytes * request_.worker_count;
+  return group.time /
+         static_cast<int64_t>(std::max<size_t>((group.byte_count + max_byte_count / 2) / max_byte_count, 1));
+}
+
 bool AnchorSharing::extend_part(const std::vector<Group>& groups, Duration quota) {
   // The smallest group comes first, since it may dissolve.
   return std::any_of(groups.rbegin(), groups.rend(), [&](const Group& group) {
-    return find_part_shard(group) != kNoShard &&
-           give_anchors(group, group.time * 3 / 4 <= quota ? group.time : quota,
+    if (find_part_shard(group) == kNoShard) {
+      return false;
+    }
+    const Duration limited_quota = std::min(quota, compute_max_part_time(group));
+    return give_anchors(group, group.time * 3 / 4 <= limited_quota ? group.time : limited_quota,
                         divide_times(quota, load_.coupled_round_time * worker_count_)) > Duration();
   });
 }
 
-bool AnchorSharing::start_parts(const std::vector<Group>& groups, Duration quota, bool may_cut) {
-  if (groups.empty()) {
-    return false;
-  }
-  const double gain = divide_times(quota, load_.round_time * worker_count_);
-  const Group& largest = groups.front();
+bool AnchorSharing::start_parts(const std::vector<Group>& groups, Duration whole_quota, Duration cut_quota) {
   const size_t max_byte_count = kMaxPartBytes * request_.worker_count;
-  // Each half of such a group would be halved again, so the thief gets one part of the final size instead.
-  const bool is_oversized = largest.byte_count > 2 * max_byte_count;
-  auto independent_count =
-      std::ranges::count_if(groups, [](const Group& group) { return !group.runner->get_graph().is_coupled(); });
+  size_t total_byte_count = 0;
+  for (const Group& group : groups) {
+    total_byte_count += group.byte_count;
+  }
+  if (divide_times(whole_quota, load_.round_time * worker_count_) * static_cast<double>(total_byte_count) >
+      kOversizedShareRatio * static_cast<double>(max_byte_count)) {
+    return give_limited_share(groups, whole_quota);
+  }
+  const Group& largest = groups.front();
+  // A site with a part keeps one independent group, which fills its waits.
+  ptrdiff_t spare_count = std::ranges::count(groups, false, &Group::is_coupled) - (load_.is_coupled ? 1 : 0);
+  // And it keeps one part: to move that would stall its collection, and not shorten its round.
+  ptrdiff_t spare_part_count = std::ranges::count(groups, true, &Group::is_coupled) - 1;
   Duration given_time{};
-  size_t byte_count = 0;
   // The smallest group is first, since it occupies the thief after the fewest bytes.
   for (const Group& group : std::views::reverse(groups)) {
-    const bool is_coupled = group.runner->get_graph().is_coupled();
-    if (group.time * 3 / 4 > quota - given_time || (group.time < 1ms && 8 * group.time < largest.time) ||
-        (is_coupled ? !may_cut || is_oversized : load_.is_coupled && --independent_count == 0)) {
-      continue;
+    const bool is_negligible = group.time < kMinBacklogTime && kMaxCutRatio * group.time < largest.time;
+    if (group.time * 3 / 4 <= whole_quota - given_time && !is_negligible &&
+        (group.is_coupled() ? cut_quota > Duration() && spare_part_count-- > 0 : spare_count-- > 0)) {
+      given_time += give_anchors(group, group.time, divide_times(whole_quota, load_.round_time * worker_count_));
+      cut_quota = &group == &largest ? Duration() : cut_quota;
     }
-    byte_count += group.byte_count;
-    if (is_oversized ? given_time > Duration() || request_.round_ns > 0 || byte_count > max_byte_count
-                     : given_time > Duration() && byte_count > max_byte_count) {
-      break;
-    }
-    given_time += give_anchors(group, group.time, gain);
   }
-  if (may_cut && is_oversized) {
-    const Duration part_time = std::chrono::duration_cast<Duration>(
-        largest.time * (static_cast<double>(max_byte_count) / static_cast<double>(largest.byte_count)));
-    return given_time + give_anchors(largest, std::min(quota - given_time, part_time), gain) > Duration();
+  return (2 * given_time < cut_quota && cut_group(largest, cut_quota - given_time)) || given_time > Duration();
+}
+
+bool AnchorSharing::give_limited_share(const std::vector<Group>& groups, Duration quota) {
+  if (request_.is_coupled) {
+    return false;
   }
-  // Each half of a cut must have work for as long as a token takes to cross it.
+  const size_t max_byte_count = kMaxPartBytes * request_.worker_count;
+  const auto coupled = std::ranges::find(groups, true, &Group::is_coupled);
+  const Group& urgent = coupled != groups.end() && coupled->byte_count > 0 ? *coupled : groups.front();
+  Duration given_time{};
+  const auto filler = std::ranges::find_if(std::views::reverse(groups), [&](const Group& group) {
+    return &group != &urgent && !group.is_coupled() && group.time >= kMinBacklogTime &&
+           group.byte_count <= max_byte_count;
+  });
+  if (request_.round_ns == 0 && filler != groups.rend()) {
+    given_time += give_anchors(*filler, filler->time, 1);
+  }
+  return given_time + give_anchors(urgent, std::min(quota, compute_max_part_time(urgent)), 1) > Duration();
+}
+
+bool AnchorSharing::cut_group(const Group& group, Duration quota) {
+  // Each half must have work for as long as a token takes to cross the cut.
   const Duration token_latency = 2 * Duration(request_.round_trip_ns) + kTokenProcessingTime;
-  if (may_cut && byte_count <= max_byte_count && 2 * given_time < quota && largest.time * 3 / 4 > quota &&
-      largest.time >= 2 * token_latency &&
-      kMaxCutRatio * (quota - given_time) * std::max(worker_count_ / request_.worker_count, 1U) >= largest.time) {
-    given_time += give_anchors(largest, quota - given_time, gain);
-  }
-  return given_time > Duration();
+  return group.time >= 2 * token_latency && group.time * 3 / 4 > quota &&
+         kMaxCutRatio * quota * std::max(worker_count_ / request_.worker_count, 1U) >= group.time &&
+         give_anchors(group, quota,
+                      divide_times(quota, load_.round_time * worker_count_) /
+                          (group.is_coupled() ? kFurtherCutDivisor : 1)) > Duration();
 }
 
 /// A collection that waits for no other shard keeps a worker busy by itself, so a further one is of more use to an idle
@@ -166,32 +195,36 @@ bool AnchorSharing::give_independent_group(std::vector<Group> groups) {
 bool AnchorSharing::share_half(FrameRunner& runner, bool may_cut) {
   const std::vector<Group> groups = list_groups(std::array{&runner});
   const Duration quota = runner.get_graph().get_anchors().get_total_run_time() / 2;
-  return extend_part(groups, quota) || start_parts(groups, quota, may_cut);
+  return extend_part(groups, quota) || (!groups.empty() && start_parts(groups, quota, may_cut ? quota : Duration()));
 }
 
 bool AnchorSharing::balance_loads(std::span<FrameRunner* const> runners) {
-  const bool is_thief_busy = request_.kind == Kind::kBusy;
-  const Duration thief_round_time(request_.round_ns);
-  const Duration thief_coupled_time(request_.coupled_round_ns);
-  const bool may_extend = !request_.is_receiving && !request_.parts.empty();
-  const bool may_start =
-      !request_.is_receiving && load_.round_time > thief_round_time * (is_thief_busy ? kBusyLoadRatio : kIdleLoadRatio);
-  if (is_thief_busy && !may_extend && !may_start) {
+  const std::vector<Group> groups = list_groups(runners);
+  if (groups.empty()) {
     return false;
   }
-  const std::vector<Group> groups = list_groups(runners);
-  if (may_extend && extend_part(groups, compute_quota(load_.coupled_round_time * 39 / 40, thief_coupled_time))) {
-    return true;
-  }
-  const bool has_better_victim =
-      Duration(request_.hints.front().load_ns) >
-          (request_.is_selective ? kBetterVictimRatio : kFarBetterVictimRatio) * load_.time &&
-      !groups.empty() && groups.front().byte_count > 0;
-  if (may_start && start_parts(groups, compute_quota(load_.round_time, thief_round_time),
-                               !has_better_victim &&
-                                   load_.round_time > thief_round_time * (request_.is_coupled ? kFurtherPartLoadRatio
-                                                                                              : kFirstPartLoadRatio))) {
-    return true;
+  const bool is_thief_busy = request_.kind == Kind::kBusy;
+  if (!request_.is_receiving) {
+    const Duration thief_coupled_time(request_.coupled_round_ns);
+    if (extend_part(groups, compute_quota(load_.coupled_round_time - load_.coupled_round_time / kNoiseDivisor,
+                                          thief_coupled_time))) {
+      return true;
+    }
+    const bool is_weighted = groups.front().runner->get_graph().is_coupled();
+    const Duration victim_time = is_weighted ? load_.coupled_round_time : load_.round_time;
+    const Duration thief_time = is_weighted ? thief_coupled_time : Duration(request_.round_ns);
+    const bool has_better_victim =
+        groups.front().byte_count > 0 &&
+        Duration(request_.hints.front().load_ns) >
+            (request_.is_selective ? kBetterVictimRatio : kFarBetterVictimRatio) * load_.time;
+    const bool may_cut = !has_better_victim &&
+                         victim_time > thief_time * (request_.is_coupled ? kFurtherPartLoadRatio : kFirstPartLoadRatio);
+    const Duration thief_round_time(request_.round_ns);
+    const bool may_give_whole = load_.round_time > thief_round_time * (is_thief_busy ? kBusyLoadRatio : kIdleLoadRatio);
+    if (start_parts(groups, may_give_whole ? compute_quota(load_.round_time, thief_round_time) : Duration(),
+                    may_cut ? compute_quota(victim_time, thief_time) : Duration())) {
+      return true;
+    }
   }
   return !is_thief_busy && give_independent_group(groups);
 }

@@ -34,6 +34,8 @@ class AnchorSharing {
     std::vector<AnchorTable::Load> anchors;  ///< In index order, and never empty.
     Duration time{};
     size_t byte_count = 0;
+
+    bool is_coupled() const { return runner->get_graph().is_coupled(); }
   };
 
   /// Returns the groups in `runners`, largest first.
@@ -47,7 +49,14 @@ class AnchorSharing {
   /// Gives about `quota` of `group`, and returns the run time given.
   Duration give_anchors(const Group& group, Duration quota, double gain);
   bool extend_part(const std::vector<Group>& groups, Duration quota);
-  bool start_parts(const std::vector<Group>& groups, Duration quota, bool may_cut);
+  /// Returns the run time of the largest part of `group` that one steal may move.
+  Duration compute_max_part_time(const Group& group) const;
+  /// Gives whole groups up to `whole_quota`, and fills up to `cut_quota` from the largest. `groups` is not empty.
+  bool start_parts(const std::vector<Group>& groups, Duration whole_quota, Duration cut_quota);
+  /// For a victim whose link, not its load, limits what it gives. The groups that would hold back other sites go first,
+  /// then the largest. A thief with no anchors also gets a small independent group, to run while the part waits.
+  bool give_limited_share(const std::vector<Group>& groups, Duration quota);
+  bool cut_group(const Group& group, Duration quota);
   bool give_independent_group(std::vector<Group> groups);
 
   const EventLoop& loop_;

@@ -22,7 +22,8 @@ class CongestionMeter {
       congested_time_ /= 2;
     }
     const double ratio = static_cast<double>(congested_time_.count()) / static_cast<double>(run_time_.count() + 1);
-    return std::chrono::duration_cast<Duration>(run_time * std::clamp(ratio, 1.0, kMaxRatio));
+    // Squared, since too few tiles idle one site, and too many idle all the others.
+    return std::chrono::duration_cast<Duration>(run_time * std::clamp(ratio * ratio, 1.0, kMaxRatio));
   }
 
   /// Discards the congestion since the last frame.

@@ -26,6 +26,12 @@ bool has_continuation_surplus(const FrameRunner& runner, TimePoint now, uint32_t
                                estimate_run_time(runner, queue.get_continuation_count()) >= min_time * worker_count);
 }
 
+bool is_oldest_frame_a_writer(const FrameRunner& runner) {
+  const Frame* oldest = runner.get_graph().get_ready_queue().get_oldest_continuation();
+  return oldest != nullptr &&
+         std::ranges::count(oldest->header.spec.accesses, AccessMode::kWrite, &abi::Access::mode) > 0;
+}
+
 bool is_dormant(const FrameRunner& runner, TimePoint now) {
   const FrameGraph& graph = runner.get_graph();
   const Duration limit = graph.get_anchors().has_measured_anchor() ? kDormantTime : kNewAnchorDormantTime;

@@ -30,6 +30,8 @@ LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoi
 Duration estimate_run_time(const FrameRunner& runner, size_t frame_count);
 /// Returns whether the continuation frames of `runner` have waited, or will wait, for kMinBacklogTime.
 bool has_continuation_surplus(const FrameRunner& runner, TimePoint now, uint32_t worker_count);
+/// Returns whether the continuation frame of `runner` that a thief would get first declares an exclusive write.
+bool is_oldest_frame_a_writer(const FrameRunner& runner);
 
 /// Returns whether the frames of `runner` wait for something other than their next round, and so are no load.
 bool is_dormant(const FrameRunner& runner, TimePoint now);

@@ -60,6 +60,8 @@ struct StealRequest {
   bool accepts_anchors = true;  ///< False under memory pressure, since an anchor brings data that stays.
   /// The thief has just begun its search, and would rather follow a hint than start a part from a lightly loaded site.
   bool is_selective = false;
+  /// Set by a victim shortly after a burst. It then keeps the items that the burst writes: the thief has its own share.
+  bool follows_burst = false;
   bool is_coupled = false;
   bool is_receiving = false;  ///< Anchors are on their way to the thief, so its loads are too low.
   std::vector<CollectionPart> parts;

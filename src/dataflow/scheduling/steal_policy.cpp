@@ -30,7 +30,8 @@ bool share_continuations(FrameRunner& runner, const StealRequest& request, TimeP
   if (queue.size() <= runner.get_runnable_count()) {
     runner.cancel_runnable_runs();
   }
-  if (!has_continuation_surplus(runner, now, worker_count)) {
+  if (!has_continuation_surplus(runner, now, worker_count) ||
+      (request.follows_burst && is_oldest_frame_a_writer(runner))) {
     return false;
   }
   runner.give_frames(get_receiver(runner, request), queue.take_continuation_share());

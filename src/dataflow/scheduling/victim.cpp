@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPushDelay = 1ms;
 constexpr Duration kSaturationMemory = 1s;
+/// Each site of a burst may have to connect, load the module and fetch the elements that it creates.
+constexpr Duration kCreationDuration = 200ms;
 constexpr Duration kBurstDuration = 20ms;
 
 }  // namespace
@@ -53,6 +55,7 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
   const bool is_needed_here =
       dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
   request.hints = list_hints();
+  request.follows_burst = creation_timer_.is_pending();
   request.accepts_anchors &=
       !migrator_.has_migration(thief) && admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
   if (is_needed_here || !share_frames(dispatcher_, migrator_, thief, request, platform_.loop)) {
@@ -86,6 +89,7 @@ void Victim::send_reply(SiteId thief, bool is_work_sent) {
 
 void Victim::record_burst() {
   local_thief_.record_pool_activity();
+  creation_timer_.start(kCreationDuration, [this] { schedule_push(); });
   burst_timer_.start(kBurstDuration, [this] { schedule_push(); });
 }
 
@@ -98,6 +102,7 @@ void Victim::place_frames() {
       runner->get_graph().get_congestion_meter().skip_sample();  // Or each migration would cause the next.
     }
     const bool may_start_burst =
+        !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
         (local_thief_.is_pool_idle() || (are_neighbours_idle && !burst_timer_.is_pending())) &&
         has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count());
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {

@@ -54,6 +54,7 @@ class Victim {
   Spreader spreader_{platform_, membership_};
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
   Timer burst_timer_{platform_.loop};
+  Timer creation_timer_{platform_.loop};  ///< Likewise for the anchors that the burst creates.
 };
 
 }  // namespace neap

@@ -152,13 +152,13 @@ TEST(Night, SitesStayBusy) {
                .leave_duration = 25s,
                .crash_interval = 60s},
               1);
-  EXPECT_GT(night.measure_busy_fraction(), 0.6);
+  EXPECT_GT(night.measure_busy_fraction(), 0.65);
 }
 
 /// Takes a few minutes.
 TEST(Night, DISABLED_AnEighthOfTheFullNight) {
   Night night({.member_count = 1, .initial_site_count = 3, .joiner_count = 50, .crash_interval = 240s}, 1);
-  EXPECT_GT(night.measure_busy_fraction(), 0.7);
+  EXPECT_GT(night.measure_busy_fraction(), 0.8);
 }
 
 }  // namespace
