@@ -33,6 +33,10 @@ parsed before the first was answered. `test_first_http_requests_overlap` forces 
 
 With the change, an unlocked write added to the request handler failed the concurrent clients test in 3 of 3 runs.
 
+Repeating the TSan run found a second report of this kind. The disk writer posted a copy of an exception to the loop, and
+copies of `std::runtime_error` share their text through a reference count inside libstdc++. With the writer delayed after
+the post, TSan reported it in 20 of 20 runs, and in none of 20 once the writer posted a `std::string`.
+
 ## Models
 
 Neither model found a violation, and all 17 mutations are caught. Each event handler is one `d_step`, as it is one turn

@@ -56,7 +56,8 @@ class DiskStorage final : public Storage {
         post_completions(group->batch_count);
       }
     } catch (const StorageError& error) {
-      loop_.post_callback([error] { throw StorageError(error); });
+      // A copy of `error` would share its text through a reference count in libstdc++, which TSan cannot see.
+      loop_.post_callback([message = std::string(error.what())] { throw StorageError(message); });
       const std::lock_guard lock(mutex_);
       has_failed_ = true;
       queue_changed_.notify_all();
