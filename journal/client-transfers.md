@@ -27,3 +27,24 @@ processes would each make up to 32 handshakes.
 
 ## Measurements
 
+`neap bench items --sites 5 --duration 1.5 --link-mbit 1000 --link-rtt-ms 2`, three alternating runs on one host of 32 cores
+with 26 to 41 runnable threads. "After" includes the other commits of the same hour.
+
+| | Target | Before | After |
+|---|---|---|---|
+| `put` of 64 MiB, Mbit/s | 800 | 265 to 272 | 766 to 931 |
+| `put` of 8 MiB | | 246 to 258 | 542 to 672 |
+| `get` of 64 MiB | 800 | 788 to 863 | 864 to 889 |
+| Median of a small `get`, ms | | 7.0 to 7.9 | 5.1 to 5.3 |
+| p99 of a small `get` | 8 | 18 to 20 | 16 to 20 |
+| The same with the data directories in memory | | 14 to 23 | 13 to 14 |
+
+The tail on that host is probably waiting for a core, and then for the fsync of an earlier write to the same shard.
+
+One run each of a program that echoes its inputs, on the same cluster:
+
+| Mbit/s | Before | After |
+|---|---|---|
+| Submission of 1,000 inputs of 250 KB | 772 | 780 |
+| Submission of 4 inputs of 64 MB, produced on demand | 315 | 673 |
+| 128 MB of output | 445 | 787 |
