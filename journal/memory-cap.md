@@ -82,7 +82,8 @@ to 32.7. So the growth is about 4 MiB for each factor of ten, not none.
 A quarter of the night's state, on one host: `memory_load hold 9537 1048576` with `--memory 1G`, which is a quarter of the default
 on a 16 GB desktop. The sites held 459 to 1,839 MiB each with their backups, and spilled 12,060 MiB in all. Peak resident memory
 was 508 to 529 MiB. Filling took 14 s and reading 15 s, and the sum was right. The page cache of this host could hold all spill
-files, so these times say nothing about a disk.
+files, so these times say nothing about a disk. A second run, at a later commit, peaked at 509 to 519 MiB. With `--memory 8060M`, a
+quarter of this host's default, nothing was spilled and the peaks were 790 to 1,180 MiB.
 
 ## Offloading
 
