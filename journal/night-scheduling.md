@@ -1,0 +1,83 @@
+# Scheduling a night of stencils
+
+## Problem
+
+The first full night left 44% of the core time idle. `tests/simulation/scale/night_test.cpp` reproduces its task graph,
+bytes and churn. All figures here are **simulated** single runs of an eighth of the night: 60 forecasts of one member, 3
+sites that 50 join and 25 leave, 60 MB/s links, tiles of up to 10 MB and 12 ms, and 3,000 rounds. They are the fraction of the
+online time in which workers run tasks, replays included. Runs of one design differ by 1 to 3 points. The simulator charges
+nothing for the daemons' CPU time, and this workload has no terrain or output.
+
+With tiles of 2 KB the old scheduler was 92% busy, although each site held up to 12 programs. With the real sizes and
+halos of 100 KB it was **19%** busy in the first 300 s. A move is the expensive event: a tile crosses three links in turn,
+which takes 0.5 s or seven rounds, and its whole member waits.
+
+## Steps
+
+They are cumulative. The changes within a row were not measured separately.
+
+| Change | Halos | Busy |
+|---|---|---|
+| Tiles move one at a time; parts probe their peers; new tiles join their neighbours; border tiles run first; sites are shared by rounds | 100 KB | 44% in the first 100 s |
+| A collection is identified together with its program; a steal has a byte limit; an idle thief takes a small whole member | 100 KB | 77% in the first 130 s, and falling |
+| Moves that stall wait for shared time windows; a migration does not count as a slow link | 100 KB | 74% in 520 s, not finished |
+| Cut edges count as load; a newcomer gets a part of the final size; smaller halos in the flood model | 30 KB | 84% |
+| States of tens of MB are checkpointed after 8 s instead of 4 s | 30 KB | 86% |
+| Large members leave a crowded site first; a lone part never moves whole; a former owner forwards tokens itself | 30 KB | 86% and 87% (two seeds) |
+
+The second row holds a bug that the real night had too. Ids derive from the entry frame's, so the n-th members of all
+forecasts have the same collection id, and each victim believed that each thief had a part of its members. A log of the
+steals showed it.
+
+Before the third row, the largest member was stalled by about three moves a second. Each move delayed batches, which made
+the site's tiles count as slow, which caused the next move.
+
+The last row gained nothing overall, but the largest member's rate between 20 and 60 s rose from about 1 round a second to 5.
+
+## The link bounds a member that spans sites
+
+One member of 9 x 9 tiles on 10 sites, after it has spread. Each remote halo leaves a site three times.
+
+| Link | Halos | Busy |
+|---|---|---|
+| 60 MB/s | 100 KB | 44% |
+| 60 MB/s | 30 KB | 82% |
+| 125 MB/s | 100 KB | 76% |
+| 1,250 MB/s | 100 KB | 88% |
+
+Charging 20 ns for each byte of a cut edge raised whole runs from 41% to 45% at 60 MB/s, and from 79% to 82% at 125 MB/s.
+
+## Tried and dropped
+
+| Attempt | Result |
+|---|---|
+| Smallest members to the newcomers first | Busier while sites join, but the small members finish early, and the large ones then have nothing to fill their waits |
+| More rounds for programs with more cores, in dispatch only | 84% against 86% |
+| The same in dispatch and in the loads | 85 to 88% in four runs |
+| Two rounds instead of three for a member that spans sites, with more cuts allowed | 83% against 86% |
+| Windows half as frequent | The same, with a quarter fewer moves: kept |
+
+## What is still idle
+
+Of 13.5 points, about 5 are the last 70 s, in which only the largest members are left. About 4 are the drain, which leaves
+the largest member a third of its speed: one of its dozen shards is nearly always moving. That is also why it ends last.
+About 2 are newcomers that wait for the first sites' links. Not starting a member until it has room would save those
+transfers, and is untried.
+
+## Starting one stencil
+
+`tests/simulation/scale/stencil_test.cpp` runs the program of `neap bench stencil`, whose tiles a tree of short tasks creates.
+The `Spreader` sends each subtree straight to its share of an idle pool.
+
+| 16 sites, 10 ms tasks, 19 steps | Efficiency | Moves for each tile, of which 1 creates it |
+|---|---|---|
+| Spreading alone | 90.5% | 2.0 |
+| No steals of new tiles or their creators for 200 ms | 84 to 92% | 1.5 |
+| No second burst from a site that was slow to load the module | 93.5% | 1.0 |
+
+With 100 ms tasks and speeds that differ by 1.7, 64 sites reach 98% and 420 sites 89.5%. There the busiest site receives 9.6
+times the median of messages. Most of that loss is granularity: the most loaded site stays about one slow tile above the
+mean. Judging the last tile by its time on the thief gave 90.2%, and was dropped.
+
+A slow link made a site's tiles count as slower in proportion, which converged from the wrong side: 85 to 93% over six seeds of
+`Sharing.ASlowLinkDoesNotHoldBackAStencil`. With the factor squared, four seeds give 91 to 94%.
