@@ -128,6 +128,10 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
         frame.header.anchor,
         congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()));
   }
+  if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
+      !result.frames.empty()) {
+    last_barrier_time_ = platform_.loop.get_time();
+  }
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
   ready_queue_.record_task(microthread, result);

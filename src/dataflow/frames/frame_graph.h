@@ -52,6 +52,8 @@ class FrameGraph : private ItemSpaceHost {
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
   TimePoint get_last_ready_time() const { return last_ready_time_; }
+  /// Returns when a join last ran as the only ready frame here, as at the end of a round.
+  TimePoint get_last_barrier_time() const { return last_barrier_time_; }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -99,6 +101,7 @@ class FrameGraph : private ItemSpaceHost {
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
   int64_t ready_update_count_ = 0;
   TimePoint last_ready_time_ = platform_.loop.get_time();
+  TimePoint last_barrier_time_ = TimePoint::min();
   uint64_t frames_since_remote_token_ = UINT32_MAX;
 };
 

@@ -13,6 +13,8 @@ constexpr ptrdiff_t kConsumerSearchLength = 16;
 /// Consumers overtake only this many other frames, which they might otherwise turn into the next backlog.
 constexpr size_t kMaxOvertakenCount = 16;
 constexpr size_t kMinBurstSiblingCount = 3;
+/// Among more siblings, one that stands for little work leaves under 1% of the pool idle.
+constexpr ptrdiff_t kMaxFilteredSiblingCount = 100;
 constexpr size_t kMinJoinBacklogSize = 5;
 constexpr Duration kMaxQuickSplitTime = std::chrono::microseconds(200);
 constexpr Duration kMinLongTaskTime = std::chrono::milliseconds(2);
@@ -129,16 +131,15 @@ void ReadyQueue::assign_intervals(PoolInterval interval) {
   for (auto frame = spawned_.begin(); frame != spawned_.end();) {
     const auto end =
         std::find_if(frame, spawned_.end(), [&](const Frame* other) { return other->depth != (*frame)->depth; });
-    // Beside siblings that are known to split further, the others stand for little work, and stay here.
-    const auto is_split = [this](const Frame* other) -> bool {
-      return is_quick_split_[other->header.spec.microthread % is_quick_split_.size()];
-    };
-    const ptrdiff_t split_count = std::count_if(frame, end, is_split);
-    const bool are_all_spread = 2 * split_count < end - frame;
+    // A few siblings of another microthread are not parts of the same loop, so they stay here.
+    const auto is_similar = [microthread = (*(frame + (end - frame) / 2))->header.spec.microthread](
+                                const Frame* other) { return other->header.spec.microthread == microthread; };
+    const ptrdiff_t similar_count = std::count_if(frame, end, is_similar);
+    const bool are_all_spread = end - frame > kMaxFilteredSiblingCount || 4 * similar_count < 3 * (end - frame);
     // The newer frames descend from one further sibling, which has already run.
-    IntervalDivider divider(interval, (are_all_spread ? end - frame : split_count) + (end == spawned_.end() ? 0 : 1));
+    IntervalDivider divider(interval, (are_all_spread ? end - frame : similar_count) + (end == spawned_.end() ? 0 : 1));
     for (; frame != end; ++frame) {
-      if (are_all_spread || is_split(*frame)) {
+      if (are_all_spread || is_similar(*frame)) {
         (*frame)->header.pool_interval = divider.take_last_interval();
       }
     }

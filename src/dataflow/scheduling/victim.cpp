@@ -94,16 +94,17 @@ void Victim::record_burst() {
 }
 
 void Victim::place_frames() {
-  // About this many sites have this one as a neighbour.
-  const size_t neighbour_count = std::bit_width(membership_.get_view().sites.size());
-  const bool are_neighbours_idle = lifeline_requests_.size() >= std::max<size_t>(2, neighbour_count / 2);
   for (FrameRunner* runner : dispatcher_.get_runners()) {
     if (migrator_.count_bulk_migrations() > 0 || local_thief_.is_receiving_bulk()) {
       runner->get_graph().get_congestion_meter().skip_sample();  // Or each migration would cause the next.
     }
+    // Probes are too slow to notice that the only program's round has ended everywhere.
+    const bool is_round_start =
+        dispatcher_.get_runners().size() == 1 && !burst_timer_.is_pending() &&
+        platform_.loop.get_time() < runner->get_graph().get_last_barrier_time() + kBurstDuration;
     const bool may_start_burst =
         !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
-        (local_thief_.is_pool_idle() || (are_neighbours_idle && !burst_timer_.is_pending())) &&
+        (local_thief_.is_pool_idle() || is_round_start) &&
         has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count());
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
       record_burst();

@@ -89,11 +89,27 @@ Measurement run_workload(const Workload& workload) {
   return measurement;
 }
 
-TEST(HotItems, ThroughputRisesWithWriters) {
-  for (const HotVariant variant : {HotVariant::kAccumulate, HotVariant::kWriteRange}) {
-    const Measurement large = run_workload({variant, 75});
-    EXPECT_GT(large.updates_per_s, 3 * run_workload({variant, 16}).updates_per_s);
-    EXPECT_LT(large.message_ratio, 3);
+TEST(HotItems, AccumulationsScaleTo300Sites) {
+  const Measurement small = run_workload({HotVariant::kAccumulate, 75});
+  const Measurement large = run_workload({HotVariant::kAccumulate, 300});
+  EXPECT_GT(large.updates_per_s, 3.4 * small.updates_per_s);
+  EXPECT_GT(large.efficiency, 0.65);  // The start of the program costs about 10 points in 6 rounds.
+  EXPECT_LT(large.message_ratio, 10);
+}
+
+TEST(HotItems, RangeWritesScaleTo150Sites) {
+  const Measurement large = run_workload({HotVariant::kWriteRange, 150});
+  EXPECT_GT(large.updates_per_s, 1.7 * run_workload({HotVariant::kWriteRange, 75}).updates_per_s);
+  EXPECT_GT(large.efficiency, 0.65);
+  EXPECT_LT(large.message_ratio, 10);
+}
+
+TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
+  constexpr double kLinkUpdatesPerSecond = 1e9 / 8 / sizeof(bench::HotArray);
+  for (const HotVariant variant : {HotVariant::kUpdate, HotVariant::kWrite}) {
+    const double small_updates_per_s = run_workload({variant, 40, 32, 2}).updates_per_s;
+    EXPECT_GT(small_updates_per_s, kLinkUpdatesPerSecond / 2);
+    EXPECT_GT(run_workload({variant, 120, 32, 2}).updates_per_s, small_updates_per_s);
   }
 }
 
@@ -112,7 +128,7 @@ std::string format_sweep_name(const testing::TestParamInfo<HotItemsSweep::ParamT
 
 INSTANTIATE_TEST_SUITE_P(, HotItemsSweep,
                          testing::Combine(testing::Range(0, 4), testing::Values(75, 150, 300, 600),
-                                          testing::Values(8, 32, 128)),
+                                          testing::Values(8, 32, 64, 128)),
                          format_sweep_name);
 
 }  // namespace
