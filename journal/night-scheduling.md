@@ -34,6 +34,12 @@ the site's tiles count as slow, which caused the next move.
 
 The last row gained nothing overall, but the largest member's rate between 20 and 60 s rose from about 1 round a second to 5.
 
+The same design is 93% busy on 125 MB/s links. At 60 MB/s, 12 forecasts of 8 smaller members on 74 sites are 93% busy, and the
+first 40 s of the full night 94%.
+
+Reading the flood model showed a fault that this workload lacks. Its dry tiles cost almost nothing, so they fitted any quota,
+and would have been scattered by the time they became wet. A cheap tile now moves only with most of its neighbours.
+
 ## The link bounds a member that spans sites
 
 One member of 9 x 9 tiles on 10 sites, after it has spread. Each remote halo leaves a site three times.

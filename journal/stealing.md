@@ -89,3 +89,5 @@ A thief now names its collections. A victim adds to those first, and starts a ne
 group that is among the pool's largest. Stencils make no fairness steals from each other, and a waiting site probes the peer
 whose token came last. These changes were measured only together: 100 s into the second night, the median site ran tasks for
 4.2 s of a sample of about 6.3 s, against 3.0 s.
+
+[night-scheduling.md](night-scheduling.md) has the design that replaced these rules.

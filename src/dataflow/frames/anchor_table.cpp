@@ -8,6 +8,8 @@ namespace {
 
 /// A token this many times smaller than the largest of its frame costs too little to decide where an anchor is placed.
 constexpr size_t kMinorTokenRatio = 8;
+/// The neighbours, and a coordinator or two.
+constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
 constexpr Duration kMaxStrandedRunTime = std::chrono::milliseconds(1);
 constexpr Duration kDefaultRunTime = std::chrono::milliseconds(10);
 constexpr int kMaxScannedAnchorCount = 64;
@@ -144,15 +146,19 @@ NeighbourIndexes AnchorTable::record_neighbours(const ItemId& anchor, std::span<
   indexes.clear();
   found->second.attachment.token_bytes = max_byte_count;
   NeighbourIndexes remote_indexes;
+  size_t receiver_count = 0;
   for (const KeyedToken& token : sent_tokens) {
     if (!is_sibling(token) || token.value.size() * kMinorTokenRatio < max_byte_count ||
         std::ranges::count(indexes, token.anchor.index) > 0) {
       continue;
     }
-    if (indexes.size() == kMaxNeighbourCount) {
+    if (++receiver_count > kMaxStencilReceiverCount) {
       indexes.clear();  // An anchor that feeds so many is next to none of them.
       found->second.is_interior = false;
       return {};
+    }
+    if (indexes.size() == kMaxNeighbourCount) {
+      continue;
     }
     indexes.push_back(token.anchor.index);
     if (!anchors_.contains(token.anchor)) {

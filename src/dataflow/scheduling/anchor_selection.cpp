@@ -51,24 +51,27 @@ std::vector<AnchorTable::Load> select_anchors(std::span<const AnchorTable::Load>
         ++priority.removed_edge_count;
       }
     }
-    // Moving an anchor that is cheap and has no neighbours would only outdate the hints of those that feed it.
-    if (!candidates[position].neighbour_indexes.empty() || candidates[position].run_time >= min_run_time) {
-      queue.insert(priority);
-    }
+    queue.insert(priority);
   }
   std::vector<AnchorTable::Load> selection;
+  std::vector<bool> is_selected(candidates.size());
   while (!queue.empty()) {
     const auto [removed_edge_count, contact_rank, position] = *queue.begin();
     queue.erase(queue.begin());
     const AnchorTable::Load& anchor = candidates[position];
     const Duration edge_time = std::min(kTokenTimePerByte * static_cast<int64_t>(anchor.token_bytes),
                                         total_time / (4 * std::ssize(candidates)));
-    if (anchor.run_time * 3 / 4 - edge_time * removed_edge_count > quota) {
+    // A cheap anchor fits any quota, and would be scattered by the time it becomes expensive. It follows its
+    // neighbours.
+    if (anchor.run_time < min_run_time ? removed_edge_count <= 0
+                                       : anchor.run_time * 3 / 4 - edge_time * removed_edge_count > quota) {
       continue;
     }
+    is_selected[position] = true;
     quota -= selection.emplace_back(candidates[position]).run_time;
     for (const size_t sender_position : sender_positions[position]) {
-      if (SelectionPriority& priority = priorities[sender_position]; queue.erase(priority) > 0) {
+      if (SelectionPriority& priority = priorities[sender_position]; !is_selected[sender_position]) {
+        queue.erase(priority);
         priority.removed_edge_count += 2;
         priority.contact_rank = std::max(priority.contact_rank, queue.size());
         queue.insert(priority);

@@ -22,6 +22,17 @@ TEST(Locality, AThiefGetsTheTilesNextToItsOwn) {
   EXPECT_THAT(select_indexes(20), testing::ElementsAre(19, 18, 17));
 }
 
+TEST(Locality, CheapTilesMoveOnlyWithTheirNeighbours) {
+  const std::vector<AnchorTable::Load> chain{
+      {{.index = 0}, 10us, {1}}, {{.index = 1}, 10ms, {0, 2}}, {{.index = 2}, 10ms, {1, 3}}, {{.index = 3}, 10us, {2}}};
+  const auto is_at_receiver = [](uint64_t /*index*/) { return false; };
+  EXPECT_THAT(select_anchors(chain, 2ms, is_at_receiver), testing::IsEmpty());
+  const std::vector<AnchorTable::Load> half = select_anchors(chain, 10ms, is_at_receiver);
+  ASSERT_EQ(half.size(), 2);
+  EXPECT_EQ(half[0].id.index, 2);
+  EXPECT_EQ(half[1].id.index, 3);
+}
+
 TEST(Locality, ShortStencilTasksShareTheirMessages) {
   constexpr int kSide = 16;
   constexpr int kStepCount = 200;

@@ -65,6 +65,9 @@ class Night {
     for (const ProgramUid& program : programs_) {
       EXPECT_EQ(fixture_.wait_for_output(program), "");
     }
+    for (const std::string_view point : {"anchor.placed", "migration.chunk_sent", "directory.bypassed"}) {
+      EXPECT_GT(fixture_.simulator.get_fault_point_count(point), 0) << point;
+    }
     ScaleFixture::record_figure("online_core_s", totals.online_s);
     return ScaleFixture::record_figure("busy_fraction", totals.get_busy_fraction());
   }

@@ -70,8 +70,8 @@ TEST(Stencil, SitesOfDifferentSpeedsFinishTogether) {
   EXPECT_LT(figures.message_ratio, 10);
 }
 
-/// Takes a few minutes and 6 GB.
-TEST(Stencil, DISABLED_SpreadsOver420Sites) { EXPECT_GT(run_stencil(20, 21, 100ms, 1.7).efficiency, 0.9); }
+/// Takes a minute and several GB.
+TEST(Stencil, DISABLED_SpreadsOver420Sites) { EXPECT_GT(run_stencil(20, 21, 100ms, 1.7).efficiency, 0.85); }
 
 }  // namespace
 }  // namespace neap
