@@ -84,6 +84,8 @@ Of the flood changes it read the tasks and the packing, but not the kernels or t
 | The same kind, older: each item or anchor that came and went left its id behind | Reproduced | Both tables keep net changes only |
 | `Rewrite::allocate_elements` returned old memory: a program printed 1419 instead of 42. A worker's arena serves one program, so no other program's data was in it | Reproduced | It zeroes. The flood tasks call `allocate_uninitialized_elements` |
 | The store derived its map's address from a page number on disk. If that was damaged while the site ran, `MADV_DONTNEED` went to another range | Reproduced: the damage was accepted | The address must hold LMDB's first page |
+| A disk copy from between `neap recover` with one survivor and the next join kept its history id, so its views could mix with the cluster's | A caveat | A forced recovery starts a new history |
+| That fix accepted any view with more recoveries. So `neap recover` on a second history replaced the views of the first, which has the data | Reproduced: the run ended in an exception | Each message names the histories before its recoveries |
 | A blocked write sorted all item ids once a second for each suspect shard | Reading | A scan with no sort |
 | A replay with a wrong checksum was reported as a site without workers | Reading | The message covers both |
 
@@ -98,9 +100,6 @@ Three suspicions were wrong, and their tests stay:
 
 ## Caveats that remain
 
-- A disk copy from between `neap recover` with one survivor and the next join keeps its history id. If it is restored, it
-  elects itself, and could later mix its views with the cluster's. This was read, not reproduced. A fix needs histories that
-  name their predecessors.
 - A replay holds all its messages, so backpressure does not reach a producer until it ends.
 - An erased cluster cannot be told from a new one.
 
@@ -116,6 +115,9 @@ Three suspicions were wrong, and their tests stay:
 | Released sites stay away with a sole voter too; `is_stable` waits for a requested leave | Stricter |
 | New workloads, faults and limits change what each seed does | As strict. The old workloads remain, `stencil` at a share of 4.3% instead of 5.6%. The seeds in `failed_seeds.txt` no longer repeat their faults; the directed tests do |
 | `skipped_named_invalidation` skips two assertions | As strict: only under that defect, which `linearizability` must still catch |
+| The two fault tests of `SealedInput` hit 2 holders near the root instead of 10 or 19 by index, and allowed 8 transfers instead of 6 | **Weaker** in the limit, which is 6 again; they take 4.0 and 4.1. The new targets are better, since the old ones could all be leaves |
+| `AClientWhosePartsExpireSendsTheValueWhole` waits for a second expiry | As strict: with a smaller window, parts follow the pause, and they too must go |
+| An isolated reader, and sites that offload, in `simulate_faults` | Stricter |
 | `LargeShardIsCopiedAtTheRateOfTheLink` | Stricter: the same limit for the copy, and 100 ms for the stall |
 | The spill failure test uses a site without workers | As strict: it demands the spill error. A site with workers is no longer covered, but could pass with another error before |
 | A burst of handshakes is checked by CPU share, not by passes of the loop | As strict for the new design: on the loop the share is 1 |

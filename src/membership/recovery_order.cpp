@@ -3,6 +3,8 @@
 namespace neap {
 namespace {
 
+constexpr uint64_t kForcedViewIncrement = uint64_t{1} << 32U;
+
 void reset_shards(View& draft, const RecoveryOrder& order) {
   // No program survives a reset, so a work shard is kept only for the named items that it may own.
   std::erase_if(draft.shards, [&](const auto& entry) {
@@ -43,6 +45,7 @@ void apply_recovery_order(View& draft, const RecoveryOrder& order) {
 View force_recovery_order(View view, const RecoveryOrder& order) {
   view.number += kForcedViewIncrement;
   view.term += kForcedViewIncrement;
+  view.recovery.earlier_history_ids.push_back(view.history_id);
   view.history_id = 0;
   view.voters = {order.successor};
   view.leader = order.successor;

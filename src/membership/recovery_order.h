@@ -11,8 +11,6 @@ namespace neap {
 
 /// The incarnation of a configured primary that never ran. Its site starts the shard with no records.
 inline constexpr uint64_t kEmptyCopyIncarnation = 0;
-/// A view's number divided by this counts the forced recoveries before it.
-inline constexpr uint64_t kForcedViewIncrement = uint64_t{1} << 32U;
 
 struct RecoveryOrder {
   uint64_t view_number = 0;  ///< The view for which it was planned. It applies to no other.

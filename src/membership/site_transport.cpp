@@ -1,22 +1,35 @@
 #include "membership/site_transport.h"
 
 #include "base/codec.h"
-#include "membership/recovery_order.h"
 
 namespace neap {
 namespace {
 
 constexpr size_t kMaxUnlistedProcesses = 2048;
 
+struct ViewHistory {
+  std::span<const uint64_t> earlier_ids;
+  uint64_t id = 0;
+  uint64_t view_number = 0;
+};
+
+bool can_precede(const ViewHistory& older, const ViewHistory& newer) {
+  const size_t count = older.earlier_ids.size();
+  if (count > newer.earlier_ids.size() || !std::ranges::equal(older.earlier_ids, newer.earlier_ids.first(count))) {
+    return false;
+  }
+  return older.id == (count < newer.earlier_ids.size() ? newer.earlier_ids[count] : newer.id) ||
+         (older.id == 0 && older.view_number < newer.view_number);
+}
+
 /// Returns whether neither `view` nor the view of the envelope's sender can be a predecessor of the other.
 bool is_foreign(const SiteTransport::Envelope& envelope, const View& view) {
   if (envelope.view_number == 0 || view.number == 0) {
     return false;
   }
-  const bool is_same_history = envelope.history_id == view.history_id ||
-                               envelope.view_number / kForcedViewIncrement != view.number / kForcedViewIncrement ||
-                               (envelope.history_id == 0 && envelope.view_number < view.number) ||
-                               (view.history_id == 0 && view.number < envelope.view_number);
+  const ViewHistory remote{envelope.earlier_history_ids, envelope.history_id, envelope.view_number};
+  const ViewHistory local{view.recovery.earlier_history_ids, view.history_id, view.number};
+  const bool is_same_history = can_precede(remote, local) || can_precede(local, remote);
   return envelope.cluster_id != view.cluster_id || !is_same_history;
 }
 
@@ -68,6 +81,7 @@ void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteI
   platform_.network.send_message(address, Port::kSite, priority,
                                  encode(Envelope{.cluster_id = view_.cluster_id,
                                                  .history_id = view_.history_id,
+                                                 .earlier_history_ids = view_.recovery.earlier_history_ids,
                                                  .view_number = view_.number,
                                                  .sender = process_,
                                                  .receiver = receiver,

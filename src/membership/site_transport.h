@@ -28,6 +28,7 @@ class SiteTransport {
   struct Envelope {
     Uid cluster_id;  ///< Meaningless if `view_number` is 0.
     uint64_t history_id = 0;
+    std::vector<uint64_t> earlier_history_ids;
     uint64_t view_number = 0;
     ProcessId sender;
     SiteId receiver = kNoSite;

@@ -80,6 +80,8 @@ struct RecoveryHistory {
   /// They were lost and started again with no records, so a name that they do not know may have existed.
   std::set<ShardId> emptied_catalog_shards;
   uint64_t reset_view_number = 0;  ///< The view that last reset the shards.
+  /// View::history_id before each forced recovery.
+  std::vector<uint64_t> earlier_history_ids;
 
   bool operator==(const RecoveryHistory&) const = default;
 };

@@ -84,12 +84,12 @@ TEST(SealedInput, ManyItemsReach400SitesWithinThreeTransfers) { EXPECT_LT(measur
 
 TEST(SealedInput, HoldersThatFailAreReplacedByOtherHolders) {
   // Detecting a silent holder takes as long as two transfers.
-  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.cut_power(); }), 8);
+  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.cut_power(); }), 6);
 }
 
 TEST(SealedInput, SlowHoldersAreBypassed) {
   // The sites below such a holder would otherwise take 20 transfers.
-  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.set_options({.link_mbit = 100}); }), 8);
+  EXPECT_LT(measure_distribution(1, [](SimulatedHost& host) { host.set_options({.link_mbit = 100}); }), 6);
 }
 
 }  // namespace

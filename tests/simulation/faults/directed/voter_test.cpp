@@ -114,7 +114,8 @@ TEST(OldFirstDisk, SiteWithNoOtherSeedDiscardsItsOwnViews) {
 }
 
 /// Starts a second history from `old_disk`, and expects the first, which holds the saved item, to ignore it.
-void expect_separate_histories(SimulatedCluster& cluster, const SimulatedDisk& old_disk) {
+void expect_separate_histories(SimulatedCluster& cluster, const SimulatedDisk& old_disk,
+                               bool recovers_second_history = false) {
   cluster.kill_site(0);
   ASSERT_TRUE(cluster.wait_until_stable());
   const size_t new_index = cluster.add_site();
@@ -125,17 +126,32 @@ void expect_separate_histories(SimulatedCluster& cluster, const SimulatedDisk& o
     cluster.get_simulator().run_for(2s);
     cluster.restart_site(new_index);
   }
+  if (recovers_second_history) {
+    cluster.get_host(new_index).cut_power();
+    cluster.get_simulator().run_for(10s);
+    SimulatedClient& client = cluster.add_client({0});
+    recover_cluster(client, plan_recovery(client));
+    ASSERT_FALSE(cluster.get_site(0).get_view().recovery.excluded_sites.empty());
+  }
   const View first_view = cluster.get_site(old_index).get_view();
   ASSERT_GT(cluster.get_site(0).get_view().number, first_view.number);
   cluster.get_simulator().heal_network();
   cluster.get_simulator().run_for(1min);
   EXPECT_TRUE(cluster.get_site(old_index).get_view() == first_view);
   expect_saved_item(cluster, old_index);
+  cluster.restart_site(old_index);  // It dials its seed, which is in the second history.
+  cluster.get_simulator().run_for(1min);
+  EXPECT_EQ(cluster.get_site(old_index).get_last_known_view().history_id, first_view.history_id);
 }
 
 TEST(OldFirstDisk, SecondHistoryNeverReplacesTheFirst) {
   SimulatedCluster cluster({.site_count = 3, .configure_site = use_first_site_as_only_seed});
   expect_separate_histories(cluster, form_cluster(cluster));
+}
+
+TEST(OldFirstDisk, RecoveryOfASecondHistoryNeverReplacesTheFirst) {
+  SimulatedCluster cluster({.site_count = 3, .configure_site = use_first_site_as_only_seed});
+  expect_separate_histories(cluster, form_cluster(cluster), true);
 }
 
 TEST(OldFirstDisk, SecondHistoryAfterARecoveryNeverReplacesTheFirst) {
