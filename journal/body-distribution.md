@@ -47,5 +47,8 @@ The first version of the two fault tests chose sites by index, and could hit onl
 With 32 items, a tenth of the sites had no frame after 1 s, so from the program's start it took 4.2 transfers. That is the
 scheduler's part.
 
+`neap bench sealed-input --sites 24 --duration 2 --task-ms 20 --link-mbit 1000 --link-rtt-ms 2`, on one host, one run each:
+3.3 transfers before and 2.3 after, with the other commits of the same hour. Separate machines were not measured again.
+
 The link model let bulk messages wait behind all background data that was reserved at the receiver, up to 64 ms here, which
 TCP does not do. It now gives them half of the link.

@@ -39,7 +39,10 @@ with 26 to 41 runnable threads. "After" includes the other commits of the same h
 | p99 of a small `get` | 8 | 18 to 20 | 16 to 20 |
 | The same with the data directories in memory | | 14 to 23 | 13 to 14 |
 
-The tail on that host is probably waiting for a core, and then for the fsync of an earlier write to the same shard.
+Three later runs of the default duration, at a load average of 14, gave a p99 of 8.5 to 9.9 ms for `get` and 11.8 to 13.2 ms
+for `put`, and 966 to 969 Mbit/s for a `put` of 64 MiB. The latency target is still missed. Much of the tail follows the
+host's load. A read also waits for the fsync of every earlier write to its shard; answering it from the last saved value
+would remove that, and is untried.
 
 One run each of a program that echoes its inputs, on the same cluster:
 
