@@ -105,6 +105,8 @@ Three suspicions were wrong, and their tests stay:
 
 ## Tests and checks that were changed
 
+These are the changes from `b3245f2` to `0f9ceef`.
+
 | Change | Verdict |
 |---|---|
 | `no_lost_frames` permitted every loss in a seed in which a blocked write timed out | **Weaker.** It now permits only the loss of a shard that was suspect to that site |
@@ -122,6 +124,8 @@ Three suspicions were wrong, and their tests stay:
 | The spill failure test uses a site without workers | As strict: it demands the spill error. A site with workers is no longer covered, but could pass with another error before |
 | A burst of handshakes is checked by CPU share, not by passes of the loop | As strict for the new design: on the loop the share is 1 |
 | The sole voter of the life cycle test has itself as a seed; Raft schedules with closures; a request count with parts; an error text | As strict: the old Raft schedules are unchanged, and the count is exact |
+| The hot item tests moved to 150 and 300 sites, and dropped the message ratio of 3 at 75 sites | **Weaker** in that, and restored. They also dropped the comparison with 16 sites, for which they now bound the efficiency |
+| The disabled stencil test on 420 sites demands 85%, not 90% | Looser. It is a speed test with no faults, and was not run or restored |
 | `test_dry_tiles_cost_no_tasks` allows 1/6 of the tiles, not 1/8 | Looser by design, and no fault test: planning four rounds ahead widens the margin to as many as 64 of the 400 tiles |
 | The flood test of 128-step rounds became one of strips; the packing test has new data and allows 1,500 bytes, not 1,300 | No fault tests. Rounds have at most 64 steps now, and both still demand exact equality |
 

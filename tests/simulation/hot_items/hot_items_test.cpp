@@ -94,13 +94,16 @@ TEST(HotItems, AccumulationsScaleTo300Sites) {
   const Measurement large = run_workload({HotVariant::kAccumulate, 300});
   EXPECT_GT(large.updates_per_s, 3.4 * small.updates_per_s);
   EXPECT_GT(large.efficiency, 0.65);  // The start of the program costs about 10 points in 6 rounds.
+  EXPECT_LT(small.message_ratio, 3);
   EXPECT_LT(large.message_ratio, 10);
 }
 
 TEST(HotItems, RangeWritesScaleTo150Sites) {
+  const Measurement small = run_workload({HotVariant::kWriteRange, 75});
   const Measurement large = run_workload({HotVariant::kWriteRange, 150});
-  EXPECT_GT(large.updates_per_s, 1.7 * run_workload({HotVariant::kWriteRange, 75}).updates_per_s);
+  EXPECT_GT(large.updates_per_s, 1.7 * small.updates_per_s);
   EXPECT_GT(large.efficiency, 0.65);
+  EXPECT_LT(small.message_ratio, 3);
   EXPECT_LT(large.message_ratio, 10);
 }
 
