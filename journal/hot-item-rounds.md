@@ -34,16 +34,18 @@ figures as `update` at 75 and 300 sites.
 
 | Sites | 75 | 150 | 300 | 600 |
 |---|---|---|---|---|
-| `accumulate` | 5,618 | 11,066 | 21,458 | 41,368 |
-| `write_range` | 5,599 | 11,346 | 19,881 | 40,860 |
+| `accumulate` | 5,648 | 11,207 | 21,628 | 40,650 |
+| `write_range` | 5,772 | 11,310 | 21,899 | 41,355 |
 | `update` | 3,037 | 3,314 | 3,478 | 3,570 |
-| Messages of the busiest site over the median, `accumulate` | 1.8 | 2.4 | 4.4 | 7.4 |
+| Messages of the busiest site over the median, `accumulate` | 1.6 | 2.2 | 4.0 | 7.4 |
 | The same for `update`, whose owner receives every update | 9 | 21 | 55 | 119 |
 
 | Updates for each site and round, 300 sites | 8 | 32 | 64 | 128 |
 |---|---|---|---|---|
-| Efficiency from the third round on | 50% | 82% | 90% | 93% |
-| Efficiency of 6 rounds, with submission and module | 37% | 72% | 82% | 89% |
+| Efficiency from the third round on | 52% | 83% | 89% | 95% |
+| Efficiency of 6 rounds, with submission and module | 39% | 72% | 82% | 90% |
+
+When half of the sites are 1.7 times slower than the others, 6 rounds of 32 updates reach 66%.
 
 The workload changed too: a separate frame now hashes and frees the old arrays, so that no update waits for that.
 
@@ -55,6 +57,17 @@ The workload changed too: a separate frame now hashes and frees the old arrays, 
 
 The ranges are of three alternating runs on an idle host. With emulated office links, the 16 sites went from 59 to 61%
 (old runtime and workload) to 79 to 80%.
+
+Against the peers, on an idle host with 16 workers and empty tasks, in thousand updates a second (medians of three):
+
+| Updates for each writer and round | Neap | Ray | Dask | MPI |
+|---|---|---|---|---|
+| 32, which the peers send to an actor | 101 | 3.1 | 1.5 | |
+| 32, which the peers sum in each writer | 97 | 24 | 16 | 350 |
+| 8,192, which the peers sum in each writer | 465 | 3,414 | 2,560 | 8,007 |
+
+Neap has a frame for each update in all rows. With `--local`, one costs about 4 us in the site and 4 us in the worker, against
+0.8 us for the sequential kernel. Allocation is a fifth of that, and no other overhead stands out.
 
 ## What each change gained
 
@@ -72,7 +85,7 @@ In the order in which they were made. The first ones were measured while stealin
 | Copies are pushed to the shards that sent deltas | 10 ms |
 | Two levels instead of three | 150 sites: 10 ms |
 | Batches of accumulations, which stay on a site while they are shorter than moving their arrays | Most of the gain with empty tasks: one site now runs a round of 512 alone |
-| An accumulating shard delays its batches by 2 ms at most, not 20 | 16 sites, 512 updates of 6 us each, fast links: 40 to 19 ms a round, measured with a limit of 1 ms |
+| An accumulating shard delays its batches by 2 ms at most, not 20 | One host, 16 sites, 512 empty updates each: 103,000 to 129,000 a second, together with bursts at barriers |
 
 ## Failures and wrong guesses
 
