@@ -23,7 +23,8 @@ TEST_F(TlsNetworkTest, RejectsAnotherKey) {
   auto& client = start_client();
   client.send_text(site.get_address(), "request");
   expect_disconnect(*this, client, kRejected, "different cluster key");
-  EXPECT_THAT(log.str(), HasSubstr("different cluster key"));
+  // The handshake thread sends the alert before the site logs the failure.
+  EXPECT_TRUE(run_until([&] { return log.str().find("different cluster key") != std::string::npos; })) << log.str();
   EXPECT_THAT(site.texts, IsEmpty());
 }
 
