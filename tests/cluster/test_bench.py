@@ -2,7 +2,6 @@
 
 import csv
 import json
-import os
 import secrets
 import signal
 import sys
