@@ -43,4 +43,42 @@ That saved about an eighth of the CPU time, and the targets of 80% at 1 ms and 5
 still missed. A profile of the daemons on a loaded host has 36% in the kernel, 32% in OpenSSL, 16% in copies and the
 allocator, and 15% in Neap's own code. Most of that follows the bytes: each tile reaches the backup once in every step,
 because a token leaves only when the state that produced it is saved. A large gain needs fewer bytes, for example by
-logging the tokens that a shard consumes and shipping its tiles only every few steps. That is untried.
+logging the tokens that a shard consumes and shipping its tiles only every few steps. See [lineage.md](lineage.md).
+
+## After lineage: placement, batch cuts and the allocator
+
+    taskset -c 0-19 neap bench stencil --sites 16 --task-ms T --duration 2
+
+The guess was that balancing scattered the tiles during the run. With all tile moves forbidden, efficiency fell to about 20%,
+and one site kept about 66 of the 256 tiles: the first placement was wrong. A trace showed two causes.
+
+- A burst waited until its frames were 1 ms old. By then the first site had run dozens of splits out of order, and its queue
+  was no longer the plain stack that the intervals assume. A burst now starts after an entry's second split.
+- A site needs 10 ms or more to fetch the module and start a worker, and seems idle meanwhile. The earlier sites started
+  further bursts and served steals. They now refuse steals for the first 60 ms of an attempt that began with a burst, and
+  anchor moves and bursts for 200 ms. A first version used timers of the site, which also held back the next program;
+  `Program.InvalidProgramsFailWithTheCause` found that.
+
+An idle host of 32 cores. Each cell has the efficiency in percent and the daemons' CPU time for a task in microseconds. The
+first two rows have two runs, and the others one, so differences under 1.5 points are noise.
+
+| | 0.3 ms | 1 ms | 10 ms |
+|---|---|---|---|
+| Before | 41 to 44, 376 to 409 | 61 to 66, 502 to 520 | 80 to 81, 1,090 to 1,243 |
+| C: that placement, a cut after the border frames, one record for a new frame, attachments from 1 KiB | 50, 291 to 297 | 80, 317 to 322 | 91, 803 to 809 |
+| D: C with no tile moves | 51, 280 | 81, 297 | 91, 748 |
+| D, tokens never wait | 48, 332 | 77, 410 | 90, 819 |
+| D, tokens also wait for interior frames | 50, 287 | 80, 300 | |
+| D, tokens wait for 3 times the remaining backlog instead of once (kept) | 53, 261 | 82, 272 | |
+| D, up to 8 tasks queued in a worker, and fewer wake-ups | 52, 274 | 82, 289 | |
+| D, mimalloc | 53, 264 | 81, 282 | |
+| D, jemalloc (kept) | 52, 264 | 82, 278 | |
+
+- C and D also averaged a tile's run time over 0.5 s instead of four frames. Without that, C gave 51, 81 and 91%, so it was
+  dropped.
+- The deeper queue was not kept, since queued tasks can be neither stolen nor overtaken by border frames.
+- Attachments from 1 KiB make a local halo a reference in the log. Alone, that saved 5 to 7 KB a task, and no clear time.
+- Empty tasks ran at 3.07 million a second with glibc's allocator, 3.22 with mimalloc and 3.56 with jemalloc. An idle site
+  grew from 16.2 to 17.2 MiB with jemalloc.
+- At 10 ms, 15.6 of 16 sites are busy in the middle of a run. The start takes about 0.1 s, which is 5% of these runs.
+- A site now starts another program's waiting task before it copies a result. That gain was not measured.

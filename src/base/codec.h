@@ -28,7 +28,7 @@ namespace neap {
 using DecodeError = cereal::Exception;
 
 /// A Buffer of at least this size becomes an attachment; a smaller one is copied into the header.
-inline constexpr size_t kMinAttachmentBytes = 2048;
+inline constexpr size_t kMinAttachmentBytes = 1024;
 
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
  public:

@@ -51,7 +51,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
     state_.unreported_peers.push_back(receiver);
     is_state_changed_ = true;
   }
-  throttle_.send_message(receiver, encode_shard_message(std::move(envelope)));
+  send_message(receiver, std::move(envelope));
   ++counts_.sent_count;
   is_exposed_ = true;
   mark_counts_changed();
@@ -82,7 +82,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
       is_state_changed_ = true;
     }
     if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
-      throttle_.send_message(catalog_shard, encode_shard_message(NameRegistration{id_, std::move(name)}));
+      send_message(catalog_shard, NameRegistration{id_, std::move(name)});
       ++counts_.sent_count;
     }
   }
@@ -154,11 +154,17 @@ void AttemptLink::send_to_catalog(const ShardMessage& message) {
   // An active report only carries progress, which may be lost again.
   const auto* report = std::get_if<AttemptReport>(&message);
   is_exposed_ |= report == nullptr || report->activity.is_passive;
-  throttle_.send_message(get_catalog_shard(id_.program), encode_shard_message(message));
+  send_message(get_catalog_shard(id_.program), message);
+}
+
+void AttemptLink::send_message(ShardId receiver, const ShardMessage& message) {
+  throttle_.send_message(receiver, encode_shard_message(message));
+  ++uncollected_message_count_;
 }
 
 void AttemptLink::collect_changes(std::vector<Mutation>& mutations) {
   is_exposed_ = false;
+  uncollected_message_count_ = 0;
   if (std::exchange(is_state_changed_, false)) {
     mutations.push_back({Mutation::Kind::kPut, state_key_, encode(state_)});
   }

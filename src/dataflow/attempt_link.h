@@ -58,6 +58,9 @@ class AttemptLink {
 
   /// Returns whether another shard depends on changes that have not been collected: a message was sent or consumed.
   bool is_exposed() const { return is_exposed_; }
+  Duration get_age() const { return loop_.get_time() - start_time_; }
+  /// Returns the number of messages sent since collect_changes().
+  uint64_t get_uncollected_message_count() const { return uncollected_message_count_; }
   void collect_changes(std::vector<Mutation>& mutations);
 
  private:
@@ -74,6 +77,7 @@ class AttemptLink {
   };
 
   void send_to_catalog(const ShardMessage& message);
+  void send_message(ShardId receiver, const ShardMessage& message);
   void mark_counts_changed();
 
   Platform& platform_;
@@ -91,6 +95,7 @@ class AttemptLink {
   LogTail unreported_log_;  ///< Not replicated.
   bool is_state_changed_ = false;
   bool are_counts_changed_ = false;
+  uint64_t uncollected_message_count_ = 0;
   bool is_exposed_ = false;
   bool has_failed_ = false;
   TimePoint start_time_;

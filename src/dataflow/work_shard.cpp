@@ -9,8 +9,6 @@ namespace {
 
 constexpr const char* kAttemptKeyPrefix = "a";
 constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
-/// About the time that a token takes on an office link anyway (journal/stencil-cost.md).
-constexpr Duration kMaxTokenDelay = std::chrono::milliseconds(4);
 /// Other sites wait for the grants and releases of a shard that accumulates (journal/hot-item-rounds.md).
 constexpr Duration kMaxAccumulationDelay = std::chrono::milliseconds(2);
 
@@ -30,12 +28,6 @@ WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordM
 bool WorkShard::Attempt::has_short_task_backlog() {
   return graph.get_ready_queue().get_continuation_count() > 0 && !graph.is_coupled() &&
          runner.get_mean_run_time().value_or(kShortTaskTime) < kShortTaskTime;
-}
-
-Duration WorkShard::Attempt::compute_token_delay() {
-  // A site with a short backlog sends at once, since its neighbours are probably about to wait too.
-  const auto backlog_count = static_cast<int64_t>(graph.is_coupled() ? runner.get_backlog_count() : 0);
-  return std::min(runner.get_mean_run_time().value_or(Duration()) * backlog_count, kMaxTokenDelay);
 }
 
 void WorkShard::Attempt::inspect_state(AttemptReport& report) {
@@ -116,7 +108,8 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   const bool is_moving =
       !is_closing_ && config != shards.end() && can_backup_replay(config->second) &&
       (dispatcher_.get_worker_count() == 0 || config->second.target_primary == config->second.backup.site);
-  batch_delay_ = {};
+  earliest_batch_time_ = {};
+  may_delay_tokens_ = may_defer;
   is_delaying_move_ = false;
   for (auto& [id, attempt] : attempts_) {
     if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
@@ -130,17 +123,32 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     const auto checkpoint = std::span(mutations).subspan(first_index);
     attempt.checkpoint_timer.record_checkpoint(checkpoint);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
-    if (may_defer && attempts_.size() == 1) {
-      batch_delay_ =
-          attempt.has_short_task_backlog() ? compute_checkpoint_delay(checkpoint) : attempt.compute_token_delay();
-      if (attempt.runner.get_sharing_cost(services_.platform.loop.get_time()) > Duration()) {
-        batch_delay_ = std::min(batch_delay_, kMaxAccumulationDelay);
-      }
+    if (may_defer && attempts_.size() == 1 && attempt.has_short_task_backlog()) {
+      const TimePoint now = services_.platform.loop.get_time();
+      const Duration max_delay =
+          attempt.runner.get_sharing_cost(now) > Duration() ? kMaxAccumulationDelay : Duration::max();
+      earliest_batch_time_ = now + std::min(compute_checkpoint_delay(checkpoint), max_delay);
+      services_.platform.reach_fault_point("checkpoint.delayed");
     }
   }
-  if (batch_delay_ > Duration()) {
-    services_.platform.reach_fault_point("checkpoint.delayed");
+}
+
+Duration WorkShard::get_batch_delay() const {
+  const TimePoint now = services_.platform.loop.get_time();
+  if (now < earliest_batch_time_) {
+    return earliest_batch_time_ - now;
   }
+  std::optional<Duration> delay;
+  for (const auto& [id, attempt] : attempts_) {
+    if (may_delay_tokens_ && attempt.link.get_uncollected_message_count() > 0) {
+      delay = std::min(delay.value_or(Duration::max()),
+                       attempt.graph.compute_token_delay(attempt.runner.get_mean_run_time().value_or(Duration())));
+    }
+  }
+  if (delay > Duration()) {
+    services_.platform.reach_fault_point("token.delayed");
+  }
+  return delay.value_or(Duration());
 }
 
 void WorkShard::handle_message(ShardId sender, const Message& message) {

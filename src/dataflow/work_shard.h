@@ -18,7 +18,7 @@ class WorkShard : public StateMachine {
             const RecordMap& records);
 
   void collect_changes(std::vector<Mutation>& mutations) override;
-  Duration get_batch_delay() const override { return batch_delay_; }
+  Duration get_batch_delay() const override;
   bool is_delaying_move() const override { return is_delaying_move_; }
   void prepare_close() override { is_closing_ = true; }
   void handle_message(ShardId sender, const Message& message) override;
@@ -35,8 +35,6 @@ class WorkShard : public StateMachine {
     }
     /// Returns whether the attempt has a backlog of tasks so short that checkpoints would take most of the site's time.
     bool has_short_task_backlog();
-    /// Returns how long the tokens of a stencil may collect, so that several frames share one batch and its messages.
-    Duration compute_token_delay();
     void inspect_state(AttemptReport& report);
 
     AttemptLink link;
@@ -69,7 +67,8 @@ class WorkShard : public StateMachine {
   std::map<AttemptId, Attempt> attempts_;
   /// The attempts that are not restored yet.
   std::map<AttemptId, AttemptReplay> replays_;
-  Duration batch_delay_{};
+  TimePoint earliest_batch_time_;
+  bool may_delay_tokens_ = false;
   bool is_delaying_move_ = false;
   bool is_closing_ = false;
 };

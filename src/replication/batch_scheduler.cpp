@@ -26,12 +26,6 @@ void BatchScheduler::request_prompt_cut() {
   schedule_cut();
 }
 
-void BatchScheduler::delay_next_cut(Duration delay) {
-  if (delay > Duration::zero()) {
-    delay_timer_.start(delay, [this] { schedule_cut(); });
-  }
-}
-
 void BatchScheduler::update_pipeline(size_t in_flight_count, bool can_accept_batch) {
   in_flight_count_ = in_flight_count;
   can_accept_batch_ = can_accept_batch;
@@ -44,22 +38,28 @@ void BatchScheduler::record_save_duration(Duration duration) {
 }
 
 bool BatchScheduler::is_cut_due() const {
-  return can_accept_batch_ && !delay_timer_.is_pending() &&
-         ((demand_ == Demand::kAwaited && in_flight_count_ < kMaxBatchesInFlight) ||
-          (demand_ == Demand::kAged && in_flight_count_ == 0));
+  return can_accept_batch_ && ((demand_ == Demand::kAwaited && in_flight_count_ < kMaxBatchesInFlight) ||
+                               (demand_ == Demand::kAged && in_flight_count_ == 0));
 }
 
 void BatchScheduler::schedule_cut() {
-  if (cut_timer_.is_pending() || !is_cut_due()) {
+  if (!cut_timer_.is_pending() && is_cut_due()) {
+    cut_timer_.start(Duration::zero(), [this] { cut_if_due(); });
+  }
+}
+
+void BatchScheduler::cut_if_due() {
+  if (!is_cut_due()) {
     return;
   }
-  cut_timer_.start(Duration::zero(), [this] {
-    if (is_cut_due()) {
-      demand_ = Demand::kNone;
-      age_timer_.cancel();
-      cut_batch_();
-    }
-  });
+  if (const Duration delay = get_delay_(); delay > Duration::zero()) {
+    delay_timer_.start(delay, [this] { cut_if_due(); });
+    return;
+  }
+  demand_ = Demand::kNone;
+  age_timer_.cancel();
+  delay_timer_.cancel();
+  cut_batch_();
 }
 
 }  // namespace neap::replication

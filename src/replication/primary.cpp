@@ -13,7 +13,8 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
       stagings_(context.get_platform(), followers_),
       outbox_(context, store),
       inbox_(context, store),
-      scheduler_(context.get_platform().loop, [this] { cut_batch(); }),
+      scheduler_(
+          context.get_platform().loop, [this] { return state_machine_->get_batch_delay(); }, [this] { cut_batch(); }),
       next_version_(context.get_platform().loop.generate_random()),
       initial_write_count_(store.get_write_count()) {
   RecordMap records;
@@ -66,7 +67,6 @@ void Primary::stop_state_machine() {
 void Primary::cut_batch() {
   std::vector<Mutation> mutations;
   state_machine_->collect_changes(mutations);
-  scheduler_.delay_next_cut(state_machine_->get_batch_delay());
   for (const auto& [kind, key, value] : mutations) {
     NEAP_ASSERT(!key.empty() && key.size() <= kMaxRecordKeyBytes && !key.starts_with(kReservedKeyByte));
     NEAP_ASSERT(value.get_byte_count() <= kMaxRecordBytes);

@@ -80,7 +80,8 @@ class StateMachine {
 
   /// Appends the net changes since the previous call. It must not call the Shard.
   virtual void collect_changes(std::vector<Mutation>& mutations) = 0;
-  /// Called after collect_changes(). Returns how long the next batch, and so each message sent meanwhile, should wait.
+  /// Called when a batch is due. Returns how much longer it, and so each message in it, should wait. It is called again
+  /// after that time, and after each event loop callback that sends a message.
   virtual Duration get_batch_delay() const { return {}; }
   /// Called after collect_changes(). Returns whether a planned move must wait for a later batch, which the state
   /// machine will ask for.

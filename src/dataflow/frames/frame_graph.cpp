@@ -112,6 +112,7 @@ void FrameGraph::erase_frame(Frame& frame) {
 
 void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
   ready_frame_count_ += sign;
+  token_batcher_.count_ready_frame(frame, sign);
   items_.set_idle(ready_frame_count_ == 0);
   ready_update_count_ += frame.header.kind == FrameKind::kUpdate ? sign : 0;
 }
@@ -164,11 +165,21 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
   for (KeyedToken& token : result.keyed_tokens) {
     const ShardId neighbour_shard = token.anchor.low == resident_collection ? link_.get_shard().get_id() : kNoShard;
+    const uint64_t message_count = link_.get_uncollected_message_count();
     send_to_anchor(
         token.anchor,
         KeyedSlotToken{
             token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}, neighbour_shard});
+    if (link_.get_uncollected_message_count() > message_count) {
+      token_batcher_.add_token(depth - 1, platform_.loop.get_time());
+    }
   }
+}
+
+Duration FrameGraph::compute_token_delay(Duration frame_time) const {
+  return link_.get_uncollected_message_count() == token_batcher_.get_token_count()
+             ? token_batcher_.compute_delay(platform_.loop.get_time(), ready_frame_count_, frame_time)
+             : Duration();
 }
 
 void FrameGraph::send_to_anchor(const ItemId& anchor, AnchorPayload payload) {
@@ -402,6 +413,7 @@ void FrameGraph::describe_waiting_frames(std::vector<std::string>& lines) {
 }
 
 void FrameGraph::collect_changes(std::vector<Mutation>& mutations) {
+  token_batcher_.clear_tokens();
   frames_.collect_changes(mutations);
   anchors_.collect_changes(mutations);
   items_.collect_changes(mutations);

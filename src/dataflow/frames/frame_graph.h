@@ -7,6 +7,7 @@
 #include "dataflow/frames/element_reclaimer.h"
 #include "dataflow/frames/frame_table.h"
 #include "dataflow/frames/ready_queue.h"
+#include "dataflow/frames/token_batcher.h"
 #include "dataflow/scheduling/anchor_placement.h"
 #include "dataflow/scheduling/congestion_meter.h"
 #include "memory/item_space.h"
@@ -51,6 +52,8 @@ class FrameGraph : private ItemSpaceHost {
   AnchorPlacement& get_placement() { return placement_; }
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
+  /// Returns how much longer the attempt's messages should wait for a batch: 0 unless all are keyed tokens.
+  Duration compute_token_delay(Duration frame_time) const;
   TimePoint get_last_ready_time() const { return last_ready_time_; }
   /// Returns when a join last ran as the only ready frame here, as at the end of a round.
   TimePoint get_last_barrier_time() const { return last_barrier_time_; }
@@ -98,6 +101,7 @@ class FrameGraph : private ItemSpaceHost {
   ElementReclaimer reclaimer_;
   AnchorPlacement placement_{anchors_, items_};
   CongestionMeter congestion_;
+  TokenBatcher token_batcher_;
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
   int64_t ready_update_count_ = 0;
   TimePoint last_ready_time_ = platform_.loop.get_time();

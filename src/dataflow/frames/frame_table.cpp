@@ -12,7 +12,13 @@ FrameTable::FrameTable(Shard& shard, std::string key_prefix, const RecordMap& re
   Frame* frame = nullptr;
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
     if (key.size() == header_key_size) {
-      frame = insert_frame(decode<FrameHeader>(value));
+      auto [header, slots] = decode<std::pair<FrameHeader, std::vector<SlotValue>>>(value);
+      frame = insert_frame(std::move(header));
+      for (uint32_t index = 0; index < slots.size(); ++index) {
+        if (slots[index].depth > 0) {
+          fill_slot(*frame, index, std::move(slots[index]));
+        }
+      }
     } else {
       NEAP_ASSERT(frame != nullptr);
       fill_slot(*frame, read_key_part<uint32_t>(key, header_key_size), decode<SlotValue>(value));
@@ -94,13 +100,10 @@ void FrameTable::collect_changes(std::vector<Mutation>& mutations) {
   for (Frame* frame : std::exchange(changed_frames_, {})) {
     frame->changed_index = Frame::kUnchanged;
     if (!std::exchange(frame->is_saved, true)) {
+      Encoder encoder;
+      encoder(frame->header, frame->slots);
       mutations.push_back(
-          {Mutation::Kind::kPut, make_record_key(key_prefix_, frame->header.id), encode(frame->header)});
-      for (uint32_t index = 0; index < frame->slots.size(); ++index) {
-        if (frame->slots[index].depth > 0) {
-          frame->unsaved_slots.push_back(index);
-        }
-      }
+          {Mutation::Kind::kPut, make_record_key(key_prefix_, frame->header.id), encoder.take_message()});
     }
     for (const uint32_t index : std::exchange(frame->unsaved_slots, {})) {
       mutations.push_back(

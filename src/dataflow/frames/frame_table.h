@@ -9,8 +9,9 @@
 
 namespace neap {
 
-/// The frames of one attempt in one shard, and their records. A header and each slot are separate records, so a token
-/// is replicated once, and a frame that is created and consumed within one batch is never replicated.
+/// The frames of one attempt in one shard, and their records. A frame's first record has its header and the slots that
+/// are filled by then. Each later token is a separate record, so a token is replicated once. A frame that is created
+/// and consumed within one batch is never replicated.
 class FrameTable {
  public:
   FrameTable(Shard& shard, std::string key_prefix, const RecordMap& records);

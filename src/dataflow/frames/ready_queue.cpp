@@ -55,6 +55,9 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
   is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
   is_quick_split_[index] =
       result.frames.size() > 1 && result.writes.empty() && result.keyed_tokens.empty() && run_time < kMaxQuickSplitTime;
+  const bool is_entry_split =
+      microthread == abi::kEntryMicrothread || (entry_split_count_ > 0 && is_quick_split_[index]);
+  entry_split_count_ = is_entry_split ? entry_split_count_ + 1 : 0;
   tasks_since_long_task_ = run_time > kMinLongTaskTime ? 0 : tasks_since_long_task_ + 1;
 }
 

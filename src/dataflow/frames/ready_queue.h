@@ -43,6 +43,9 @@ class ReadyQueue {
   // For the Spreader.
   /// Returns whether the oldest spawned frames are so many siblings that halving would be slow to spread them.
   bool has_burst() const;
+  /// Returns whether the entry task and at least one more have run here, and all have only spawned. The tree is then
+  /// still the plain stack that assign_intervals() divides exactly.
+  bool is_splitting_entry() const { return entry_split_count_ >= 2; }
   /// Divides `interval` among the spawned frames, taking them for the stack of a regular recursion.
   void assign_intervals(PoolInterval interval);
   /// Returns whether a frame has got an interval, or arrived with one, since take_spread_frames().
@@ -75,6 +78,7 @@ class ReadyQueue {
   std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
   std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
   uint64_t tasks_since_long_task_ = 0;
+  uint64_t entry_split_count_ = 0;
   UpdateQueue updates_;
   std::deque<Frame*> joins_;
   KeyedFrames keyed_;

@@ -12,6 +12,8 @@ constexpr Duration kSaturationMemory = 1s;
 /// Each site of a burst may have to connect, load the module and fetch the elements that it creates.
 constexpr Duration kCreationDuration = 200ms;
 constexpr Duration kBurstDuration = 20ms;
+/// At each level of a program's first burst, a site fetches the module and starts a worker.
+constexpr Duration kFirstBurstDuration = 60ms;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ void Victim::cancel_lifeline(SiteId thief) {
 }
 
 bool Victim::serve_request(SiteId thief, StealRequest request) {
-  if (!is_working_site(membership_.get_view(), thief) || burst_timer_.is_pending()) {
+  if (!is_working_site(membership_.get_view(), thief) || burst_timer_.is_pending() ||
+      is_first_burst(kFirstBurstDuration)) {
     return false;
   }
   const std::vector<FrameRunner*> runners = dispatcher_.list_backlogged_runners();
@@ -56,8 +59,8 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
       dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
   request.hints = list_hints();
   request.follows_burst = creation_timer_.is_pending();
-  request.accepts_anchors &=
-      !migrator_.has_migration(thief) && admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
+  request.accepts_anchors &= !is_first_burst(kCreationDuration) && !migrator_.has_migration(thief) &&
+                             admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
   if (is_needed_here || !share_frames(dispatcher_, migrator_, thief, request, platform_.loop)) {
     return false;
   }
@@ -87,7 +90,17 @@ void Victim::send_reply(SiteId thief, bool is_work_sent) {
                      StealReply{is_work_sent, migrator_.has_migration(thief), is_empty, list_hints()});
 }
 
-void Victim::record_burst() {
+bool Victim::is_first_burst(Duration max_age) const {
+  return std::ranges::any_of(dispatcher_.get_runners(), [&](const FrameRunner* runner) {
+    return runner->get_link().get_id() == burst_attempt_ && runner->get_link().get_age() < max_age;
+  });
+}
+
+void Victim::record_burst(const FrameRunner& runner) {
+  burst_attempt_ = runner.get_link().get_id();
+  if (const Duration delay = kFirstBurstDuration - runner.get_link().get_age(); delay > Duration()) {
+    first_burst_timer_.start(delay, [this] { schedule_push(); });
+  }
   local_thief_.record_pool_activity();
   creation_timer_.start(kCreationDuration, [this] { schedule_push(); });
   burst_timer_.start(kBurstDuration, [this] { schedule_push(); });
@@ -104,10 +117,11 @@ void Victim::place_frames() {
         platform_.loop.get_time() < runner->get_graph().get_last_barrier_time() + kBurstDuration;
     const bool may_start_burst =
         !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
-        (local_thief_.is_pool_idle() || is_round_start) &&
-        has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count());
+        ((local_thief_.is_pool_idle() && !is_first_burst(kCreationDuration)) || is_round_start) &&
+        (runner->get_graph().get_ready_queue().is_splitting_entry() ||
+         has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count()));
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
-      record_burst();
+      record_burst(*runner);
     }
     for (const AnchorPlacement::Move& move : runner->get_graph().get_placement().take_moves()) {
       runner->give_anchors(move.receiver, std::span(&move.anchor, 1));

@@ -34,7 +34,10 @@ class Victim {
   bool admit_thief(Duration thief_load);
   void send_reply(SiteId thief, bool is_work_sent);
   std::vector<LoadHint> list_hints() const;
-  void record_burst();
+  /// Returns whether the attempt of the last burst has been here for under `max_age`. Other sites may then seem idle
+  /// only because they have not started it yet.
+  bool is_first_burst(Duration max_age) const;
+  void record_burst(const FrameRunner& runner);
   void push_surplus();
   void evacuate_frames();
 
@@ -55,6 +58,8 @@ class Victim {
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
   Timer burst_timer_{platform_.loop};
   Timer creation_timer_{platform_.loop};  ///< Likewise for the anchors that the burst creates.
+  AttemptId burst_attempt_;
+  Timer first_burst_timer_{platform_.loop};
 };
 
 }  // namespace neap

@@ -63,22 +63,41 @@ Run RunDispatcher::take_first_run(Program& program) {
 }
 
 void RunDispatcher::dispatch_runs() {
-  while (!waiting_programs_.empty()) {
-    Program& program = *waiting_programs_.front();
-    Worker* last_worker = nullptr;
-    if (!dispatch_first_run(program, last_worker)) {
-      break;
-    }
-    while (!program.waiting_runs.empty() && dispatch_first_run(program, last_worker)) {
-    }
-    waiting_programs_.pop_front();
-    if (!program.waiting_runs.empty()) {
-      waiting_programs_.push_back(&program);
-    }
+  while (!waiting_programs_.empty() && dispatch_first_program()) {
   }
+  flush_commands();
+}
+
+bool RunDispatcher::dispatch_first_program() {
+  Program& program = *waiting_programs_.front();
+  Worker* last_worker = nullptr;
+  if (!dispatch_first_run(program, last_worker)) {
+    return false;
+  }
+  while (!program.waiting_runs.empty() && dispatch_first_run(program, last_worker)) {
+  }
+  waiting_programs_.pop_front();
+  if (!program.waiting_runs.empty()) {
+    waiting_programs_.push_back(&program);
+  }
+  return true;
+}
+
+void RunDispatcher::flush_commands() {
   for (Worker* worker : busy_workers_) {
     worker->connection.flush_commands();
   }
+}
+
+void RunDispatcher::dispatch_successor(const Worker& worker) {
+  if (waiting_programs_.empty() || waiting_programs_.front() == &worker.program || worker.runs.size() != 1 ||
+      !worker.has_loaded_module || !worker.connection.has_unread_report()) {
+    return;
+  }
+  max_busy_count_ = worker_count_ + 1;
+  dispatch_first_program();
+  max_busy_count_ = worker_count_;
+  flush_commands();
 }
 
 bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
@@ -121,8 +140,11 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
 }
 
 Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
+  if (busy_workers_.size() > max_busy_count_) {
+    return nullptr;  // The predecessor is still sending a long report, and must drain.
+  }
   const TaskState& task = *run.task;
-  const bool may_wake_worker = busy_workers_.size() < worker_count_;
+  const bool may_wake_worker = busy_workers_.size() < max_busy_count_;
   if (suspending_worker != nullptr) {
     if (suspending_worker->runs.empty()) {
       return may_wake_worker ? suspending_worker : nullptr;
@@ -157,7 +179,7 @@ void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
 
 void RunDispatcher::append_run(Worker& worker, Run run) {
   if (worker.runs.empty()) {
-    NEAP_ASSERT(busy_workers_.size() < worker_count_);
+    NEAP_ASSERT(busy_workers_.size() < max_busy_count_);
     busy_workers_.push_back(&worker);
   }
   set_weight(worker, worker.weight_ns + run.weight_ns);

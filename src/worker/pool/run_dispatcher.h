@@ -34,6 +34,9 @@ class RunDispatcher {
   void queue_run(std::shared_ptr<TaskState> task);
   /// Sends the waiting runs for which there is a worker.
   void dispatch_runs();
+  /// If `worker` has answered its only run, starts another program's waiting run in its place. The site can then take
+  /// milliseconds to copy the answer without leaving a core idle.
+  void dispatch_successor(const Worker& worker);
   /// Removes and returns the oldest run of a busy `worker`.
   Run finish_run(Worker& worker);
   /// If a busy `worker` has answered nothing for kLongTaskNs, returns the tasks that were to start in it next. The
@@ -50,6 +53,9 @@ class RunDispatcher {
   static constexpr size_t kSharedRunCount = 384;
   static constexpr size_t kRunCountPerWorker = 8;
 
+  /// Returns whether any run was sent.
+  bool dispatch_first_program();
+  void flush_commands();
   bool dispatch_first_run(Program& program, Worker*& last_worker);
   Worker* select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker);
   void append_run(Worker& worker, Run run);
@@ -59,6 +65,8 @@ class RunDispatcher {
   EventLoop& loop_;
   WorkerSet& workers_;
   uint32_t worker_count_;
+  /// Is one more than worker_count_ during dispatch_successor().
+  uint32_t max_busy_count_ = worker_count_;
   FailureHandler on_failure_;
   /// Exactly the programs that have waiting runs.
   std::deque<Program*> waiting_programs_;

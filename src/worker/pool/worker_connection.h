@@ -32,6 +32,7 @@ class WorkerConnection {
   void flush_commands();
   /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
   const Message* receive_report();
+  bool has_unread_report() const { return channel_.can_receive_bytes(); }
   /// Claims the newest `count` commands and returns true, if exactly those are the ones that the worker has not begun.
   bool recall_commands(uint64_t count) {
     uint64_t begun_count = command_count_ - count;

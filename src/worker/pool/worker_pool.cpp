@@ -92,6 +92,7 @@ class WorkerPool final : public Executor {
 
  private:
   void handle_report_event(pool::Worker& worker) {
+    dispatcher_.dispatch_successor(worker);
     collect_reports(worker);
     deliver_and_dispatch();
   }

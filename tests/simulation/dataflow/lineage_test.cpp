@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/codec.h"
 #include "dataflow_fixture.h"
 
 namespace neap {
@@ -84,10 +85,12 @@ TEST(Lineage, IncompleteBackupReplaysFromTheBodiesOfItsPredecessor) {
 }
 
 TEST(Lineage, LogIsBoundedWhileTheShardHasNoBackup) {
-  constexpr uint64_t kInputBytesPerTask = 3 * 250 * sizeof(int64_t);
+  constexpr uint64_t kTokenBytes = 125 * sizeof(int64_t);
+  static_assert(kTokenBytes < kMinAttachmentBytes, "a larger token is logged as a reference");
+  constexpr uint64_t kInputBytesPerTask = 3 * kTokenBytes;
   DataflowFixture fixture({.site_count = 2, .executor = {.min_task_duration = 330us, .max_task_duration = 330us}});
   Simulator& simulator = fixture.cluster.get_simulator();
-  const std::vector<std::string> arguments{"1", "4000", "250", "25000"};
+  const std::vector<std::string> arguments{"1", "4000", "125", "25000"};
   const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
   simulator.run_for(1s);
   const size_t backup = fixture.read_counter(&EngineCounters::frame_count)[0] > 0 ? 1 : 0;
