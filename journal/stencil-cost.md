@@ -56,8 +56,7 @@ and one site kept about 66 of the 256 tiles: the first placement was wrong. A tr
   was no longer the plain stack that the intervals assume. A burst now starts after an entry's second split.
 - A site needs 10 ms or more to fetch the module and start a worker, and seems idle meanwhile. The earlier sites started
   further bursts and served steals. They now refuse steals for the first 60 ms of an attempt that began with a burst, and
-  anchor moves and bursts for 200 ms. A first version used timers of the site, which also held back the next program;
-  `Program.InvalidProgramsFailWithTheCause` found that.
+  anchor moves and bursts for 200 ms. A first version used timers of the site, which also held back the next program.
 
 An idle host of 32 cores. Each cell has the efficiency in percent and the daemons' CPU time for a task in microseconds. The
 first two rows have two runs, and the others one, so differences under 1.5 points are noise.

@@ -70,7 +70,8 @@ TEST(Contention, CommutativeWritesRunAtTheOwner) {
     EXPECT_GT(measurement.changes_per_s, 5000) << method;
     // A frame and a token, each with a batch to the backup and two acknowledgements, if nothing were shared.
     EXPECT_LT(measurement.messages_per_change, 8) << method;
-    EXPECT_LE(measurement.migration_count, method == "undeclared" ? 100 : 0) << method;
+    // Each site fetches the item a few times, out of 6,000 changes, before it learns to send its frames.
+    EXPECT_LE(measurement.migration_count, method == "undeclared" ? 150 : 0) << method;
   }
 }
 

@@ -42,9 +42,21 @@ TEST(Program, InvalidProgramsFailWithTheCause) {
               AllOf(HasSubstr("data race"), HasSubstr("read_value"), HasSubstr("add_value")));
   EXPECT_THAT(run_program("write_sealed"), AllOf(HasSubstr("write_first"), HasSubstr("sealed")));
   EXPECT_THAT(run_program("read_freed"), AllOf(HasSubstr("read_value"), HasSubstr("freed")));
-  EXPECT_THAT(run_program("remote_read_freed"), AllOf(HasSubstr("read_value"), HasSubstr("free_and_reuse")));
-  EXPECT_THAT(run_program("remote_double_free"), AllOf(HasSubstr("free_item"), HasSubstr("freed")));
-  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("free.sent"), 3);
+  // The scheduler may return the freeing frame to the item's owner, so not every run sends its frees.
+  const auto run_with_remote_frees = [&](const std::string& fault, uint64_t free_count) -> std::string {
+    for (int index = 0; index < 5; ++index) {
+      const uint64_t previous_count = fixture.cluster.get_simulator().get_fault_point_count("free.sent");
+      std::string output = run_program(fault);
+      EXPECT_THAT(output, HasSubstr("error: "));
+      if (fixture.cluster.get_simulator().get_fault_point_count("free.sent") == previous_count + free_count) {
+        return output;
+      }
+    }
+    return "no run reached another shard";
+  };
+  EXPECT_THAT(run_with_remote_frees("remote_read_freed", 1),
+              AllOf(HasSubstr("read_value"), HasSubstr("free_and_reuse")));
+  EXPECT_THAT(run_with_remote_frees("remote_double_free", 2), AllOf(HasSubstr("free_item"), HasSubstr("freed")));
   EXPECT_THAT(run_program("out_of_range"), HasSubstr("bytes 16 to 20"));
   EXPECT_THAT(run_program("write_named"), HasSubstr("--durable"));
   EXPECT_THAT(run_program("deadlock"), AllOf(HasSubstr("deadlock"), HasSubstr("await_pair"), HasSubstr("slot 1")));
