@@ -85,11 +85,7 @@ bool WorkShard::can_backup_replay(const ShardConfig& config) const {
 }
 
 uint32_t WorkShard::count_logged_workers(const ShardConfig& config) const {
-  // A checkpoint holds a further copy of each body.
-  return can_backup_replay(config) && config.target_primary != config.backup.site &&
-                 !services_.platform.is_under_memory_pressure()
-             ? dispatcher_.get_worker_count()
-             : 0;
+  return can_backup_replay(config) && config.target_primary != config.backup.site ? dispatcher_.get_worker_count() : 0;
 }
 
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {

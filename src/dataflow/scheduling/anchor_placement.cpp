@@ -3,6 +3,8 @@
 namespace neap {
 namespace {
 
+constexpr size_t kMinLargeAnchorCount = 8;
+
 ItemId get_sibling(ItemId anchor, uint64_t index) {
   anchor.index = index;
   return anchor;
@@ -46,6 +48,27 @@ void AnchorPlacement::place_frame(Frame& frame, ShardId local_shard) {
        anchors_.is_stranded(anchor))) {
     moves_.push_back({anchor, frame.neighbour_shard});
   }
+}
+
+std::vector<std::vector<ItemId>> AnchorPlacement::take_surplus_collections(ShardId local_shard) {
+  if (anchors_.get_live_count() < std::exchange(last_live_count_, anchors_.get_live_count()) + kMinLargeAnchorCount) {
+    return {};
+  }
+  std::map<uint64_t, std::vector<ItemId>> collections;
+  for (const AnchorTable::Load& anchor : anchors_.list_loads()) {
+    collections[anchor.id.low].push_back(anchor.id);
+  }
+  std::erase_if(collections, [](const auto& entry) { return entry.second.size() < kMinLargeAnchorCount; });
+  const auto is_new = [&](const ItemId& anchor) {
+    return anchor.directory_shard == local_shard && get_body_size(anchor) == 0;
+  };
+  std::vector<std::vector<ItemId>> surplus;
+  for (auto& [collection, anchors] : collections) {
+    if (surplus.size() + 1 < collections.size() && std::ranges::all_of(anchors, is_new)) {
+      surplus.push_back(std::move(anchors));
+    }
+  }
+  return surplus;
 }
 
 std::vector<ShardId> AnchorPlacement::list_peer_shards() {

@@ -38,6 +38,9 @@ class AnchorPlacement {
   void place_frame(Frame& frame, ShardId local_shard);
   /// Returns the anchors that should move before their ready frames run.
   std::vector<Move> take_moves() { return std::exchange(moves_, {}); }
+  /// Returns the anchors of each large collection that has just been started here beside another, and has no body yet.
+  /// Later, all their bodies would have to leave through this site's link.
+  std::vector<std::vector<ItemId>> take_surplus_collections(ShardId local_shard);
   /// Returns the shards of the neighbours that have been sent tokens in the last two rounds.
   std::vector<ShardId> list_peer_shards();
 
@@ -51,6 +54,7 @@ class AnchorPlacement {
   /// For each peer, the value of `frame_count_` at the last token for it.
   std::map<ShardId, uint64_t> peer_frame_counts_;
   uint64_t frame_count_ = 0;
+  size_t last_live_count_ = 0;
 };
 
 }  // namespace neap

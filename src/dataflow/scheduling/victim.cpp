@@ -127,8 +127,22 @@ void Victim::place_frames() {
       runner->give_anchors(move.receiver, std::span(&move.anchor, 1));
       platform_.reach_fault_point("anchor.placed");
     }
+    place_new_collections(*runner);
   }
   migrator_.send_chunks();
+}
+
+void Victim::place_new_collections(FrameRunner& runner) {
+  const Shard& shard = runner.get_link().get_shard();
+  for (const std::vector<ItemId>& anchors :
+       runner.get_graph().get_placement().take_surplus_collections(shard.get_id())) {
+    const ShardId receiver =
+        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random());
+    if (receiver != kNoShard && receiver != shard.get_id()) {
+      runner.give_anchors(receiver, anchors);
+      platform_.reach_fault_point("collection.placed");
+    }
+  }
 }
 
 void Victim::schedule_push() {

@@ -39,6 +39,7 @@ class Victim {
   bool is_first_burst(Duration max_age) const;
   void record_burst(const FrameRunner& runner);
   void push_surplus();
+  void place_new_collections(FrameRunner& runner);
   void evacuate_frames();
 
   Platform& platform_;

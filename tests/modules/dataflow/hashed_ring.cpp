@@ -1,6 +1,6 @@
 // A ring of tiles whose tasks take large inputs in every way: a written item, tokens, a short-lived item from a
 // neighbour and a sealed table. Every cell of every input affects the output.
-// Arguments: tile count, cells of a tile, cells of a halo, step count, and 1 to make the tiles irreproducible.
+// Arguments: tile count, cells of a tile, cells of a halo, step count, 1 to make the tiles irreproducible, ring count.
 #include <neap/neap.h>
 
 #include "random_plan.h"
@@ -17,6 +17,7 @@ struct Ring {
   unsigned halo_count;
   unsigned step_count;
   bool is_irreproducible;
+  unsigned index;
 };
 
 void send_halos(neap::Context& context, const Ring& ring, unsigned tile, unsigned step, const Cells& halo);
@@ -29,7 +30,7 @@ void advance_tile(neap::Context& context, const Ring& ring, unsigned tile, unsig
   hash = cells.exists() ? random_plan::hash_values(hash, cells) : hash;
   context.free(right_halo);
   if (step == ring.step_count) {
-    return context.emit_text(tile, hash, " ");
+    return context.emit_text(ring.index * ring.tile_count + tile, hash, " ");
   }
   static unsigned call_count = 0;
   hash += ring.is_irreproducible ? ++call_count : 0;
@@ -53,15 +54,18 @@ void send_halos(neap::Context& context, const Ring& ring, unsigned tile, unsigne
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   const auto halo_count = arguments.get<unsigned>(2);
-  const Ring ring{context.create_collection<int64_t>(),
-                  context.create_item(Cells(halo_count, 7)),
-                  arguments.get<unsigned>(0),
-                  arguments.get<unsigned>(1),
-                  halo_count,
-                  arguments.get<unsigned>(3),
-                  arguments.get(4, 0) != 0};
-  context.seal(ring.table);
-  for (unsigned tile = 0; tile < ring.tile_count; ++tile) {
-    send_halos(context, ring, tile, 0, Cells(halo_count, tile));
+  for (unsigned index = 0; index < arguments.get(5, 1U); ++index) {
+    const Ring ring{context.create_collection<int64_t>(),
+                    context.create_item(Cells(halo_count, 7)),
+                    arguments.get<unsigned>(0),
+                    arguments.get<unsigned>(1),
+                    halo_count,
+                    arguments.get<unsigned>(3),
+                    arguments.get(4, 0) != 0,
+                    index};
+    context.seal(ring.table);
+    for (unsigned tile = 0; tile < ring.tile_count; ++tile) {
+      send_halos(context, ring, tile, 0, Cells(halo_count, tile));
+    }
   }
 }

@@ -52,6 +52,18 @@ TEST(Lineage, CoupledTilesAreNotReplicatedInEachStep) {
   EXPECT_LT(fixture.count_sent_bytes() - initial_bytes, kTileCount * kTileBytes * kStepCount / 5);
 }
 
+TEST(Lineage, TasksAreLoggedUnderMemoryPressure) {
+  LineageFixture fixture(4);
+  const ProgramUid program = fixture.submit_ring();
+  // A site under pressure takes no tiles, so they spread first.
+  fixture.cluster.get_simulator().run_for(500ms);
+  for (size_t index = 0; index < fixture.cluster.get_site_count(); ++index) {
+    fixture.cluster.get_host(index).set_options({.is_under_memory_pressure = true});
+  }
+  EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
+  EXPECT_GT(fixture.count_fault_point("lineage.task_logged"), kTileCount * kStepCount * 9 / 10);
+}
+
 TEST(Lineage, FailoverRecomputesTilesAndCommitsNoTaskTwice) {
   const std::string expected_output = compute_expected_output();
   LineageFixture fixture(4);

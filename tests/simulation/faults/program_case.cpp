@@ -205,8 +205,8 @@ ProgramCase ProgramGenerator::draw_stencil() {
   const uint32_t tile_count = random_.draw_count(3, 3 * site_count_);
   if (random_.draw_chance(0.7)) {
     const uint32_t halo_count = random_.draw_value({4, 300, 600});
-    return compare_with_single_machine(
-        make_case("hashed_ring", tile_count, 4000, halo_count, random_.draw_count(2, 12)));
+    return compare_with_single_machine(make_case("hashed_ring", tile_count, 4000, halo_count, random_.draw_count(2, 12),
+                                                 0, tile_count % 2 == 0 ? 3 : 1));
   }
   const uint32_t cell_count = random_.draw_value({4, 600});
   return compare_with_single_machine(make_case("stencil", tile_count, cell_count, random_.draw_count(2, 12)));

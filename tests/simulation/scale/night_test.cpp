@@ -72,6 +72,17 @@ class Night {
     return ScaleFixture::record_figure("busy_fraction", totals.get_busy_fraction());
   }
 
+  /// Submits a further forecast of 8 members and 81 tiles to the busy pool, and returns the time until it has ended.
+  Duration measure_late_forecast() {
+    fixture_.simulator.run_for(3s);
+    const TimePoint start_time = fixture_.simulator.get_time();
+    EXPECT_EQ(fixture_.wait_for_output(fixture_.submit_module("storm_ensemble", {"8", "9", "9", "30", "1"})), "");
+    const Duration duration = fixture_.simulator.get_time() - start_time;
+    ScaleFixture::record_figure("duration_s", std::chrono::duration<double>(duration).count());
+    EXPECT_GT(fixture_.simulator.get_fault_point_count("collection.placed"), 0);
+    return duration;
+  }
+
  private:
   SimulatedClusterOptions make_options(uint64_t seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = size_.initial_site_count, .executor = {}};
@@ -156,6 +167,16 @@ TEST(Night, SitesStayBusy) {
                .crash_interval = 60s},
               1);
   EXPECT_GT(night.measure_busy_fraction(), 0.65);
+}
+
+TEST(Night, ALargeForecastSpreadsOverABusyPool) {
+  Night night({.forecast_count = 1,
+               .member_count = 48,
+               .largest_tile_count = 1,
+               .round_count = 100'000,
+               .initial_site_count = 24},
+              1);
+  EXPECT_LT(night.measure_late_forecast(), 42s);
 }
 
 /// Takes a few minutes.
