@@ -20,6 +20,8 @@ constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
 /// Tasks run on while a shard has no backup and cuts no batch. Past this size they are not logged until the next one.
 constexpr uint64_t kMaxUncollectedInputBytes = uint64_t{64} << 20U;
 
+bool is_rewritten(const ItemSnapshot& item) { return item.exists && is_write(item.access.mode); }
+
 }  // namespace
 
 LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records)
@@ -68,6 +70,11 @@ bool LineageLog::is_worth_logging(TaskResult& result) const {
 }
 
 void LineageLog::log_task(LoggedTask task, TaskResult& result) {
+  // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
+  if (platform_.is_under_memory_pressure() && std::ranges::none_of(task.declared_items, is_rewritten) &&
+      std::ranges::none_of(task.requested_items, is_rewritten)) {
+    return;
+  }
   const std::vector<Buffer*> outputs = list_output_bodies(result);
   const LogKey key{generation_.number, next_id_, outputs.size()};
   task.output_checksum = compute_checksum(outputs, platform_.limits->max_checksum_bytes);
