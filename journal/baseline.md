@@ -18,3 +18,10 @@ ran alternately, and every file was correct in every run.
 |---|---|---|---|---|
 | `12371b6a4392`, the baseline | 48.7, 45.5, 48.5 | 0.39, 0.39, 0.37 | 449, 410, 456 | 1.7 to 1.9 billion |
 | `befad164a630`, with long rounds and packed tiles | 31.0, 30.9, 29.7 | 0.55, 0.52, 0.54 | 98, 100, 93 | 2.7 to 2.8 billion |
+
+A later comparison, in the same way:
+
+| Commit | Makespan (s) | Efficiency | Daemon CPU (s) | Useful cell updates a second |
+|---|---|---|---|---|
+| The baseline | 50.6, 45.2, 46.1 | 0.35, 0.39, 0.34 | 418, 401, 424 | 1.7 to 1.9 billion |
+| The code of `3f3df48`, with lineage and one-pass rounds | 28.2, 24.1, 26.7 | 0.60, 0.58, 0.60 | 82, 63, 75 | 3.0 to 3.5 billion |

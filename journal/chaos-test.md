@@ -5,6 +5,22 @@ The simulator replaces the sockets, the disk and the workers, so it cannot show 
 
 ## 30 minutes on 12 machines
 
+Commit 0ee35fc, 12 two-core virtual machines with one site each, and one client machine. **The check found no violation.**
+
+| Fault | Count |
+|---|---|
+| SIGKILL, SIGTERM, pause | 9, 3, 3 |
+| Power loss with unsynced writes dropped: one machine, three, all twelve | 6, 3, 2 |
+| Two-way, one-way and partial partitions of 13 to 30 s | 3, 3, 6 |
+| Restart with an old disk; destroyed machine, once the first site's | 3; 3 |
+| All leave, and return in another order | 1 |
+
+- 694,655 item operations succeeded, 900 failed and 268 had an unknown outcome. Those with a long timeout took 8 ms at the
+  median, 32 ms at p99 and 41 s at most.
+- Programs ran 2,004,824 tasks. Five programs restarted, and the longest took 150 s.
+
+## An earlier run, which failed
+
 Commit 86ee8f0, 12 two-core virtual machines with one site each, one client machine, round trips of 2 ms or more.
 
 | Fault | Count |
@@ -25,7 +41,7 @@ The load ran throughout. About 11 of the minutes had no planned fault.
   32, 35 and 51 s. The three longest each began with a partial partition, which relaying should have bridged, and lasted
   until the end of a later two-way partition, through healed intervals of 4 to 6 s. See [partition-stalls.md](partition-stalls.md).
 - **The check failed for 3 programs:** the removal of a finished program answered "no program has the id". That is what a
-  retry after a lost reply did before commit 5486c9a made removal idempotent. The long run has not been repeated since.
+  retry after a lost reply did before commit 5486c9a made removal idempotent.
 
 Programs that contend for a few items are slow when spread over many sites. One durable plan of 11,331 tasks took 210 s on
 12 shards, including a power loss of all sites. It ran about 20 tasks a second with no fault and no other load.

@@ -74,17 +74,18 @@ has the general fix.
 
 ## Runs of 100,000 fresh seeds
 
-None has been clean yet.
-
 | First seed | Failures | State |
 |---|---|---|
 | 7,000,000 | 7014931, 7031619, 7044309 | Fixed; see [sole-voter.md](sole-voter.md) |
 | 9,000,000 | 9024545, 9097029 | Fixed, as above |
 | 11,000,000, at commit e6c5aed | 11002120, 11049640 | No trace of the cluster is left, which is now a stated limit; see [sole-voter.md](sole-voter.md) |
 | | 11079975 | Fixed. A durable shard obtained a named item after the test's last delete and kept it, as it kept every item until the next write. A shard with no program now returns its items |
+| 50,000,000, at commit 34d4866 | None | |
+| 51,000,000, at commit ee9e7e5 | None | |
+| 53,000,000, with the code of 3f3df48 | None | |
+| 54,000,000, at commit 84f8986 | None | |
 
-The open seeds are not in `failed_seeds.txt`, and reproduce only at that commit. [fault-point-counts.md](fault-point-counts.md)
-has the last run's fault points.
+[fault-point-counts.md](fault-point-counts.md) has the last run's fault points.
 
 ## A protocol that the seeds missed
 

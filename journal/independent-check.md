@@ -133,3 +133,14 @@ These are the changes from `b3245f2` to `0f9ceef`.
 
 The layers have no cycle. The one include that runs upwards is the client library's local site. Three files tested whether a
 mutation affects a key, which is now `Mutation::affects_key`.
+
+## Test changes after the second audit
+
+Each was reviewed by someone other than its author.
+
+| Change | Verdict |
+|---|---|
+| `no_lost_frames` excuses only shards that were suspect when a write timed out | Stricter than before, and looser than with no excuse |
+| `InvalidProgramsFailWithTheCause` repeats a program until its free is remote | As strict: every run must fail, and a remote one must name the cause |
+| `CommutativeWritesRunAtTheOwner` allows 150 migrations instead of 100 | Looser. It is not a fault test; the count was 102 |
+| `LogIsBoundedWhileTheShardHasNoBackup` has tokens of 1,000 bytes instead of 2,000 | As strict: they must stay under the attachment size, which was halved |

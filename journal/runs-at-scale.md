@@ -30,3 +30,34 @@ was not checked. The cause is not known. The suspect is a shard that saves nothi
 
 The second night was given 840 s. Its benchmark drivers were paused just before that, so that the sites and `neap-flood` could
 finish. No site crashed after that point, and the makespan, the online time and the digests were taken without the driver.
+
+## The largest forecast was stuck on one site
+
+After a tenth of the night had reached 71%, the full night ran at `ee9e7e5` on 105 machines of seven cores. After 110 s, 359
+of 420 cores were busy. After 254 s, 13 forecasts had ended and the second largest was 40% done, but the largest only 1%. The run
+was abandoned, so no output was checked.
+
+The counters of one site showed why. It held 1.9 GB within 25 s of joining, and saved its 23rd batch then and its 25th 87 s later.
+
+1. The largest forecast started last, on a busy pool. Its members' first frames are short, so nobody stole them, and one site
+   created all their tiles.
+2. That put the site under memory pressure, which switched lineage off, on the wrong guess that this saves memory. Each batch
+   then carried every tile, 1.7 GB, and a migration moves one chunk for each batch.
+
+Tasks that rewrite an item are now logged under pressure too. A first version logged all tasks, and
+`test_drain_in_waves_concentrates_six_times_the_cap_on_each_site` failed, most likely because backups lacked items that nothing
+would rewrite. And a collection that starts with eight or more tiles beside another such one goes to a random site before it has
+any body. That second change alone, on **one host** with 20 sites, 480 Mbit/s links and five small forecasts running, 25 s after
+submitting one of 4,500² cells (two alternating runs):
+
+| | Its tasks | Largest site's data |
+|---|---|---|
+| Before | 1,072 and 3,742 | 2,465 and 1,898 MiB |
+| After | 18,533 and 12,472 | 714 and 974 MiB |
+
+The tenth-size night then gave 66%, with a tail of 40 s instead of 14. One run each, on different machines, cannot tell a cost of
+this change from chance.
+
+Still open: at 254 s the second largest forecast kept about 25 cores busy, and needed about twice that to end with the others. Large
+members need a head start, or their tiles should be created where they will run. The simulated night missed all of this because
+it submits the largest forecast first and has no memory cap.
