@@ -47,3 +47,8 @@ Single runs of three other ideas, on a build that gave 35%, 54% and 78% in the s
 Nice 19 was kept. In the first 25 s of a night with six sites on each of seven eight-core machines, it raised the task count
 from 52,100 to 55,800 (one run each). A quarter of the workers' elapsed time had been spent preempted, while a quarter of the
 cores idled. Normal priority gained another 1%, and so did keeping 1 GiB of freed buffers instead of 256 MiB.
+
+## Cost
+
+The time lost to one killed site in the 16-site stencil rose from 0.07 s to 0.34 s (medians of three, with other changes in
+between; the replay is the likely cause). In nights, the longest stall after a kill was 7 to 21 s.
