@@ -28,6 +28,10 @@ void SimulatedEventLoop::set_paused(bool is_paused) {
   schedule_wakeup();
 }
 
+void SimulatedEventLoop::charge_cpu_time(Duration cpu_time) {
+  busy_end_time_ = std::max(busy_end_time_, simulator_.get_time()) + cpu_time;
+}
+
 TimePoint SimulatedEventLoop::get_time() const {
   return local_origin_ + std::chrono::duration_cast<Duration>((simulator_.get_time() - true_origin_) * rate_);
 }
@@ -54,6 +58,10 @@ void SimulatedEventLoop::schedule_wakeup() {
 }
 
 void SimulatedEventLoop::run_next_callback() {
+  if (const Duration delay = busy_end_time_ - simulator_.get_time(); delay > Duration()) {
+    wakeup_.start(delay, [this] { run_next_callback(); });
+    return;
+  }
   Callback callback = timers_.take_expired_callback(get_time());
   schedule_wakeup();
   if (callback) {

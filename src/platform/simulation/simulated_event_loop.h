@@ -20,6 +20,8 @@ class SimulatedEventLoop final : public EventLoop {
   void set_clock(double rate, Duration wall_offset);
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
+  /// Delays all later callbacks by `cpu_time`.
+  void charge_cpu_time(Duration cpu_time);
 
   TimePoint get_time() const override;
   int64_t get_unix_time_ms() const override;
@@ -38,6 +40,7 @@ class SimulatedEventLoop final : public EventLoop {
   double rate_ = 1;
   Duration wall_offset_{};
   bool is_paused_ = false;
+  TimePoint busy_end_time_;  ///< On the simulator's clock.
   TimePoint wakeup_deadline_;
   Timer wakeup_;
   TimerQueue timers_;

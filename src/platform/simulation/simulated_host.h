@@ -25,6 +25,12 @@ struct HostOptions {
   /// False for a client: it refuses connections, and peers see it under a name that is unique to the connection.
   bool is_listening = true;
 
+  /// Sending or receiving a message occupies the event loop for this long, plus `kibibyte_cpu_time` for each KiB.
+  Duration message_cpu_time{};
+  Duration kibibyte_cpu_time{};
+  /// A new connection occupies a thread for this long. It does one handshake at a time.
+  Duration handshake_cpu_time{};
+
   /// An fsync takes between one and two times this, plus the time to write its bytes.
   Duration sync_latency = std::chrono::milliseconds(1);
   double disk_bytes_per_s = 300e6;
@@ -46,6 +52,7 @@ struct TrafficCounters {
   uint64_t sent_byte_count = 0;
   uint64_t received_message_count = 0;
   uint64_t received_byte_count = 0;
+  uint64_t handshake_count = 0;
 };
 
 /// A machine with an address and a disk, which runs at most one process at a time.
@@ -122,6 +129,7 @@ class SimulatedHost {
   LinkShaper egress_;
   LinkShaper ingress_;
   TrafficCounters traffic_;
+  TimePoint handshake_end_time_;
   std::string storage_failure_;
   uint64_t next_socket_id_ = 0;
   bool is_powered_ = true;

@@ -14,6 +14,7 @@ void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority
   }
   ++host_.traffic_.sent_message_count;
   host_.traffic_.sent_byte_count += byte_count;
+  charge_message(byte_count);
   if (const auto entry = sending_sockets_.find(receiver); entry != sending_sockets_.end()) {
     entry->second->send_message(port, priority, std::move(message));
   } else if (is_client_name(receiver)) {
@@ -23,6 +24,11 @@ void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority
     socket->start_connecting();
     socket->send_message(port, priority, std::move(message));
   }
+}
+
+void SimulatedNetwork::charge_message(size_t byte_count) {
+  const HostOptions& options = host_.get_options();
+  loop_.charge_cpu_time(options.message_cpu_time + options.kibibyte_cpu_time * static_cast<int64_t>(byte_count) / 1024);
 }
 
 void SimulatedNetwork::close_sockets(Duration linger) {
@@ -64,6 +70,7 @@ void SimulatedNetwork::receive_message(const SocketPointer& socket, Port port, M
   host_.traffic_.received_byte_count += byte_count;
   host_.simulator_.add_to_trace(hash_bytes(message.header.as_span()).low + byte_count);
   loop_.schedule_timer(Duration::zero(), [this, socket, port, message = std::move(message)]() mutable {
+    charge_message(message.get_byte_count());
     if (const auto error = dispatch_message(socket->get_peer_name(), port, std::move(message))) {
       socket->fail_socket(DisconnectReason::kReset, *error);
     }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "platform/network_handlers.h"
+#include "platform/simulation/simulated_event_loop.h"
 #include "platform/simulation/simulated_socket.h"
 
 namespace neap {
@@ -14,7 +15,8 @@ class SimulatedNetwork final : public NetworkHandlers {
  public:
   using SocketPointer = std::shared_ptr<SimulatedSocket>;
 
-  SimulatedNetwork(SimulatedHost& host, EventLoop& loop) : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
+  SimulatedNetwork(SimulatedHost& host, SimulatedEventLoop& loop)
+      : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
 
   const Address& get_local_address() const override { return host_.get_address(); }
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override;
@@ -31,10 +33,11 @@ class SimulatedNetwork final : public NetworkHandlers {
 
  private:
   SocketPointer add_socket(SimulatedHost* peer, const Address& peer_name);
+  void charge_message(size_t byte_count);
   void post_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
 
   SimulatedHost& host_;
-  EventLoop& loop_;
+  SimulatedEventLoop& loop_;
   std::multimap<Address, SocketPointer> sockets_;
   absl::flat_hash_map<Address, SimulatedSocket*> sending_sockets_;
   bool is_closed_ = false;

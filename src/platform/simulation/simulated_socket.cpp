@@ -152,7 +152,14 @@ bool SimulatedSocket::try_handshake() {
   const auto peer = peer_host_->get_network().accept_socket(host_);
   peer_ = peer;
   peer->peer_ = weak_from_this();
-  const TimePoint handshake_end = simulator_.get_time() + kHandshakeFlightCount * generate_latency();
+  TimePoint handshake_end = simulator_.get_time();
+  for (SimulatedHost* host : {&host_, peer_host_}) {
+    ++host->traffic_.handshake_count;
+    host->handshake_end_time_ =
+        std::max(host->handshake_end_time_, simulator_.get_time()) + host->get_options().handshake_cpu_time;
+    handshake_end = std::max(handshake_end, host->handshake_end_time_);
+  }
+  handshake_end += kHandshakeFlightCount * generate_latency();
   for (SimulatedSocket* socket : {this, peer.get()}) {
     socket->is_connected_ = true;
     for (Stream& stream : socket->streams_) {
