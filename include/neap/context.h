@@ -205,6 +205,10 @@ class Context {
     host_.call<&abi::Host::add_progress>(completed_units, total_units);
   }
 
+  /// In a keyed frame, estimates how many more frames its anchor will run, so that the sites can even out the work
+  /// that remains and finish together. It affects speed only.
+  void set_remaining_step_count(uint64_t step_count) { host_.call<&abi::Host::set_remaining_step_count>(step_count); }
+
  private:
   template <auto kFunction, class... Bound>
   static internal::FrameBuilder build_frame(const Bound&... arguments) {

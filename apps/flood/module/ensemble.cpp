@@ -27,9 +27,12 @@ void free_item(neap::Context& context, neap::Rewrite<Element> item) {
 
 void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input, MemberJob job) {
   const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
-  const MemberItems items{
-      tiling, context.create_collection<Word>(), context.create_item<int64_t>(get_series_size(forecast)),
-      static_cast<uint32_t>(forecast.get_outflow_interval_count()), job.member_index % forecast.rain_member_count};
+  const MemberItems items{tiling,
+                          context.create_collection<Word>(),
+                          context.create_item<int64_t>(get_series_size(forecast)),
+                          static_cast<uint32_t>(forecast.get_outflow_interval_count()),
+                          job.member_index % forecast.rain_member_count,
+                          forecast.duration_s};
   job.progress = MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors);
   job.existing_tiles.clear();
   if (tiling.get_tile_count() == 1) {

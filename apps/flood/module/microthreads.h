@@ -44,6 +44,7 @@ struct MemberItems {
   neap::Item<int64_t> series;    ///< See get_series_size.
   uint32_t interval_count = 0;
   int rain_index = 0;
+  double duration_s = 0;
 };
 
 struct TileOrder {

@@ -10,8 +10,11 @@ namespace {
 /// What a round costs for each row, even if it is dry, in cell updates.
 constexpr double kRowCost = 100;
 
-RoundResult run_round(const PatchRound& round, const MemberItems& items, const neap::Accumulate<int64_t>& series) {
+RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
+                      const neap::Accumulate<int64_t>& series) {
   static std::vector<RowBuffer> buffers;
+  const TimeWindow window = round.plan.window;
+  context.set_remaining_step_count(static_cast<uint64_t>((items.duration_s - window.end_s) / window.get_length_s()));
   RoundResult result = advance_patch(round, buffers);
   accumulate_series(round.plan, items.interval_count, result,
                     [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
@@ -36,8 +39,8 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   const StateView old_state(input.cells, state.get_old_elements());
   // The first tile is the largest. With one size for all, the worker reuses the same buffers.
   StateWriter new_state(input.cells, state.allocate_uninitialized_elements(get_state_capacity(tiling.get_cells(0))));
-  const RoundResult result =
-      run_round({kDefaultKernels, input, *order.plan, old_state, history.received_halos, new_state}, items, series);
+  const RoundResult result = run_round(
+      context, {kDefaultKernels, input, *order.plan, old_state, history.received_halos, new_state}, items, series);
   state.truncate_elements(new_state.get_words().size());
 
   Halo halo;
@@ -83,7 +86,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     StateWriter new_state(input.cells, is_in_item ? spare_words : item_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        run_round({kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
+        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
     words = new_state.get_words();
     is_stable = progress.record_round(forecast, plan.window, result.report);
     round_cost = static_cast<double>(result.update_counts.computed) + kRowCost * input.cells.rows.get_length();
