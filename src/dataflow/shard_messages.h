@@ -79,6 +79,12 @@ struct AttemptEnvelope {
   AttemptMessage message;
 };
 
+/// The stub (see shard.h) of an encoded AttemptEnvelope.
+struct EnvelopeStub {
+  AttemptId attempt;
+  Message message;  ///< Some attachments are references to bodies of the attempt's lineage.
+};
+
 struct AttemptTotals {
   uint64_t task_count = 0;
   uint64_t run_time_ns = 0;
@@ -160,7 +166,8 @@ struct AttemptEnd {
   AttemptId attempt;
 };
 
-/// As AttemptEnd, but answered with AttemptStopped.
+/// As AttemptEnd, but answered with AttemptStopped. A work shard sends it in place of a message that ended with its
+/// attempt.
 struct AttemptStop {
   AttemptId attempt;
 };
@@ -182,5 +189,7 @@ using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, A
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);
+/// Returns the attempt of an encoded AttemptEnvelope without decoding the rest, or nullopt for any other message.
+std::optional<AttemptId> peek_envelope_attempt(const Message& message);
 
 }  // namespace neap

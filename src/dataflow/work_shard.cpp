@@ -8,38 +8,8 @@ namespace neap {
 namespace {
 
 constexpr const char* kAttemptKeyPrefix = "a";
-constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
-/// Other sites wait for the grants and releases of a shard that accumulates (journal/hot-item-rounds.md).
-constexpr Duration kMaxAccumulationDelay = std::chrono::milliseconds(2);
 
 }  // namespace
-
-WorkShard::Attempt::Attempt(WorkShard& owner, const AttemptId& id, const RecordMap& records)
-    : link(owner.services_.platform, owner.services_.membership, owner.shard_, id,
-           make_record_key(kAttemptKeyPrefix, id, AttemptLink::kKeyByte), records,
-           [this](AttemptReport& report) { inspect_state(report); }),
-      graph(owner.services_, link, make_record_key(kAttemptKeyPrefix, id), records,
-            [&owner] { owner.dispatcher_.request_dispatch(); }),
-      lineage(owner.services_.platform, owner.shard_, make_record_key(kAttemptKeyPrefix, id), records),
-      runner(owner.dispatcher_, link, graph, lineage, owner.get_shared_items(),
-             [this] { link.schedule_report(is_passive()); }),
-      checkpoint_timer(owner.services_.platform.loop, owner.shard_) {}
-
-bool WorkShard::Attempt::has_short_task_backlog() {
-  return graph.get_ready_queue().get_continuation_count() > 0 && !graph.is_coupled() &&
-         runner.get_mean_run_time().value_or(kShortTaskTime) < kShortTaskTime;
-}
-
-void WorkShard::Attempt::inspect_state(AttemptReport& report) {
-  // A passive shard must send nothing more unless it receives something.
-  graph.get_items().serve_scheduled_items();
-  report.activity.is_passive = is_passive();
-  report.frame_count = graph.get_frame_count();
-  if (report.probe_id != 0) {
-    runner.describe_runs(report.details);
-    graph.describe_waiting_frames(report.details);
-  }
-}
 
 WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCounters& counters, Shard& shard,
                      const RecordMap& records)
@@ -51,82 +21,61 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
       ended_attempts_(journal_, records),
       shared_items_(services, shard, ended_attempts_, records) {
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
-    if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id) && !replays_.contains(id)) {
-      restore_attempt(id, records);
+    if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id)) {
+      add_attempt(id, records);
     }
   }
   update_shared_items();
 }
 
-void WorkShard::restore_attempt(const AttemptId& id, const RecordMap& records) {
-  const std::string key_prefix = make_record_key(kAttemptKeyPrefix, id);
-  ReplayPlan plan(key_prefix, records);
-  if (plan.get_remaining_count() == 0) {
-    attempts_.try_emplace(id, *this, id, plan.take_records()).first->second.link.send_report(0);
-  } else {
-    replays_.try_emplace(id, AttemptReplay::Context{services_, dispatcher_, shard_, get_shared_items(), journal_}, id,
-                         key_prefix, records, std::move(plan), [this, id] { finish_replay(id); });
+ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records) {
+  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items()};
+  return attempts_.try_emplace(id, context, id, make_record_key(kAttemptKeyPrefix, id), records).first->second;
+}
+
+ShardAttempt* WorkShard::find_attempt(const AttemptId& id) {
+  const auto found = attempts_.find(id);
+  return found == attempts_.end() ? nullptr : &found->second;
+}
+
+BatchPolicy WorkShard::select_batch_policy() const {
+  const View& view = services_.membership.get_view();
+  const auto found = view.shards.find(shard_.get_id());
+  // A durable attempt commits together with its named items.
+  if (found == view.shards.end() || shard_.get_kind() != ShardKind::kRecomputable ||
+      services_.platform.trade_offs.ships_each_write || is_closing_) {
+    return {};
   }
-}
-
-void WorkShard::finish_replay(AttemptId id) {
-  const auto replay = replays_.extract(id);
-  Attempt& attempt = attempts_.try_emplace(id, *this, id, replay.mapped().take_records()).first->second;
-  attempt.link.send_report(0);
-  for (const auto& [sender, message] : replay.mapped().take_held_messages()) {
-    handle_message(sender, message);
+  const ShardConfig& config = found->second;
+  // A leaver stops its workers before the view shows the move.
+  const bool has_workers = dispatcher_.get_worker_count() > 0;
+  BatchPolicy policy{.may_defer = has_workers && config.target_primary == config.primary.site};
+  const SiteInfo* backup = view.find_site(config.backup.site);
+  if (backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite) {
+    policy.lineage_mode = has_workers && config.target_primary != config.backup.site ? LineageLog::Mode::kLogging
+                                                                                     : LineageLog::Mode::kMoving;
   }
-  services_.platform.reach_fault_point("lineage.replay_finished");
-}
-
-bool WorkShard::can_backup_replay(const ShardConfig& config) const {
-  const SiteInfo* backup = services_.membership.get_view().find_site(config.backup.site);
-  return backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite;
-}
-
-uint32_t WorkShard::count_logged_workers(const ShardConfig& config) const {
-  return can_backup_replay(config) && config.target_primary != config.backup.site ? dispatcher_.get_worker_count() : 0;
+  return policy;
 }
 
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   journal_.collect_changes(mutations);
   get_shared_items().collect_changes(mutations);
-  // A durable attempt commits together with its named items, and a shard that is about to move takes all its work
-  // along.
-  const auto& shards = services_.membership.get_view().shards;
-  const auto config = shards.find(shard_.get_id());
-  const bool may_omit_writes = !services_.platform.trade_offs.ships_each_write &&
-                               shard_.get_kind() == ShardKind::kRecomputable && dispatcher_.get_worker_count() > 0 &&
-                               config != shards.end();
-  const bool may_defer = may_omit_writes && config->second.target_primary == config->second.primary.site;
-  const uint32_t logged_worker_count = may_omit_writes ? count_logged_workers(config->second) : 0;
-  // A leaver stops its workers before the view shows the move.
-  const bool is_moving =
-      !is_closing_ && config != shards.end() && can_backup_replay(config->second) &&
-      (dispatcher_.get_worker_count() == 0 || config->second.target_primary == config->second.backup.site);
+  policy_ = select_batch_policy();
   earliest_batch_time_ = {};
-  may_delay_tokens_ = may_defer;
-  is_delaying_move_ = false;
   for (auto& [id, attempt] : attempts_) {
-    if (may_defer && !attempt.link.is_exposed() && attempt.checkpoint_timer.defer_checkpoint()) {
-      continue;
-    }
-    const size_t first_index = mutations.size();
-    attempt.link.collect_changes(mutations);
-    attempt.graph.collect_changes(mutations);
-    attempt.lineage.collect_changes(mutations, first_index, logged_worker_count, is_moving);
-    is_delaying_move_ |= is_moving && attempt.lineage.has_unfinished_checkpoint();
-    const auto checkpoint = std::span(mutations).subspan(first_index);
-    attempt.checkpoint_timer.record_checkpoint(checkpoint);
+    const Duration delay = attempt.collect_changes(mutations, policy_);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
-    if (may_defer && attempts_.size() == 1 && attempt.has_short_task_backlog()) {
-      const TimePoint now = services_.platform.loop.get_time();
-      const Duration max_delay =
-          attempt.runner.get_sharing_cost(now) > Duration() ? kMaxAccumulationDelay : Duration::max();
-      earliest_batch_time_ = now + std::min(compute_checkpoint_delay(checkpoint), max_delay);
+    if (policy_.may_defer && attempts_.size() == 1 && delay > Duration()) {
+      earliest_batch_time_ = services_.platform.loop.get_time() + delay;
       services_.platform.reach_fault_point("checkpoint.delayed");
     }
   }
+}
+
+bool WorkShard::is_delaying_move() const {
+  return policy_.lineage_mode == LineageLog::Mode::kMoving &&
+         std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_checkpoint(); });
 }
 
 Duration WorkShard::get_batch_delay() const {
@@ -136,9 +85,8 @@ Duration WorkShard::get_batch_delay() const {
   }
   std::optional<Duration> delay;
   for (const auto& [id, attempt] : attempts_) {
-    if (may_delay_tokens_ && attempt.link.get_uncollected_message_count() > 0) {
-      delay = std::min(delay.value_or(Duration::max()),
-                       attempt.graph.compute_token_delay(attempt.runner.get_mean_run_time().value_or(Duration())));
+    if (const auto message_delay = policy_.may_defer ? attempt.compute_message_delay() : std::nullopt) {
+      delay = std::min(delay.value_or(Duration::max()), *message_delay);
     }
   }
   if (delay > Duration()) {
@@ -147,34 +95,69 @@ Duration WorkShard::get_batch_delay() const {
   return delay.value_or(Duration());
 }
 
+bool WorkShard::can_handle_message(const Message& message) {
+  const std::optional<AttemptId> id = peek_envelope_attempt(message);
+  const ShardAttempt* attempt = id ? find_attempt(*id) : nullptr;
+  return attempt == nullptr || !attempt->is_replaying();
+}
+
+std::optional<Message> WorkShard::make_stub(const Message& message) {
+  const std::optional<AttemptId> id = peek_envelope_attempt(message);
+  ShardAttempt* attempt = id ? find_attempt(*id) : nullptr;
+  if (attempt == nullptr) {
+    return std::nullopt;
+  }
+  EnvelopeStub stub{attempt->get_link().get_id(), message};
+  if (!attempt->find_lineage()->insert_references(stub.message)) {
+    return std::nullopt;
+  }
+  services_.platform.reach_fault_point("lineage.stub_created");
+  return encode(stub);
+}
+
+std::optional<Message> WorkShard::restore_message(const Message& stub) {
+  auto [id, message] = decode<EnvelopeStub>(stub);
+  ShardAttempt* attempt = find_attempt(id);
+  if (attempt == nullptr) {
+    // The bodies ended with the attempt. The receiver must not handle the later messages without this one.
+    services_.platform.reach_fault_point("lineage.stub_outlived_attempt");
+    return encode_shard_message(AttemptStop{id});
+  }
+  const LineageLog* lineage = attempt->find_lineage();
+  return lineage == nullptr ? std::nullopt : std::optional(lineage->resolve_references(std::move(message)));
+}
+
+void WorkShard::release_stub(const Message& stub) {
+  const auto [id, message] = decode<EnvelopeStub>(stub);
+  if (ShardAttempt* attempt = find_attempt(id); attempt != nullptr && !attempt->is_replaying()) {
+    attempt->find_lineage()->release_references(message);
+  }
+}
+
 void WorkShard::handle_message(ShardId sender, const Message& message) {
   ShardMessage decoded = decode_shard_message(message);
-  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, envelope, message); },
+  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, std::move(envelope)); },
                         [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
                         [&](AttemptProbe& probe) { handle_probe(sender, probe); },
                         [&](AttemptShare& share) {
-                          if (const auto found = attempts_.find(share.attempt); found != attempts_.end()) {
-                            found->second.link.set_core_share(share.core_share);
+                          if (ShardAttempt* attempt = find_attempt(share.attempt)) {
+                            attempt->get_link().set_core_share(share.core_share);
                           }
                         },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },
-                        [&](AttemptStop& stop) { stop_attempt(sender, stop.attempt); },
+                        [&](AttemptStop& stop) { stop_attempt(stop.attempt); },
                         [&](ProgramEnd& end) { forget_program(end.program); },
                         [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
              decoded);
 }
 
-void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope, const Message& message) {
-  if (const auto replay = replays_.find(envelope.attempt); replay != replays_.end()) {
-    replay->second.hold_message(sender, message);
-    return;
-  }
-  auto found = attempts_.find(envelope.attempt);
-  if (found == attempts_.end()) {
+void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
+  ShardAttempt* attempt = find_attempt(envelope.attempt);
+  if (attempt == nullptr) {
     if (!envelope.info || ended_attempts_.contains(envelope.attempt)) {
       return;
     }
-    found = attempts_.try_emplace(envelope.attempt, *this, envelope.attempt, RecordMap()).first;
+    attempt = &add_attempt(envelope.attempt, {});
     update_shared_items();
   }
   if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
@@ -182,49 +165,40 @@ void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope& envelope, const
     counters_.stolen_frame_count += frames->size();
     services_.platform.reach_fault_point("steal.received");
   }
-  Attempt& attempt = found->second;
-  attempt.link.count_received(std::move(envelope.info));
-  attempt.graph.handle_message(sender, std::move(envelope.message));
-  attempt.link.schedule_report(attempt.is_passive());
+  attempt->handle_envelope(sender, std::move(envelope));
 }
 
-void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty() || !replays_.empty()); }
+void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty()); }
 
 void WorkShard::forget_program(const ProgramUid& program) {
   // A participant forgets the program when its attempt ends.
-  const auto contains_program = [&program](const auto& attempts) {
-    const auto next = attempts.lower_bound({program});
-    return next != attempts.end() && next->first.program == program;
-  };
-  if (!contains_program(attempts_) && !contains_program(replays_)) {
+  if (const auto next = attempts_.lower_bound({program}); next == attempts_.end() || next->first.program != program) {
     ended_attempts_.insert({program});
     get_shared_items().forget_program(program);
   }
 }
 
 void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
-  if (const auto found = attempts_.find(probe.attempt); found != attempts_.end()) {
-    found->second.link.send_report(probe.probe_id);
-  } else if (const auto replay = replays_.find(probe.attempt); replay != replays_.end()) {
-    replay->second.get_link().send_report(probe.probe_id);
+  if (ShardAttempt* attempt = find_attempt(probe.attempt)) {
+    attempt->get_link().send_report(probe.probe_id);
   } else {
     // The first message of the attempt is still on its way here.
     shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
   }
 }
 
-void WorkShard::stop_attempt(ShardId sender, const AttemptId& id) {
+void WorkShard::stop_attempt(const AttemptId& id) {
   AttemptStopped stopped{id};
-  if (const auto found = attempts_.find(id); found != attempts_.end()) {
-    stopped.peers = found->second.link.get_peers();
+  if (ShardAttempt* attempt = find_attempt(id)) {
+    stopped.peers = attempt->get_link().get_peers();
   }
   end_attempt(id);
-  shard_.send_message(sender, encode_shard_message(stopped));
+  shard_.send_message(get_catalog_shard(id.program), encode_shard_message(stopped));
 }
 
 void WorkShard::end_attempt(const AttemptId& id) {
   ended_attempts_.insert(id);
-  if (attempts_.erase(id) + replays_.erase(id) > 0) {
+  if (attempts_.erase(id) > 0) {
     if (!NEAP_HAS_DEFECT("leaked_attempt")) {
       journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
     }

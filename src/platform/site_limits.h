@@ -17,8 +17,8 @@ struct SiteLimits {
   size_t max_backlog_frame_count = 32768;
   /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
   size_t min_lineage_bytes = size_t{16} << 10U;
-  /// A replay verifies this much of each output. Only simulations of terabytes of outputs lower it.
-  size_t max_checksum_bytes = SIZE_MAX;
+  /// A received packet of at least this size travels to the backup in the background before it is delivered.
+  size_t min_staged_packet_bytes = size_t{2} << 20U;
   /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
   Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
   /// The largest size of the groups in the trees that relay the permissions of hot items. At least 2.

@@ -17,10 +17,11 @@ struct BodyEntry {
 
 }  // namespace
 
-BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter) {
+BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
+                                BodyOrder order) {
   BodyHandle handle(new Body{next_id_++, buffer, sent_bytes_counter},
                     [this](Body* body) { release_body(*std::unique_ptr<Body>(body)); });
-  unsent_bodies_.emplace_back(handle);
+  unsent_bodies_.emplace(order == BodyOrder::kFirst ? unsent_bodies_.begin() : unsent_bodies_.end(), handle);
   return handle;
 }
 

@@ -14,6 +14,9 @@
 
 namespace neap::replication {
 
+/// Where a body enters the queue of unsent ones.
+enum class BodyOrder : uint8_t { kFirst, kLast };
+
 class BodySender {
  public:
   struct Body {
@@ -29,8 +32,8 @@ class BodySender {
   BodySender(const ShardContext& context, SendWindow::Transmitter transmit)
       : context_(context), window_(context, 0, std::move(transmit)) {}
 
-  /// Queues `buffer` behind all earlier bodies.
-  BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter);
+  BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
+                      BodyOrder order = BodyOrder::kLast);
   /// Returns null unless the follower holds a body with the address and size of `buffer`.
   BodyHandle find_held_body(const Buffer& buffer) const;
   static bool are_bodies_held(std::span<const BodyHandle> bodies);

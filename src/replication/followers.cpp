@@ -101,12 +101,12 @@ bool Followers::can_accept_batch() const {
          (!candidate_ || !candidate_->is_open() || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
 }
 
-bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers) {
+bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order) {
   bool is_staged = backup_ != nullptr;
   for (LogSender* stream : get_streams()) {
     // A candidate that is full may stay unopened for a long time.
     if (stream != nullptr && (stream == backup_.get() || stream->is_open())) {
-      is_staged &= stream->stage_buffers(staging_id, buffers);
+      is_staged &= stream->stage_buffers(staging_id, buffers, order);
     }
   }
   return is_staged;

@@ -15,8 +15,11 @@ constexpr size_t kMaxDelayedBytes = size_t{64} << 10U;
 
 }  // namespace
 
-Inbox::Inbox(const ShardContext& context, const ReplicaStore& store)
-    : context_(context), receipt_timer_(context.get_platform().loop) {
+Inbox::Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, Callback on_staged)
+    : context_(context),
+      stagings_(stagings),
+      on_staged_(std::move(on_staged)),
+      receipt_timer_(context.get_platform().loop) {
   store.scan_prefix(kReceivedCountPrefix, [this](std::string_view key, const Message& value) {
     const auto sender = parse_key_number<ShardId>(key);
     channels_[sender].window.received_count = decode<uint64_t>(value);
@@ -24,7 +27,7 @@ Inbox::Inbox(const ShardContext& context, const ReplicaStore& store)
   });
 }
 
-void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) noexcept {
+void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) {
   if (context_.get_view().is_shard_lost(segment.sender)) {
     return;
   }
@@ -34,17 +37,57 @@ void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateM
   if (packets.empty()) {
     send_receipt(source, segment.sender, channel.window.answer_segment(segment.segment));
   }
-  if (channel.window.received_count > channel.window.acknowledged_count) {
-    changed_senders_.insert(segment.sender);
-  }
   for (const Message& packet : packets) {
-    uncollected_bytes_ += packet.get_byte_count();
-    channel.bytes_since_receipt += packet.get_byte_count();
-    for (const Message& message : decode<std::vector<Message>>(packet)) {
+    accept_packet(channel, packet);
+  }
+  deliver_packets(segment.sender, channel, state_machine);
+}
+
+void Inbox::accept_packet(Channel& channel, const Message& contents) noexcept {
+  Packet& packet = channel.waiting_packets.emplace_back(
+      Packet{decode<PacketContents>(contents).messages, contents.get_byte_count()});
+  if (packet.byte_count >= context_.get_platform().limits->min_staged_packet_bytes) {
+    packet.is_staging = true;
+    packet.staging = stagings_.add_staging(contents.attachments, BodyOrder::kFirst, [this, &packet] {
+      packet.is_staging = false;
+      on_staged_();
+    });
+    context_.get_platform().reach_fault_point("replication.packet_staging_started");
+  }
+}
+
+void Inbox::resume_channels(StateMachine& state_machine) {
+  for (auto& [sender, channel] : channels_) {
+    if (!channel.waiting_packets.empty()) {
+      deliver_packets(sender, channel, state_machine);
+    }
+  }
+}
+
+void Inbox::deliver_packets(ShardId sender, Channel& channel, StateMachine& state_machine) noexcept {
+  for (; !channel.waiting_packets.empty() && !context_.get_view().is_shard_lost(sender);
+       channel.waiting_packets.pop_front()) {
+    Packet& packet = channel.waiting_packets.front();
+    if (packet.is_staging) {
+      break;
+    }
+    if (!std::ranges::all_of(packet.messages, std::bind_front(&StateMachine::can_handle_message, &state_machine))) {
+      context_.get_platform().reach_fault_point("replication.delivery_paused");
+      break;
+    }
+    uncollected_bytes_ += packet.byte_count;
+    channel.bytes_since_receipt += packet.byte_count;
+    if (packet.staging) {
+      uncollected_stagings_.push_back(std::move(packet.staging));
+    }
+    for (const Message& message : packet.messages) {
       ++context_.get_counters().delivered_message_count;
-      state_machine.handle_message(segment.sender, message);
+      state_machine.handle_message(sender, message);
     }
     context_.get_platform().reach_fault_point("replication.packet_delivered");
+  }
+  if (channel.get_delivered_count() > channel.window.acknowledged_count) {
+    changed_senders_.insert(sender);
   }
 }
 
@@ -57,11 +100,12 @@ void Inbox::drop_if_lost(ShardId sender) {
 
 std::vector<Inbox::ReceivedCount> Inbox::collect_changes(std::vector<Mutation>& mutations) {
   uncollected_bytes_ = 0;
+  uncollected_stagings_.clear();
   std::vector<ReceivedCount> counts;
   for (const ShardId sender : std::exchange(changed_senders_, {})) {
     std::string key = make_key(kReceivedCountPrefix, sender);
     if (const auto entry = channels_.find(sender); entry != channels_.end()) {
-      counts.push_back({sender, entry->second.window.received_count});
+      counts.push_back({sender, entry->second.get_delivered_count()});
       mutations.push_back({Mutation::Kind::kPut, std::move(key), encode(counts.back().packet_count)});
     } else {
       mutations.push_back({Mutation::Kind::kErase, std::move(key)});

@@ -2,12 +2,19 @@
 
 #include <absl/container/btree_set.h>
 
+#include <list>
+
 #include "replication/replica_store.h"
 #include "replication/sliding_window.h"
+#include "replication/staging.h"
 
 namespace neap::replication {
 
 /// The receiving ends of a shard's channels (see outbox.h).
+///
+/// A received packet waits, with the later ones of its channel, while the state machine cannot handle it. The sender's
+/// window bounds them. A large packet also waits until it is staged: its bodies would otherwise travel to the backup in
+/// a batch, and delay every message of the shard.
 class Inbox {
  public:
   struct ReceivedCount {
@@ -16,11 +23,13 @@ class Inbox {
   };
 
   /// Restores the counts. They may never have been saved, so each is acknowledged only after another batch.
-  Inbox(const ShardContext& context, const ReplicaStore& store);
+  /// `on_staged` must arrange a call of resume_channels().
+  Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, Callback on_staged);
 
   /// Passes the messages of the new packets to `state_machine`. `source` is the site that sent `segment`.
-  /// An exception ends the process, since a packet that is half delivered can be neither repeated nor skipped.
-  void deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) noexcept;
+  void deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine);
+  /// Delivers the packets that need not wait any longer.
+  void resume_channels(StateMachine& state_machine);
   /// Drops the channel from `sender` if that shard is lost.
   void drop_if_lost(ShardId sender);
 
@@ -32,18 +41,35 @@ class Inbox {
   void acknowledge_counts(const std::vector<ReceivedCount>& counts);
 
  private:
+  struct Packet {
+    std::vector<Message> messages;
+    size_t byte_count = 0;
+    std::unique_ptr<StagedChanges> staging;
+    bool is_staging = false;
+  };
+
   struct Channel {
+    uint64_t get_delivered_count() const { return window.received_count - waiting_packets.size(); }
+
     /// The site that last sent a segment, which gets the receipts.
     SiteId source = kNoSite;
     ReceiveWindow window;
+    std::list<Packet> waiting_packets;
     size_t bytes_since_receipt = 0;
   };
 
+  /// In both, an exception ends the process, since a packet that is half handled can be neither repeated nor skipped.
+  void accept_packet(Channel& channel, const Message& contents) noexcept;
+  void deliver_packets(ShardId sender, Channel& channel, StateMachine& state_machine) noexcept;
   void send_receipt(SiteId source, ShardId sender, const Receipt& receipt) const;
   void send_delayed_receipts();
 
   const ShardContext& context_;
+  StagingTable& stagings_;
+  Callback on_staged_;
   absl::btree_map<ShardId, Channel> channels_;
+  /// Of the packets delivered since the last batch.
+  std::vector<std::unique_ptr<StagedChanges>> uncollected_stagings_;
   absl::btree_set<ShardId> changed_senders_;
   size_t uncollected_bytes_ = 0;
   absl::btree_set<ShardId> delayed_senders_;

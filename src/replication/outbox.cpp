@@ -1,5 +1,7 @@
 #include "replication/outbox.h"
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "replication/record_key.h"
 
@@ -11,19 +13,6 @@ constexpr std::string_view kPacketPrefix = "\xffp";
 /// Followed by the receiver. The value is the count of packets that were acknowledged and erased.
 constexpr std::string_view kErasedCountPrefix = "\xffs";
 static_assert(kPacketPrefix.starts_with(kReservedKeyByte) && kErasedCountPrefix.starts_with(kReservedKeyByte));
-
-std::vector<Message> encode_packets(std::vector<Message> messages) {
-  std::vector<Message> packets;
-  for (auto next = messages.begin(); next != messages.end();) {
-    std::vector<Message> contents;
-    for (size_t packet_bytes = 0; next != messages.end() && packet_bytes < kEntryBytes; ++next) {
-      packet_bytes += sizeof(uint64_t) + next->get_byte_count();
-      contents.push_back(std::move(*next));
-    }
-    packets.push_back(encode(contents));
-  }
-  return packets;
-}
 
 }  // namespace
 
@@ -37,7 +26,9 @@ Outbox::Channel::Channel(const ShardContext& context, ShardId receiver, uint64_t
         }
       }) {}
 
-Outbox::Outbox(const ShardContext& context, const ReplicaStore& store) : context_(context) {
+Outbox::Outbox(const ShardContext& context, const ReplicaStore& store,
+               const std::unique_ptr<StateMachine>& state_machine)
+    : context_(context), state_machine_(state_machine) {
   const auto restore_channel = [this](std::string_view key, uint64_t first_index) -> Channel* {
     const auto receiver = parse_key_number<ShardId>(key);
     if (context_.get_view().is_shard_lost(receiver)) {
@@ -51,9 +42,13 @@ Outbox::Outbox(const ShardContext& context, const ReplicaStore& store) : context
   store.scan_prefix(kPacketPrefix, [&](std::string_view key, Message value) {
     if (Channel* channel = restore_channel(key, 0)) {
       NEAP_ASSERT(parse_key_number<uint64_t>(key.substr(sizeof(ShardId))) == channel->written_count);
+      const auto contents = decode<PacketContents>(value);
+      for (const uint32_t index : contents.stub_indexes) {
+        channel->stubs.emplace_back(channel->written_count, contents.messages.at(index));
+      }
       ++channel->written_count;
       channel->unreleased_bytes += value.get_byte_count();
-      restored_packets_.push_back({parse_key_number<ShardId>(key), std::move(value)});
+      restored_packets_.push_back({parse_key_number<ShardId>(key), std::move(value), !contents.stub_indexes.empty()});
     }
   });
 }
@@ -86,8 +81,66 @@ bool Outbox::is_channel_full(ShardId receiver) const {
          context_.get_platform().limits->max_channel_bytes;
 }
 
-std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutations) {
+bool Outbox::has_unwritten_messages(ShardId receiver) const {
+  const auto entry = channels_.find(receiver);
+  return entry != channels_.end() && !entry->second.unwritten_messages.empty();
+}
+
+void Outbox::call_when_acknowledged(ShardId receiver, Callback on_acknowledged) {
+  channels_.at(receiver).unwritten_callbacks.push_back(std::move(on_acknowledged));
+}
+
+std::vector<Message> Outbox::list_stubs() const {
+  std::vector<Message> stubs;
+  for (const auto& [receiver, channel] : channels_) {
+    std::ranges::copy(std::views::values(channel.stubs), std::back_inserter(stubs));
+  }
+  return stubs;
+}
+
+std::vector<Outbox::Packet> Outbox::form_packets() {
   std::vector<Packet> packets = std::exchange(restored_packets_, {});
+  for (const ShardId receiver : changed_receivers_) {
+    const auto entry = channels_.find(receiver);
+    if (entry == channels_.end()) {
+      continue;
+    }
+    Channel& channel = entry->second;
+    channel.unwritten_bytes = 0;
+    std::vector<Message> messages = std::exchange(channel.unwritten_messages, {});
+    for (auto next = messages.begin(); next != messages.end();) {
+      PacketContents contents;
+      for (size_t packet_bytes = 0; next != messages.end() && packet_bytes < kEntryBytes; ++next) {
+        packet_bytes += sizeof(uint64_t) + next->get_byte_count();
+        contents.messages.push_back(std::move(*next));
+      }
+      packets.push_back(write_packet(receiver, channel, std::move(contents)));
+    }
+    for (Callback& callback : std::exchange(channel.unwritten_callbacks, {})) {
+      channel.callbacks.emplace_back(channel.written_count - 1, std::move(callback));
+    }
+  }
+  return packets;
+}
+
+Outbox::Packet Outbox::write_packet(ShardId receiver, Channel& channel, PacketContents contents) {
+  Packet packet{receiver, encode(contents)};
+  for (uint32_t index = 0; index < contents.messages.size(); ++index) {
+    Message& message = contents.messages[index];
+    if (auto stub = message.attachments.empty() ? std::nullopt : state_machine_->make_stub(message)) {
+      message = channel.stubs.emplace_back(channel.written_count, std::move(*stub)).second;
+      contents.stub_indexes.push_back(index);
+    }
+  }
+  channel.unreleased_bytes += packet.contents.get_byte_count();
+  uncollected_packets_.push_back({Mutation::Kind::kPut, make_key(kPacketPrefix, receiver, channel.written_count++),
+                                  contents.stub_indexes.empty() ? packet.contents : encode(contents)});
+  return packet;
+}
+
+void Outbox::collect_changes(std::vector<Mutation>& mutations) {
+  std::ranges::move(uncollected_packets_, std::back_inserter(mutations));
+  uncollected_packets_.clear();
   for (const ShardId receiver : std::exchange(changed_receivers_, {})) {
     const auto entry = channels_.find(receiver);
     if (entry == channels_.end()) {
@@ -102,24 +155,57 @@ std::vector<Outbox::Packet> Outbox::collect_changes(std::vector<Mutation>& mutat
       }
       mutations.push_back({Mutation::Kind::kPut, make_key(kErasedCountPrefix, receiver), encode(count)});
     }
-    channel.unwritten_bytes = 0;
-    for (Message& packet : encode_packets(std::exchange(channel.unwritten_messages, {}))) {
-      channel.unreleased_bytes += packet.get_byte_count();
-      mutations.push_back({Mutation::Kind::kPut, make_key(kPacketPrefix, receiver, channel.written_count++), packet});
-      packets.push_back({receiver, std::move(packet)});
-    }
   }
-  return packets;
 }
 
 void Outbox::release_packets(std::vector<Packet> packets) {
   for (Packet& packet : packets) {
     if (const auto entry = channels_.find(packet.receiver); entry != channels_.end()) {
-      entry->second.unreleased_bytes -= packet.messages.get_byte_count();
-      entry->second.window.append_entry(std::move(packet.messages));
-      entry->second.window.send_entries();
-      context_.get_platform().reach_fault_point("replication.packet_released");
+      entry->second.paused_packets.push_back(std::move(packet));
+      send_packets(entry->second);
     }
+  }
+}
+
+void Outbox::resume_channels() {
+  for (auto& [receiver, channel] : channels_) {
+    send_packets(channel);
+  }
+}
+
+void Outbox::send_packets(Channel& channel) {
+  for (; !channel.paused_packets.empty(); channel.paused_packets.pop_front()) {
+    Packet& packet = channel.paused_packets.front();
+    const size_t byte_count = packet.contents.get_byte_count();
+    if (packet.has_stubs && !restore_messages(packet)) {
+      context_.get_platform().reach_fault_point("replication.sending_paused");
+      return;
+    }
+    channel.unreleased_bytes -= byte_count;
+    channel.window.append_entry(std::move(packet.contents));
+    channel.window.send_entries();
+    context_.get_platform().reach_fault_point("replication.packet_released");
+  }
+}
+
+bool Outbox::restore_messages(Packet& packet) {
+  auto contents = decode<PacketContents>(packet.contents);
+  for (const uint32_t index : std::exchange(contents.stub_indexes, {})) {
+    auto message = state_machine_ ? state_machine_->restore_message(contents.messages[index]) : std::nullopt;
+    if (!message) {
+      return false;
+    }
+    contents.messages[index] = std::move(*message);
+  }
+  packet.contents = encode(contents);
+  context_.get_platform().reach_fault_point("replication.messages_restored");
+  return true;
+}
+
+void Outbox::release_stubs(Channel& channel, uint64_t packet_count) {
+  for (; state_machine_ && !channel.stubs.empty() && channel.stubs.front().first < packet_count;
+       channel.stubs.pop_front()) {
+    state_machine_->release_stub(channel.stubs.front().second);
   }
 }
 
@@ -127,8 +213,14 @@ void Outbox::handle_receipt(const ChannelReceipt& receipt) {
   if (const auto entry = channels_.find(receipt.receiver); entry != channels_.end()) {
     Channel& channel = entry->second;
     channel.window.handle_receipt(receipt.receipt);
-    if (channel.window.get_acknowledged_count() > channel.erased_count) {
+    const uint64_t count = channel.window.get_acknowledged_count();
+    if (count > channel.erased_count) {
       changed_receivers_.insert(receipt.receiver);
+    }
+    release_stubs(channel, count);
+    for (; state_machine_ && !channel.callbacks.empty() && channel.callbacks.front().first < count;
+         channel.callbacks.pop_front()) {
+      channel.callbacks.front().second();
     }
   }
 }
@@ -140,6 +232,7 @@ void Outbox::update_route(ShardId receiver) {
   }
   const View& view = context_.get_view();
   if (view.is_shard_lost(receiver)) {
+    release_stubs(entry->second, entry->second.written_count);
     channels_.erase(entry);
     changed_receivers_.insert(receiver);
   } else if (const auto shard = view.shards.find(receiver); shard != view.shards.end()) {

@@ -2,6 +2,7 @@
 //
 // The messages of one batch for one receiver form a packet (several, if they are large). A channel numbers its packets.
 //   1. The batch that sends a packet also writes it as a record, so every later primary sends the same packet.
+//      The record may hold stubs (see shard.h). A later primary then sends it once their messages are restored.
 //   2. The packet is released when that batch is saved.
 //   3. The receiver (see inbox.h) delivers packets in order, and writes their count in the batch of their effects.
 //   4. When that batch is saved it acknowledges the count, and the sender erases the records with its next batch.
@@ -9,6 +10,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include <list>
 #include <map>
 
 #include "replication/replica_store.h"
@@ -20,20 +22,30 @@ class Outbox {
  public:
   struct Packet {
     ShardId receiver = kNoShard;
-    Message messages;
+    Message contents;
+    bool has_stubs = false;
   };
 
   /// Restores the channels. Their packets may never have been saved, so they belong to the next batch.
-  Outbox(const ShardContext& context, const ReplicaStore& store);
+  /// `state_machine` is null while the primary has none.
+  Outbox(const ShardContext& context, const ReplicaStore& store, const std::unique_ptr<StateMachine>& state_machine);
 
   void add_message(ShardId receiver, Message message);
   /// See Shard::is_channel_full().
   bool is_channel_full(ShardId receiver) const;
+  bool has_unwritten_messages(ShardId receiver) const;
+  /// Requires has_unwritten_messages().
+  void call_when_acknowledged(ShardId receiver, Callback on_acknowledged);
+  std::vector<Message> list_stubs() const;
   bool has_restored_packets() const { return !restored_packets_.empty(); }
   bool has_changes() const { return !changed_receivers_.empty(); }
-  /// Appends the changed records, and returns the packets to release once the batch is saved.
-  std::vector<Packet> collect_changes(std::vector<Mutation>& mutations);
+  /// Forms the packets of the next batch, and returns them for release once it is saved. Call it before
+  /// StateMachine::collect_changes().
+  std::vector<Packet> form_packets();
+  void collect_changes(std::vector<Mutation>& mutations);
   void release_packets(std::vector<Packet> packets);
+  /// Sends the released packets whose messages can be restored by now.
+  void resume_channels();
 
   void handle_receipt(const ChannelReceipt& receipt);
   /// Follows the view's entry for `receiver`: re-routes the channel, or drops it if the shard is lost.
@@ -52,16 +64,29 @@ class Outbox {
     uint64_t written_count;
     std::vector<Message> unwritten_messages;
     size_t unwritten_bytes = 0;
-    size_t unreleased_bytes = 0;  ///< Packets whose batch is not yet saved.
+    size_t unreleased_bytes = 0;  ///< Written packets that are not yet in the window.
+    /// Saved, but the first has a stub whose message cannot be restored yet.
+    std::list<Packet> paused_packets;
+    /// Both are in the order of their packets' indexes.
+    std::list<std::pair<uint64_t, Message>> stubs;
+    std::list<std::pair<uint64_t, Callback>> callbacks;
+    std::vector<Callback> unwritten_callbacks;
     SendWindow window;
   };
 
   Channel& open_channel(ShardId receiver, uint64_t first_index);
+  Packet write_packet(ShardId receiver, Channel& channel, PacketContents contents);
+  /// Returns whether `packet` is now free of stubs.
+  bool restore_messages(Packet& packet);
+  void send_packets(Channel& channel);
+  void release_stubs(Channel& channel, uint64_t packet_count);
 
   const ShardContext& context_;
+  const std::unique_ptr<StateMachine>& state_machine_;
   std::map<ShardId, Channel> channels_;
   absl::btree_set<ShardId> changed_receivers_;
   std::vector<Packet> restored_packets_;
+  std::vector<Mutation> uncollected_packets_;
 };
 
 }  // namespace neap::replication

@@ -11,8 +11,8 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
       store_(store),
       followers_(context, store),
       stagings_(context.get_platform(), followers_),
-      outbox_(context, store),
-      inbox_(context, store),
+      outbox_(context, store, state_machine_),
+      inbox_(context, store, stagings_, [this] { resume_channels(); }),
       scheduler_(
           context.get_platform().loop, [this] { return state_machine_->get_batch_delay(); }, [this] { cut_batch(); }),
       next_version_(context.get_platform().loop.generate_random()),
@@ -45,13 +45,35 @@ void Primary::send_message(ShardId receiver, Message message) {
   scheduler_.request_prompt_cut();
 }
 
+void Primary::call_when_acknowledged(ShardId receiver, Callback on_acknowledged) {
+  if (outbox_.has_unwritten_messages(receiver)) {
+    outbox_.call_when_acknowledged(receiver, std::move(on_acknowledged));
+  } else {
+    call_when_saved(std::move(on_acknowledged));
+  }
+}
+
 void Primary::call_when_saved(Callback on_saved) {
   next_batch_callbacks_.push_back(std::move(on_saved));
   scheduler_.request_prompt_cut();
 }
 
 std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> mutations, Callback on_staged) {
-  return stagings_.add_staging(mutations, std::move(on_staged));
+  std::vector<Buffer> buffers;
+  for (const Mutation& mutation : mutations) {
+    std::ranges::copy(mutation.value.attachments, std::back_inserter(buffers));
+  }
+  return stagings_.add_staging(std::move(buffers), BodyOrder::kLast, std::move(on_staged));
+}
+
+void Primary::resume_channels() {
+  resumption_timer_.start({}, [this] {
+    if (!is_stopped()) {
+      outbox_.resume_channels();
+      inbox_.resume_channels(*state_machine_);
+      update_scheduler();
+    }
+  });
 }
 
 void Primary::stop_state_machine() {
@@ -65,6 +87,7 @@ void Primary::stop_state_machine() {
 }
 
 void Primary::cut_batch() {
+  std::vector<Outbox::Packet> packets = outbox_.form_packets();
   std::vector<Mutation> mutations;
   state_machine_->collect_changes(mutations);
   for (const auto& [kind, key, value] : mutations) {
@@ -73,7 +96,8 @@ void Primary::cut_batch() {
   }
   UnsavedBatch& batch = unsaved_batches_.emplace_back();
   batch.cut_time = context_.get_platform().loop.get_time();
-  batch.packets = outbox_.collect_changes(mutations);
+  batch.packets = std::move(packets);
+  outbox_.collect_changes(mutations);
   batch.received_counts = inbox_.collect_changes(mutations);
   batch.callbacks = std::exchange(next_batch_callbacks_, {});
 

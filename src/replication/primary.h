@@ -26,6 +26,9 @@ class Primary final : public Shard {
   void mark_changed() override;
   bool is_channel_full(ShardId receiver) const override { return outbox_.is_channel_full(receiver); }
   void send_message(ShardId receiver, Message message) override;
+  void call_when_acknowledged(ShardId receiver, Callback on_acknowledged) override;
+  std::vector<Message> list_stubs() const override { return outbox_.list_stubs(); }
+  void resume_channels() override;
   void call_when_saved(Callback on_saved) override;
   std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations, Callback on_staged) override;
   Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
@@ -70,6 +73,7 @@ class Primary final : public Shard {
   Outbox outbox_;
   Inbox inbox_;
   BatchScheduler scheduler_;
+  Timer resumption_timer_{context_.get_platform().loop};
   /// Starts at a random value, so that no two primaries assign the same version.
   uint64_t next_version_;
   uint64_t initial_write_count_;

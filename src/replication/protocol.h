@@ -94,6 +94,12 @@ struct LogReceipt {
   bool is_body_stream = false;
 };
 
+/// An entry of a channel, and the record of one.
+struct PacketContents {
+  std::vector<Message> messages;
+  std::vector<uint32_t> stub_indexes;  ///< In a record only: the messages that are stubs.
+};
+
 struct ChannelSegment {
   ShardId sender = kNoShard;
   Segment segment;

@@ -5,11 +5,15 @@
 // the net changes since the last cut, the messages sent and the count of messages received. A batch is saved
 // atomically and in order. After a failover, a new StateMachine is restored from a prefix of the batches that includes
 // every saved one, and the messages that this prefix had not consumed are delivered again.
+//
+// A sent message is part of the state until its receiver has saved it. A StateMachine that can restore the message from
+// its own records gives the channel a small stub to replicate instead.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -57,6 +61,15 @@ class Shard {
   /// Returns whether the unacknowledged messages for `receiver` exceed SiteLimits::max_channel_bytes. Sending still
   /// works, but producers should pause.
   virtual bool is_channel_full(ShardId /*receiver*/) const { return false; }
+  /// Calls `on_acknowledged` once `receiver` has saved its messages of the current batch. It is dropped if `receiver`
+  /// is lost or the StateMachine is destroyed.
+  virtual void call_when_acknowledged(ShardId /*receiver*/, Callback on_acknowledged) {
+    call_when_saved(std::move(on_acknowledged));
+  }
+  /// Returns the stubs that have not been released, including those of earlier primaries.
+  virtual std::vector<Message> list_stubs() const { return {}; }
+  /// Notes that StateMachine::can_handle_message() or restore_message() may now succeed.
+  virtual void resume_channels() {}
   /// Calls `on_saved` once a batch cut after this call is saved, even an empty one: this also proves that the site was
   /// still the primary at the time of the call. Callbacks run in order, and never after the StateMachine is destroyed.
   virtual void call_when_saved(Callback on_saved) = 0;
@@ -88,8 +101,17 @@ class StateMachine {
   virtual bool is_delaying_move() const { return false; }
   /// Announces that the next collect_changes() is the last, because the site exits with its replicas.
   virtual void prepare_close() {}
+  /// If this returns false, the channel of `message` pauses until Shard::resume_channels().
+  virtual bool can_handle_message(const Message& /*message*/) { return true; }
   /// Never called for a `sender` that is lost in the local view.
   virtual void handle_message(ShardId sender, const Message& message) = 0;
+
+  /// Called before collect_changes() for each message of the batch that has attachments.
+  virtual std::optional<Message> make_stub(const Message& /*message*/) { return std::nullopt; }
+  /// Returns the message of an earlier primary's stub, or nullopt to pause its channel until Shard::resume_channels().
+  virtual std::optional<Message> restore_message(const Message& /*stub*/) { return std::nullopt; }
+  /// Announces that the next batch erases `stub`.
+  virtual void release_stub(const Message& /*stub*/) {}
 };
 
 class StateMachineFactory {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "platform/platform.h"
+#include "replication/body_stream.h"
 #include "replication/shard.h"
 
 namespace neap::replication {
@@ -26,7 +27,7 @@ class StagingTable {
   StagingTable(const Platform& platform, Followers& followers)
       : platform_(platform), followers_(followers), timer_(platform.loop) {}
 
-  std::unique_ptr<StagedChanges> add_staging(std::span<const Mutation> mutations, Callback on_staged);
+  std::unique_ptr<StagedChanges> add_staging(std::vector<Buffer> buffers, BodyOrder order, Callback on_staged);
   /// Call it whenever a stream may have opened, closed or progressed.
   void schedule_advance();
 
@@ -35,6 +36,7 @@ class StagingTable {
 
   struct Staging {
     std::vector<Buffer> buffers;
+    BodyOrder order = BodyOrder::kLast;
     Callback on_staged;
     bool has_handle = true;
   };

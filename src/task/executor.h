@@ -46,6 +46,14 @@ class Executor {
   virtual void cancel_task(TaskId task) = 0;
   /// Whether a task may be a batch of accumulations, whose result does not tell the calls' deltas apart.
   virtual bool can_merge_deltas() const { return true; }
+  /// Returns the checksum by which a replay recognizes `outputs`, buffers of one of this executor's results.
+  virtual uint64_t compute_checksum(std::span<Buffer* const> outputs) const {
+    uint64_t checksum = 0;
+    for (const Buffer* output : outputs) {
+      checksum = extend_checksum(checksum, output->as_span());
+    }
+    return checksum;
+  }
   /// Called when `result` commits; a stale result never does. Returns an error message to fail the program.
   virtual std::optional<std::string> check_commit(const TaskResult& /*result*/) { return std::nullopt; }
 };

@@ -21,6 +21,9 @@ class ForwardingExecutor : public Executor {
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
   bool can_merge_deltas() const override { return executor_.can_merge_deltas(); }
+  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {
+    return executor_.compute_checksum(outputs);
+  }
   std::optional<std::string> check_commit(const TaskResult& result) override { return executor_.check_commit(result); }
 
  private:

@@ -8,8 +8,8 @@ namespace neap {
 
 /// Backpressure for one attempt: it starts no task while a channel that it has filled is still full.
 ///
-/// This cannot deadlock, because a shard consumes its channels whether or not it runs frames. Attempts that do not send
-/// on the full channel are not affected.
+/// This cannot deadlock, because a shard consumes its channels whether or not it runs frames, and a replay is never
+/// throttled. Attempts that do not send on the full channel are not affected.
 class ChannelThrottle {
  public:
   explicit ChannelThrottle(Shard& shard) : shard_(shard) {}

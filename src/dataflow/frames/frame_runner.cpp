@@ -180,6 +180,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
   }
   run.result = std::move(result);
   record_run_time(run);
+  log_lineage(run);
   defer_remote_frees(run);
   advance_run(run, run.transaction.commit_result(run.result));
 }
@@ -263,7 +264,6 @@ void FrameRunner::commit_run(Run& run) {
   for (const ItemId& item : run.remote_frees) {
     graph_.send_free(run.frame, item);
   }
-  log_lineage(run);
   commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
   for (size_t index = 0; index < run.followers.size(); ++index) {
     commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
@@ -274,17 +274,12 @@ void FrameRunner::commit_run(Run& run) {
 
 void FrameRunner::log_lineage(Run& run) {
   const FrameHeader& header = run.frame.header;
-  if (!run.followers.empty() || !lineage_.is_worth_logging(run.result)) {
-    return;
-  }
-  lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
-                     std::move(run.declared_items), std::move(run.requested_items)},
-                    run.result);
-  // The transaction has stored the bodies before they had tags.
-  for (const ItemWrite& write : run.result.writes) {
-    if (Item* item = write.body && !write.is_freed ? graph_.get_items().find_item(write.item) : nullptr) {
-      item->body.set_tag(write.body->get_tag());
-    }
+  const std::vector<Buffer*> outputs = list_output_bodies(run.result);
+  const Duration run_time(run.result.run_time_ns);
+  if (run.followers.empty() && lineage_.is_worth_logging(outputs, run_time)) {
+    lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
+                       std::move(run.declared_items), std::move(run.requested_items)},
+                      outputs, run_time, dispatcher_.get_executor());
   }
 }
 

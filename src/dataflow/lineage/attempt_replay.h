@@ -4,42 +4,26 @@
 
 #include "dataflow/frames/program_opener.h"
 #include "dataflow/lineage/replay_plan.h"
-#include "dataflow/record_journal.h"
 
 namespace neap {
 
-/// Stands in for an attempt's part of a shard while its derived bodies are recomputed (see lineage_log.h).
+/// Recomputes the derived bodies of an attempt's part of a shard (see lineage_log.h).
 ///
 /// The logged tasks run on their logged inputs, and commit nothing. The attempt counts as active meanwhile, and its
-/// messages are held in records. If the site has no workers, or a task does not reproduce the checksum of its outputs,
-/// the program starts a new attempt. So the effects of two different runs of a frame never mix.
+/// messages wait in their channels. If the site has no workers, or a task does not reproduce the checksum of its
+/// outputs, the program starts a new attempt. So the effects of two different runs of a frame never mix.
 class AttemptReplay {
  public:
-  struct HeldMessage {
-    ShardId sender = kNoShard;
-    Message contents;
-  };
-
-  struct Context {
-    MemoryServices& services;
-    Dispatcher& dispatcher;
-    Shard& shard;
-    ItemSpace& shared_items;
-    RecordJournal& journal;
-  };
-
   /// `plan` has remaining tasks. `on_complete` may destroy the replay.
-  AttemptReplay(const Context& context, const AttemptId& id, const std::string& key_prefix, const RecordMap& records,
-                ReplayPlan plan, Callback on_complete);
+  AttemptReplay(Dispatcher& dispatcher, AttemptLink& link, ItemSpace& shared_items, ReplayPlan plan,
+                Callback on_complete);
   AttemptReplay(const AttemptReplay&) = delete;
   AttemptReplay& operator=(const AttemptReplay&) = delete;
   ~AttemptReplay();
 
   AttemptLink& get_link() { return link_; }
-  void hold_message(ShardId sender, const Message& message);
-  /// Erases the records of the held messages, and returns them in their order of arrival.
-  std::vector<HeldMessage> take_held_messages();
-  RecordMap take_records() { return plan_.take_records(); }
+  ReplayPlan& get_plan() { return plan_; }
+  void inspect_state(AttemptReport& report) const;
 
   // For the Dispatcher, as in FrameRunner.
   bool submit_next_task();
@@ -55,18 +39,15 @@ class AttemptReplay {
     size_t request_count = 0;
   };
 
-  void inspect_state(AttemptReport& report) const;
   void reject_run(const Run& run);
   void abandon_attempt(std::string_view reason);
 
-  Context context_;
+  Dispatcher& dispatcher_;
+  AttemptLink& link_;
   ReplayPlan plan_;
   Callback on_complete_;
-  AttemptLink link_;
   ProgramMemory memory_;
   ProgramOpener opener_;
-  std::string held_key_prefix_;
-  std::vector<HeldMessage> held_messages_;
   absl::btree_map<TaskId, Run> runs_;
   bool is_abandoned_ = false;
   Timer completion_timer_;

@@ -24,7 +24,8 @@ bool is_rewritten(const ItemSnapshot& item) { return item.exists && is_write(ite
 
 }  // namespace
 
-LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records)
+LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records,
+                       std::span<const Message> sent_messages)
     : platform_(platform),
       shard_(shard),
       task_key_prefix_(key_prefix + kLoggedTaskKeyByte),
@@ -53,6 +54,13 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
       }
     }
   }
+  for (const Message& message : sent_messages) {
+    for (const Buffer& body : message.attachments) {
+      if (body.get_tag() != 0) {
+        bodies_.retain_body(body.get_tag(), body, State::kDerived);
+      }
+    }
+  }
   oldest_generation_number_ = oldest_number.value_or(0);
   generation_.is_overdue = oldest_number || !generation_.input_ids.empty();
   if (generation_.is_overdue) {
@@ -60,24 +68,20 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
   }
 }
 
-bool LineageLog::is_worth_logging(TaskResult& result) const {
-  if (!is_enabled_ || uncollected_input_bytes_ >= kMaxUncollectedInputBytes) {
-    return false;
-  }
-  const uint64_t output_bytes = count_body_bytes(list_output_bodies(result));
-  return output_bytes >= platform_.limits->min_lineage_bytes &&
-         result.run_time_ns < output_bytes * platform_.limits->checkpoint_run_time_per_byte.count();
+bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const {
+  const uint64_t output_bytes = count_body_bytes(outputs);
+  return is_enabled_ && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
+         output_bytes >= platform_.limits->min_lineage_bytes &&
+         run_time < platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(output_bytes);
 }
 
-void LineageLog::log_task(LoggedTask task, TaskResult& result) {
+void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time,
+                          const Executor& executor) {
   // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
   if (platform_.is_under_memory_pressure() && std::ranges::none_of(task.declared_items, is_rewritten) &&
       std::ranges::none_of(task.requested_items, is_rewritten)) {
     return;
   }
-  const std::vector<Buffer*> outputs = list_output_bodies(result);
-  const LogKey key{generation_.number, next_id_, outputs.size()};
-  task.output_checksum = compute_checksum(outputs, platform_.limits->max_checksum_bytes);
   Message record = encode(task);
 
   uint64_t new_bytes = record.header.size();
@@ -92,6 +96,7 @@ void LineageLog::log_task(LoggedTask task, TaskResult& result) {
   }
   input_budget_ -= new_bytes;
 
+  const LogKey key{generation_.number, next_id_, outputs.size(), executor.compute_checksum(outputs)};
   for (Buffer* output : outputs) {
     output->set_tag(next_id_++);
   }
@@ -120,26 +125,56 @@ void LineageLog::log_task(LoggedTask task, TaskResult& result) {
     });
   }
   generation_.byte_count += new_bytes;
-  generation_.run_time += Duration(result.run_time_ns);
+  generation_.run_time += run_time;
   uncollected_input_bytes_ += new_bytes;
   uncollected_task_bytes_ += record.get_byte_count();
   uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
   platform_.reach_fault_point("lineage.task_logged");
 }
 
-std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
-  if (is_derivable(attachment)) {
-    bodies_.retain_body(attachment.get_tag(), attachment, State::kDerived);
-    return attachment.get_tag();
+std::optional<BodyId> LineageLog::retain_known_body(const Buffer& attachment) {
+  const std::optional<BodyId> id = is_derivable(attachment) ? attachment.get_tag() : bodies_.find_body(attachment);
+  if (id) {
+    bodies_.retain_body(*id, attachment, State::kDerived);
   }
-  std::optional<BodyId> id = bodies_.find_body(attachment);
+  return id;
+}
+
+std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
+  std::optional<BodyId> id = retain_known_body(attachment);
   if (!id && is_enabled_ && attachment.size() >= platform_.limits->min_lineage_bytes) {
     id = next_id_++;
-  }
-  if (id) {
     bodies_.retain_body(*id, attachment, State::kUncollected);
   }
   return id;
+}
+
+bool LineageLog::insert_references(Message& message) {
+  bool has_reference = false;
+  for (Buffer& attachment : message.attachments) {
+    if (const auto id = retain_known_body(attachment)) {
+      attachment = make_body_reference(*id);
+      has_reference = true;
+    }
+  }
+  return has_reference;
+}
+
+Message LineageLog::resolve_references(Message message) const {
+  for (Buffer& attachment : message.attachments) {
+    if (const auto id = parse_body_reference(attachment)) {
+      attachment = bodies_.get_body(*id);
+    }
+  }
+  return message;
+}
+
+void LineageLog::release_references(const Message& message) {
+  for (const Buffer& attachment : message.attachments) {
+    if (const auto id = parse_body_reference(attachment)) {
+      bodies_.release_bodies(std::span(&*id, 1));
+    }
+  }
 }
 
 void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
@@ -160,12 +195,13 @@ void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
   bodies_.release_bodies(released_ids);
 }
 
-void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count,
-                                 bool is_moving) {
-  is_enabled_ = worker_count > 0;
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, Mode mode,
+                                 uint32_t worker_count) {
+  is_enabled_ = mode == Mode::kLogging;
   rewrite_mutations(std::span(mutations).subspan(first_index));
   const bool must_finish =
-      !is_enabled_ && !(is_moving && bodies_.get_derived_bytes() > platform_.limits->max_unstaged_move_bytes);
+      mode == Mode::kSaving ||
+      (mode == Mode::kMoving && bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
   if (checkpoint_ && (checkpoint_->is_staged || must_finish)) {
     staging_timer_.cancel();
     finish_checkpoint(std::move(*checkpoint_), mutations);

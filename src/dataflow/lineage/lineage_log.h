@@ -5,6 +5,7 @@
 //   - In the attempt's records, each large attachment is replaced by a reference to a body.
 //   - A body has a record of its own, or it is derived: an output of a logged task.
 //   - A logged task refers to its large inputs in the same way, so each input is replicated once at most.
+//   - So does the stub of a sent message (see shard.h): a token or a moved item does not travel to the backup.
 // Everything else is replicated in each batch. After a failover, attempt_replay.h recomputes the derived bodies.
 //
 // A checkpoint bounds that work. It closes the log's generation, streams the derived bodies that records refer to in
@@ -17,23 +18,37 @@
 
 #include "dataflow/lineage/body_table.h"
 #include "platform/platform.h"
+#include "task/executor.h"
 
 namespace neap {
 
 class LineageLog {
  public:
-  /// `records` come from ReplayPlan::take_records(), or are empty.
-  LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records);
+  enum class Mode : uint8_t {
+    kLogging,
+    kMoving,  ///< Logs nothing. Saves the derived bodies in the next batch, or stages them if they are many.
+    kSaving,  ///< Logs nothing. Saves the derived bodies in the next batch.
+  };
 
-  /// Returns whether `result` is cheaper to recompute than to replicate.
-  bool is_worth_logging(TaskResult& result) const;
-  /// Logs a task that commits now, and tags its outputs, unless its inputs would cost too much to replicate.
-  void log_task(LoggedTask task, TaskResult& result);
+  /// `records` and `sent_messages` were resolved by a ReplayPlan, or are empty.
+  LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records,
+             std::span<const Message> sent_messages);
 
-  /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own. With a `worker_count` of 0,
-  /// it logs nothing until the next call, and saves all derived bodies: in this batch, unless they are many and the
-  /// shard `is_moving`.
-  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count, bool is_moving);
+  /// Returns whether `outputs`, from list_output_bodies(), are cheaper to recompute than to replicate.
+  bool is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const;
+  /// Logs a task and tags its outputs, unless its inputs would cost too much to replicate. Call it before the task
+  /// commits. If it never does, no record refers to its outputs, and no replay runs it.
+  void log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, const Executor& executor);
+
+  /// Replaces the attachments of `message` that the backup holds or can recompute by references, and retains their
+  /// bodies until release_references(). Returns whether there is one.
+  bool insert_references(Message& message);
+  Message resolve_references(Message message) const;
+  void release_references(const Message& message);
+
+  /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own. `mode` holds until the next
+  /// call.
+  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, Mode mode, uint32_t worker_count);
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
   bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
 
@@ -60,7 +75,9 @@ class LineageLog {
   bool is_derivable(const Buffer& body) const {
     return first_output_id_ <= body.get_tag() && body.get_tag() < next_id_;
   }
-  /// Returns the id of a newly retained body, or nullopt if `attachment` is to stay in its record.
+  /// Adds a reference to the body of `attachment` and returns its id, unless it would need a new record.
+  std::optional<BodyId> retain_known_body(const Buffer& attachment);
+  /// As retain_known_body(), but gives a record to a large new body.
   std::optional<BodyId> retain_attachment(const Buffer& attachment);
   void rewrite_mutations(std::span<Mutation> mutations);
   bool is_checkpoint_due(uint32_t worker_count) const;

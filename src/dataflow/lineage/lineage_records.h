@@ -13,21 +13,21 @@ namespace neap {
 using BodyId = uint64_t;
 
 // Each follows the attempt's key prefix.
-inline constexpr char kBodyKeyByte = 'B';         ///< Followed by a BodyId. The value is a Buffer.
-inline constexpr char kLoggedTaskKeyByte = 'T';   ///< Followed by a LogKey. The value is a LoggedTask.
-inline constexpr char kHeldMessageKeyByte = 'M';  ///< Followed by a count; see attempt_replay.h.
+inline constexpr char kBodyKeyByte = 'B';        ///< Followed by a BodyId. The value is a Buffer.
+inline constexpr char kLoggedTaskKeyByte = 'T';  ///< Followed by a LogKey. The value is a LoggedTask.
 
-/// Ascends in the order of the tasks' commits.
+/// Ascends in the order in which the tasks ended.
 struct LogKey {
   uint64_t generation = 0;
   /// The buffers of list_output_bodies() have consecutive ids.
   BodyId first_output_id = 0;
   uint64_t output_count = 0;
+  uint64_t output_checksum = 0;
 
   auto operator<=>(const LogKey&) const = default;
 };
 
-/// The inputs of a committed task.
+/// The inputs of a task.
 struct LoggedTask {
   FrameId frame;
   uint32_t microthread = 0;
@@ -35,13 +35,11 @@ struct LoggedTask {
   std::vector<Buffer> slots;
   std::vector<ItemSnapshot> declared_items;
   std::vector<ItemSnapshot> requested_items;  ///< In the order of the task's requests.
-  uint64_t output_checksum = 0;
 };
 
 /// Returns the buffers of `result` that records hold as attachments.
 std::vector<Buffer*> list_output_bodies(TaskResult& result);
 uint64_t count_body_bytes(std::span<Buffer* const> bodies);
-uint64_t compute_checksum(std::span<Buffer* const> bodies, size_t max_body_bytes);
 
 /// Returns the attachment that stands for body `id` in a record. It is shorter than any real attachment.
 Buffer make_body_reference(BodyId id);

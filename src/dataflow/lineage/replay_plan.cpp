@@ -2,7 +2,8 @@
 
 namespace neap {
 
-ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records) {
+ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records,
+                       std::span<const Message> sent_messages) {
   absl::btree_map<LogKey, Message> log;
   for (const auto& [key, value] : select_records(records, key_prefix)) {
     Message& copy = records_.emplace_hint(records_.end(), key, value)->second;
@@ -17,10 +18,10 @@ ReplayPlan::ReplayPlan(const std::string& key_prefix, const RecordMap& records) 
   for (auto& [key, record] : log) {
     steps_.push_back({key, std::move(record)});
   }
-  select_steps();
+  select_steps(sent_messages);
 }
 
-void ReplayPlan::select_steps() {
+void ReplayPlan::select_steps(std::span<const Message> sent_messages) {
   absl::btree_map<BodyId, size_t> indexes_by_end_id;
   for (size_t index = 0; index < steps_.size(); ++index) {
     indexes_by_end_id[steps_[index].key.first_output_id + steps_[index].key.output_count] = index;
@@ -45,6 +46,9 @@ void ReplayPlan::select_steps() {
   };
   for (const auto& [key, value] : records_) {
     std::ranges::for_each(value.attachments, require_body);
+  }
+  for (const Message& message : sent_messages) {
+    std::ranges::for_each(message.attachments, require_body);
   }
   for (size_t index = steps_.size(); index-- > 0;) {
     Step& step = steps_[index];

@@ -96,7 +96,11 @@ void Migrator::send_chunk(SiteId thief, Migration& migration, FrameRunner& runne
   migration.progress_time = platform_.loop.get_time();
   migration.unsaved_chunk_id = ++last_chunk_id_;
   migration.is_bulk |= byte_count >= kChunkBytes;
-  runner.get_link().get_shard().call_when_saved([this, thief, id = last_chunk_id_] { handle_saved_chunk(thief, id); });
+  Shard& shard = runner.get_link().get_shard();
+  const auto on_saved = [this, thief, id = last_chunk_id_] { handle_saved_chunk(thief, id); };
+  // The receipt for a small chunk may be delayed.
+  byte_count >= kChunkBytes ? shard.call_when_acknowledged(transfer.receiver, on_saved)
+                            : shard.call_when_saved(on_saved);
   platform_.reach_fault_point("migration.chunk_sent");
 }
 

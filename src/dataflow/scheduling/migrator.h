@@ -1,8 +1,8 @@
 // Paces the anchors that a victim has promised to thieves.
 //
 // A tile cannot run while it is in transit, and tokens queue behind it on the way to each backup. So a migration sends
-// a chunk of tiles, and the next one when that is saved; the others keep running on the victim. After each chunk the
-// thief gets a MigrationProgress, and it neither steals nor gives anchors until the last one has arrived.
+// a chunk of tiles, and the next one when the thief has saved that; the others keep running on the victim. After each
+// chunk the thief gets a MigrationProgress, and it neither steals nor gives anchors until the last one has arrived.
 //
 // A migration is soft state. If the victim fails, the rest of the anchors stay in its shard, and the thief times out.
 #pragma once

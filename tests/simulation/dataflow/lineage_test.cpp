@@ -202,6 +202,37 @@ TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndCheckpoints) {
   EXPECT_GT(replay_count, 100);
 }
 
+TEST(Lineage, FailoverRecomputesTokensAndTilesThatWereNeverSent) {
+  const std::vector<std::string> arguments{"14", "4000", "600", "40"};
+  DataflowFixture reference({});
+  const std::string expected_output = reference.wait_for_output(reference.submit_module("hashed_ring", arguments));
+  uint64_t pause_count = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 50ms}};
+    options.host.limits.checkpoint_run_time_per_byte = 1ms;
+    options.host.limits.min_staged_packet_bytes = seed % 2 == 0 ? 4096 : SIZE_MAX;
+    DataflowFixture fixture(options);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    SimulatedHost* sender = nullptr;
+    // The batch with the stub reaches the backup, but the paused sender never releases its packet.
+    simulator.set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
+      if (name == "lineage.stub_created" && simulator.get_fault_point_count(name) == seed) {
+        sender = &host;
+        simulator.schedule_timer(1ms, [&host] { host.pause_process(); });
+      }
+    });
+    ASSERT_EQ(fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments)), expected_output)
+        << "seed " << seed;
+    EXPECT_EQ(simulator.get_fault_point_count("attempt.restarted"), 0);
+    pause_count += simulator.get_fault_point_count("replication.sending_paused") > 0 ? 1 : 0;
+    ASSERT_NE(sender, nullptr);
+    sender->resume_process();
+    ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    fixture.expect_no_program_state();
+  }
+  EXPECT_GT(pause_count, 20);
+}
+
 TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
   SimulatedClusterOptions options{.site_count = 2,
                                   .executor = {.min_task_duration = 100ms, .max_task_duration = 100ms}};

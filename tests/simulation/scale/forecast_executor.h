@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "dataflow/lineage/lineage_records.h"
 #include "platform/event_loop.h"
 #include "task/forwarding_executor.h"
 
@@ -56,6 +57,9 @@ class ForecastExecutor final : public ForwardingExecutor, private ExecutorListen
     }
     ForwardingExecutor::submit_task(std::move(task));
   }
+
+  /// The bodies differ only in their sizes.
+  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override { return count_body_bytes(outputs); }
 
   void cancel_task(TaskId task) override {
     if (result_ && result_->id == task) {

@@ -87,7 +87,6 @@ class Night {
   SimulatedClusterOptions make_options(uint64_t seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = size_.initial_site_count, .executor = {}};
     options.host.link_mbit = kLinkMbit;
-    options.host.limits.max_checksum_bytes = 64;
     options.wrap_executor = [this](Executor& executor, EventLoop& loop) {
       const double exponent = static_cast<double>(loop.generate_random() % 101) / 100 - 0.5;
       return std::make_unique<ForecastExecutor>(executor, loop, bodies_, std::pow(kMaxSlowdown, exponent));

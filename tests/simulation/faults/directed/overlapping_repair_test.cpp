@@ -75,7 +75,7 @@ struct RepairScenario {
       }
       aimed_name = draw_value({"replication.incomplete_candidate_proposed", "replication.incomplete_candidate_proposed",
                                "replication.values_requested", "replication.swap_delayed", "lineage.task_replayed",
-                               "lineage.message_held", "lineage.checkpoint_started"});
+                               "replication.delivery_paused", "lineage.checkpoint_started"});
       run_until_reached(aimed_name);
       simulator.run_for(draw_value<Duration>({0ms, 40ms, 150ms}));
       if (random() % 3 == 0) {
