@@ -216,7 +216,7 @@ TEST(Lineage, FailoverRecomputesTokensAndTilesThatWereNeverSent) {
     SimulatedHost* sender = nullptr;
     // The batch with the stub reaches the backup, but the paused sender never releases its packet.
     simulator.set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
-      if (name == "lineage.stub_created" && simulator.get_fault_point_count(name) == seed) {
+      if (name == "lineage.stub_created" && sender == nullptr && simulator.get_fault_point_count(name) >= 4 * seed) {
         sender = &host;
         simulator.schedule_timer(1ms, [&host] { host.pause_process(); });
       }
