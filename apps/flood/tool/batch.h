@@ -13,12 +13,17 @@
 
 namespace flood {
 
+/// A job's calls to the SubmissionQueue.
+struct SubmissionSteps {
+  std::function<void()> wait_to_upload;  ///< Throws once the command has been interrupted.
+  std::function<void()> on_submitted;    ///< Lets later jobs proceed before this one returns.
+};
+
 struct BatchJob {
   std::string name;
   size_t cell_count = 0;
-  /// Returns the forecast's JSON fields, or throws. It calls `on_submitted` when it only has to wait, so that another
-  /// job can start.
-  std::function<nlohmann::ordered_json(const std::function<void()>& on_submitted)> execute;
+  /// Returns the forecast's JSON fields, or throws.
+  std::function<nlohmann::ordered_json(const SubmissionSteps&)> execute;
   /// Runs before `execute`, as soon as the batch starts.
   std::function<void()> prepare = [] {};
 };
@@ -28,8 +33,7 @@ class Batch {
   /// Throws if there are too many forecasts.
   Batch(size_t forecast_count, bool prints_json, const std::atomic<bool>& is_interrupted);
 
-  /// Starts the jobs from both ends of their order by size: small forecasts are submitted in milliseconds and give
-  /// every site work, while the largest, which determine the makespan, share the cores and the link with few others.
+  /// Starts the jobs in the order of a SubmissionQueue, and waits for all.
   /// Returns the exit code: 0 if all succeeded, 4 if the outcome of a submission is unknown, and otherwise 1.
   int run_jobs(const std::vector<BatchJob>& jobs);
 

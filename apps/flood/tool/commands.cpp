@@ -60,13 +60,14 @@ int run_scenario_jobs(const CommandOptions& options, const auto& prepare_output,
   Batch batch(options.arguments.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
-    const auto execute = [&](const std::function<void()>& on_submitted) -> Json {
+    const auto execute = [&](const SubmissionSteps& steps) -> Json {
       Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
       for (const std::string& warning : scenario.warnings) {
         batch.print_warning(scenario.name, warning);
       }
-      return run_scenario(batch, scenario, on_submitted);
+      steps.wait_to_upload();
+      return run_scenario(batch, scenario, steps.on_submitted);
     };
     const std::string name = fs::path(path).stem();
     jobs.push_back({name, estimate_cell_count(path), execute, [&, name] { prepare_output(name); }});
@@ -169,8 +170,8 @@ int collect_forecasts(const CommandOptions& options, neap::Client client) {
   Batch batch(programs.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const neap::ProgramInfo& program : programs) {
-    const auto execute = [&](const std::function<void()>& on_submitted) {
-      on_submitted();
+    const auto execute = [&](const SubmissionSteps& steps) {
+      steps.on_submitted();
       return collect_forecast(options, client, batch, program);
     };
     jobs.push_back({.name = get_scenario_name(program), .execute = execute});

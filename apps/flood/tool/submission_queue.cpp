@@ -1,0 +1,51 @@
+#include "tool/submission_queue.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
+namespace flood {
+namespace {
+
+// A group of forecasts within both limits is small: it crosses a link of 50 MB/s in under half a second.
+constexpr size_t kMaxSmallForecastCount = 8;
+constexpr size_t kMaxSmallCellCount = 6'000'000;
+
+/// Returns the length of the longest prefix of `indexes` that is small.
+size_t count_small_prefix(std::span<const size_t> indexes, std::span<const size_t> cell_counts) {
+  size_t count = 0;
+  for (size_t cell_count = 0; count < std::min(indexes.size(), kMaxSmallForecastCount); ++count) {
+    cell_count += cell_counts[indexes[count]];
+    if (cell_count > kMaxSmallCellCount) {
+      break;
+    }
+  }
+  return count;
+}
+
+}  // namespace
+
+SubmissionQueue::SubmissionQueue(std::vector<size_t> cell_counts, unsigned core_count)
+    : cell_counts_(std::move(cell_counts)),
+      load_ahead_count_(std::max(2U, core_count / 2)),
+      indexes_(cell_counts_.size()) {
+  std::iota(indexes_.begin(), indexes_.end(), 0);
+  std::ranges::stable_sort(indexes_, {}, [this](size_t index) { return cell_counts_[index]; });
+  std::ranges::reverse(std::span(indexes_).subspan(count_small_prefix(indexes_, cell_counts_)));
+}
+
+void SubmissionQueue::wait_for_predecessors(size_t index, size_t max_count) {
+  std::unique_lock lock(mutex_);
+  removal_.wait(lock, [&] {
+    const size_t position = std::ranges::find(indexes_, index) - indexes_.begin();
+    return position <= std::max(count_small_prefix(indexes_, cell_counts_), max_count);
+  });
+}
+
+void SubmissionQueue::remove_forecast(size_t index) {
+  const std::lock_guard lock(mutex_);
+  std::erase(indexes_, index);
+  removal_.notify_all();
+}
+
+}  // namespace flood
