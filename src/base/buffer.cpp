@@ -16,6 +16,11 @@ std::atomic<SpillAllocator*> spill_allocator = nullptr;
 
 void set_spill_allocator(SpillAllocator* allocator) { spill_allocator = allocator; }
 
+bool can_allocate_in_memory(size_t size) {
+  SpillAllocator* allocator = spill_allocator.load();
+  return allocator == nullptr || allocator->has_memory_for(size);
+}
+
 void count_buffer_read(size_t size) {
   if (SpillAllocator* allocator = spill_allocator.load()) {
     allocator->count_read(size);

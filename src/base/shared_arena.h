@@ -45,6 +45,7 @@ class SharedArena {
   size_t get_used_bytes() const;
   /// Returns the sum of used and retained bytes, without locking.
   size_t get_committed_bytes() const { return committed_bytes_; }
+  size_t get_capacity_bytes() const { return mapping_.get_bytes().size(); }
   const FileDescriptor& get_file() const { return file_; }
 
  private:

@@ -16,12 +16,16 @@ class SpillAllocator {
 
   /// Returns `size` uninitialized bytes, or nothing if the buffer belongs in memory.
   virtual std::optional<Buffer> allocate_spilled_buffer(size_t size) = 0;
+  /// See can_allocate_in_memory().
+  virtual bool has_memory_for(size_t /*size*/) { return false; }
   /// See count_buffer_read().
   virtual void count_read(size_t /*size*/) {}
 };
 
 /// Makes Buffer::allocate() consult `allocator`, or none if it is null.
 void set_spill_allocator(SpillAllocator* allocator);
+/// Returns whether a new buffer of `size` bytes would stay in memory, for a caller that allocates it in its own way.
+bool can_allocate_in_memory(size_t size);
 /// Reports a read of `size` bytes of a buffer, which has made them resident if the buffer is spilled.
 void count_buffer_read(size_t size);
 

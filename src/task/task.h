@@ -31,6 +31,13 @@ struct FollowerCall {
   std::vector<ItemSnapshot> items;  ///< In a batch of accumulations, the declared reads.
 };
 
+/// Storage for the new value of `item`, which is large enough for any value.
+struct OutputBlock {
+  ItemId item;
+  uint32_t expected_size = 0;
+  Buffer storage;
+};
+
 struct Task {
   TaskId id = 0;
   ProgramUid program;
@@ -48,6 +55,9 @@ struct Task {
   /// each call makes its declared reads and accumulates into items that no call reads, and the result has the merged
   /// deltas. A batch fails if a call fails or makes any other use of an item.
   std::vector<FollowerCall> followers;
+  /// Whether the private items that the task writes never reach a disk.
+  bool is_recomputable = false;
+  std::vector<OutputBlock> output_blocks;  ///< Only an Executor sets them, for declared writes.
 
   bool is_update_batch() const { return !followers.empty() && !items.empty() && is_write(items.front().access.mode); }
 };

@@ -35,7 +35,9 @@ class TaskHost {
         request_snapshot_(request_snapshot),
         budget_(budget),
         items_(task.items, budget, batch.are_bodies_private),
-        delta_items_(batch.delta_items != nullptr ? *batch.delta_items : items_) {}
+        delta_items_(batch.delta_items != nullptr ? *batch.delta_items : items_) {
+    items_.set_output_blocks(task.output_blocks);
+  }
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
     *view = items_.access_item(*access, request_snapshot_);

@@ -45,6 +45,17 @@ TaskItems::TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBud
   }
 }
 
+void TaskItems::set_output_blocks(std::span<const OutputBlock> blocks) {
+  for (const OutputBlock& block : blocks) {
+    get_item(block.item).output_block = &block;
+  }
+}
+
+Buffer TaskItems::allocate_body(Item& item, size_t size) {
+  const OutputBlock* block = std::exchange(item.output_block, nullptr);
+  return block != nullptr ? block->storage.get_slice(0, size) : Buffer::allocate(size);
+}
+
 TaskItems::Item& TaskItems::get_item(const ItemId& id) {
   const auto [entry, is_new] = item_indexes_.try_emplace(id, items_.size());
   if (is_new) {
@@ -102,7 +113,10 @@ abi::ItemView TaskItems::access_item(const abi::Access& access, RequestFunction 
     check_not_sealed(record_write(item, access.mode));
     if (!item.has_own_value) {
       const ItemSnapshot& snapshot = get_snapshot(item, access, request_snapshot);
-      Buffer body = are_bodies_private_ ? snapshot.body : Buffer::copy_from(snapshot.body.as_span());
+      Buffer body = are_bodies_private_ ? snapshot.body : allocate_body(item, snapshot.body.size());
+      if (!are_bodies_private_) {
+        std::copy_n(snapshot.body.data(), body.size(), body.get_mutable_data());
+      }
       set_value(item, snapshot.exists ? std::optional(std::move(body)) : std::nullopt);
     }
   }
@@ -139,7 +153,7 @@ abi::ItemView TaskItems::set_uninitialized_value(Item& item, size_t size) {
   check_limit("item size", size, abi::kMaxItemBytes);
   ItemWrite& write = record_write(item, item.write ? item.write->mode : AccessMode::kWrite);
   check_not_sealed(write);
-  set_value(item, Buffer::allocate(size));
+  set_value(item, allocate_body(item, size));
   write.is_freed = false;
   return make_view(*write.body);
 }

@@ -22,6 +22,9 @@ class TaskItems {
   /// With `are_bodies_private`, nothing else uses the bodies of the snapshots, so a write does not copy them.
   TaskItems(std::span<const ItemSnapshot> declared_snapshots, EffectBudget& budget, bool are_bodies_private = false);
 
+  /// The first value that the task gives to an item of `blocks` is stored in its block.
+  void set_output_blocks(std::span<const OutputBlock> blocks);
+
   /// Calls `request_snapshot` if nothing that the task holds covers `access`.
   abi::ItemView access_item(const abi::Access& access, RequestFunction request_snapshot);
   void create_item(const ItemId& id);
@@ -43,8 +46,10 @@ class TaskItems {
     /// Whether `write` holds the item's value. With no body, the item is absent.
     bool has_own_value = false;
     std::optional<TaskDeltas> deltas;
+    const OutputBlock* output_block = nullptr;
   };
 
+  static Buffer allocate_body(Item& item, size_t size);
   Item& get_item(const ItemId& id);
   ItemWrite& record_write(Item& item, AccessMode mode);
   void set_value(Item& item, std::optional<Buffer> body);

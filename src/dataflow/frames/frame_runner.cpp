@@ -98,6 +98,7 @@ void FrameRunner::submit_task(Run& run) {
   Task task{
       run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
   task.slots = list_slot_values(run.frame);
+  task.is_recomputable = !memory_.is_durable;
   task.items = run.declared_items = run.transaction.take_snapshots();
   if (is_batchable(header)) {
     run.followers = graph_.get_ready_queue().get_updates().take_followers(

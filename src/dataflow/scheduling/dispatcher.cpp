@@ -147,6 +147,7 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
 
 void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
   replayed_tasks_[task.id] = &replay;
+  task.is_recomputable = true;
   executor_.submit_task(std::move(task));
 }
 

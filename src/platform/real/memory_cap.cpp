@@ -49,9 +49,13 @@ void MemoryCap::count_read(size_t size) {
   }
 }
 
-std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+bool MemoryCap::has_memory_for(size_t size) {
   count_unsampled_bytes(size);
-  if (!is_over_spill_threshold(size)) {
+  return !is_over_spill_threshold(size);
+}
+
+std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+  if (has_memory_for(size)) {
     return std::nullopt;
   }
   try {

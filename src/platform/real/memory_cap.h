@@ -29,6 +29,7 @@ class MemoryCap final : public SpillAllocator {
   ~MemoryCap() override;
 
   std::optional<Buffer> allocate_spilled_buffer(size_t size) override;
+  bool has_memory_for(size_t size) override;
   void count_read(size_t size) override;
   MemoryUsage get_usage() const;
   bool is_under_pressure() const { return is_over_spill_threshold(get_spilled_bytes()); }

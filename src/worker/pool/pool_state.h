@@ -16,6 +16,8 @@ struct TaskState {
   /// All that is needed to run the task again. It also keeps alive the arena buffers that a worker has borrowed, so it
   /// must exist as long as any worker holds the task.
   StartTask start;
+  /// Those of an abandoned start, to which its worker can write until it has unwound the task.
+  std::vector<OutputBlock> abandoned_blocks;
   Program* program = nullptr;
   /// The live worker in which the task is suspended, if there is one.
   std::weak_ptr<Worker> suspending_worker;
@@ -44,15 +46,34 @@ struct Program {
   RunTimeEstimator estimator;
   std::deque<Run> waiting_runs;
   std::vector<Worker*> workers;
+  /// Lasts as long as a worker or a block uses it.
+  std::weak_ptr<BodyArena> body_arena;
+
+  /// Throws std::system_error.
+  std::shared_ptr<BodyArena> open_body_arena() {
+    std::shared_ptr<BodyArena> arena = body_arena.lock();
+    if (!arena) {
+      body_arena = arena = std::make_shared<BodyArena>();
+    }
+    return arena;
+  }
 };
 
 /// A worker process. It is busy while it has runs.
 struct Worker : std::enable_shared_from_this<Worker> {
-  Worker(Program& owner, const WorkerPoolOptions& options)
-      : program(owner), connection(options, owner.module->open_file()) {}
+  Worker(Program& owner, const WorkerPoolOptions& options, const FileDescriptor& gate_file, GateIndex gate_index)
+      : program(owner),
+        body_arena(owner.open_body_arena()),
+        connection(options, owner.module->open_file(), *body_arena, gate_file),
+        gate(gate_index) {}
 
   Program& program;
+  std::shared_ptr<BodyArena> body_arena;
   WorkerConnection connection;
+  GateIndex gate;
+  /// Busy workers form chains, in each of which one worker runs at a time.
+  Worker* predecessor = nullptr;
+  Worker* successor = nullptr;
   bool has_loaded_module = false;
   /// Sent and not yet answered, in order.
   std::deque<Run> runs;

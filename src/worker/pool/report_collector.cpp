@@ -1,5 +1,7 @@
 #include "worker/pool/report_collector.h"
 
+#include <ranges>
+
 #include "worker/module_loader.h"
 #include "worker/task_host.h"
 
@@ -12,6 +14,20 @@ void accept_load_report(Worker& worker, LoadReport report) {
     worker.program.microthread_names = std::move(report.microthread_names);
   } else {
     worker.program.error = std::move(report.error);  // The worker exits next.
+  }
+}
+
+void attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_writes, const Task& task,
+                         BodyArena& arena) {
+  // Of two blocks for an item that is declared twice, the task uses the last.
+  const auto blocks = std::views::reverse(task.output_blocks);
+  for (const auto& [write_index, size] : block_writes) {
+    ItemWrite& write = result.writes.at(write_index);
+    const auto block = std::ranges::find(blocks, write.item, &OutputBlock::item);
+    if (block == blocks.end() || size > block->storage.size()) {
+      throw TaskError("it reported {} bytes of {} outside its output blocks", size, describe_item(write.item));
+    }
+    write.body = arena.truncate_block(block->storage, size);
   }
 }
 
@@ -52,7 +68,7 @@ bool ReportCollector::collect_reports(Worker& worker, size_t max_count) {
         return false;
       }
       if (worker.has_loaded_module) {
-        accept_outcome(worker, decode<RunOutcome>(*report));
+        accept_outcome(worker, *report);
       } else {
         accept_load_report(worker, decode<LoadReport>(*report));
       }
@@ -64,7 +80,8 @@ bool ReportCollector::collect_reports(Worker& worker, size_t max_count) {
   }
 }
 
-void ReportCollector::accept_outcome(Worker& worker, RunOutcome outcome) {
+void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
+  auto [outcome, block_writes] = decode<std::pair<RunOutcome, std::vector<BlockWrite>>>(report);
   auto* result = std::get_if<TaskResult>(&outcome);
   const auto* request = std::get_if<AccessRequest>(&outcome);
   const TaskId id = result != nullptr ? result->id : request->task;
@@ -77,6 +94,7 @@ void ReportCollector::accept_outcome(Worker& worker, RunOutcome outcome) {
   }
   TaskState& task = *worker.runs.front().task;
   if (result != nullptr) {
+    attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
     worker.program.estimator.record_run_time(task.start.task.microthread,
                                              result->run_time_ns / (1 + task.start.task.followers.size()));

@@ -27,7 +27,7 @@ class ReportCollector {
   std::vector<TaskEvent>& get_events() { return events_; }
 
  private:
-  void accept_outcome(Worker& worker, RunOutcome outcome);
+  void accept_outcome(Worker& worker, const Message& report);
   void fail_worker(Worker& worker, const WorkerExit& worker_exit);
 
   RunDispatcher& dispatcher_;

@@ -14,9 +14,11 @@ constexpr uint64_t kSiteTaskCostNs = 2'000;
 /// A move costs its task's run time and at least kMinReplayNs. The limit keeps a task with many requests linear.
 constexpr uint64_t kMinReplayNs = 200'000;
 constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
+/// Copying a smaller body costs less than a block's page tables and system call.
+constexpr size_t kMinOutputBlockBytes = 128U << 10U;
 
 bool can_hold_run(const Worker& worker, const Run& run) {
-  return worker.weight_ns + run.weight_ns <= kWorkerCapacityNs;
+  return worker.successor == nullptr && worker.weight_ns + run.weight_ns <= kWorkerCapacityNs;
 }
 
 /// A weight is capped, so the task of a run with the largest weight can take milliseconds.
@@ -26,18 +28,39 @@ bool may_hold_long_run(const Worker& worker) {
 
 bool may_delay_reports(const Worker* worker) {
   const auto& runs = worker->runs;
-  return runs.size() > 2 || (runs.size() == 2 && runs.back().weight_ns < kMaxReportDelayNs);
+  return worker->predecessor == nullptr &&
+         (runs.size() > 2 || (runs.size() == 2 && runs.back().weight_ns < kMaxReportDelayNs));
 }
 
 bool ends_with_queued_start(const Worker* worker) { return worker->runs.size() > 1 && worker->runs.back().is_start; }
+
+/// Returns the weight of `last_worker` and of all the workers that it waits for.
+uint64_t get_chain_weight_ns(const Worker* last_worker) {
+  return last_worker == nullptr ? 0 : last_worker->weight_ns + get_chain_weight_ns(last_worker->predecessor);
+}
+
+void assign_output_blocks(TaskState& state, BodyArena& arena) {
+  Task& task = state.start.task;
+  std::ranges::move(task.output_blocks, std::back_inserter(state.abandoned_blocks));
+  task.output_blocks.clear();
+  if (!task.is_recomputable || !task.followers.empty() || !state.abandoned_blocks.empty()) {
+    return;
+  }
+  for (const auto& [access, exists, body] : task.items) {
+    if (is_write(access.mode) && !is_shared_item(access.item) && body.size() >= kMinOutputBlockBytes) {
+      if (std::optional<Buffer> block = arena.allocate_block(body.size())) {
+        task.output_blocks.push_back({access.item, static_cast<uint32_t>(body.size()), std::move(*block)});
+      }
+    }
+  }
+}
 
 }  // namespace
 
 bool RunDispatcher::has_queued_start() const { return std::ranges::any_of(busy_workers_, ends_with_queued_start); }
 
 bool RunDispatcher::needs_polling() const {
-  return (!waiting_programs_.empty() && busy_workers_.size() < worker_count_) ||
-         std::ranges::any_of(busy_workers_, may_delay_reports);
+  return (!waiting_programs_.empty() && has_free_core()) || std::ranges::any_of(busy_workers_, may_delay_reports);
 }
 
 void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
@@ -63,9 +86,18 @@ Run RunDispatcher::take_first_run(Program& program) {
 }
 
 void RunDispatcher::dispatch_runs() {
+  for (Worker* worker : busy_workers_) {
+    if (worker->predecessor != nullptr && has_free_core()) {
+      link_workers(worker->predecessor, nullptr);
+      link_workers(nullptr, worker);
+      --successor_count_;
+    }
+  }
   while (!waiting_programs_.empty() && dispatch_first_program()) {
   }
-  flush_commands();
+  for (Worker* worker : busy_workers_) {
+    worker->connection.flush_commands();
+  }
 }
 
 bool RunDispatcher::dispatch_first_program() {
@@ -81,23 +113,6 @@ bool RunDispatcher::dispatch_first_program() {
     waiting_programs_.push_back(&program);
   }
   return true;
-}
-
-void RunDispatcher::flush_commands() {
-  for (Worker* worker : busy_workers_) {
-    worker->connection.flush_commands();
-  }
-}
-
-void RunDispatcher::dispatch_successor(const Worker& worker) {
-  if (waiting_programs_.empty() || waiting_programs_.front() == &worker.program || worker.runs.size() != 1 ||
-      !worker.has_loaded_module || !worker.connection.has_unread_report()) {
-    return;
-  }
-  max_busy_count_ = worker_count_ + 1;
-  dispatch_first_program();
-  max_busy_count_ = worker_count_;
-  flush_commands();
 }
 
 bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
@@ -132,6 +147,7 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
     worker->connection.queue_command({CommandKind::kResumeTask, run.weight_ns},
                                      ResumeTask{id, task.start.answers.back().snapshot});
   } else {
+    assign_output_blocks(task, *worker->body_arena);
     worker->connection.queue_command({CommandKind::kStartTask, run.weight_ns}, task.start);
     run.is_start = true;
   }
@@ -140,11 +156,8 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
 }
 
 Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
-  if (busy_workers_.size() > max_busy_count_) {
-    return nullptr;  // The predecessor is still sending a long report, and must drain.
-  }
   const TaskState& task = *run.task;
-  const bool may_wake_worker = busy_workers_.size() < max_busy_count_;
+  const bool may_wake_worker = has_free_core();
   if (suspending_worker != nullptr) {
     if (suspending_worker->runs.empty()) {
       return may_wake_worker ? suspending_worker : nullptr;
@@ -154,12 +167,14 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
       return suspending_worker;
     }
   }
-  if (last_worker != nullptr && last_worker->weight_ns + run.weight_ns <= kMinBatchNs) {
+  if (last_worker != nullptr && last_worker->successor == nullptr &&
+      last_worker->weight_ns + run.weight_ns <= kMinBatchNs) {
     return last_worker;
   }
   Worker* least_loaded = nullptr;
   for (Worker* worker : task.program->workers) {
-    if (!worker->runs.empty() && (least_loaded == nullptr || worker->weight_ns < least_loaded->weight_ns)) {
+    if (!worker->runs.empty() && worker->successor == nullptr &&
+        (least_loaded == nullptr || worker->weight_ns < least_loaded->weight_ns)) {
       least_loaded = worker;
     }
   }
@@ -168,7 +183,42 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
   if (may_wake_worker && !(can_share && is_site_saturated && !may_hold_long_run(*least_loaded))) {
     return workers_.acquire_idle_worker(*task.program);
   }
-  return can_share ? least_loaded : nullptr;
+  return can_share ? least_loaded : add_successor(*task.program);
+}
+
+Worker* RunDispatcher::add_successor(Program& program) {
+  if (std::ranges::count(busy_workers_, &program, [](Worker* worker) { return &worker->program; }) >= worker_count_) {
+    return nullptr;
+  }
+  Worker* predecessor = nullptr;
+  uint64_t min_weight_ns = kWorkerCapacityNs;
+  for (Worker* worker : busy_workers_) {
+    if (worker->successor == nullptr && &worker->program != &program && get_chain_weight_ns(worker) < min_weight_ns) {
+      predecessor = worker;
+      min_weight_ns = get_chain_weight_ns(worker);
+    }
+  }
+  Worker* successor = predecessor != nullptr ? workers_.acquire_idle_worker(program) : nullptr;
+  if (successor != nullptr) {
+    workers_.get_gates().close_gate(successor->gate);
+    successor->connection.set_own_gate(successor->gate);
+    link_workers(predecessor, successor);
+  }
+  return successor;
+}
+
+void RunDispatcher::link_workers(Worker* predecessor, Worker* successor) {
+  if (predecessor != nullptr) {
+    predecessor->successor = successor;
+    predecessor->connection.set_successor_gate(successor != nullptr ? successor->gate : kNoGate);
+  }
+  if (successor != nullptr) {
+    successor->predecessor = predecessor;
+    if (predecessor == nullptr) {
+      successor->connection.set_own_gate(kNoGate);
+      workers_.get_gates().open_gate(successor->gate);
+    }
+  }
 }
 
 void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
@@ -179,7 +229,8 @@ void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
 
 void RunDispatcher::append_run(Worker& worker, Run run) {
   if (worker.runs.empty()) {
-    NEAP_ASSERT(busy_workers_.size() < max_busy_count_);
+    NEAP_ASSERT(worker.predecessor != nullptr || has_free_core());
+    successor_count_ += worker.predecessor != nullptr ? 1 : 0;
     busy_workers_.push_back(&worker);
   }
   set_weight(worker, worker.weight_ns + run.weight_ns);
@@ -190,16 +241,25 @@ void RunDispatcher::append_run(Worker& worker, Run run) {
 Run RunDispatcher::finish_run(Worker& worker) {
   Run run = std::move(worker.runs.front());
   worker.runs.pop_front();
+  worker.silence_start_time.reset();
   run_count_ -= run.is_cancellation ? 0 : 1;
   set_weight(worker, worker.weight_ns - run.weight_ns);
   if (worker.runs.empty()) {
     std::erase(busy_workers_, &worker);
+    if (worker.predecessor != nullptr || worker.successor != nullptr) {
+      link_workers(std::exchange(worker.predecessor, nullptr), worker.successor);
+      link_workers(&worker, nullptr);
+      --successor_count_;
+    }
     worker.idle_start_time = loop_.get_time();
   }
   return run;
 }
 
 std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Worker& worker) {
+  if (worker.predecessor != nullptr) {
+    return {};
+  }
   const TimePoint now = loop_.get_time();
   worker.silence_start_time = worker.silence_start_time.value_or(now);
   const Duration silence = now - *worker.silence_start_time;

@@ -1,7 +1,8 @@
 // Assigns runs to worker processes.
 //
-// A run waits in its program's queue until a worker can take it: an idle one while fewer than worker_count are busy, or
-// a busy one of the same program that has capacity for its weight. Programs take turns, and one that finds no worker
+// A run waits in its program's queue until a worker can take it: an idle one while fewer than worker_count run, a busy
+// one of the same program that has capacity for its weight, or else an idle one that becomes the successor of another
+// program's worker. A worker with a successor takes no new task. Programs take turns, and one that finds no worker
 // blocks those behind it, so that a busy worker drains and no program starves.
 //
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
@@ -34,9 +35,6 @@ class RunDispatcher {
   void queue_run(std::shared_ptr<TaskState> task);
   /// Sends the waiting runs for which there is a worker.
   void dispatch_runs();
-  /// If `worker` has answered its only run, starts another program's waiting run in its place. The site can then take
-  /// milliseconds to copy the answer without leaving a core idle.
-  void dispatch_successor(const Worker& worker);
   /// Removes and returns the oldest run of a busy `worker`.
   Run finish_run(Worker& worker);
   /// If a busy `worker` has answered nothing for kLongTaskNs, returns the tasks that were to start in it next. The
@@ -55,9 +53,13 @@ class RunDispatcher {
 
   /// Returns whether any run was sent.
   bool dispatch_first_program();
-  void flush_commands();
   bool dispatch_first_run(Program& program, Worker*& last_worker);
   Worker* select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker);
+  bool has_free_core() const { return busy_workers_.size() - successor_count_ < worker_count_; }
+  /// Returns an idle worker of `program`, which will run after the least loaded chain of workers, or null.
+  Worker* add_successor(Program& program);
+  /// Makes `successor` wait for `predecessor`, or run at once if that is null. `successor` may be null too.
+  void link_workers(Worker* predecessor, Worker* successor);
   void append_run(Worker& worker, Run run);
   void set_weight(Worker& worker, uint64_t weight_ns);
   Run take_first_run(Program& program);
@@ -65,12 +67,11 @@ class RunDispatcher {
   EventLoop& loop_;
   WorkerSet& workers_;
   uint32_t worker_count_;
-  /// Is one more than worker_count_ during dispatch_successor().
-  uint32_t max_busy_count_ = worker_count_;
   FailureHandler on_failure_;
   /// Exactly the programs that have waiting runs.
   std::deque<Program*> waiting_programs_;
   std::vector<Worker*> busy_workers_;
+  size_t successor_count_ = 0;
   size_t run_count_ = 0;  ///< Waiting or sent, except sent cancellations.
   uint64_t waiting_weight_ns_ = 0;
   /// Each worker counts for at most its capacity, so that an overloaded one does not keep others idle.

@@ -49,18 +49,20 @@ SharedArena& get_site_arena() {
   return *arena;
 }
 
-WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file)
-    : WorkerConnection(options, module_file.reopen_read_only(),
+WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
+                                   const BodyArena& body_arena, const FileDescriptor& gate_file)
+    : WorkerConnection(options, module_file.reopen_read_only(), body_arena, gate_file,
                        create_memory_file("neap-worker-state", sizeof(SharedWorkerState)),
                        create_memory_file("neap-worker-arena", kWorkerArenaBytes)) {}
 
 WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
+                                   const BodyArena& body_arena, const FileDescriptor& gate_file,
                                    const FileDescriptor& state_file, const FileDescriptor& arena_file)
     : state_mapping_(sizeof(SharedWorkerState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file.get_number()),
       arena_mapping_(kWorkerArenaBytes, PROT_READ, MAP_SHARED, arena_file.get_number()),
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
       channel_(shared_state_.commands, shared_state_.reports, get_site_arena(),
-               {.arena = arena_mapping_.get_bytes(), .max_message_bytes = kMaxReportBytes}),
+               {.arena = arena_mapping_.get_bytes(), .max_message_bytes = kMaxReportBytes}, body_arena.get_bytes()),
       report_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd") {
   static const double kTimestampTickNs = measure_timestamp_tick_ns();
   shared_state_.timestamp_tick_ns = kTimestampTickNs;
@@ -74,6 +76,8 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
   descriptors[kSharedStateDescriptor] = state_file.get_number();
   descriptors[kSiteArenaDescriptor] = site_arena_file.get_number();
   descriptors[kWorkerArenaDescriptor] = arena_file.get_number();
+  descriptors[kBodyArenaDescriptor] = body_arena.get_file().get_number();
+  descriptors[kGateTableDescriptor] = gate_file.get_number();
   descriptors[kReportEventDescriptor] = report_event_.get_number();
   descriptors[kModuleDescriptor] = module_file.get_number();
   process_ = std::make_unique<ChildProcess>(

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "platform/real/real_event_loop.h"
+#include "worker/pool/body_arena.h"
 #include "worker/pool/child_process.h"
 #include "worker/pool/worker_exit.h"
 #include "worker/pool/worker_pool.h"
@@ -15,7 +16,8 @@ SharedArena& get_site_arena();
 class WorkerConnection {
  public:
   /// Starts the process. Throws std::system_error.
-  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file);
+  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
+                   const FileDescriptor& gate_file);
 
   /// The handlers may destroy the connection.
   void watch_events(RealEventLoop& loop, std::function<void()> on_report, std::function<void()> on_exit);
@@ -32,7 +34,8 @@ class WorkerConnection {
   void flush_commands();
   /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
   const Message* receive_report();
-  bool has_unread_report() const { return channel_.can_receive_bytes(); }
+  void set_own_gate(GateIndex gate) { shared_state_.own_gate = gate; }
+  void set_successor_gate(GateIndex gate) { shared_state_.successor_gate = gate; }
   /// Claims the newest `count` commands and returns true, if exactly those are the ones that the worker has not begun.
   bool recall_commands(uint64_t count) {
     uint64_t begun_count = command_count_ - count;
@@ -45,8 +48,8 @@ class WorkerConnection {
   std::unique_ptr<ChildProcess> release_process();
 
  private:
-  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
-                   const FileDescriptor& state_file, const FileDescriptor& arena_file);
+  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
+                   const FileDescriptor& gate_file, const FileDescriptor& state_file, const FileDescriptor& arena_file);
 
   void wake_worker(WaitState satisfied_wait);
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/assert.h"
+#include "base/spill_allocator.h"
 #include "worker/pool/report_collector.h"
 
 namespace neap {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxReportBatchSize = 128;
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kCleanupInterval = std::chrono::seconds(5);
+/// In cleanup intervals. It spans two lineage checkpoints, so the blocks that one frees serve the next.
+constexpr uint32_t kMaxFreeBlockAge = 3;
 constexpr Duration kIdleProcessTimeout = std::chrono::seconds(30);
 
 class WorkerPool final : public Executor {
@@ -92,7 +95,6 @@ class WorkerPool final : public Executor {
 
  private:
   void handle_report_event(pool::Worker& worker) {
-    dispatcher_.dispatch_successor(worker);
     collect_reports(worker);
     deliver_and_dispatch();
   }
@@ -182,6 +184,11 @@ class WorkerPool final : public Executor {
 
   void release_unused_resources() {
     get_site_arena().release_unused_memory();
+    for (const auto& [id, program] : programs_) {
+      if (const auto arena = program.body_arena.lock()) {
+        arena->release_unused_memory(can_allocate_in_memory(0) ? kMaxFreeBlockAge : 0);
+      }
+    }
     workers_.remove_unused_workers(kIdleProcessTimeout);
     cleanup_timer_.start(kCleanupInterval, [this] { release_unused_resources(); });
   }

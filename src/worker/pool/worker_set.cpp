@@ -1,6 +1,7 @@
 #include "worker/pool/worker_set.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 
 #include "base/assert.h"
 
@@ -12,6 +13,14 @@ constexpr uint32_t kMaxStartFailureCount = 100;
 
 }  // namespace
 
+WorkerSet::WorkerSet(RealEventLoop& loop, WorkerPoolOptions options, Handler on_report, Handler on_exit)
+    : loop_(loop),
+      options_(std::move(options)),
+      on_report_(std::move(on_report)),
+      on_exit_(std::move(on_exit)),
+      gate_file_(create_memory_file("neap-worker-gates", sizeof(GateTable))),
+      gate_mapping_(sizeof(GateTable), PROT_READ | PROT_WRITE, MAP_SHARED, gate_file_.get_number()) {}
+
 Worker* WorkerSet::acquire_idle_worker(Program& program) {
   // A worker with fewer suspended tasks is less likely to be needed for a resumption.
   const auto best = std::ranges::min_element(program.workers, {}, [](const Worker* worker) {
@@ -20,7 +29,8 @@ Worker* WorkerSet::acquire_idle_worker(Program& program) {
   if (best != program.workers.end() && (*best)->runs.empty()) {
     return *best;
   }
-  if (loop_.get_time() < next_start_time_) {
+  const auto is_idle = [](const auto& worker) { return worker->runs.empty(); };
+  if (loop_.get_time() < next_start_time_ || (is_full() && std::ranges::none_of(workers_, is_idle))) {
     return nullptr;
   }
   try {
@@ -40,13 +50,16 @@ Worker* WorkerSet::acquire_idle_worker(Program& program) {
 }
 
 Worker& WorkerSet::start_worker(Program& program) {
-  if (workers_.size() >= size_t{options_.worker_count} + options_.max_idle_process_count) {
+  if (is_full()) {
     // Suspended tasks survive their worker, but must then be replayed.
     remove_worker(**std::ranges::min_element(workers_, {}, [](const auto& worker) {
       return std::tuple(!worker->runs.empty(), worker->suspended_task_count > 0, worker->idle_start_time);
     }));
   }
-  auto worker = std::make_shared<Worker>(program, options_);
+  do {
+    ++last_gate_;
+  } while (last_gate_ == kNoGate || std::ranges::count(workers_, last_gate_, &Worker::gate) > 0);
+  auto worker = std::make_shared<Worker>(program, options_, gate_file_, last_gate_);
   worker->connection.watch_events(
       loop_, [this, &source = *worker] { on_report_(source); }, [this, &source = *worker] { on_exit_(source); });
   program.workers.push_back(worker.get());

@@ -9,16 +9,16 @@ class WorkerSet {
  public:
   using Handler = std::function<void(Worker&)>;
 
-  WorkerSet(RealEventLoop& loop, WorkerPoolOptions options, Handler on_report, Handler on_exit)
-      : loop_(loop), options_(std::move(options)), on_report_(std::move(on_report)), on_exit_(std::move(on_exit)) {}
+  WorkerSet(RealEventLoop& loop, WorkerPoolOptions options, Handler on_report, Handler on_exit);
 
-  /// Returns an idle worker of `program`, starting one if necessary. Fewer than worker_count workers are busy. Returns
+  /// Returns an idle worker of `program`, starting one if necessary. Returns
   /// null if no process can be started now; after 10 s of such failures, it also sets the program's error.
   Worker* acquire_idle_worker(Program& program);
   /// Destroys an idle `worker`. Its process is killed, and reaped without blocking.
   void remove_worker(Worker& worker);
   /// Removes the workers that have held no task for `timeout`.
   void remove_unused_workers(Duration timeout);
+  GateTable& get_gates() const { return *reinterpret_cast<GateTable*>(gate_mapping_.get_bytes().data()); }
 
  private:
   struct KilledProcess {
@@ -26,12 +26,16 @@ class WorkerSet {
     RealEventLoop::Watch exit_watch;
   };
 
+  bool is_full() const { return workers_.size() >= size_t{options_.worker_count} + options_.max_idle_process_count; }
   Worker& start_worker(Program& program);
 
   RealEventLoop& loop_;
   WorkerPoolOptions options_;
   Handler on_report_;
   Handler on_exit_;
+  FileDescriptor gate_file_;
+  MemoryMapping gate_mapping_;
+  GateIndex last_gate_ = kNoGate;
   std::vector<std::shared_ptr<Worker>> workers_;
   std::list<KilledProcess> killed_processes_;
   uint32_t start_failure_count_ = 0;

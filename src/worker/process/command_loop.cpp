@@ -13,6 +13,8 @@ namespace neap {
 namespace {
 
 constexpr timespec kMemoryReleaseTimeout{.tv_sec = 2};
+/// A read fault maps this much of a file, whereas a write fault maps one page.
+constexpr size_t kFaultAroundBytes = 64U << 10U;
 
 template <class Value>
 Value read_value(Decoder& decoder) {
@@ -21,13 +23,16 @@ Value read_value(Decoder& decoder) {
   return value;
 }
 
-RunOutcome run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder) {
+}  // namespace
+
+RunOutcome CommandLoop::run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder) {
   switch (kind) {
     case CommandKind::kStartTask: {
       auto command = read_value<StartTask>(decoder);
       if (is_recalled) {
         return TaskResult{.id = command.task.id};
       }
+      open_output_blocks(command.task);
       return runner.start_task(std::move(command.task), std::move(command.answers));
     }
     case CommandKind::kResumeTask: {
@@ -43,11 +48,36 @@ RunOutcome run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, D
   throw DecodeError("the command kind is invalid");
 }
 
-}  // namespace
+void CommandLoop::open_output_blocks(Task& task) {
+  for (OutputBlock& block : task.output_blocks) {
+    const auto storage = body_arena_.subspan(block.storage.data() - read_only_body_arena_.data(), block.storage.size());
+    block.storage = Buffer::borrow_from(storage);
+    for (size_t offset = 0; offset < block.expected_size; offset += kFaultAroundBytes) {
+      [[maybe_unused]] const std::byte value = *static_cast<const volatile std::byte*>(&storage[offset]);
+    }
+  }
+}
 
-CommandLoop::CommandLoop(SharedWorkerState& shared_state, SharedArena& arena, std::span<std::byte> site_arena)
+std::vector<BlockWrite> CommandLoop::take_block_writes(TaskResult& result) const {
+  std::vector<BlockWrite> block_writes;
+  for (uint32_t index = 0; index < result.writes.size(); ++index) {
+    std::optional<Buffer>& body = result.writes[index].body;
+    if (body && reinterpret_cast<uintptr_t>(body->data()) - reinterpret_cast<uintptr_t>(body_arena_.data()) <
+                    body_arena_.size()) {
+      block_writes.push_back({index, static_cast<uint32_t>(body->size())});
+      body = Buffer();
+    }
+  }
+  return block_writes;
+}
+
+CommandLoop::CommandLoop(SharedWorkerState& shared_state, GateTable& gates, SharedArena& arena,
+                         std::span<std::byte> site_arena, std::span<std::byte> body_arena)
     : shared_state_(shared_state),
+      gates_(gates),
       arena_(arena),
+      read_only_body_arena_(site_arena.last(body_arena.size())),
+      body_arena_(body_arena),
       channel_(shared_state.reports, shared_state.commands, arena, {.arena = site_arena, .is_trusted = true}),
       timestamp_tick_ns_(shared_state.timestamp_tick_ns) {}
 
@@ -82,6 +112,10 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
     wake_site();
     begin_ticks = __rdtsc();  // The site may have taken this core meanwhile.
   }
+  if (shared_state_.own_gate != kNoGate) {
+    gates_.wait_for_gate(shared_state_.own_gate);
+    begin_ticks = __rdtsc();
+  }
   uint64_t command_index = command_count_++;
   const bool is_recalled = !shared_state_.claimed_command_count.compare_exchange_strong(command_index, command_count_);
   RunOutcome outcome = run_command(runner, header.kind, is_recalled, decoder);
@@ -90,8 +124,13 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
   const auto duration_ns = static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);
   runner.add_run_time(outcome, duration_ns);
   Encoder encoder;
-  encoder(outcome);
+  auto* result = std::get_if<TaskResult>(&outcome);
+  const auto block_writes = result != nullptr ? take_block_writes(*result) : std::vector<BlockWrite>();
+  encoder(outcome, block_writes);
   send_report(encoder.borrow_message());
+  if (shared_state_.successor_gate != kNoGate && !channel_.has_unread_bytes()) {
+    gates_.open_gate(shared_state_.successor_gate.exchange(kNoGate));
+  }
   report_delay_ns_ += std::max<uint64_t>(duration_ns, kMinCommandNs);
   return true;
 }

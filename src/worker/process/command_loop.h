@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/codec.h"
 #include "worker/ring/worker_protocol.h"
 
 namespace neap {
@@ -7,7 +8,9 @@ namespace neap {
 /// The worker's end of the protocol in worker/ring/worker_protocol.h. It throws DecodeError if a ring is corrupt.
 class CommandLoop {
  public:
-  CommandLoop(SharedWorkerState& shared_state, SharedArena& arena, std::span<std::byte> site_arena);
+  /// `site_arena` ends with a read-only mapping of `body_arena`.
+  CommandLoop(SharedWorkerState& shared_state, GateTable& gates, SharedArena& arena, std::span<std::byte> site_arena,
+              std::span<std::byte> body_arena);
 
   /// Blocks until all of `report` is in the ring.
   void send_report(const Message& report);
@@ -16,13 +19,21 @@ class CommandLoop {
  private:
   /// Returns false if there is no complete command.
   bool run_next_command(TaskRunner& runner);
+  RunOutcome run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder);
+  /// Replaces the output blocks of `task` by their writable mappings.
+  void open_output_blocks(Task& task);
+  /// Empties the bodies of `result` that are in output blocks.
+  std::vector<BlockWrite> take_block_writes(TaskResult& result) const;
   void wait_for_commands();
   /// Sleeps until the site ends `state`. Returns false if `timeout`, which may be null, passes first.
   bool wait_for_site(WaitState state, const timespec* timeout);
   void wake_site();
 
   SharedWorkerState& shared_state_;
+  GateTable& gates_;
   SharedArena& arena_;
+  std::span<const std::byte> read_only_body_arena_;
+  std::span<std::byte> body_arena_;
   RingChannel channel_;
   double timestamp_tick_ns_;
   /// The duration of the commands answered since the site was last woken.

@@ -24,11 +24,18 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
 
 [[noreturn]] void run_worker() {
   const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
-  const MemoryMapping site_arena = map_and_close(kSiteArenaDescriptor, kSiteArenaBytes, PROT_READ);
+  const MemoryMapping gates = map_and_close(kGateTableDescriptor, sizeof(GateTable), PROT_READ | PROT_WRITE);
+  // Tasks read the body arena through this mapping, so a write through a read access still faults.
+  const MemoryMapping site_arena = map_and_close(kSiteArenaDescriptor, kSiteArenaBytes + kBodyArenaBytes, PROT_READ);
+  const void* extension = ::mmap(&site_arena.get_bytes()[kSiteArenaBytes], kBodyArenaBytes, PROT_READ,
+                                 MAP_SHARED | MAP_FIXED, kBodyArenaDescriptor, 0);
+  check_system_call(extension == MAP_FAILED ? -1 : 0, "mmap");
+  const MemoryMapping body_arena = map_and_close(kBodyArenaDescriptor, kBodyArenaBytes, PROT_READ | PROT_WRITE);
   SharedArena arena(FileDescriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
   set_process_arena(arena);
   auto& shared_state = *reinterpret_cast<SharedWorkerState*>(state.get_bytes().data());
-  CommandLoop command_loop(shared_state, arena, site_arena.get_bytes());
+  CommandLoop command_loop(shared_state, *reinterpret_cast<GateTable*>(gates.get_bytes().data()), arena,
+                           site_arena.get_bytes(), body_arena.get_bytes());
 
   const abi::Module* module = nullptr;
   try {

@@ -64,9 +64,14 @@ void RingChannel::ByteQueue::append_bytes(std::span<const std::byte> bytes) {
   bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
 }
 
+std::optional<uint64_t> RingChannel::find_offset(const Buffer& part) const {
+  const uint64_t offset = reinterpret_cast<uintptr_t>(part.data()) - reinterpret_cast<uintptr_t>(own_extension_.data());
+  return offset < own_extension_.size() ? own_arena_.get_capacity_bytes() + offset : own_arena_.find_offset(part);
+}
+
 void RingChannel::queue_message(const Message& message) {
   const auto get_encoded_size = [this](const Buffer& part) {
-    return sizeof(PartHeader) + (own_arena_.find_offset(part) ? 0 : part.size());
+    return sizeof(PartHeader) + (find_offset(part) ? 0 : part.size());
   };
   uint64_t size = get_encoded_size(message.header);
   for (const Buffer& attachment : message.attachments) {
@@ -88,7 +93,7 @@ void RingChannel::queue_bytes(std::span<const std::byte> bytes) {
 }
 
 void RingChannel::queue_part(const Buffer& part, bool may_retain) {
-  const PartHeader header{part.size(), own_arena_.find_offset(part).value_or(kInlineOffset)};
+  const PartHeader header{part.size(), find_offset(part).value_or(kInlineOffset)};
   queue_bytes(std::as_bytes(std::span(&header, 1)));
   if (header.arena_offset != kInlineOffset) {
     referenced_buffers_.emplace_back(sent_message_count_, part);

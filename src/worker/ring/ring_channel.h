@@ -37,8 +37,10 @@ class RingChannel {
     uint64_t max_message_bytes = UINT64_MAX;
   };
 
-  RingChannel(SharedRing& output, SharedRing& input, const SharedArena& own_arena, const Peer& peer)
-      : output_(output), input_(input), own_arena_(own_arena), peer_(peer) {}
+  /// The peer maps `own_extension` directly after `own_arena`.
+  RingChannel(SharedRing& output, SharedRing& input, const SharedArena& own_arena, const Peer& peer,
+              std::span<const std::byte> own_extension = {})
+      : output_(output), input_(input), own_arena_(own_arena), own_extension_(own_extension), peer_(peer) {}
 
   void queue_message(const Message& message);
   /// Publishes as many queued bytes as fit in the ring. Returns whether there were any.
@@ -49,6 +51,7 @@ class RingChannel {
   bool has_unsent_bytes() const { return !unsent_.get_bytes().empty() || !unsent_buffers_.empty(); }
   bool can_send_bytes() const { return write_position_ - output_.read_position.load() != kRingBytes; }
   bool can_receive_bytes() const { return input_.write_position.load() != read_position_; }
+  bool has_unread_bytes() const { return can_receive_bytes() || !unparsed_.get_bytes().empty(); }
 
  private:
   class ByteQueue {
@@ -63,6 +66,7 @@ class RingChannel {
     size_t begin_ = 0;
   };
 
+  std::optional<uint64_t> find_offset(const Buffer& part) const;
   void queue_bytes(std::span<const std::byte> bytes);
   void queue_part(const Buffer& part, bool may_retain);
   void take_unsent_bytes(std::span<std::byte> destination);
@@ -73,6 +77,7 @@ class RingChannel {
   SharedRing& output_;
   SharedRing& input_;
   const SharedArena& own_arena_;
+  std::span<const std::byte> own_extension_;
   Peer peer_;
   uint64_t write_position_ = 0;
   uint64_t read_position_ = 0;

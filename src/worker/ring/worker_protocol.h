@@ -10,8 +10,15 @@
 //
 // If a command runs very long, the site recalls the tasks behind it. Each command is claimed once, by raising
 // `claimed_command_count` past it. The worker answers a StartTask that the site has claimed with an empty TaskResult.
+//
+// A body that a task wrote in one of its output blocks is empty in the TaskResult, which is followed by BlockWrites.
+//
+// A worker can be the successor of another program's worker on the same core. The site closes the successor's gate
+// before it sends the first command. The predecessor opens the gate when it runs out of commands, which saves a round
+// trip through the site. All workers can write to all gates, so the site opens the gate too, and then disarms it.
 #pragma once
 
+#include "worker/ring/gate_table.h"
 #include "worker/ring/ring_channel.h"
 #include "worker/task_runner.h"
 
@@ -26,12 +33,16 @@ enum WorkerDescriptor : int {
   kSharedStateDescriptor = 3,
   kSiteArenaDescriptor,
   kWorkerArenaDescriptor,
+  kBodyArenaDescriptor,
+  kGateTableDescriptor,
   kReportEventDescriptor,
   kModuleDescriptor,
 };
 
 /// Address space, not memory. Beyond it, buffers come from the heap and are copied through the ring.
 inline constexpr size_t kSiteArenaBytes = size_t{256} << 30U;
+/// In a command, offsets in the body arena follow those in the site arena.
+inline constexpr size_t kBodyArenaBytes = size_t{64} << 30U;
 inline constexpr size_t kWorkerArenaBytes = size_t{4} << 30U;
 
 inline constexpr uint32_t kMaxReportDelayNs = 125'000;
@@ -59,6 +70,11 @@ enum class CommandKind : uint8_t { kStartTask, kResumeTask, kCancelTask };
 struct CommandHeader {
   CommandKind kind = CommandKind::kStartTask;
   uint32_t expected_duration_ns = 0;
+};
+
+struct BlockWrite {
+  uint32_t write_index = 0;
+  uint32_t size = 0;
 };
 
 struct LoadReport {
@@ -90,6 +106,9 @@ struct SharedWorkerState {
   /// Set by the site. A worker has no clock, and measures run time with the CPU's time-stamp counter.
   double timestamp_tick_ns;
   FaultReport fault;
+  /// Set by the site: the gate to wait for before the next command, and the one to open after the last.
+  std::atomic<GateIndex> own_gate;
+  std::atomic<GateIndex> successor_gate;
   alignas(kCacheLineBytes) std::atomic<uint64_t> claimed_command_count;
   SharedRing commands;
   SharedRing reports;

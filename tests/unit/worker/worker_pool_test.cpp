@@ -298,6 +298,58 @@ TEST_F(WorkerPoolTest, RunsARecalledTaskThatTheListenerDeclines) {
   EXPECT_EQ(recall_count, 1);
 }
 
+TEST_F(WorkerPoolTest, RecallsNoTaskFromAWorkerThatKeepsAnswering) {
+  start_pool();
+  TimePoint result_time = loop.get_time();
+  on_result = [&] { result_time = loop.get_time(); };
+  on_recall = [&](TaskId /*task*/) {
+    EXPECT_GE(loop.get_time() - result_time, Duration(kLongTaskNs));
+    return false;
+  };
+  for (int count = 0; count < 300; ++count) {
+    while (executor->has_capacity()) {
+      submit_script({{kSpin, {}, 0, 3'000'000}});
+    }
+    wait_until([&] { return executor->has_capacity(); });
+  }
+}
+
+TEST_F(WorkerPoolTest, WorkerStartsItsSuccessorWithoutTheSite) {
+  start_pool();
+  const ProgramUid first_program = program;
+  const pid_t first_pid = get_worker_pid();
+  run_until_batches_are_deep();
+  const ProgramUid second_program = open_program();
+  const pid_t second_pid = get_worker_pid();
+  siginfo_t info{};
+  ::kill(first_pid, SIGSTOP);
+  ASSERT_EQ(::waitid(P_PID, first_pid, &info, WSTOPPED), 0);
+  program = first_program;
+  submit_script({});
+  program = second_program;
+  submit_script({{kExit, {}, 0, 7}});
+  EXPECT_FALSE(loop.run_until([&] { return !results.empty(); }, 30ms));
+  ::kill(first_pid, SIGCONT);
+  ASSERT_EQ(::waitid(P_PID, second_pid, &info, WEXITED | WNOWAIT), 0);
+  EXPECT_EQ(info.si_status, 7);
+}
+
+TEST_F(WorkerPoolTest, SuccessorRunsWhenItsPredecessorEndsOrACoreIsFree) {
+  for (const bool closes_predecessor : {false, true}) {
+    start_pool({.worker_count = 2});
+    const ProgramUid unmeasured_program = program;
+    submit_script({kSpinForever});
+    const ProgramUid predecessor = open_program();
+    run_script({});
+    submit_script({kSpinForever});
+    open_program();
+    const TaskId task = submit_script({});
+    EXPECT_FALSE(loop.run_until([&] { return !results.empty(); }, 30ms));
+    executor->close_program(closes_predecessor ? predecessor : unmeasured_program);
+    EXPECT_EQ(wait_for_result(task).error, "");
+  }
+}
+
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
   start_pool({.worker_count = 0});
   EXPECT_FALSE(executor->has_capacity());

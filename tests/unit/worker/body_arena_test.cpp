@@ -1,0 +1,99 @@
+#include "worker/pool/body_arena.h"
+
+#include <sys/stat.h>
+
+#include "base/spill_allocator.h"
+#include "executor_fixture.h"
+#include "worker/pool/worker_connection.h"
+
+namespace neap {
+namespace {
+
+using enum Operation;
+
+constexpr size_t kBodyBytes = 1U << 20U;
+
+size_t get_resident_bytes(const BodyArena& arena) {
+  struct stat status {};
+  ::fstat(arena.get_file().get_number(), &status);
+  return status.st_blocks * 512;
+}
+
+bool is_copy(const Buffer& body) { return get_site_arena().find_offset(body).has_value(); }
+
+TEST(BodyArenaTest, ReusesBlocksOfSimilarSizeAndReleasesUnusedPages) {
+  const auto arena = std::make_shared<BodyArena>();
+  Buffer block = arena->allocate_block(4 * kBodyBytes).value();
+  const std::byte* address = block.data();
+  std::fill_n(block.get_mutable_data(), 16 * kBodyBytes, std::byte{1});
+  EXPECT_EQ(std::ranges::count(arena->truncate_block(block, 4 * kBodyBytes).as_span(), std::byte{1}), 4 * kBodyBytes);
+  EXPECT_EQ(get_resident_bytes(*arena), 4 * kBodyBytes);
+  block = {};
+  EXPECT_NE(arena->allocate_block(kBodyBytes).value().data(), address);
+  EXPECT_EQ(arena->allocate_block(3 * kBodyBytes).value().data(), address);
+  arena->release_unused_memory(1);
+  EXPECT_GE(get_resident_bytes(*arena), 5 * kBodyBytes);
+  arena->release_unused_memory(1);
+  EXPECT_EQ(get_resident_bytes(*arena), 0);
+}
+
+TEST(BodyArenaTest, LendsNoBlockWhileTheSiteSpills) {
+  struct ExhaustedMemory : SpillAllocator {
+    std::optional<Buffer> allocate_spilled_buffer(size_t /*size*/) override { return std::nullopt; }
+  } allocator;
+  const auto arena = std::make_shared<BodyArena>();
+  EXPECT_TRUE(arena->allocate_block(kBodyBytes));
+  set_spill_allocator(&allocator);
+  EXPECT_FALSE(arena->allocate_block(kBodyBytes));
+  set_spill_allocator(nullptr);
+  EXPECT_EQ(get_resident_bytes(*arena), 0);
+}
+
+class OutputBlockTest : public ExecutorFixture {
+ public:
+  void SetUp() override { start_pool({.worker_count = 2}); }
+
+  /// Returns the body that `steps` leave in `item`.
+  Buffer rewrite_body(const ItemId& item, const Buffer& body, const Script& steps, bool is_recomputable = true) {
+    Task task = make_task(steps, {{{item, AccessMode::kWrite}, true, body}});
+    task.is_recomputable = is_recomputable;
+    return wait_for_result(submit_task(std::move(task))).writes.at(0).body.value();
+  }
+
+  Buffer initial_body = Buffer::copy_from(std::string(kBodyBytes, '.'));
+};
+
+TEST_F(OutputBlockTest, BodiesAreNotCopiedAndOutliveTheirWorkerAndProgram) {
+  std::vector<Buffer> bodies{initial_body};
+  for (const uint64_t value : {'a', 'b', 'c'}) {
+    bodies.push_back(rewrite_body(kItem, bodies.back(), {{kWrite, {kItem}, 0, value}}));
+    EXPECT_FALSE(is_copy(bodies.back()));
+    EXPECT_THAT(run_script({{kWriteReadOnly, {kItem}}}, {{{kItem}, true, bodies.back()}}).error,
+                HasSubstr("wrote to read-only data"));
+  }
+  executor->close_program(program);
+  open_program();
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    const std::string expected = ".abc"[index] + std::string(kBodyBytes - 1, '.');
+    EXPECT_TRUE(get_outputs(run_script({{kRead, {kItem}}}, {{{kItem}, true, bodies[index]}})).at(0) == expected);
+  }
+}
+
+TEST_F(OutputBlockTest, BodyCanChangeItsSizeAndBeReplacedTwice) {
+  for (const uint64_t size : {size_t{0}, size_t{1}, 3 * kBodyBytes}) {
+    const script::Step replacement{kReplace, {kItem}, size, 'a'};
+    std::string expected = "a";
+    expected.resize(size);
+    for (const Script& steps : {Script{{kWrite, {kItem}}, replacement}, Script{replacement}}) {
+      EXPECT_TRUE(rewrite_body(kItem, initial_body, steps).as_string_view() == expected);
+    }
+  }
+}
+
+TEST_F(OutputBlockTest, DurableAndNamedBodiesAreCopied) {
+  EXPECT_TRUE(is_copy(rewrite_body(kItem, initial_body, {{kWrite, {kItem}}}, false)));
+  EXPECT_TRUE(is_copy(rewrite_body(kNamedItem, initial_body, {{kWrite, {kNamedItem}}})));
+}
+
+}  // namespace
+}  // namespace neap
