@@ -13,6 +13,7 @@ struct Interval {
   [[nodiscard]] bool is_empty() const { return end <= begin; }
   [[nodiscard]] int get_length() const { return std::max(end - begin, 0); }
   [[nodiscard]] bool contains(int index) const { return begin <= index && index < end; }
+  bool operator==(const Interval&) const = default;
 };
 
 inline Interval intersect(Interval first, Interval second) {

@@ -1,25 +1,48 @@
 #include "model/halo_packing.h"
 
 #include <algorithm>
-#include <functional>
+#include <numeric>
 
 namespace flood {
 namespace {
 
-int get_zero_bit_count(Plane plane) { return plane == Plane::kDepth ? 0 : kDischargeZeroBitCount; }
+/// It has room for the word counts of a tile's eight neighbours.
+constexpr size_t kHeaderWordCount = kBlockWidth;
+
+size_t get_state_offset(std::span<const Word> item) {
+  return kHeaderWordCount + align_to_blocks({0, std::accumulate(item.begin(), item.begin() + kHeaderWordCount, 0)}).end;
+}
+
+/// `previous` has as many elements as `words`.
+void unpack_halo(const PackedHalo& packed, const Word* previous, Word* words) {
+  const size_t row_length = packed.box.columns.get_length();
+  std::vector<Word> codes(packed.box.get_cell_count());
+  WordUnpacker unpacker(packed.planes);
+  for (const Plane plane : kFlowPlanes) {
+    const int shift = get_zero_bit_count(plane);
+    unpacker.unpack_words(codes.data(), codes.size());
+    std::ranges::transform(codes, codes.begin(), [=](Word code) { return decode_zigzag(code) << shift; });
+    for (auto row = codes.begin() + row_length; row != codes.end(); row += row_length) {
+      std::transform(row - row_length, row, row, row, std::plus());
+    }
+    words = std::transform(codes.begin(), codes.end(), previous, words, std::plus());
+    previous += codes.size();
+  }
+}
 
 }  // namespace
 
-PackedHalo pack_halo(Halo& halo, const Halo& previous, WordPacker& packer) {
-  if (halo.words.empty()) {
-    return {};
+void extract_halo(const StateView& state, SentHalo& sent) {
+  for (auto words = sent.words.begin(); const Plane plane : kFlowPlanes) {
+    words = std::ranges::copy(state.copy_plane(plane, sent.box), words).out;
   }
-  std::transform(halo.words.data(), halo.words.data() + previous.words.size(), previous.words.data(), halo.words.data(),
-                 std::minus());
-  const size_t row_length = halo.box.columns.get_length();
-  std::vector<Word> codes(halo.box.get_cell_count());
+}
+
+PackedBytes pack_halo(const SentHalo& sent, WordPacker& packer) {
+  const size_t row_length = sent.box.columns.get_length();
+  std::vector<Word> codes(sent.box.get_cell_count());
   packer.clear();
-  for (const Word* words = halo.words.data(); const Plane plane : kFlowPlanes) {
+  for (const Word* words = sent.words.data(); const Plane plane : kFlowPlanes) {
     const auto encode_word = [shift = get_zero_bit_count(plane)](Word word, Word prediction = 0) {
       return encode_zigzag(static_cast<int32_t>(word - prediction) >> shift);
     };
@@ -28,29 +51,43 @@ PackedHalo pack_halo(Halo& halo, const Halo& previous, WordPacker& packer) {
     packer.pack_words(codes.data(), codes.size());
     words += codes.size();
   }
-  return {halo.box, halo.wet_box, !previous.words.empty(), packer.finish_sequence()};
+  return packer.finish_sequence();
 }
 
-void unpack_halo(const PackedHalo& packed, Halo& halo) {
-  halo.box = packed.box;
-  halo.wet_box = packed.wet_box;
-  std::vector<Word> codes(halo.box.get_cell_count());
-  if (!packed.is_change) {
-    halo.words.assign(kFlowPlanes.size() * codes.size(), 0);
-  }
-  const size_t row_length = halo.box.columns.get_length();
-  WordUnpacker unpacker(packed.planes);
-  for (Word* words = halo.words.data(); const Plane plane : kFlowPlanes) {
-    const int shift = get_zero_bit_count(plane);
-    unpacker.unpack_words(codes.data(), codes.size());
-    std::vector<Word> changes(row_length);
-    for (size_t offset = 0; offset < codes.size(); offset += row_length, words += row_length) {
-      for (size_t index = 0; index < row_length; ++index) {
-        changes[index] += decode_zigzag(codes[offset + index]) << shift;
-        words[index] += changes[index];
+size_t get_item_capacity(const Tiling& tiling) {
+  // The first tile is the largest, and the others have a halo on both sides.
+  const Box cells = tiling.get_cells(0);
+  const Box outer_box = intersect(dilate(cells, 2 * tiling.halo_width), tiling.model_box);
+  return kHeaderWordCount + get_halo_word_count(outer_box) - get_halo_word_count(cells) + kBlockWidth +
+         get_state_capacity(cells);
+}
+
+std::span<const Word> get_state_words(std::span<const Word> item) {
+  return item.empty() ? item : item.subspan(get_state_offset(item));
+}
+
+UnpackedHalos unpack_halos(std::span<const PackedHalo> packed_halos, std::span<const Word> old_item,
+                           std::span<Word> new_item) {
+  std::vector<Halo> halos;
+  Word* words = std::fill_n(new_item.data(), kHeaderWordCount, 0);
+  size_t old_offset = kHeaderWordCount;
+  for (size_t index = 0; index < packed_halos.size(); ++index) {
+    const PackedHalo& packed = packed_halos[index];
+    const size_t old_count = old_item.empty() ? 0 : old_item[index];
+    if (const bool has_base = packed.is_change && old_count > 0; has_base || !packed.planes.empty()) {
+      const size_t count = new_item[index] = get_halo_word_count(packed.box);
+      if (!has_base) {
+        std::fill_n(words, count, 0);
       }
+      unpack_halo(packed, has_base ? &old_item[old_offset] : words, words);
+      halos.push_back({packed.box, packed.wet_box, words});
+      words += count;
     }
+    old_offset += old_count;
   }
+  const std::span<Word> state_words = new_item.subspan(get_state_offset(new_item));
+  std::fill(words, state_words.data(), 0);
+  return {std::move(halos), state_words};
 }
 
 }  // namespace flood

@@ -1,7 +1,8 @@
 // Lossless packing of 32-bit words, most of which are 0 or small (journal/flood-night.md).
 //
-// Each call stores groups of up to 16 words: a control word with two bits for each, then their 0, 1, 2 or 4 significant
-// bytes. A byte before every eight groups has a flag for each, and those that are all 0 are omitted.
+// A *group* of eight words is stored as its bit planes, of one byte each, up to the highest that is not 0. A byte
+// before each pair of groups encodes their widths. A byte before each *chunk* of eight pairs has a flag for each, and
+// the pairs that are all 0 are omitted. Each call starts a new chunk.
 #pragma once
 
 #include <cstddef>

@@ -100,14 +100,14 @@ RoundResult advance_patch(const PatchRound& round, std::vector<RowBuffer>& buffe
     assign_new_layout(round, strips);
   }
   // In place, a strip overwrites columns whose old flow the next one needs.
-  Halo overwritten;
-  Halo next_overwritten;
+  SentHalo overwritten;
+  SentHalo next_overwritten;
   for (const Strip& strip : strips) {
-    if (round.is_in_place() && &strip != &strips.back()) {
-      const auto [columns, rows] = strip.owned;
-      round.old_state.extract_halo({{columns.end - step_count, columns.end}, rows}, next_overwritten);
-    }
-    StripPass(round, strip, overwritten, buffers, result).advance_strip();
+    const auto [columns, rows] = strip.owned;
+    const bool is_needed = round.is_in_place() && &strip != &strips.back();
+    next_overwritten.assign_box(is_needed ? Box{{columns.end - step_count, columns.end}, rows} : Box{});
+    StripPass(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, buffers, result)
+        .advance_strip();
     std::swap(overwritten, next_overwritten);
   }
   // Which dry cells are skipped depends on the tiling, and the time step must not.

@@ -71,6 +71,8 @@ struct PatchRound {
   std::span<const Halo> halos;
   /// It may be `old_state` if that has the dense layout.
   StateWriter& new_state;
+  /// The round writes the changes of these, while the cells are in the cache.
+  std::span<SentHalo> sent_halos = {};
 
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
 };

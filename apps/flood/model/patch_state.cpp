@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <cstring>
 
-#include "model/round_plan.h"
-
 namespace flood {
 namespace {
 
-/// Narrower strips repeat more halo work, and wider ones miss the caches more often (journal/flood-kernel.md).
-constexpr int kMaxStripWidth = 800;
-static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + kBlockWidth) <= kRowCapacity);
-constexpr int kPrefetchRowCount = 12;
 constexpr size_t kArrivalWordCount = sizeof(Arrival) / sizeof(Word);
+
+size_t get_stored_word_count(size_t cell_count) { return 3 * cell_count + cell_count / 2; }
 
 }  // namespace
 
@@ -27,8 +23,9 @@ Interval get_strip_columns(const Box& cells, int strip) {
 }
 
 size_t get_state_capacity(const Box& cells) {
-  return StateView(cells, {}).get_first_plane_offset() +
-         Box{align_to_blocks(cells.columns), cells.rows}.get_cell_count() * (kPlaneCount + kArrivalWordCount);
+  const size_t cell_count = Box{align_to_blocks(cells.columns), cells.rows}.get_cell_count();
+  return StateView(cells, {}).get_first_plane_offset() + get_stored_word_count(cell_count) +
+         cell_count * kArrivalWordCount;
 }
 
 StateView::StateView(const Box& cells, std::span<const Word> words)
@@ -51,21 +48,40 @@ std::span<const Word> StateView::get_words() const {
   return {words_, words_ == nullptr ? 0 : get_header().arrival_offset + get_header().arrival_count * kArrivalWordCount};
 }
 
-void StateView::copy_row(Plane plane, Interval columns, int row, void* destination) const {
-  auto* words = static_cast<Word*>(destination);
-  const auto clear_words = [&](Interval part) {
-    if (!part.is_empty()) {
-      std::memset(words + (part.begin - columns.begin), 0, part.get_length() * sizeof(Word));
+void StateView::copy_row(Plane plane, Interval columns, int row, Word* __restrict destination) const {
+  const Interval stored = intersect(columns, get_stored_columns(row));
+  if (stored != columns) {
+    std::fill_n(destination, columns.get_length(), 0);
+  }
+  if (stored.is_empty()) {
+    return;
+  }
+  const StoredCells cells = get_cells(stored.begin, row);
+  Word* words = destination + (stored.begin - columns.begin);
+  const auto assign_words = [&](auto get_word) {
+    for (int index = 0; index < stored.get_length(); ++index) {
+      words[index] = get_word(index);
     }
   };
-  const Interval stored = intersect(columns, get_stored_columns(row));
-  if (stored.is_empty()) {
-    return clear_words(columns);
+  if (plane == Plane::kDischargeX) {
+    assign_words([&](int index) { return cells.discharges_x[index] & ~0xffU; });
+  } else if (plane == Plane::kDischargeY) {
+    assign_words(
+        [&](int index) { return Word{cells.discharges_y[index]} << 16 | (cells.discharges_x[index] & 0xff) << 8; });
+  } else {
+    assign_words(
+        [depths = plane == Plane::kDepth ? cells.depths : cells.peak_depths](int index) { return depths[index]; });
   }
-  clear_words({columns.begin, stored.begin});
-  std::memcpy(words + (stored.begin - columns.begin), get_pointer(plane, stored.begin, row),
-              stored.get_length() * sizeof(Word));
-  clear_words({stored.end, columns.end});
+}
+
+Box StateView::bound_wet_cells(const Box& box) const {
+  Box wet_box;
+  for (int strip = 0; strip < get_strip_count(cells_); ++strip) {
+    for (int row = box.rows.begin; row < box.rows.end; ++row) {
+      wet_box = enclose(wet_box, {intersect(get_wet_columns(row, strip), box.columns), {row, row + 1}});
+    }
+  }
+  return wet_box;
 }
 
 std::vector<Word> StateView::copy_plane(Plane plane, const Box& box) const {
@@ -76,39 +92,12 @@ std::vector<Word> StateView::copy_plane(Plane plane, const Box& box) const {
   return words;
 }
 
-void StateView::extract_halo(const Box& box, Halo& halo) const {
-  halo.box = {};
-  halo.wet_box = {};
-  for (int row = box.rows.begin; row < box.rows.end; ++row) {
-    if (!intersect(get_stored_columns(row), box.columns).is_empty()) {
-      halo.box = box;
-    }
-    for (int strip = 0; strip < get_strip_count(cells_); ++strip) {
-      halo.wet_box = enclose(halo.wet_box, {intersect(get_wet_columns(row, strip), box.columns), {row, row + 1}});
-    }
-  }
-  const auto [columns, rows] = halo.box;
-  halo.words.resize(kFlowPlanes.size() * halo.box.get_cell_count());
-  for (int row = rows.begin; row < rows.end && !columns.is_empty(); ++row) {
-    // The CPU does not prefetch a few columns of long rows.
-    const int later_row = row + kPrefetchRowCount;
-    const Interval later_columns = intersect(columns, get_stored_columns(later_row));
-    for (const Plane plane : kFlowPlanes) {
-      if (!later_columns.is_empty()) {
-        __builtin_prefetch(get_pointer(plane, later_columns.begin, later_row));
-        __builtin_prefetch(get_pointer(plane, later_columns.end - 1, later_row));
-      }
-      copy_row(plane, columns, row, &halo.words[halo.get_offset(plane, columns.begin, row)]);
-    }
-  }
-}
-
 void StateWriter::assign_layout(std::span<const Interval> stored_columns, std::span<const Arrival> arrivals) {
   uint32_t offset = get_first_plane_offset();
   std::memset(&to_mutable(*words_), 0, offset * sizeof(Word));
   for (int row = cells_.rows.begin; const Interval columns : stored_columns) {
     to_mutable(get_row(row++)) = {columns, offset};
-    offset += kPlaneCount * columns.get_length();
+    offset += get_stored_word_count(columns.get_length());
   }
   to_mutable(get_header()) = {offset, static_cast<uint32_t>(arrivals.size())};
   std::copy(arrivals.begin(), arrivals.end(), &to_mutable(*get_arrivals().data()));
@@ -118,6 +107,25 @@ void StateWriter::assign_dense_layout() {
   assign_layout(std::vector(cells_.rows.get_length(), align_to_blocks(cells_.columns)), {});
   const std::span<const Word> planes = get_words().subspan(get_first_plane_offset());
   std::memset(&to_mutable(planes.front()), 0, planes.size_bytes());
+}
+
+void StateWriter::copy_cells(const StateView& source, Interval columns, int row) {
+  if (columns.is_empty()) {
+    return;
+  }
+  const Interval copied = intersect(columns, source.get_stored_columns(row));
+  const auto copy_array = [&](auto array) {
+    if (copied != columns) {
+      std::fill_n(get_cells(columns.begin, row).*array, columns.get_length(), 0);
+    }
+    if (!copied.is_empty()) {
+      std::copy_n(source.get_cells(copied.begin, row).*array, copied.get_length(), get_cells(copied.begin, row).*array);
+    }
+  };
+  copy_array(&StoredCells::depths);
+  copy_array(&StoredCells::discharges_x);
+  copy_array(&StoredCells::discharges_y);
+  copy_array(&StoredCells::peak_depths);
 }
 
 void StateWriter::add_arrival(Arrival arrival) {

@@ -1,15 +1,16 @@
-// The state of a patch as one array of words, which is also the body of a tile's item:
+// The state of a patch as one array of words, which is also the end of a tile's item:
 //
 //   Header | a StoredRow for each row | the wet columns of each row and strip | the rows' planes | arrivals
 //
-// A row stores its four planes one after the other, and only for the blocks that water has approached. The other cells
-// are 0. An empty array is a dry patch.
+// A row stores the arrays of StoredCells one after the other, and only for the blocks that water has approached. The
+// other cells are 0. An empty array is a dry patch.
 #pragma once
 
 #include <array>
 #include <span>
 #include <vector>
 
+#include "model/round_plan.h"
 #include "model/row_kernels.h"
 
 namespace flood {
@@ -21,22 +22,43 @@ enum class Plane : uint8_t { kDepth, kDischargeX, kDischargeY, kPeakDepth };
 inline constexpr int kPlaneCount = 4;
 inline constexpr std::array kFlowPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
 
+constexpr int get_zero_bit_count(Plane plane) { return plane == Plane::kDepth ? 0 : kDischargeZeroBitCount; }
+
 /// The end, in whole seconds, of the round in which a cell first exceeded `arrival_depth`.
 struct Arrival {
   uint32_t cell_offset = 0;  ///< In a row-major array of the patch.
   uint32_t time_s = 0;
 };
 
+/// The words of a halo are a row-major array of its box for each of kFlowPlanes.
+inline size_t get_halo_word_count(const Box& box) { return kFlowPlanes.size() * box.get_cell_count(); }
+inline size_t get_halo_offset(const Box& box, Plane plane, int column, int row) {
+  return static_cast<int>(plane) * box.get_cell_count() + box.get_offset(column, row);
+}
+
 /// The flow of the cells near a patch, which another patch owns.
 struct Halo {
   Box box;
   Box wet_box;
-  std::vector<Word> words;  ///< A row-major array of `box` for each of kFlowPlanes.
+  const Word* words = nullptr;
+};
 
-  [[nodiscard]] size_t get_offset(Plane plane, int column, int row) const {
-    return static_cast<int>(plane) * box.get_cell_count() + box.get_offset(column, row);
+/// The flow, or its change, of a patch's cells that another patch or strip needs.
+struct SentHalo {
+  Box box;
+  std::vector<Word> words;
+
+  Word* get_words(Plane plane, int column, int row) { return &words[get_halo_offset(box, plane, column, row)]; }
+  /// Keeps the allocation. The words must then be written.
+  void assign_box(const Box& new_box) {
+    box = new_box;
+    words.resize(std::max(words.size(), get_halo_word_count(box)));
   }
 };
+
+/// Narrower strips repeat more halo work, and wider ones miss the caches more often (journal/flood-kernel.md).
+inline constexpr int kMaxStripWidth = 800;
+static_assert(kMaxStripWidth + 2 * (kMaxStepsPerRound + kBlockWidth) <= kRowCapacity);
 
 /// A patch advances in strips of columns, whose rows stay in the L2 cache for a whole round.
 int get_strip_count(const Box& cells);
@@ -56,19 +78,23 @@ class StateView {
   [[nodiscard]] Interval get_wet_columns(int row, int strip) const {
     return has_row(row) ? get_wet_entry(row, strip) : Interval{};
   }
-  /// `column` is stored.
-  [[nodiscard]] const Word* get_pointer(Plane plane, int column, int row) const {
+  /// Returns the cells from `column`, which is stored. Only those of a StateWriter may be written.
+  [[nodiscard]] StoredCells get_cells(int column, int row) const {
     const auto [columns, offset] = get_row(row);
-    return words_ + offset + (static_cast<int>(plane) * columns.get_length() + column - columns.begin);
+    const ptrdiff_t length = columns.get_length();
+    const int index = column - columns.begin;
+    Word* words = const_cast<Word*>(words_) + offset;
+    return {words + index, words + length + index, reinterpret_cast<uint16_t*>(words + 3 * length) + index,
+            words + 2 * length + index};
   }
   [[nodiscard]] std::span<const Arrival> get_arrivals() const;
   [[nodiscard]] std::span<const Word> get_words() const;
 
   /// These give 0 for the cells that are not stored, which may be outside the patch.
-  void copy_row(Plane plane, Interval columns, int row, void* destination) const;
+  void copy_row(Plane plane, Interval columns, int row, Word* destination) const;
   [[nodiscard]] std::vector<Word> copy_plane(Plane plane, const Box& box) const;
-  /// Sets `halo` to the cells of `box`, or to no cells if none of them is stored.
-  void extract_halo(const Box& box, Halo& halo) const;
+  /// Returns a box that contains the wet cells of `box`.
+  [[nodiscard]] Box bound_wet_cells(const Box& box) const;
 
  private:
   friend class StateWriter;
@@ -110,7 +136,8 @@ class StateWriter : public StateView {
   /// Stores every cell, as dry.
   void assign_dense_layout();
 
-  Word* get_mutable_pointer(Plane plane, int column, int row) { return &to_mutable(*get_pointer(plane, column, row)); }
+  /// `columns` are stored. Those that `source` does not store become 0.
+  void copy_cells(const StateView& source, Interval columns, int row);
   void set_wet_columns(int row, int strip, Interval columns) { to_mutable(get_wet_entry(row, strip)) = columns; }
   /// A cell has at most one.
   void add_arrival(Arrival arrival);

@@ -190,28 +190,36 @@ uint64_t sum_rain(const RowBuffer& row, Interval columns) {
   return sum;
 }
 
-void store_flow(const RowBuffer& row, Interval columns, uint32_t* words, ptrdiff_t plane_stride) {
-  constexpr uint32_t kUnit = 1 << kDischargeZeroBitCount;
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, words += kLaneCount) {
-    store(words, load<Words>(row.depth + i));
-    store(words + plane_stride, (load<Words>(row.discharge_x + i) + kUnit / 2) & -kUnit);
-    store(words + 2 * plane_stride, (load<Words>(row.discharge_y + i) + kUnit / 2) & -kUnit);
+void load_flow(RowBuffer& row, Interval columns, StoredCells cells) {
+  static_assert(kDischargeZeroBitCount == 8);
+  for (ptrdiff_t i = columns.begin, offset = 0; i < columns.end; i += kLaneCount, offset += kLaneCount) {
+    const auto bits = load<Words>(cells.discharges_x + offset);
+    store(row.depth + i, load<Words>(cells.depths + offset));
+    store(row.discharge_x + i, bits & ~0xffU);
+    store(row.discharge_y + i, extend(load<HalfWords>(cells.discharges_y + offset)) << 16 | (bits << 8 & 0xff00));
   }
 }
 
-PeakSummary merge_peaks(RowBuffer& row, Interval columns, Depth* peaks, Depth arrival_depth) {
+PeakSummary store_cells(RowBuffer& row, Interval columns, StoredCells cells, const Depth* earlier_peaks,
+                        Depth arrival_depth) {
+  constexpr uint32_t kHalfUnit = 1 << (kDischargeZeroBitCount - 1);
   Words max_depths{};
-  Integers arrival_flags{};
-  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, peaks += kLaneCount) {
-    const auto earlier = load<Words>(peaks);
+  uint64_t arrival_flags = 0;
+  for (ptrdiff_t i = columns.begin, offset = 0; i < columns.end; i += kLaneCount, offset += kLaneCount) {
+    const Words x_bits = load<Words>(row.discharge_x + i) + kHalfUnit;
+    const Words y_bits = load<Words>(row.discharge_y + i) + kHalfUnit;
+    store(cells.depths + offset, load<Words>(row.depth + i));
+    store(cells.discharges_x + offset, (x_bits & ~0xffU) | (y_bits >> 8 & 0xff));
+    store(cells.discharges_y + offset, __builtin_convertvector(y_bits >> 16, HalfWords));
+    const auto earlier = load<Words>(earlier_peaks + offset);
     const auto current = load<Words>(row.peak_depth + i);
     const Integers has_arrived = (earlier <= arrival_depth) & (current > arrival_depth);
-    store(peaks, max(earlier, current));
+    store(cells.peak_depths + offset, max(earlier, current));
     store(row.peak_depth + i, has_arrived);
     max_depths = max(max_depths, current);
-    arrival_flags |= has_arrived;
+    arrival_flags |= static_cast<uint64_t>(is_any_set(has_arrived)) << static_cast<size_t>(i) / kBlockWidth;
   }
-  return {reduce_max(max_depths), is_any_set(arrival_flags)};
+  return {reduce_max(max_depths), arrival_flags};
 }
 
 bool is_block_wet(const RowBuffer& row, int first_column) {
@@ -236,6 +244,6 @@ Interval trim_dry_blocks(const RowBuffer& row, Interval columns) {
 }  // namespace
 
 const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, prepare_row,    add_storm, sum_rain,
-                                  store_flow,          merge_peaks,        trim_dry_blocks};
+                                  load_flow,           store_cells,        trim_dry_blocks};
 
 }  // namespace flood

@@ -25,7 +25,7 @@ inline constexpr int kBlockWidth = 16;
 inline constexpr int kRowCapacity = 63 * kBlockWidth;
 /// The `rain` of a cell that is not in the domain. Its depth stays 0.
 inline constexpr int32_t kNoCell = -1;
-/// After each round, this many low bits of a discharge are 0, which shortens the packed halos. The rounding error is
+/// After each round, this many low bits of a discharge are 0, which shortens states and halos. The rounding error is
 /// 1/50 of that of the friction term.
 inline constexpr int kDischargeZeroBitCount = 8;
 
@@ -80,9 +80,17 @@ struct RowStep {
   const void* prefetch_address;  ///< Of as many words as `centre_columns` has.
 };
 
+/// Adjacent cells of a state, in 14 bytes each.
+struct StoredCells {
+  Depth* depths;
+  uint32_t* discharges_x;  ///< The low byte holds bits 8 to 15 of the y discharge.
+  uint16_t* discharges_y;  ///< Its high bits.
+  Depth* peak_depths;
+};
+
 struct PeakSummary {
   Depth max_depth = 0;
-  bool has_arrival = false;
+  uint64_t arrival_block_flags = 0;  ///< A bit for each block of the buffer.
 };
 
 struct RowKernels {
@@ -98,10 +106,11 @@ struct RowKernels {
   /// the row is `distance_y` from it.
   void (*add_storm)(int first_column, float scale, float centre, float distance_y, float* weights, int count);
   uint64_t (*sum_rain)(const RowBuffer&, Interval columns);
-  /// Copies the depths and the rounded discharges to three arrays, `plane_stride` words apart.
-  void (*store_flow)(const RowBuffer&, Interval columns, uint32_t* words, ptrdiff_t plane_stride);
-  /// Raises `peaks` to the buffer's peak depths, and replaces each of those by whether it crossed `arrival_depth`.
-  PeakSummary (*merge_peaks)(RowBuffer&, Interval columns, Depth* peaks, Depth arrival_depth);
+  void (*load_flow)(RowBuffer&, Interval columns, StoredCells cells);
+  /// Stores the depths, the rounded discharges, and the larger of `earlier_peaks` and the buffer's peak depths. It
+  /// replaces each of the latter by whether it crossed `arrival_depth`.
+  PeakSummary (*store_cells)(RowBuffer&, Interval columns, StoredCells cells, const Depth* earlier_peaks,
+                             Depth arrival_depth);
   /// Removes from both ends the blocks in which no cell is deeper than kDryDepth or has a discharge.
   Interval (*trim_dry_blocks)(const RowBuffer&, Interval columns);
 };

@@ -21,6 +21,7 @@ static inline Floats sqrt(Floats values) { return _mm_sqrt_ps(values); }
 
 using Integers = int32_t __attribute__((vector_size(sizeof(Floats))));
 using Words = uint32_t __attribute__((vector_size(sizeof(Floats))));
+using HalfWords = uint16_t __attribute__((vector_size(sizeof(Floats) / 2)));
 constexpr int kLaneCount = sizeof(Floats) / sizeof(float);
 
 template <typename Vector>
@@ -72,6 +73,17 @@ static inline uint32_t reduce_max(Words values) {
     result = max(result, values[lane]);
   }
   return result;
+}
+
+static inline Words extend(HalfWords values) {
+  // g++ 12 splits __builtin_convertvector in two.
+#if defined(__AVX512F__)
+  return cast_bits<Words>(_mm512_maskz_cvtepu16_epi32(0xffff, cast_bits<__m256i>(values)));
+#elif defined(__AVX2__)
+  return cast_bits<Words>(_mm256_cvtepu16_epi32(cast_bits<__m128i>(values)));
+#else
+  return __builtin_convertvector(values, Words);
+#endif
 }
 
 static inline bool is_any_set(Integers flags) {

@@ -19,13 +19,30 @@ StepCoefficients compute_coefficients(const RoundPlan& plan) {
           std::countr_zero(static_cast<unsigned>(plan.window.step_count))};
 }
 
+std::byte* get_plane_bytes(RowBuffer& buffer, Plane plane, int index) {
+  const std::array<void*, 3> planes = {buffer.depth, buffer.discharge_x, buffer.discharge_y};
+  return static_cast<std::byte*>(planes[static_cast<int>(plane)]) + index * sizeof(Word);
+}
+
+/// Inlines the copy of a west or east halo's row.
+[[gnu::always_inline]] inline void copy_words(void* destination, const void* source, int count) {
+  if (count == kBlockWidth) {
+    std::memcpy(destination, source, kBlockWidth * sizeof(Word));
+  } else if (count == kBlockWidth + 1) {
+    std::memcpy(destination, source, (kBlockWidth + 1) * sizeof(Word));
+  } else {
+    std::memcpy(destination, source, count * sizeof(Word));
+  }
+}
+
 }  // namespace
 
-StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten,
+StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
                      std::vector<RowBuffer>& buffers, RoundResult& result)
     : round_(round),
       strip_(strip),
       overwritten_(overwritten),
+      next_overwritten_(next_overwritten),
       buffers_(buffers),
       result_(result),
       step_count_(round.plan.window.step_count),
@@ -35,19 +52,28 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
 
 void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
   const auto get_destination = [&](Plane plane, int column) {
-    const int index = get_index(column);
-    return std::array<void*, 3>{buffer.depth + index, buffer.discharge_x + index,
-                                buffer.discharge_y + index}[static_cast<int>(plane)];
+    return get_plane_bytes(buffer, plane, get_index(column));
   };
-  for (const Plane plane : kFlowPlanes) {
-    round_.old_state.copy_row(plane, columns, row, get_destination(plane, columns.begin));
+  const auto clear_flow = [&](Interval part) {
+    for (int column = part.begin; column < part.end; column += kBlockWidth) {
+      for (const Plane plane : kFlowPlanes) {
+        std::memset(get_destination(plane, column), 0, kBlockWidth * sizeof(Word));
+      }
+    }
+  };
+  if (const Interval stored = intersect(columns, round_.old_state.get_stored_columns(row)); stored.is_empty()) {
+    clear_flow(columns);
+  } else {
+    clear_flow({columns.begin, stored.begin});
+    round_.kernels.load_flow(buffer, get_indexes(stored), round_.old_state.get_cells(stored.begin, row));
+    clear_flow({stored.end, columns.end});
   }
   const auto load_halo = [&](const Halo& halo) {
     const Interval part = intersect(columns, halo.box.columns);
     if (halo.box.rows.contains(row) && !part.is_empty()) {
       for (const Plane plane : kFlowPlanes) {
-        std::memcpy(get_destination(plane, part.begin), &halo.words[halo.get_offset(plane, part.begin, row)],
-                    part.get_length() * sizeof(Word));
+        copy_words(get_destination(plane, part.begin), &halo.words[get_halo_offset(halo.box, plane, part.begin, row)],
+                   part.get_length());
       }
     }
   };
@@ -75,16 +101,15 @@ void StripPass::load_row(int row, RowBuffer& buffer) {
 }
 
 StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, int stored_row) const {
-  const auto find_address = [&](const StateView& state, Plane plane, int row) {
+  const auto find_cells = [&](const StateView& state, int row) {
     const Interval columns = intersect(strip_.get_active_columns(row), state.get_stored_columns(row));
-    return columns.is_empty() ? nullptr : state.get_pointer(plane, columns.begin, row);
+    return columns.is_empty() ? StoredCells{} : state.get_cells(columns.begin, row);
   };
-  PrefetchAddresses addresses{};
-  for (int index = 0; index < kPlaneCount; ++index) {
-    const auto plane = static_cast<Plane>(index);
-    addresses[index] = find_address(round_.old_state, plane, plane == Plane::kPeakDepth ? stored_row : loaded_row);
-    addresses[kPlaneCount + index] = find_address(round_.new_state, plane, stored_row);
-  }
+  const StoredCells loaded = find_cells(round_.old_state, loaded_row);
+  const StoredCells stored = find_cells(round_.new_state, stored_row);
+  PrefetchAddresses addresses{
+      loaded.depths, loaded.discharges_x, loaded.discharges_y, find_cells(round_.old_state, stored_row).peak_depths,
+      stored.depths, stored.discharges_x, stored.discharges_y, stored.peak_depths};
   if (const Interval columns = strip_.get_active_columns(loaded_row); !columns.is_empty()) {
     addresses.back() = &round_.input.bed_m[bed_box_.get_offset(columns.begin, loaded_row)];
   }
@@ -122,46 +147,41 @@ StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, 
   }
 }
 
-void StripPass::copy_unchanged_cells(int row) {
-  const auto copy_cells = [&](Plane plane, Interval columns) {
-    if (!columns.is_empty()) {
-      round_.old_state.copy_row(plane, columns, row, round_.new_state.get_mutable_pointer(plane, columns.begin, row));
-    }
-  };
-  const Interval stored = intersect(round_.new_state.get_stored_columns(row), strip_.owned.columns);
+const StateView& StripPass::copy_unchanged_cells(int row) {
+  StateWriter& state = round_.new_state;
+  const Interval stored = intersect(state.get_stored_columns(row), strip_.owned.columns);
   const Interval changed = get_row(row).changed_columns;
-  for (const Plane plane : kFlowPlanes) {
-    if (changed.is_empty()) {
-      copy_cells(plane, stored);
-    } else {
-      copy_cells(plane, {stored.begin, changed.begin});
-      copy_cells(plane, {changed.end, stored.end});
-    }
+  if (changed.is_empty() || intersect(changed, round_.old_state.get_stored_columns(row)) != changed) {
+    state.copy_cells(round_.old_state, stored, row);
+    return state;
   }
-  copy_cells(Plane::kPeakDepth, stored);
+  state.copy_cells(round_.old_state, {stored.begin, changed.begin}, row);
+  state.copy_cells(round_.old_state, {changed.end, stored.end}, row);
+  return round_.old_state;
 }
 
 void StripPass::store_row(int row) {
-  if (!round_.is_in_place()) {
-    copy_unchanged_cells(row);
-  }
+  const StateView& earlier_state = round_.is_in_place() ? round_.old_state : copy_unchanged_cells(row);
   const Interval columns = get_row(row).changed_columns;
   if (columns.is_empty()) {
     return;
   }
+  subtract_sent_cells(row);
   result_.update_counts.owned += columns.get_length() * step_count_;
   StateWriter& state = round_.new_state;
   RowBuffer& buffer = *get_row(row).buffer;
   const Interval indexes = get_indexes(columns);
-  round_.kernels.store_flow(buffer, indexes, state.get_mutable_pointer(Plane::kDepth, columns.begin, row),
-                            state.get_stored_columns(row).get_length());
-  const PeakSummary peaks = round_.kernels.merge_peaks(
-      buffer, indexes, state.get_mutable_pointer(Plane::kPeakDepth, columns.begin, row), round_.plan.arrival_depth);
+  const PeakSummary peaks =
+      round_.kernels.store_cells(buffer, indexes, state.get_cells(columns.begin, row),
+                                 earlier_state.get_cells(columns.begin, row).peak_depths, round_.plan.arrival_depth);
   result_.report.max_depth = std::max(result_.report.max_depth, peaks.max_depth);
-  for (int column = columns.begin; peaks.has_arrival && column < columns.end; ++column) {
-    if (buffer.peak_depth[get_index(column)] != 0) {
-      state.add_arrival({static_cast<uint32_t>(round_.input.cells.get_offset(column, row)),
-                         static_cast<uint32_t>(std::ceil(round_.plan.window.end_s))});
+  for (uint64_t flags = peaks.arrival_block_flags; flags != 0; flags &= flags - 1) {
+    const int first_column = first_column_ + std::countr_zero(flags) * kBlockWidth;
+    for (int column = first_column; column < first_column + kBlockWidth; ++column) {
+      if (buffer.peak_depth[get_index(column)] != 0) {
+        state.add_arrival({static_cast<uint32_t>(round_.input.cells.get_offset(column, row)),
+                           static_cast<uint32_t>(std::ceil(round_.plan.window.end_s))});
+      }
     }
   }
   const Interval wet_indexes = round_.kernels.trim_dry_blocks(buffer, indexes);
@@ -170,14 +190,82 @@ void StripPass::store_row(int row) {
   result_.report.wet_box = enclose(result_.report.wet_box, {wet_columns, {row, row + 1}});
 }
 
+void StripPass::save_sent_cells(int row) {
+  for (SentHalo& halo : round_.sent_halos) {
+    const Interval columns = intersect(halo.box.columns, strip_.owned.columns);
+    if (!halo.box.rows.contains(row) || columns.is_empty()) {
+      continue;
+    }
+    const Interval changed = intersect(columns, get_row(row).changed_columns);
+    for (const Plane plane : kFlowPlanes) {
+      if (changed != columns) {
+        std::fill_n(halo.get_words(plane, columns.begin, row), columns.get_length(), 0);
+      }
+      if (!changed.is_empty()) {
+        copy_words(halo.get_words(plane, changed.begin, row),
+                   get_plane_bytes(*get_row(row).buffer, plane, get_index(changed.begin)), changed.get_length());
+      }
+    }
+  }
+}
+
+void StripPass::subtract_sent_cells(int row) {
+  for (SentHalo& halo : round_.sent_halos) {
+    const Interval changed = intersect(halo.box.columns, get_row(row).changed_columns);
+    if (!halo.box.rows.contains(row) || changed.is_empty()) {
+      continue;
+    }
+    for (const Plane plane : kFlowPlanes) {
+      const Word unit = 1 << get_zero_bit_count(plane);
+      const std::byte* __restrict source = get_plane_bytes(*get_row(row).buffer, plane, get_index(changed.begin));
+      Word* __restrict words = halo.get_words(plane, changed.begin, row);
+      for (int index = 0; index < changed.get_length(); ++index) {
+        Word word = 0;
+        std::memcpy(&word, source + index * sizeof(Word), sizeof(Word));
+        words[index] = ((word + unit / 2) & -unit) - words[index];
+      }
+    }
+  }
+}
+
+void StripPass::save_overwritten_cells(int row) {
+  if (const auto [columns, rows] = next_overwritten_.box; rows.contains(row)) {
+    for (const Plane plane : kFlowPlanes) {
+      round_.old_state.copy_row(plane, columns, row, next_overwritten_.get_words(plane, columns.begin, row));
+    }
+  }
+}
+
+// g++ removes a call to a function that only prefetches.
+[[gnu::always_inline, gnu::flatten]] inline void StripPass::prefetch_halos(int loaded_row, int stored_row) const {
+  const auto prefetch_row = [&](const Box& box, const Word* words, int row) {
+    if (box.rows.contains(row)) {
+      for (const Plane plane : kFlowPlanes) {
+        __builtin_prefetch(words + get_halo_offset(box, plane, box.columns.end - 1, row), 0, 2);
+      }
+    }
+  };
+  for (const Halo& halo : round_.halos) {
+    prefetch_row(halo.box, halo.words, loaded_row);
+  }
+  for (const SentHalo& halo : round_.sent_halos) {
+    for (const int row : {loaded_row, stored_row}) {
+      prefetch_row(halo.box, halo.words.data(), row);
+    }
+  }
+}
+
 void StripPass::advance_strip() {
   const size_t buffer_count = step_count_ + 2;
   buffers_.resize(std::max(buffers_.size(), buffer_count));
   const int first_row = strip_.window.rows.begin - 1;
   for (int row = first_row; row <= strip_.owned.rows.end + step_count_; ++row) {
     load_row(row, buffers_[(row - first_row) % buffer_count]);
+    save_sent_cells(row);
+    save_overwritten_cells(row);
     const int stored_row = row - step_count_ - 1;
     const PrefetchAddresses addresses = list_prefetch_addresses(row + 1, stored_row);
+    prefetch_halos(row + 1, stored_row);
     for (int step = 0; step < step_count_; ++step) {
       advance_step(step, row - 1 - step, step < std::ssize(addresses) ? addresses[step] : nullptr);
     }

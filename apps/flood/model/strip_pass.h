@@ -27,9 +27,9 @@ struct Strip {
 
 class StripPass {
  public:
-  /// `overwritten` takes precedence over the old state.
-  StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, std::vector<RowBuffer>& buffers,
-            RoundResult& result);
+  /// `overwritten` takes precedence over the old state. `next_overwritten` receives the old flow of its box.
+  StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
+            std::vector<RowBuffer>& buffers, RoundResult& result);
 
   /// Writes the strip's part of the new state, and adds to the result.
   void advance_strip();
@@ -57,10 +57,17 @@ class StripPass {
   void load_row(int row, RowBuffer& buffer);
   void load_flow(int row, Interval columns, RowBuffer& buffer);
   [[nodiscard]] PrefetchAddresses list_prefetch_addresses(int loaded_row, int stored_row) const;
+  /// The CPU does not prefetch the short rows of the west and east halos by itself.
+  void prefetch_halos(int loaded_row, int stored_row) const;
   /// Moves `step` to `row`, which completes it in the row before.
   void advance_step(int step, int row, const void* prefetch_address);
-  void copy_unchanged_cells(int row);
+  /// Returns a state that stores the changed cells with their old values.
+  const StateView& copy_unchanged_cells(int row);
   void store_row(int row);
+  /// These two set a row of the sent halos to its old flow once it is loaded, and to its change before it is stored.
+  void save_sent_cells(int row);
+  void subtract_sent_cells(int row);
+  void save_overwritten_cells(int row);
 
   // In strip_features.cpp.
   /// Sets the bed rises, the rain and the roughness of the active columns.
@@ -74,7 +81,8 @@ class StripPass {
 
   const PatchRound& round_;
   const Strip& strip_;
-  const Halo& overwritten_;
+  Halo overwritten_;
+  SentHalo& next_overwritten_;
   std::vector<RowBuffer>& buffers_;
   RoundResult& result_;
   int step_count_;

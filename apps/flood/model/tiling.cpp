@@ -12,7 +12,7 @@ namespace {
 constexpr double kUpdatesPerMs = 650e3;
 /// The share of an active tile's cells that a round computes, under local storms.
 constexpr double kActiveFraction = 0.7;
-/// A state of any shape with this many cells fits in one item.
+/// A state of any shape with this many cells fits in one item with its halos.
 constexpr int kMaxTileCellCount = 2'600'000;
 /// A forecast that is not in a batch has this many tiles in all, unless their halos would cost over 12%.
 constexpr double kLoneTileCount = 128;
@@ -63,6 +63,12 @@ Box Tiling::get_cells(TileIndex tile) const {
                                {rows.begin * tile_height, rows.end * tile_height}});
 }
 
+Box Tiling::get_cells_with_halo(TileIndex tile) const {
+  // A cell stores its west and north faces, so these sides need no cell for the far face.
+  const auto [columns, rows] = dilate(get_cells(tile), halo_width);
+  return {{columns.begin + 1, columns.end}, {rows.begin + 1, rows.end}};
+}
+
 TileIndex Tiling::find_tile(Cell position) const {
   const auto is_in_half = [&](const Box& half, TileIndex) {
     return half.columns.contains(position.column) && half.rows.contains(position.row);
@@ -97,13 +103,18 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
     const double share = static_cast<double>(model_box.get_cell_count()) * forecast.member_count / kLoneTileCount;
     tile_cell_count = std::min(tile_cell_count, std::max(share, kMinLoneTileCellCount));
   }
-  const auto divide_evenly = [&](int length, double ideal_size, int max_size = kMaxTileCellCount) {
+  const auto divide_evenly = [&](int length, double ideal_size, int max_size) {
     const int tile_count = options.tile_size != 0 ? divide_up(length, options.tile_size)
                                                   : std::max(static_cast<int>(std::round(length / ideal_size)),
                                                              divide_up(length, max_size));
     return std::max(divide_up(length, tile_count), halo_width);
   };
-  const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, std::sqrt(tile_cell_count))}).end;
+  const double side = std::sqrt(tile_cell_count);
+  // A cut between strips repeats as much work as one between tiles, so narrower tiles save a cut between rows for free.
+  const bool has_one_strip =
+      side <= kMaxStripWidth && static_cast<double>(model_box.get_cell_count()) > 1.5 * tile_cell_count;
+  const int max_width = has_one_strip ? kMaxStripWidth : kMaxTileCellCount;
+  const int width = align_to_blocks({0, divide_evenly(model_box.columns.end, side, max_width)}).end;
   Tiling tiling{model_box, width, divide_evenly(model_box.rows.end, tile_cell_count / width, kMaxTileCellCount / width),
                 halo_width, update_count};
   if (options.tile_size == 0 && !options.is_in_batch && tiling.get_tile_count() == 1) {

@@ -10,7 +10,7 @@ namespace flood {
 using TileIndex = uint32_t;
 
 inline constexpr int kMinTileSize = 16;
-/// A tile's state of up to 24 bytes for each cell must fit in one item.
+/// A tile's state of up to 22 bytes for each cell, and its halos, must fit in one item.
 inline constexpr int kMaxTileSize = 1664;
 inline constexpr TileIndex kMaxTileCount = 1 << 14;
 
@@ -28,6 +28,8 @@ struct Tiling {
   [[nodiscard]] Box find_positions(const Box& cells) const;
   [[nodiscard]] TileIndex get_tile_count() const { return find_positions(model_box).get_cell_count(); }
   [[nodiscard]] Box get_cells(TileIndex tile) const;
+  /// Returns the cells that a round of `tile` reads.
+  [[nodiscard]] Box get_cells_with_halo(TileIndex tile) const;
   [[nodiscard]] TileIndex find_tile(Cell position) const;
   /// Returns the tiles at `positions`, row by row.
   [[nodiscard]] std::vector<TileIndex> list_tiles(const Box& positions) const;

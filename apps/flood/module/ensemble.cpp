@@ -49,7 +49,7 @@ void emit_description(neap::Context& context, neap::Read<char> description) {
 
 /// Reduces the tile to an encoded TilePeaks, which is all that the statistics fetch.
 TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
-  const StateView state(cells, item.get_old_elements());
+  const StateView state(cells, get_state_words(item.get_old_elements()));
   std::vector<float> peaks_m(cells.get_cell_count());
   std::vector<Depth> depths(cells.columns.get_length());
   TileTotals totals;

@@ -13,8 +13,8 @@
 //   it during round r or r + 1. So the halo of a tile that was inactive in round r cannot affect round r + 1, and
 //   coordinate_round fills its slots with empty tokens.
 // - Tokens order all accesses to a tile: consecutive rounds by the HaloHistory that the tile sends to itself, and
-// others
-//   through its RoundReport and the chain. So a tile whose last round was r is not active again before r + kPlanLag.
+//   others through its RoundReport and the chain. So a tile whose last round was r is not active again before
+//   r + kPlanLag.
 // - Until a member ends, its frames only exchange tokens, write their anchors, read inputs and accumulate. The runtime
 //   can then log the tokens instead of replicating the tiles in each round.
 #pragma once
@@ -31,16 +31,15 @@
 
 namespace flood {
 
-/// What a tile passes to its own next round, if that follows at once. Its cells are the base of the halos' changes.
+/// What a tile passes to its own next round, if that follows at once.
 struct HaloHistory {
-  std::vector<TileIndex> receivers;
-  std::vector<Halo> received_halos;  ///< In the order of Tiling::list_neighbours.
+  std::vector<TileIndex> receivers;  ///< They hold the tile's halos, and so need only the changes.
 };
 
 /// The items of one attempt at a member.
 struct MemberItems {
   Tiling tiling;
-  neap::Collection<Word> tiles;  ///< See patch_state.h. A tile is absent until it is first active.
+  neap::Collection<Word> tiles;  ///< See halo_packing.h. A tile is absent until it is first active.
   neap::Item<int64_t> series;    ///< See get_series_size.
   uint32_t interval_count = 0;
   int rain_index = 0;

@@ -9,6 +9,7 @@ namespace {
 
 /// What a round costs for each row, even if it is dry, in cell updates.
 constexpr double kRowCost = 100;
+constexpr size_t kMaxNeighbourCount = 8;
 
 RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
                       const neap::Accumulate<int64_t>& series) {
@@ -30,30 +31,36 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   if (!order.plan) {
     return context.send(report_slots[order.report_index], RoundReport{});
   }
-  history.received_halos.resize(packed_halos.size());
-  for (size_t index = 0; index < packed_halos.size(); ++index) {
-    unpack_halo(packed_halos[index], history.received_halos[index]);
-  }
   const Tiling& tiling = items.tiling;
   const auto input = neap::decode_value<PatchInput>(tile_input);
-  const StateView old_state(input.cells, state.get_old_elements());
-  // The first tile is the largest. With one size for all, the worker reuses the same buffers.
-  StateWriter new_state(input.cells, state.allocate_uninitialized_elements(get_state_capacity(tiling.get_cells(0))));
-  const RoundResult result = run_round(
-      context, {kDefaultKernels, input, *order.plan, old_state, history.received_halos, new_state}, items, series);
-  state.truncate_elements(new_state.get_words().size());
+  // With one size for all tiles, the worker reuses the same buffers.
+  const std::span<Word> item_words = state.allocate_uninitialized_elements(get_item_capacity(tiling));
+  std::vector<PackedHalo> decoded_halos(packed_halos.size());
+  std::ranges::copy(packed_halos, decoded_halos.begin());
+  const auto [halos, state_words] = unpack_halos(decoded_halos, state.get_old_elements(), item_words);
+  static std::array<SentHalo, kMaxNeighbourCount> halo_buffers;
+  const std::span<SentHalo> sent_halos = std::span(halo_buffers).first(order.halo_receivers.size());
+  for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
+    sent++->assign_box(intersect(input.cells, tiling.get_cells_with_halo(receiver)));
+  }
+  const StateView old_state(input.cells, get_state_words(state.get_old_elements()));
+  StateWriter new_state(input.cells, state_words);
+  const RoundResult result =
+      run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, series);
+  state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
-  Halo halo;
-  Halo previous;
-  WordPacker packer;
-  for (const TileIndex receiver : order.halo_receivers) {
-    const Box box = intersect(input.cells, dilate(tiling.get_cells(receiver), tiling.halo_width));
-    new_state.extract_halo(box, halo);
-    old_state.extract_halo(std::ranges::count(history.receivers, receiver) > 0 ? box : Box{}, previous);
+  static WordPacker packer;
+  for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
+    const bool is_change = std::ranges::count(history.receivers, receiver) > 0;
+    if (!is_change) {
+      extract_halo(new_state, *sent);
+    }
+    const PackedHalo packed{sent->box, new_state.bound_wet_cells(sent->box), is_change, pack_halo(*sent, packer)};
+    ++sent;
     const std::vector<TileIndex> senders = tiling.list_neighbours(receiver);
     const auto [order_slot, history_slot, halo_slots] =
         get_tile_slots(context, items, receiver, round + 1, senders.size());
-    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()], pack_halo(halo, previous, packer));
+    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()], packed);
   }
   if (order.stays_active) {
     history.receivers = order.halo_receivers;
@@ -73,17 +80,18 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   MemberProgress& progress = job.progress;
   // The rounds write to the item and to `spare_words` in turn.
   static std::vector<Word> spare_words;
-  const std::span<Word> item_words = state.allocate_uninitialized_elements(capacity);
-  std::span<const Word> words = state.get_old_elements();
+  const std::span<Word> item_words = state.allocate_uninitialized_elements(get_item_capacity(items.tiling));
+  const std::span<Word> state_words = unpack_halos({}, {}, item_words).state_words;
+  std::span<const Word> words = get_state_words(state.get_old_elements());
   bool is_stable = true;
   double cost = 0;
   double round_cost = 0;
   do {
-    const bool is_in_item = words.data() == item_words.data();
+    const bool is_in_item = words.data() == state_words.data();
     if (is_in_item) {
       spare_words.resize(capacity);
     }
-    StateWriter new_state(input.cells, is_in_item ? spare_words : item_words);
+    StateWriter new_state(input.cells, is_in_item ? spare_words : state_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
         run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
@@ -92,10 +100,10 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     round_cost = static_cast<double>(result.update_counts.computed) + kRowCost * input.cells.rows.get_length();
     cost += round_cost;
   } while (is_stable && progress.has_more_rounds(forecast) && cost + round_cost / 2 < items.tiling.task_update_count);
-  if (words.data() != item_words.data()) {
-    std::copy(words.begin(), words.end(), item_words.begin());
+  if (words.data() != state_words.data()) {
+    std::copy(words.begin(), words.end(), state_words.begin());
   }
-  state.truncate_elements(words.size());
+  state.truncate_elements(item_words.size() - state_words.size() + words.size());
 
   report_progress(context, forecast, job);
   if (is_stable && progress.has_more_rounds(forecast)) {

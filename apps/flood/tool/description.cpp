@@ -9,7 +9,7 @@ namespace flood {
 namespace {
 
 /// Change the number with the encoding of Description, MemberTotals or LayerOutput.
-constexpr std::string_view kFormatTag = "flood results 2\n";
+constexpr std::string_view kFormatTag = "flood results 3\n";
 constexpr size_t kWordBits = 32;
 
 struct Description {

@@ -16,7 +16,7 @@ constexpr std::align_val_t kStateAlignment{alignof(RowBuffer)};
 void read_final_state(const Grid& grid, const StateView& state, MemberRun& run) {
   const Box raster = grid.get_raster_box();
   for (int row = 0; row < grid.row_count; ++row) {
-    const Depth* depths = state.get_pointer(Plane::kDepth, 0, row);
+    const Depth* depths = state.get_cells(0, row).depths;
     run.totals.stored_volume = std::accumulate(depths, depths + grid.column_count, run.totals.stored_volume);
   }
   run.peak_depths = state.copy_plane(Plane::kPeakDepth, raster);

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "fixtures.h"
+#include "model/halo_packing.h"
 #include "model/results.h"
 #include "model/tiling.h"
 
@@ -86,8 +87,9 @@ TEST(TilingTest, TilesPartitionTheGrid) {
 TEST(TilingTest, LargestTilesFitInAnItem) {
   for (const Grid& grid : {Grid{20, 100'000}, Grid{100'000, 2000}, Grid{1663, 1663}, Grid{2400, 3200}}) {
     for (const int tile_size : {0, kMaxTileSize}) {
-      const Tiling tiling = make_tiling({.grid = grid}, {.task_ms = 1e4, .tile_size = tile_size, .is_in_batch = true});
-      EXPECT_LE(get_state_capacity(tiling.get_cells(0)) * sizeof(Word), 64U << 20);
+      const Tiling tiling = make_tiling({.grid = grid, .steps_per_round = kMaxStepsPerRound},
+                                        {.task_ms = 1e4, .tile_size = tile_size, .is_in_batch = true});
+      EXPECT_LE(get_item_capacity(tiling) * sizeof(Word), 64U << 20);
     }
   }
 }

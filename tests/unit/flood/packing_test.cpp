@@ -47,25 +47,25 @@ TEST(PackingTest, RowsOfEveryLengthAndWidthRoundTrip) {
 
 TEST(PackingTest, HalosRoundTripAndSmallChangesShrink) {
   std::mt19937 generator(GTEST_FLAG_GET(random_seed));
-  Halo sent;
-  Halo received;
+  const Box box{{0, 17}, {0, 96}};
+  std::vector<Word> expected(get_halo_word_count(box));
+  std::vector<Word> item;
   WordPacker packer;
-  for (const Word change_mask : {~0U, 63U, ~0U, 63U}) {
-    const Halo previous = sent;
-    sent.box = {{0, 17}, {0, 96}};
-    sent.words.resize(kFlowPlanes.size() * sent.box.get_cell_count());
-    for (size_t index = 0; index < sent.words.size(); ++index) {
-      sent.words[index] += (generator() & change_mask)
-                           << (index < sent.box.get_cell_count() ? 0 : kDischargeZeroBitCount);
+  for (const Word change_mask : {~0U, 63U, 0U, ~0U, 63U}) {
+    SentHalo sent;
+    sent.assign_box(box);
+    for (size_t index = 0; index < expected.size(); ++index) {
+      sent.words[index] = (generator() & change_mask) << (index < box.get_cell_count() ? 0 : kDischargeZeroBitCount);
+      expected[index] += sent.words[index];
     }
-    Halo copy = sent;
-    const PackedHalo packed = pack_halo(copy, previous, packer);
-    EXPECT_EQ(packed.planes.size() < sent.words.size() * 4 / 3, change_mask == 63);
-    unpack_halo(packed, received);
-    EXPECT_EQ(received.words, sent.words);
+    const std::array packed = {PackedHalo{}, PackedHalo{box, box, !item.empty(), pack_halo(sent, packer)}};
+    EXPECT_EQ(packed[1].planes.size() < expected.size(), change_mask <= 63);
+    const std::vector<Word> old_item = std::exchange(item, std::vector<Word>(2 * expected.size(), 7));
+    const auto [halos, state_words] = unpack_halos(packed, old_item, item);
+    ASSERT_EQ(halos.size(), 1);
+    EXPECT_EQ(std::vector(halos[0].words, halos[0].words + expected.size()), expected);
+    EXPECT_EQ(get_state_words(item).data(), state_words.data());
   }
-  unpack_halo({}, received);
-  EXPECT_TRUE(received.box.is_empty());
 }
 
 TEST(PackingTest, RastersRoundTripAndShrink) {

@@ -51,8 +51,7 @@ std::vector<Depth> advance_water(const Scenario& scenario, std::vector<Depth> de
   const Box box = forecast.grid.get_raster_box();
   WholePatch patch(scenario, get_fastest_kernels());
   for (int row = 0; row < box.rows.end; ++row) {
-    std::copy_n(&depths[box.get_offset(0, row)], box.columns.end,
-                patch.get_state().get_mutable_pointer(Plane::kDepth, 0, row));
+    std::copy_n(&depths[box.get_offset(0, row)], box.columns.end, patch.get_state().get_cells(0, row).depths);
     patch.get_state().set_wet_columns(row, 0, box.columns);
   }
   for (RoundPlan plan; plan.window.end_s < forecast.duration_s;) {
