@@ -9,6 +9,8 @@
 namespace neap::bench {
 namespace {
 
+constexpr double kOfficeLinkMbit = 1000;
+
 /// The efficiency of a storm or a drain covers at least this long, which matters if all sites move at once.
 constexpr double kMinWindowS = 5;
 
@@ -189,7 +191,8 @@ class ReportBuilder {
       window = {std::min(window.begin_s, leave.time_s), std::max(window.end_s, leave.time_s + leave.duration_s)};
       durations_s.push_back(leave.duration_s);
       worker_stops_s.push_back(leave.worker_stop_s);
-      const double transfer_s = options_.link_mbit > 0 ? leave.held_bytes * 8 / (options_.link_mbit * 1e6) : 0;
+      const double transfer_s =
+          leave.held_bytes * 8e-6 / (options_.link_mbit > 0 ? options_.link_mbit : kOfficeLinkMbit);
       late_count += leave.duration_s > 3 + 1.5 * transfer_s;
       leaves.push_back({{"site", leave.site},
                         {"time_s", leave.time_s},
