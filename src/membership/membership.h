@@ -42,7 +42,16 @@ struct AbandonShard {
   bool operator==(const AbandonShard&) const = default;
 };
 
-using ShardProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard>;
+/// Sets ShardConfig::byte_count, and keeps the epoch.
+struct ReportShardSize {
+  ShardId shard = kNoShard;
+  uint64_t expected_epoch = 0;
+  uint64_t byte_count = 0;
+
+  bool operator==(const ReportShardSize&) const = default;
+};
+
+using ShardProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

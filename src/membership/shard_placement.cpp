@@ -17,6 +17,15 @@ struct Candidate {
   SiteId partner = kNoSite;  ///< Its latest backup, of any kind. Fewer distinct pairs make a double crash less harmful.
   std::vector<ShardConfig*> primaries;
   size_t backup_count = 0;
+  // Of all kinds of shard for which it is a target.
+  uint64_t incoming_bytes = 0;
+  uint64_t byte_count = 0;
+
+  /// Returns the rank of this site as a new target of `config`, lowest first. All sites are equal for a small shard.
+  std::pair<uint64_t, uint64_t> rank_by_bytes(const ShardConfig& config) const {
+    return config.byte_count > 0 && !config.has_holder(site) ? std::pair(incoming_bytes, byte_count)
+                                                             : std::pair<uint64_t, uint64_t>();
+  }
 };
 
 /// Returns the active sites, the longest-lived first: ties go to the earlier candidate.
@@ -43,6 +52,11 @@ std::vector<Candidate> list_candidates(const View& view) {
 
 size_t get_primary_count(const Candidate& candidate) { return candidate.primaries.size(); }
 
+/// The largest shards are placed first, while most sites still have room.
+void sort_by_size(std::vector<ShardConfig*>& shards) {
+  std::ranges::stable_sort(shards, std::greater(), &ShardConfig::byte_count);
+}
+
 bool is_movable(const View& view, const ShardConfig& config) {
   return config.epoch == 0 || (!config.is_primary_abandoned && view.is_site_live(config.primary.site)) ||
          (!config.is_backup_abandoned && view.is_site_live(config.backup.site));
@@ -56,7 +70,12 @@ class KindPlanner {
     for (Candidate& candidate : candidates_) {
       candidate.primaries.clear();
       candidate.backup_count = 0;
+      candidate.incoming_bytes = candidate.byte_count = 0;
       candidates_by_site_[candidate.site] = &candidate;
+    }
+    for (const auto& [shard, config] : draft.shards) {
+      count_bytes(config, config.target_primary, 1);
+      count_bytes(config, config.target_backup, 1);
     }
   }
 
@@ -103,8 +122,21 @@ class KindPlanner {
     }
   }
 
-  static void set_primary(ShardConfig& config, Candidate& candidate) {
-    config.target_primary = candidate.site;
+  /// Adds `config` to the byte counts of `site`, or with a `sign` of -1 subtracts it.
+  void count_bytes(const ShardConfig& config, SiteId site, int64_t sign) {
+    if (Candidate* candidate = config.byte_count > 0 ? find_candidate({site}) : nullptr) {
+      candidate->incoming_bytes += config.has_holder(site) ? 0 : sign * config.byte_count;
+      candidate->byte_count += sign * config.byte_count;
+    }
+  }
+
+  void set_target(ShardConfig& config, SiteId ShardConfig::*target, SiteId site) {
+    count_bytes(config, std::exchange(config.*target, site), -1);
+    count_bytes(config, site, 1);
+  }
+
+  void set_primary(ShardConfig& config, Candidate& candidate) {
+    set_target(config, &ShardConfig::target_primary, candidate.site);
     candidate.primaries.push_back(&config);
   }
 
@@ -118,8 +150,11 @@ class KindPlanner {
         unplaced_shards.push_back(config);
       }
     }
+    sort_by_size(unplaced_shards);
     for (ShardConfig* config : unplaced_shards) {
-      set_primary(*config, find_least_loaded());
+      set_primary(*config, *std::ranges::min_element(candidates_, {}, [config](const Candidate& candidate) {
+        return std::pair(candidate.primaries.size(), candidate.rank_by_bytes(*config));
+      }));
     }
   }
 
@@ -128,11 +163,11 @@ class KindPlanner {
            (kind_ == ShardKind::kCatalog || destination.primaries.empty());
   }
 
-  static void move_primary(ShardConfig& config, Candidate& source, Candidate& destination) {
+  void move_primary(ShardConfig& config, Candidate& source, Candidate& destination) {
     std::erase(source.primaries, &config);
     set_primary(config, destination);
     // The move ends with a swap, which leaves the current primary as the backup at no further cost.
-    config.target_backup = kNoSite;
+    set_target(config, &ShardConfig::target_backup, kNoSite);
   }
 
   void balance_primaries() {
@@ -175,17 +210,18 @@ class KindPlanner {
   }
 
   void set_backup(ShardConfig& config, Candidate& candidate) {
-    config.target_backup = candidate.site;
+    set_target(config, &ShardConfig::target_backup, candidate.site);
     ++candidate.backup_count;
     get_candidate(config.target_primary).partner = candidate.site;
   }
 
   /// Requires two candidates.
-  Candidate& find_best_backup(const Candidate& primary) const {
+  Candidate& find_best_backup(const ShardConfig& config) const {
+    const Candidate& primary = get_candidate(config.target_primary);
     return *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
       return std::tuple(candidate.site == primary.site, candidate.backup_count >= backup_limit_,
                         candidate.host_index == primary.host_index, candidate.zone_index == primary.zone_index,
-                        candidate.site != primary.partner, candidate.backup_count);
+                        candidate.rank_by_bytes(config), candidate.site != primary.partner, candidate.backup_count);
     });
   }
 
@@ -201,8 +237,9 @@ class KindPlanner {
         config->target_backup = kNoSite;
       }
     }
+    sort_by_size(unplaced_shards);
     for (ShardConfig* config : unplaced_shards) {
-      set_backup(*config, find_best_backup(get_candidate(config->target_primary)));
+      set_backup(*config, find_best_backup(*config));
     }
   }
 
@@ -219,7 +256,7 @@ class KindPlanner {
       if (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index])) {
         continue;
       }
-      Candidate& best = find_best_backup(primary);
+      Candidate& best = find_best_backup(*config);
       if (best.backup_count < backup_limit_ && (is_overloaded || best.host_index != primary.host_index)) {
         --backup.backup_count;
         set_backup(*config, best);

@@ -67,6 +67,8 @@ struct ShardConfig {
   /// Set while the backup of a recomputable shard is *incomplete*: it has every saved batch, but lacks large values
   /// that are older than itself. They are on this site, which had the last complete backup, and on the primary.
   SiteId predecessor = kNoSite;
+  /// The size of a large shard, to within a factor of two, or 0. It only guides the placement.
+  uint64_t byte_count = 0;
 
   bool is_backup_incomplete() const { return predecessor != kNoSite; }
   /// Returns whether the shard depends on the copy of `site`.

@@ -129,6 +129,9 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
     return epoch > 0 ||
            (reconfiguration->primary == config.primary && !has_site_left(view, reconfiguration->backup.site));
   }
+  if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {
+    return report->byte_count != config.byte_count;
+  }
   if (std::holds_alternative<AbandonShard>(proposal)) {
     return is_shard_suspect(view, config);
   }
@@ -151,6 +154,8 @@ void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_
     (abandonment->replica == config.primary ? config.is_primary_abandoned : config.is_backup_abandoned) = true;
   } else if (const auto* loss = std::get_if<AbandonShard>(&proposal)) {
     draft.shards.erase(loss->shard);
+  } else if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {
+    draft.shards.at(report->shard).byte_count = report->byte_count;
   } else {
     apply_reconfiguration(draft, std::get<ReconfigureShard>(proposal), sender_view_number);
   }

@@ -15,19 +15,22 @@ constexpr size_t kMaxHeldVersionCount = size_t{4} << 20;
 }  // namespace
 
 LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const ProcessId& primary,
-                         const OpenLog& request)
+                         const OpenLog& request, VersionedRecords prefetched_records)
     : context_(context),
       store_(store),
       primary_(primary),
       stream_id_(request.stream_id),
-      needs_snapshot_(!store.is_complete_at(request.position)) {}
+      needs_snapshot_(!store.is_complete_at(request.position)),
+      prefetched_records_(needs_snapshot_ ? std::move(prefetched_records) : VersionedRecords()) {}
 
 void LogReceiver::send_opened() const {
   LogOpened opened{stream_id_, needs_snapshot_, {}};
   if (needs_snapshot_) {
-    for (const auto& [key, record] : store_.get_records()) {
-      if (record.value.get_byte_count() >= kMinRetainedBytes && opened.held_versions.size() < kMaxHeldVersionCount) {
-        opened.held_versions.push_back(record.version);
+    for (const VersionedRecords* records : {&store_.get_records(), &prefetched_records_}) {
+      for (const auto& [key, record] : *records) {
+        if (record.value.get_byte_count() >= kMinRetainedBytes && opened.held_versions.size() < kMaxHeldVersionCount) {
+          opened.held_versions.push_back(record.version);
+        }
       }
     }
   }
@@ -96,9 +99,7 @@ void LogReceiver::apply_batch_part(LogPart part) {
 void LogReceiver::apply_snapshot_part(LogPart part) {
   for (Change& change : part.changes) {
     if (change.value_state == ValueState::kRetained) {
-      const auto held = store_.get_records().find(change.mutation.key);
-      NEAP_ASSERT(held != store_.get_records().end() && held->second.version == change.version);
-      change.mutation.value = held->second.value;
+      change.mutation.value = get_retained_value(change);
     }
     apply_change(partial_snapshot_, std::move(change), 0, [](const VersionedRecords::value_type&) {});
   }
@@ -106,11 +107,22 @@ void LogReceiver::apply_snapshot_part(LogPart part) {
     store_.install_snapshot(std::exchange(partial_snapshot_, {}), *part.position);
     mark_copy_shared();
     needs_snapshot_ = false;
+    prefetched_records_.clear();
     ++context_.get_counters().catch_up_count;
     context_.get_platform().reach_fault_point("replication.snapshot_installed");
   } else {
     context_.get_platform().reach_fault_point("replication.snapshot_part_received");
   }
+}
+
+const Message& LogReceiver::get_retained_value(const Change& change) const {
+  if (const auto entry = prefetched_records_.find(change.mutation.key);
+      entry != prefetched_records_.end() && entry->second.version == change.version) {
+    return entry->second.value;
+  }
+  const Message* value = store_.find_value(change.mutation.key, change.version);
+  NEAP_ASSERT(value != nullptr);
+  return *value;
 }
 
 void LogReceiver::mark_copy_shared() {

@@ -8,7 +8,8 @@ namespace neap::replication {
 /// A follower's end of a log stream (see log_sender.h). While it exists, nothing else changes the store's records.
 class LogReceiver {
  public:
-  LogReceiver(const ShardContext& context, ReplicaStore& store, const ProcessId& primary, const OpenLog& request);
+  LogReceiver(const ShardContext& context, ReplicaStore& store, const ProcessId& primary, const OpenLog& request,
+              VersionedRecords prefetched_records);
 
   const ProcessId& get_primary() const { return primary_; }
   uint64_t get_stream_id() const { return stream_id_; }
@@ -30,6 +31,7 @@ class LogReceiver {
 
   void apply_batch_part(LogPart part);
   void apply_snapshot_part(LogPart part);
+  const Message& get_retained_value(const Change& change) const;
   void mark_copy_shared();
   void send_receipt(const Receipt& receipt, bool is_body_stream = false) const;
 
@@ -40,6 +42,7 @@ class LogReceiver {
   ReceiveWindow window_;
   BodyReceiver bodies_;
   bool needs_snapshot_;
+  VersionedRecords prefetched_records_;
   VersionedRecords partial_snapshot_;
   std::vector<Change> partial_batch_;
   std::deque<PendingReceipt> pending_receipts_;

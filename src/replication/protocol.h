@@ -116,6 +116,9 @@ struct DiskReport {
   std::optional<LogPosition> position;
 };
 
+/// A ValueReply or a PrefetchReply ends with the value that reaches this size.
+inline constexpr size_t kReplyBytes = size_t{4} << 20;
+
 struct ValueRequest {
   uint64_t request_id = 0;
   std::vector<std::pair<std::string, uint64_t>> records;  ///< Keys and versions.
@@ -127,8 +130,18 @@ struct ValueReply {
   bool lacks_value = false;
 };
 
+struct PrefetchRequest {
+  uint64_t request_id = 0;
+  std::string previous_key;
+};
+
+struct PrefetchReply {
+  uint64_t request_id = 0;
+  std::vector<Change> changes;  ///< The next records with attachments. It is empty after the last one.
+};
+
 using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
-                             ValueRequest, ValueReply>;
+                             ValueRequest, ValueReply, PrefetchRequest, PrefetchReply>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

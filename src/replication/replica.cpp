@@ -46,6 +46,7 @@ void Replica::handle_view_change(const ViewChange& change) {
   if (is_new_epoch) {
     fetcher_.reset();
   }
+  prefetcher_.handle_view_change();
   if (is_surplus() && !is_obsolete()) {
     context_.propose_same_replicas();
   }
@@ -112,8 +113,14 @@ void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
     context_.send_payload(sender.site, context_.get_id(), Priority::kBackground, answer_value_request(store_, *values));
   } else if (const auto* reply = std::get_if<ValueReply>(&payload); reply != nullptr && fetcher_) {
     fetcher_->handle_reply(*reply);
+  } else if (const auto* prefetch = std::get_if<PrefetchRequest>(&payload)) {
+    context_.send_payload(sender.site, context_.get_id(), Priority::kBackground,
+                          answer_prefetch_request(store_, *prefetch));
+  } else if (const auto* records = std::get_if<PrefetchReply>(&payload)) {
+    prefetcher_.handle_reply(*records);
   } else if (primary_) {
     primary_->handle_payload(sender, payload);
+    context_.report_size(store_.get_byte_count());
   }
   if (fetcher_) {
     advance_failover();
@@ -144,7 +151,7 @@ void Replica::handle_open_request(const ProcessId& sender, const OpenLog& reques
     if (!store_.is_complete_at(request.position) && should_postpone_snapshot()) {
       return;  // The sender repeats the request.
     }
-    receiver_ = std::make_unique<LogReceiver>(context_, store_, sender, request);
+    receiver_ = std::make_unique<LogReceiver>(context_, store_, sender, request, prefetcher_.take_records());
   }
   promised_epoch_ = config.epoch;
   receiver_->send_opened();

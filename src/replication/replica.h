@@ -7,6 +7,7 @@
 #pragma once
 
 #include "replication/log_receiver.h"
+#include "replication/prefetcher.h"
 #include "replication/primary.h"
 #include "replication/recovery.h"
 #include "replication/value_fetcher.h"
@@ -55,6 +56,7 @@ class Replica {
   ShardContext context_;
   ReplicaStore store_;
   Recovery recovery_;
+  Prefetcher prefetcher_{context_};
   /// The last epoch in which a proposal may have named this process.
   std::optional<uint64_t> promised_epoch_;
   uint64_t reset_view_number_ = 0;

@@ -1,6 +1,7 @@
 #include "replication/shard_context.h"
 
 #include "base/codec.h"
+#include "membership/view_editing.h"
 
 namespace neap::replication {
 
@@ -21,6 +22,16 @@ void ShardContext::propose_backup(const ProcessId& backup, bool is_incomplete, s
 
 void ShardContext::propose_abandonment(const ProcessId& replica) {
   propose_once(AbandonReplica{id_, config_.epoch, replica}, "replication.abandonment_proposed");
+}
+
+void ShardContext::report_size(uint64_t byte_count) {
+  const uint64_t min_bytes = site_.platform.limits->min_large_shard_bytes;
+  const bool has_grown = byte_count >= min_bytes && 2 * byte_count > 3 * config_.byte_count;
+  if ((has_grown || 2 * byte_count < config_.byte_count) && !is_proposal_pending(get_view(), size_report_)) {
+    size_report_ = {id_, config_.epoch, byte_count >= min_bytes ? byte_count : 0};
+    site_.membership.propose_change(size_report_);
+    site_.platform.reach_fault_point("replication.size_reported");
+  }
 }
 
 void ShardContext::propose_once(ShardProposal proposal, std::string_view fault_point) {

@@ -44,6 +44,8 @@ class ShardContext {
   /// Proposes a new epoch with the same replicas, which voids every other proposal in flight.
   void propose_same_replicas() { propose_replicas(config_.primary, config_.backup, "replication.epoch_proposed"); }
   void propose_abandonment(const ProcessId& replica);
+  /// Updates ShardConfig::byte_count if it is far from `byte_count`.
+  void report_size(uint64_t byte_count);
 
  private:
   void propose_once(ShardProposal proposal, std::string_view fault_point);
@@ -52,6 +54,7 @@ class ShardContext {
   ShardId id_;
   ShardConfig config_;
   uint64_t proposal_epoch_ = 0;
+  ReportShardSize size_report_;
 };
 
 }  // namespace neap::replication

@@ -4,8 +4,6 @@ namespace neap::replication {
 namespace {
 
 constexpr size_t kMaxRequestedCount = 512;
-/// A reply ends with the value that reaches this size.
-constexpr size_t kReplyBytes = size_t{4} << 20;
 
 }  // namespace
 

@@ -178,6 +178,30 @@ TEST_F(FailoverTest, LeaveOfBothReplicasKeepsUnsavedWrites) {
   expect_state(write);
 }
 
+TEST_F(FailoverTest, BothReplicasLeaveInTheTimeOfOneCopy) {
+  save_records(125, 1'000'000);
+  simulator.run_for(100ms);
+  const TimePoint start = simulator.get_time();
+  cluster.begin_leave(*primary);
+  cluster.begin_leave(*backup);
+  simulator.run_for(300ms);
+  EXPECT_GT(simulator.get_fault_point_count("replication.records_prefetched"), 0);
+  // The prefetched value of this record is now out of date.
+  const WriteId write = put_records(1, 1'000'000);
+  wait_until_exited(*primary);
+  wait_until_exited(*backup);
+  EXPECT_LT(simulator.get_time() - start, 1400ms);
+  cluster.crash_site(cluster.get_site(get_config().primary.site));
+  expect_state(write);
+}
+
+TEST_F(FailoverTest, TheViewFollowsTheSizeOfALargeShard) {
+  save_records(100, kMebibyte);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_config().byte_count / kMebibyte == 100; }, 1s));
+  save_records(100, 10);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_config().byte_count == 0; }, 1s));
+}
+
 TEST_F(FailoverTest, CommitsContinueWhileACandidateCatchesUp) {
   save_records(1000, kMebibyte / 4);
   const TimePoint start = simulator.get_time();

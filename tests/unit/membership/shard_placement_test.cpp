@@ -56,6 +56,26 @@ TEST(ShardPlacement, BackupTakesOverAndJoinerAdoptsSurplus) {
   EXPECT_EQ(count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_primary).size(), 40);
 }
 
+TEST(ShardPlacement, LargeShardsOfLeaversMoveToDistinctSites) {
+  View view = build_view(40);
+  for (auto& [shard, config] : view.shards) {
+    if (config.kind != ShardKind::kCatalog && config.primary.site <= 4) {
+      apply_proposal(view, ReportShardSize{shard, config.epoch, uint64_t{1} << 30U}, view.number);
+    }
+  }
+  for (SiteId site = 1; site <= 20; ++site) {
+    announce_site(view, make_site(site), SiteState::kLeaving);
+  }
+  plan_placement(view);
+  std::set<SiteId> targets;
+  for (const auto& [shard, config] : view.shards) {
+    if (config.byte_count > 0) {
+      targets.insert({config.target_primary, config.target_backup});
+    }
+  }
+  EXPECT_EQ(targets.size(), 16);
+}
+
 TEST(ShardPlacement, CatalogMovesToTwoAlwaysOnSites) {
   View view = build_view(8);
   for (const SiteId site : {9, 10}) {

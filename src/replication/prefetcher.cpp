@@ -1,0 +1,58 @@
+#include "replication/prefetcher.h"
+
+#include "replication/shard_health.h"
+
+namespace neap::replication {
+
+PrefetchReply answer_prefetch_request(const ReplicaStore& store, const PrefetchRequest& request) {
+  PrefetchReply reply{request.request_id};
+  const VersionedRecords& records = store.get_records();
+  size_t reply_bytes = 0;
+  for (auto entry = records.upper_bound(request.previous_key); entry != records.end() && reply_bytes < kReplyBytes;
+       ++entry) {
+    if (const auto& [key, record] = *entry; !record.value.attachments.empty()) {
+      reply.changes.push_back({{Mutation::Kind::kPut, key, record.value}, record.version});
+      reply_bytes += record.value.get_byte_count();
+    }
+  }
+  return reply;
+}
+
+void Prefetcher::handle_view_change() {
+  const ShardConfig& config = context_.get_config();
+  const SiteId site = context_.get_local_process().site;
+  if (config.has_holder(site) || (site != config.target_primary && site != config.target_backup)) {
+    take_records();
+    source_ = kNoSite;
+  } else if (source_ == kNoSite && site == config.target_backup && !config.has_holder(config.target_primary) &&
+             config.byte_count > 0 && is_process_live(context_.get_view(), config.backup)) {
+    source_ = config.backup.site;
+    request_records("");
+  }
+}
+
+void Prefetcher::request_records(std::string previous_key) {
+  if (!context_.get_platform().get_memory_usage().is_full) {
+    request_id_ = context_.allocate_stream_id();
+    context_.send_payload(source_, context_.get_id(), Priority::kControl,
+                          PrefetchRequest{request_id_, std::move(previous_key)});
+  }
+}
+
+void Prefetcher::handle_reply(const PrefetchReply& reply) {
+  if (reply.request_id != request_id_ || reply.changes.empty()) {
+    return;
+  }
+  for (const Change& change : reply.changes) {
+    records_[change.mutation.key] = {change.version, change.mutation.value};
+  }
+  request_records(reply.changes.back().mutation.key);
+  context_.get_platform().reach_fault_point("replication.records_prefetched");
+}
+
+VersionedRecords Prefetcher::take_records() {
+  request_id_ = 0;
+  return std::exchange(records_, {});
+}
+
+}  // namespace neap::replication
