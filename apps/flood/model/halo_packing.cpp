@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kHeaderWordCount = kBlockWidth;
 
 size_t get_state_offset(std::span<const Word> item) {
-  return kHeaderWordCount + align_to_blocks({0, std::accumulate(item.begin(), item.begin() + kHeaderWordCount, 0)}).end;
+  const size_t end = std::accumulate(item.begin(), item.begin() + kHeaderWordCount, kHeaderWordCount);
+  return align_to_blocks({0, static_cast<int>(end)}).end;
 }
 
 /// `previous` has as many elements as `words`.

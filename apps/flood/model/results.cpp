@@ -87,9 +87,7 @@ std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std:
 void merge_arrivals(std::span<const Arrival> arrivals, Layer& earliest_s) {
   for (const Arrival& arrival : arrivals) {
     float& time_s = earliest_s[arrival.cell_offset];
-    if (time_s == 0 || static_cast<float>(arrival.time_s) < time_s) {
-      time_s = static_cast<float>(arrival.time_s);
-    }
+    time_s = select_earlier_arrival_s(time_s, static_cast<float>(arrival.time_s));
   }
 }
 

@@ -53,6 +53,12 @@ constexpr float round_peak_depth_m(Depth depth) {
 std::vector<Layer> compute_layers(const Forecast& forecast, std::span<const std::span<const Depth>> member_peaks,
                                   size_t cell_count);
 
+/// A time of 0 means no arrival.
+constexpr float select_earlier_arrival_s(float first_s, float second_s) {
+  const float min_s = std::min(first_s, second_s);
+  return min_s == 0 ? first_s + second_s : min_s;
+}
+
 /// Lowers `earliest_s` to one member's arrival times.
 void merge_arrivals(std::span<const Arrival> arrivals, Layer& earliest_s);
 

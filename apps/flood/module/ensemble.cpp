@@ -14,10 +14,11 @@ struct TileTotals {
   uint64_t stored_volume = 0;
 };
 
-/// What a tile's item holds once its member has finished. The alignment of `arrivals` makes it whole words.
-struct TilePeaks {
-  PackedBytes depths_m;  ///< From pack_raster.
-  std::span<const Arrival> arrivals;
+/// Once its member has finished, a tile's item holds one for each band. Both arrays are from pack_raster.
+struct BandPeaks {
+  std::vector<std::byte> depths_m;
+  std::vector<std::byte> arrival_times_s;
+  std::span<const Word> padding;  ///< Its alignment makes the encoding whole words.
 };
 
 template <typename Element>
@@ -47,20 +48,25 @@ void emit_description(neap::Context& context, neap::Read<char> description) {
   context.emit_value(kDescriptionKey, std::string_view(description.data(), description.size()));
 }
 
-/// Reduces the tile to an encoded TilePeaks, which is all that the statistics fetch.
+/// Reduces the tile to its BandPeaks, which are all that the statistics fetch.
 TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
   const StateView state(cells, get_state_words(item.get_old_elements()));
-  std::vector<float> peaks_m(cells.get_cell_count());
-  std::vector<Depth> depths(cells.columns.get_length());
+  const int width = cells.columns.get_length();
+  Layer arrival_times_s(cells.get_cell_count());
+  merge_arrivals(state.get_arrivals(), arrival_times_s);
+  std::vector<BandPeaks> bands;
   TileTotals totals;
-  for (int row = cells.rows.begin; row < cells.rows.end; ++row) {
-    state.copy_row(Plane::kDepth, cells.columns, row, depths.data());
+  for (const Interval rows : list_bands(cells.rows)) {
+    std::vector<Depth> depths = state.copy_plane(Plane::kDepth, {cells.columns, rows});
     totals.stored_volume = std::accumulate(depths.begin(), depths.end(), totals.stored_volume);
-    state.copy_row(Plane::kPeakDepth, cells.columns, row, depths.data());
+    depths = state.copy_plane(Plane::kPeakDepth, {cells.columns, rows});
     totals.max_depth = std::max(totals.max_depth, std::ranges::max(depths));
-    std::ranges::transform(depths, &peaks_m[cells.get_offset(cells.columns.begin, row)], round_peak_depth_m);
+    Layer peaks_m(depths.size());
+    std::ranges::transform(depths, peaks_m.begin(), round_peak_depth_m);
+    const std::span times_s(&arrival_times_s[cells.get_offset(cells.columns.begin, rows.begin)], depths.size());
+    bands.push_back({pack_raster(peaks_m, width), pack_raster(times_s, width)});
   }
-  const std::string bytes = neap::encode_value(TilePeaks{pack_raster(peaks_m, depths.size()), state.get_arrivals()});
+  const std::string bytes = neap::encode_value(bands);
   std::memcpy(item.allocate_elements(bytes.size() / sizeof(Word)).data(), bytes.data(), bytes.size());
   return totals;
 }
@@ -77,33 +83,46 @@ MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberT
   return peaks;
 }
 
+PartOutput compute_part(const Forecast& forecast, const Box& cells, std::span<const std::vector<BandPeaks>> members,
+                        size_t band) {
+  const size_t cell_count = cells.get_cell_count();
+  const int width = cells.columns.get_length();
+  std::vector<Depth> depths(members.size() * cell_count);
+  std::vector<std::span<const Depth>> member_peaks(forecast.member_count);
+  Layer values(cell_count);
+  Layer earliest_s(cell_count);
+  for (size_t index = 0; index < members.size(); ++index) {
+    RasterUnpacker(members[index][band].depths_m, width).unpack_rows(values);
+    std::ranges::transform(values, &depths[index * cell_count], [](float depth_m) {
+      return static_cast<int32_t>(depth_m * static_cast<float>(kQuantaPerMetre));
+    });
+    member_peaks[index] = {&depths[index * cell_count], cell_count};
+    RasterUnpacker(members[index][band].arrival_times_s, width).unpack_rows(values);
+    std::ranges::transform(values, earliest_s, earliest_s.begin(), select_earlier_arrival_s);
+  }
+  std::vector<Layer> layers = compute_layers(forecast, member_peaks, cell_count);
+  layers.back() = std::move(earliest_s);
+  PartOutput output{cells};
+  for (const Layer& layer : layers) {
+    output.packed_layers.push_back(pack_raster(layer, width));
+  }
+  return output;
+}
+
 /// Runs where `local_peaks` is, so that the statistics are as spread out as the tiles. The members in which the tile
 /// was never active are omitted.
 void compute_statistics(neap::Context& context, neap::Rewrite<Word> local_peaks,
                         const std::vector<neap::Read<Word>>& other_peaks, const ForecastInput& input, TileIndex tile) {
-  std::vector<std::span<const Word>> items(other_peaks.begin(), other_peaks.end());
-  items.push_back(local_peaks.get_old_elements());
+  std::vector<std::vector<BandPeaks>> members;
+  const auto add_member = [&](std::span<const Word> item) {
+    members.push_back(neap::decode_value<std::vector<BandPeaks>>(std::as_bytes(item)));
+  };
+  add_member(local_peaks.get_old_elements());
+  std::ranges::for_each(other_peaks, add_member);
   const Box cells = input.tiling.get_cells(tile);
-  const size_t cell_count = cells.get_cell_count();
-  std::vector<Depth> depths(items.size() * cell_count);
-  std::vector<std::span<const Depth>> member_peaks(input.forecast.member_count);
-  Layer depths_m(cell_count);
-  Layer earliest_s(cell_count);
-  for (size_t index = 0; index < items.size(); ++index) {
-    const auto peaks = neap::decode_value<TilePeaks>(std::as_bytes(items[index]));
-    RasterUnpacker(peaks.depths_m, cells.columns.get_length()).unpack_rows(depths_m);
-    std::ranges::transform(depths_m, &depths[index * cell_count],
-                           [](float depth_m) { return static_cast<Depth>(depth_m * kQuantaPerMetre); });
-    merge_arrivals(peaks.arrivals, earliest_s);
-    member_peaks[index] = {&depths[index * cell_count], cell_count};
-  }
-  std::vector<Layer> layers = compute_layers(input.forecast, member_peaks, cell_count);
-  layers.back() = std::move(earliest_s);
-  for (uint32_t index = 0; index < layers.size(); ++index) {
-    if (const LayerOutput output{index, tile, pack_raster(layers[index], cells.columns.get_length())};
-        !output.packed_values.empty()) {
-      context.emit_value({kLayerOutputPrefix, index, tile}, output);
-    }
+  for (size_t band = 0; const Interval rows : list_bands(cells.rows)) {
+    context.emit_value({kPartOutputPrefix, rows.begin, tile},
+                       compute_part(input.forecast, {cells.columns, rows}, members, band++));
   }
 }
 

@@ -27,13 +27,26 @@ inline constexpr std::string_view kDescriptionKey = "description";
 
 /// Starts the key of each member's MemberTotals. The keys sort by member.
 inline constexpr std::string_view kMemberOutputPrefix = "member";
-/// Starts the key of a LayerOutput. A tile's layer that is all 0 has no output.
-inline constexpr std::string_view kLayerOutputPrefix = "layer";
+/// Starts the key of a PartOutput. The keys sort after those of the members, and by band. Tiles that were never active
+/// have no output.
+inline constexpr std::string_view kPartOutputPrefix = "part";
 
-struct LayerOutput {
-  uint32_t layer_index = 0;
-  TileIndex tile = 0;
-  std::vector<std::byte> packed_values;  ///< From pack_raster.
+/// A tile's rows are output in *bands* of up to this many, so that their statistics are computed in the cache.
+inline constexpr int kMaxBandHeight = 64;
+
+/// The layers of one tile in one band.
+struct PartOutput {
+  Box cells;
+  std::vector<std::vector<std::byte>> packed_layers;  ///< From pack_raster.
 };
+
+/// Returns the bands of the tiles that have `rows`.
+inline std::vector<Interval> list_bands(Interval rows) {
+  std::vector<Interval> bands;
+  for (int row = rows.begin; row < rows.end; row += kMaxBandHeight) {
+    bands.push_back(intersect(rows, {row, row + kMaxBandHeight}));
+  }
+  return bands;
+}
 
 }  // namespace flood

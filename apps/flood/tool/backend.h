@@ -25,7 +25,7 @@ class Backend {
   virtual ~Backend() = default;
 
   /// Blocks until the forecast ends. Several threads may call it at once. `on_progress` must be thread-safe; if it
-  /// throws, the forecast is cancelled and the exception propagates.
+  /// throws, the forecast is cancelled and the exception propagates. The backend must outlive the result.
   virtual ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
                                    const ProgressCallback& on_progress) = 0;
 };

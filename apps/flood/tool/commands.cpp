@@ -113,10 +113,10 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
       wait_for_success(client, listed.id, [&](double fraction) { batch.add_progress(fraction); });
   Scenario scenario;
   ForecastRun run{.cpu_s = static_cast<double>(program.run_time_ns) / 1e9, .task_count = program.task_count};
-  read_result(
+  run.result = read_result(
       client, program.id,
       [&](std::string_view description) -> const Scenario& { return scenario = decode_description(description); },
-      run.result);
+      [] {});
   write_result_files(output.get_staging_path(), scenario, run.result);
   output.publish_files();
   if (options.removes_programs) {

@@ -8,7 +8,7 @@
 namespace flood {
 namespace {
 
-/// Change the number with the encoding of Description, MemberTotals or LayerOutput.
+/// Change the number with the encoding of Description, MemberTotals or PartOutput.
 constexpr std::string_view kFormatTag = "flood results 3\n";
 constexpr size_t kWordBits = 32;
 

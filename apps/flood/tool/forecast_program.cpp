@@ -3,6 +3,7 @@
 #include <neap/value.h>
 
 #include <algorithm>
+#include <climits>
 #include <utility>
 
 #include "module/submission_format.h"
@@ -11,6 +12,93 @@
 #include "tool/patch_data.h"
 
 namespace flood {
+namespace {
+
+/// Receives a program's output in key order.
+class ResultReceiver {
+ public:
+  ResultReceiver(std::string program_id, ScenarioProvider get_scenario)
+      : program_id_(std::move(program_id)), get_scenario_(std::move(get_scenario)) {}
+
+  /// It is ready once the totals of all members have arrived.
+  std::future<ForecastResult> get_future() { return promise_.get_future(); }
+
+  /// Passes a failure to every future that is not ready yet.
+  void read_output(neap::Client& client, const std::function<void()>& on_end) {
+    try {
+      client.read_output(program_id_, std::bind_front(&ResultReceiver::add_output, this));
+      if (!has_all_members_) {
+        throw_error("program {} returned an incomplete forecast, with {} members", program_id_, result_.members.size());
+      }
+      finish_bands_before(INT_MAX);
+    } catch (...) {
+      if (!has_all_members_) {
+        return promise_.set_exception(std::current_exception());
+      }
+      for (auto& [key, band] : pending_bands_) {
+        band.promise.set_exception(std::current_exception());
+      }
+    }
+    on_end();
+  }
+
+ private:
+  struct PendingBand {
+    RasterBand parts;
+    std::promise<RasterBand> promise;
+  };
+
+  void add_output(std::string_view key, std::string_view value) {
+    if (has_all_members_) {
+      auto [cells, packed_layers] = neap::decode_value<PartOutput>(value);
+      finish_bands_before(cells.rows.begin);
+      for (size_t layer = 0; layer < packed_layers.size(); ++layer) {
+        pending_bands_.at({cells.rows.begin, layer}).parts.push_back({cells.columns, std::move(packed_layers[layer])});
+      }
+    } else if (key == kDescriptionKey) {
+      const Scenario& scenario = get_scenario_(value);
+      member_count_ = scenario.forecast.member_count;
+      create_layers(scenario);
+    } else if (member_count_ > 0 && key.starts_with(kMemberOutputPrefix)) {
+      result_.members.push_back(neap::decode_value<MemberTotals>(value));
+      if (std::ssize(result_.members) == member_count_) {
+        promise_.set_value(std::move(result_));
+        has_all_members_ = true;
+      }
+    } else {
+      throw_error("program {} is not a flood forecast", program_id_);
+    }
+  }
+
+  void create_layers(const Scenario& scenario) {
+    const Tiling& tiling = scenario.tiling;
+    result_.layers.assign(get_layer_count(scenario.forecast), {scenario.forecast.grid.get_raster_box()});
+    for (const TileIndex tile : tiling.list_tiles(tiling.find_positions({{0, 1}, tiling.model_box.rows}))) {
+      for (const Interval rows : list_bands(tiling.get_cells(tile).rows)) {
+        for (size_t layer = 0; layer < result_.layers.size(); ++layer) {
+          result_.layers[layer].bands[rows.begin] = pending_bands_[{rows.begin, layer}].promise.get_future();
+        }
+      }
+    }
+  }
+
+  void finish_bands_before(int row) {
+    while (!pending_bands_.empty() && pending_bands_.begin()->first.first < row) {
+      auto [parts, promise] = std::move(pending_bands_.extract(pending_bands_.begin()).mapped());
+      promise.set_value(std::move(parts));
+    }
+  }
+
+  std::string program_id_;
+  ScenarioProvider get_scenario_;
+  int member_count_ = 0;
+  bool has_all_members_ = false;
+  ForecastResult result_;
+  std::promise<ForecastResult> promise_;
+  std::map<std::pair<int, size_t>, PendingBand> pending_bands_;  ///< By first row and layer.
+};
+
+}  // namespace
 
 neap::Submission make_submission(const std::filesystem::path& module_path, const std::string& program_name,
                                  const Scenario& scenario) {
@@ -44,26 +132,15 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
   return program;
 }
 
-void read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
-                 ForecastResult& result) {
-  const Scenario* scenario = nullptr;
-  client.read_output(program_id, [&](std::string_view key, std::string_view value) {
-    if (key == kDescriptionKey) {
-      scenario = &get_scenario(value);
-      result.layers.assign(get_layer_count(scenario->forecast), {scenario->forecast.grid.get_raster_box()});
-    } else if (scenario == nullptr) {
-      throw_error("program {} is not a flood forecast", program_id);
-    } else if (key.starts_with(kMemberOutputPrefix)) {
-      result.members.push_back(neap::decode_value<MemberTotals>(value));
-    } else {
-      auto output = neap::decode_value<LayerOutput>(value);
-      result.layers.at(output.layer_index)
-          .parts.push_back({scenario->tiling.get_cells(output.tile), std::move(output.packed_values)});
-    }
-  });
-  if (scenario == nullptr || std::ssize(result.members) != scenario->forecast.member_count) {
-    throw_error("program {} returned an incomplete forecast, with {} members", program_id, result.members.size());
-  }
+ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
+                           std::function<void()> on_end) {
+  ResultReceiver receiver(program_id, get_scenario);
+  std::future<ForecastResult> future = receiver.get_future();
+  std::future<void> download = std::async(std::launch::async, &ResultReceiver::read_output, std::move(receiver),
+                                          std::ref(client), std::move(on_end));
+  ForecastResult result = future.get();
+  result.download = std::move(download);
+  return result;
 }
 
 void discard_program(neap::Client& client, const std::string& program_id) {

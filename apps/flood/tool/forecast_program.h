@@ -19,8 +19,10 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
 /// Receives the program's encoded description (description.h).
 using ScenarioProvider = std::function<const Scenario&(std::string_view description)>;
 
-void read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
-                 ForecastResult& result);
+/// Returns once the members' totals have arrived, and downloads the layers in the background, so that their files can
+/// be written meanwhile. `on_end` is called when that download has ended or failed. `client` must outlive the result.
+ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
+                           std::function<void()> on_end);
 
 /// Cancels and removes the program. A failure only prints a warning: it must not discard a result, or hide an earlier
 /// error.

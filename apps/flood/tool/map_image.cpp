@@ -99,7 +99,7 @@ std::vector<uint8_t> shade_terrain(const Terrain& terrain) {
   return shading;
 }
 
-std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const PackedRaster& layer,
+std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const ResultRaster& layer,
                        const MapStyle& style) {
   const int scale = get_cells_per_pixel(grid);
   const Box image = get_image_box(grid);

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "model/packed_raster.h"
+#include "tool/result_raster.h"
 #include "tool/terrain.h"
 
 namespace flood {
@@ -27,7 +27,7 @@ struct MapStyle {
 std::vector<uint8_t> shade_terrain(const Terrain& terrain);
 
 /// Returns a PNG file, with rows and columns in the raster's order.
-std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const PackedRaster& layer,
+std::string render_map(const Grid& grid, std::span<const uint8_t> shading, const ResultRaster& layer,
                        const MapStyle& style);
 
 }  // namespace flood

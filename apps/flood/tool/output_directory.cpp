@@ -48,6 +48,10 @@ OutputDirectory::Descriptor::Descriptor(const fs::path& path)
 
 OutputDirectory::Descriptor::~Descriptor() { close(number_); }
 
+void OutputDirectory::Descriptor::start_writeback() const {
+  sync_file_range(number_, 0, 0, SYNC_FILE_RANGE_WRITE);  // sync_file reports any error.
+}
+
 void OutputDirectory::Descriptor::sync_file() const {
   if (fsync(number_) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot sync " + path_.string());

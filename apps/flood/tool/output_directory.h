@@ -20,6 +20,8 @@ class OutputDirectory {
 
   /// Syncs the staged files, moves them into the directory with the summary last, and deletes the earlier forecast.
   void publish_files() const;
+  /// Starts writing the current contents of a staged file to disk, so that publish_files has less to wait for.
+  static void start_writeback(const std::filesystem::path& path) { Descriptor(path).start_writeback(); }
 
  private:
   class Descriptor {
@@ -29,6 +31,7 @@ class OutputDirectory {
     Descriptor& operator=(const Descriptor&) = delete;
     ~Descriptor();
 
+    void start_writeback() const;
     void sync_file() const;
     void lock_file() const;
 

@@ -4,6 +4,7 @@
 
 #include "tool/error.h"
 #include "tool/gdal_support.h"
+#include "tool/output_directory.h"
 
 namespace flood {
 namespace {
@@ -70,7 +71,7 @@ float select_nodata(std::optional<double> terrain_nodata, double max_value) {
 }
 
 /// Bypasses GDAL's block cache. All threads share it, so the order in which it writes a file's blocks can vary.
-void write_blocks(GDALRasterBand& band, const Terrain& terrain, const PackedRaster& values, float nodata,
+void write_blocks(GDALRasterBand& band, const Terrain& terrain, const ResultRaster& values, float nodata,
                   float min_value) {
   const Box raster = terrain.grid.get_raster_box();
   int width = 0;
@@ -93,6 +94,9 @@ void write_blocks(GDALRasterBand& band, const Terrain& terrain, const PackedRast
       if ((row + 1) % height == 0 || row + 1 == raster.rows.end) {
         check_gdal(band.WriteBlock(column / width, row / height, block.data()) == CE_None);
       }
+    }
+    if ((row + 1) % height == 0) {
+      OutputDirectory::start_writeback(band.GetDataset()->GetDescription());
     }
   }
 }
@@ -146,7 +150,7 @@ std::vector<float> read_roughness(const std::filesystem::path& path, const Terra
   throw_error("roughness {}: {}", path.string(), error.what());
 }
 
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const PackedRaster& values,
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const ResultRaster& values,
                  ValueRange range) try {
   initialize_gdal();
   const float nodata = select_nodata(terrain.georeference.nodata_value, range.maximum);

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <optional>
 
-#include "model/packed_raster.h"
 #include "model/units.h"
+#include "tool/result_raster.h"
 #include "tool/terrain.h"
 #include "tool/terrain_units.h"
 
@@ -29,7 +29,7 @@ struct ValueRange {
 
 /// Writes a float32 GeoTIFF with the georeferencing and the NODATA cells of `terrain`. It keeps the terrain's NODATA
 /// value, unless that is between 0 and `range.maximum` or is not a float32; then it uses -9999.
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const PackedRaster& values,
+void write_layer(const std::filesystem::path& path, const Terrain& terrain, const ResultRaster& values,
                  ValueRange range = {});
 
 }  // namespace flood

@@ -70,7 +70,7 @@ std::string format_warnings(const Scenario& scenario, std::span<const FloodWarni
 }
 
 /// The legend shows the bounds of `style` divided by `legend_unit`. North is up.
-std::string format_map(const Scenario& scenario, const std::string& caption, const PackedRaster& layer,
+std::string format_map(const Scenario& scenario, const std::string& caption, const ResultRaster& layer,
                        const MapStyle& style, double legend_unit) {
   const Grid& grid = scenario.forecast.grid;
   const double aspect = grid.column_count * grid.cell_width_m / (grid.row_count * grid.cell_height_m);
@@ -109,13 +109,22 @@ std::string format_maps(const Scenario& scenario, const ForecastResult& result) 
   const MapStyle arrival_style{
       {0, tick_s, 2 * tick_s, 3 * tick_s, 4 * tick_s}, {0x440154, 0x3b528b, 0x21918c, 0x5ec962, 0xfde725}, true};
 
-  std::string html = format_map(scenario, "Largest depth in any member (m)", result.layers.front(), kDepthStyle, 1);
-  html += format_map(scenario,
-                     fmt::format("Earliest arrival of {} m of water ({})", forecast.arrival_depth_m, scale.unit_name),
-                     result.layers.back(), arrival_style, scale.unit_s);
+  std::vector<std::future<std::string>> figures;
+  const auto start_map = [&](const std::string& caption, const ResultRaster& layer, const MapStyle& style,
+                             double legend_unit) {
+    figures.push_back(
+        std::async(std::launch::async, format_map, std::cref(scenario), caption, std::cref(layer), style, legend_unit));
+  };
+  start_map("Largest depth in any member (m)", result.layers.front(), kDepthStyle, 1);
+  start_map(fmt::format("Earliest arrival of {} m of water ({})", forecast.arrival_depth_m, scale.unit_name),
+            result.layers.back(), arrival_style, scale.unit_s);
   for (size_t index = 0; index < forecast.warning_depths_m.size(); ++index) {
-    html += format_map(scenario, fmt::format("Members deeper than {} m (%)", forecast.warning_depths_m[index]),
-                       result.layers[get_exceedance_layer_index(forecast, index)], kProbabilityStyle, 0.01);
+    start_map(fmt::format("Members deeper than {} m (%)", forecast.warning_depths_m[index]),
+              result.layers[get_exceedance_layer_index(forecast, index)], kProbabilityStyle, 0.01);
+  }
+  std::string html;
+  for (std::future<std::string>& figure : figures) {
+    html += figure.get();
   }
   return html;
 }
@@ -144,7 +153,7 @@ std::string format_plots(const Scenario& scenario, const ForecastResult& result)
 }  // namespace
 
 std::string format_report(const Scenario& scenario, const ForecastResult& result,
-                          std::span<const FloodWarning> warnings) {
+                          const std::shared_future<std::vector<FloodWarning>>& warnings) {
   const Forecast& forecast = scenario.forecast;
   const Grid& grid = forecast.grid;
   const TimeScale scale = select_time_scale(forecast.duration_s);
@@ -156,8 +165,9 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
       scenario.start_time ? " from " + format_timestamp(*scenario.start_time) : "",
       grid.column_count * grid.cell_width_m / 1000, grid.row_count * grid.cell_height_m / 1000, grid.cell_width_m,
       grid.cell_height_m);
-  html += "<h2>Warnings</h2>\n" + format_warnings(scenario, warnings);
-  html += "<h2>Maps</h2>\n<section>\n" + format_maps(scenario, result) + "</section>\n";
+  const std::string maps = format_maps(scenario, result);
+  html += "<h2>Warnings</h2>\n" + format_warnings(scenario, warnings.get());
+  html += "<h2>Maps</h2>\n<section>\n" + maps + "</section>\n";
   html +=
       "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
       "are warning depths.</p>\n";

@@ -10,6 +10,6 @@ namespace flood {
 
 /// Returns one page with warnings, maps and plots. It has no scripts and refers to no other file.
 std::string format_report(const Scenario& scenario, const ForecastResult& result,
-                          std::span<const FloodWarning> warnings);
+                          const std::shared_future<std::vector<FloodWarning>>& warnings);
 
 }  // namespace flood

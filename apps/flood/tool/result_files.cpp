@@ -106,9 +106,11 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
                   is_arrival_time ? ValueRange{1, scenario.forecast.duration_s + 1} : ValueRange{});
     });
   }
-  const std::vector<FloodWarning> warnings = list_flood_warnings(scenario, result);
-  write_text(directory / "warnings.csv", format_warnings_csv(scenario, warnings));
+  // Each pass over a layer has a thread, so that all follow the download.
+  const std::shared_future warnings =
+      std::async(std::launch::async, [&] { return list_flood_warnings(scenario, result); }).share();
   write_text(directory / "report.html", format_report(scenario, result, warnings));
+  write_text(directory / "warnings.csv", format_warnings_csv(scenario, warnings.get()));
   if (!scenario.gauges.empty()) {
     write_text(directory / "gauges.csv", format_gauges_csv(scenario, result));
   }

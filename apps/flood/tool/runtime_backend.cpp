@@ -18,11 +18,11 @@ class RuntimeBackend : public Backend {
     try {
       ForecastRun run;
       const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
-      read_result(
-          client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; }, run.result);
+      run.result = read_result(
+          client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; },
+          [this, program_id] { discard_program(client_, program_id); });
       run.cpu_s = static_cast<double>(program.run_time_ns) / 1e9;
       run.task_count = program.task_count;
-      discard_program(client_, program_id);
       return run;
     } catch (...) {
       discard_program(client_, program_id);

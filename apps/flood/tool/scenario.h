@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "model/forecast.h"
-#include "model/packed_raster.h"
 #include "model/results.h"
 #include "model/tiling.h"
+#include "tool/result_raster.h"
 #include "tool/terrain.h"
 #include "tool/time_axis.h"
 
@@ -40,8 +40,9 @@ struct Scenario {
 };
 
 struct ForecastResult {
-  std::vector<PackedRaster> layers;  ///< See Layer.
+  std::vector<ResultRaster> layers;  ///< See Layer.
   std::vector<MemberTotals> members;
+  std::future<void> download;  ///< Of the layers, if they come from a program. Its destructor waits for it.
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the

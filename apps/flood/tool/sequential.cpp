@@ -109,7 +109,7 @@ ForecastResult combine_members(const Forecast& forecast, std::span<const MemberR
     merge_arrivals(member.arrivals, layers.back());
   }
   for (const Layer& layer : layers) {
-    result.layers.push_back({raster, {{raster, pack_raster(layer, raster.columns.end)}}});
+    result.layers.push_back(ResultRaster::pack_values(raster, layer));
   }
   return result;
 }

@@ -30,8 +30,9 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
         .result;
   };
   const ForecastResult expected = run_forecast(make_sequential_backend(kDefaultKernels, 1));
-  const ForecastResult actual = run_forecast(
-      make_runtime_backend(neap::Client::start_local({.checks_races = true, .is_in_process = true}), FLOOD_MODULE));
+  const auto backend =
+      make_runtime_backend(neap::Client::start_local({.checks_races = true, .is_in_process = true}), FLOOD_MODULE);
+  const ForecastResult actual = run_forecast(backend);
   EXPECT_TRUE(actual.members == expected.members);
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
 }
