@@ -1,7 +1,6 @@
 #include "base/hash.h"
 
 #include <fmt/core.h>
-#include <openssl/sha.h>
 #define XXH_DISPATCH_DISABLE_REPLACE
 #include <xxh_x86dispatch.h>
 
@@ -30,12 +29,6 @@ uint64_t extend_checksum(uint64_t checksum, std::span<const std::byte> bytes) {
 Uid derive_uid(const Uid& parent, uint64_t counter) {
   const std::array words{parent.high, parent.low, counter};
   return hash_bytes(std::as_bytes(std::span(words)));
-}
-
-Sha256Digest compute_sha256(std::span<const std::byte> bytes) {
-  Sha256Digest digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
-  return digest;
 }
 
 std::string format_uid(const Uid& uid) { return fmt::format("{:016x}{:016x}", uid.high, uid.low); }

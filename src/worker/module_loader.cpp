@@ -1,14 +1,10 @@
 #include "worker/module_loader.h"
 
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cfenv>
-
-#include "worker/inspection/module_inspection.h"
 
 namespace neap {
 
@@ -21,24 +17,6 @@ uint32_t get_cpu_level() {
                                  __builtin_cpu_supports("x86-64-v4") != 0};
 #endif
   return 1 + static_cast<uint32_t>(std::ranges::find(supports_level, false) - supports_level);
-}
-
-void check_module_code(const Sha256Digest& digest, const Buffer& code) {
-  if (compute_sha256(code.as_span()) != digest) {
-    throw ModuleError("its code does not match its SHA-256 digest");
-  }
-  if (const auto error = inspect_module(code.as_span())) {
-    throw ModuleError(*error);
-  }
-}
-
-FileDescriptor create_module_file(const Buffer& code) {
-  FileDescriptor file = create_memory_file("neap-module", code.size());
-  for (auto bytes = code.as_span(); !bytes.empty();) {
-    bytes = bytes.subspan(check_system_call(::write(file.get_number(), bytes.data(), bytes.size()), "write"));
-  }
-  check_system_call(::fcntl(file.get_number(), F_ADD_SEALS, F_SEAL_WRITE), "fcntl");
-  return file;
 }
 
 const abi::Module& load_module(const std::string& path) {

@@ -64,8 +64,13 @@ Buffer BodyArena::truncate_block(const Buffer& block, size_t size) {
   const size_t index = (block.data() - get_bytes().data()) / kBlockBytes;
   const std::scoped_lock lock(mutex_);
   grow_block(index, size);
-  // Also if the resident size stays, since the task may have used more of the block before it truncated the item.
-  shrink_block(index, resident_sizes_[index] > 2 * size ? size : resident_sizes_[index]);
+  const size_t resident_size = resident_sizes_[index];
+  const auto offset = static_cast<off_t>(index * kBlockBytes + resident_size);
+  if (resident_size > 2 * size) {
+    shrink_block(index, size);
+  } else if (static_cast<size_t>(::lseek(file_.get_number(), offset, SEEK_DATA)) < (index + 1) * kBlockBytes) {
+    shrink_block(index, resident_size);  // The task used more of the block before it truncated the item.
+  }
   return block.get_slice(0, size);
 }
 

@@ -13,16 +13,16 @@ inline constexpr uint32_t kWorkerCapacityNs = 500'000;
 /// After a task this long, waiting for the site to send the next costs under 1%.
 inline constexpr uint64_t kLongTaskNs = 50'000'000;
 
-/// Predicts the run times of one program's microthreads. An estimate rises quickly and falls slowly, and starts high,
-/// because a deep queue of tasks that turn out to be long costs far more than a shallow queue of short ones.
+/// Predicts the run times of one program's microthreads. An estimate starts high, and follows long samples quickly and
+/// short ones slowly, because a deep queue of tasks that turn out to be long costs far more than a shallow queue of
+/// short ones.
 class RunTimeEstimator {
  public:
   void record_run_time(uint32_t microthread, uint64_t run_time_ns) {
     const uint64_t sample_ns = std::min(run_time_ns, 2 * kLongTaskNs);
     uint64_t& estimate_ns =
         estimates_ns_.try_emplace(microthread, std::max<uint64_t>(sample_ns, kWorkerCapacityNs / 2)).first->second;
-    estimate_ns = sample_ns > std::max(estimate_ns, kMaxNoiseNs) ? (estimate_ns + sample_ns) / 2
-                                                                 : (31 * estimate_ns + sample_ns) / 32;
+    estimate_ns = sample_ns > kMaxNoiseNs ? (estimate_ns + sample_ns) / 2 : (31 * estimate_ns + sample_ns) / 32;
   }
 
   /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
