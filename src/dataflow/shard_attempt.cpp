@@ -18,7 +18,9 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, owner.context_.shared_items,
              [this, &owner] { owner.link_.schedule_report(is_passive()); }),
-      checkpoint_timer(owner.link_.get_platform().loop, owner.context_.shard) {}
+      checkpoint_timer(owner.link_.get_platform().loop, owner.context_.shard) {
+  lineage.set_mode(owner.context_.policy.lineage_mode);
+}
 
 bool ShardAttempt::Execution::is_passive() {
   return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() && runner.get_run_count() == 0;
@@ -97,15 +99,17 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   link_.schedule_report(execution_->is_passive());
 }
 
-Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations, const BatchPolicy& policy) {
-  if (is_replaying() || (policy.may_defer && !link_.is_exposed() && execution_->checkpoint_timer.defer_checkpoint())) {
+Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
+  if (is_replaying() ||
+      (context_.policy.may_defer && !link_.is_exposed() && execution_->checkpoint_timer.defer_checkpoint())) {
     return {};
   }
   auto& [graph, lineage, runner, checkpoint_timer] = *execution_;
   const size_t first_index = mutations.size();
   link_.collect_changes(mutations);
   graph.collect_changes(mutations);
-  lineage.collect_changes(mutations, first_index, policy.lineage_mode, context_.dispatcher.get_worker_count());
+  lineage.set_mode(context_.policy.lineage_mode);
+  lineage.collect_changes(mutations, first_index, context_.dispatcher.get_executor().get_worker_count());
   const auto checkpoint = std::span(mutations).subspan(first_index);
   checkpoint_timer.record_checkpoint(checkpoint);
   if (!execution_->has_short_task_backlog()) {

@@ -22,6 +22,7 @@ class ShardAttempt {
     Dispatcher& dispatcher;
     Shard& shard;
     ItemSpace& shared_items;
+    const BatchPolicy& policy;
   };
 
   /// Restores the attempt from those of `records` that are under `key_prefix`. A new attempt has empty `records`.
@@ -30,13 +31,14 @@ class ShardAttempt {
   AttemptLink& get_link() { return link_; }
   bool is_replaying() const { return !execution_; }
   bool has_unfinished_checkpoint() const { return execution_ && execution_->lineage.has_unfinished_checkpoint(); }
+  uint64_t get_sent_bytes() const { return execution_ ? execution_->lineage.get_sent_bytes() : 0; }
   /// Returns null during a replay.
   LineageLog* find_lineage() { return execution_ ? &execution_->lineage : nullptr; }
 
   /// Must not be called during a replay.
   void handle_envelope(ShardId sender, AttemptEnvelope envelope);
   /// Returns the time that should pass before the attempt's next batch.
-  Duration collect_changes(std::vector<Mutation>& mutations, const BatchPolicy& policy);
+  Duration collect_changes(std::vector<Mutation>& mutations);
   /// Returns how much longer the attempt's messages should wait for further ones, or nullopt if it has none.
   std::optional<Duration> compute_message_delay() const;
 

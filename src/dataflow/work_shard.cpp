@@ -8,6 +8,8 @@ namespace neap {
 namespace {
 
 constexpr const char* kAttemptKeyPrefix = "a";
+/// The longest time for which a move waits for other shards to acknowledge large messages.
+constexpr Duration kMaxMoveDelay = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -20,6 +22,7 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
       journal_(shard),
       ended_attempts_(journal_, records),
       shared_items_(services, shard, ended_attempts_, records) {
+  policy_ = select_batch_policy();
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
     if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id)) {
       add_attempt(id, records);
@@ -29,7 +32,7 @@ WorkShard::WorkShard(MemoryServices& services, Dispatcher& dispatcher, EngineCou
 }
 
 ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records) {
-  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items()};
+  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items(), policy_};
   return attempts_.try_emplace(id, context, id, make_record_key(kAttemptKeyPrefix, id), records).first->second;
 }
 
@@ -52,19 +55,43 @@ BatchPolicy WorkShard::select_batch_policy() const {
   BatchPolicy policy{.may_defer = has_workers && config.target_primary == config.primary.site};
   const SiteInfo* backup = view.find_site(config.backup.site);
   if (backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite) {
-    policy.lineage_mode = has_workers && config.target_primary != config.backup.site ? LineageLog::Mode::kLogging
-                                                                                     : LineageLog::Mode::kMoving;
+    // Until the move can begin, unlogged tasks would only fill the link.
+    const bool is_move_due =
+        config.target_primary == config.backup.site && !config.is_backup_incomplete() && !is_replaying();
+    policy.lineage_mode = has_workers && !is_move_due ? LineageLog::Mode::kLogging : LineageLog::Mode::kMoving;
   }
   return policy;
+}
+
+bool WorkShard::should_await_receipts() {
+  uint64_t sent_bytes = 0;
+  for (const auto& [id, attempt] : attempts_) {
+    sent_bytes += attempt.get_sent_bytes();
+  }
+  if (policy_.lineage_mode != LineageLog::Mode::kMoving) {
+    is_move_pending_ = false;
+    move_timer_.cancel();
+  } else if (!std::exchange(is_move_pending_, true)) {
+    move_timer_.start(kMaxMoveDelay, [this] { shard_.mark_changed(); });
+  }
+  if (sent_bytes < services_.platform.limits->min_staged_packet_bytes) {
+    move_timer_.cancel();
+  }
+  return move_timer_.is_pending();
 }
 
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   journal_.collect_changes(mutations);
   get_shared_items().collect_changes(mutations);
   policy_ = select_batch_policy();
+  is_awaiting_receipts_ = should_await_receipts();
+  if (is_awaiting_receipts_) {
+    policy_.lineage_mode = LineageLog::Mode::kLogging;
+    services_.platform.reach_fault_point("lineage.receipts_awaited");
+  }
   earliest_batch_time_ = {};
   for (auto& [id, attempt] : attempts_) {
-    const Duration delay = attempt.collect_changes(mutations, policy_);
+    const Duration delay = attempt.collect_changes(mutations);
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
     if (policy_.may_defer && attempts_.size() == 1 && delay > Duration()) {
       earliest_batch_time_ = services_.platform.loop.get_time() + delay;
@@ -73,9 +100,15 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   }
 }
 
+bool WorkShard::is_replaying() const {
+  return std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.is_replaying(); });
+}
+
 bool WorkShard::is_delaying_move() const {
-  return policy_.lineage_mode == LineageLog::Mode::kMoving &&
-         std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_checkpoint(); });
+  // The next primary would repeat a replay from its start.
+  return is_awaiting_receipts_ || (is_replaying() && dispatcher_.get_worker_count() > 0) ||
+         (policy_.lineage_mode == LineageLog::Mode::kMoving &&
+          std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_checkpoint(); }));
 }
 
 Duration WorkShard::get_batch_delay() const {

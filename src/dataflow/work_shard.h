@@ -30,7 +30,11 @@ class WorkShard : public StateMachine {
  private:
   ShardAttempt& add_attempt(const AttemptId& id, const RecordMap& records);
   ShardAttempt* find_attempt(const AttemptId& id);
+  bool is_replaying() const;
   BatchPolicy select_batch_policy() const;
+  /// Returns whether the checkpoint of a move should wait, because it would save bodies that are on their way to other
+  /// shards.
+  bool should_await_receipts();
   void handle_envelope(ShardId sender, AttemptEnvelope envelope);
   /// To be called when an attempt has started or ended here.
   void update_shared_items();
@@ -49,6 +53,9 @@ class WorkShard : public StateMachine {
   std::map<AttemptId, ShardAttempt> attempts_;
   BatchPolicy policy_;  ///< Of the last batch.
   TimePoint earliest_batch_time_;
+  Timer move_timer_{services_.platform.loop};
+  bool is_move_pending_ = false;
+  bool is_awaiting_receipts_ = false;
   bool is_closing_ = false;
 };
 

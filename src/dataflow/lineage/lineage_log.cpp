@@ -8,10 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 using State = BodyTable::State;
 
-/// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
-constexpr Duration kMaxRunTimePerWorker = 8s;
-/// The checkpoints of a state of this size fill the link for long enough to delay tokens, and come half as often.
-constexpr double kLargeStateBytes = 16e6;
+/// With the time that a checkpoint takes, this bounds the time that each worker spends on the replay of a small state.
+constexpr Duration kTargetRunTimePerWorker = 2s;
+/// To meet that target, a larger state may exceed the configured checkpoint rate by up to this factor.
+constexpr double kMaxRateFactor = 2.5;
 constexpr Duration kMaxGenerationAge = 10s;
 /// A generation's records stay within this multiple of the bodies that they stand for.
 constexpr uint64_t kMaxLogRatio = 4;
@@ -58,6 +58,7 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
     for (const Buffer& body : message.attachments) {
       if (body.get_tag() != 0) {
         bodies_.retain_body(body.get_tag(), body, State::kDerived);
+        sent_bytes_ += body.size();
       }
     }
   }
@@ -70,7 +71,7 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
 
 bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const {
   const uint64_t output_bytes = count_body_bytes(outputs);
-  return is_enabled_ && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
+  return mode_ == Mode::kLogging && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
          output_bytes >= platform_.limits->min_lineage_bytes &&
          run_time < platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(output_bytes);
 }
@@ -142,7 +143,7 @@ std::optional<BodyId> LineageLog::retain_known_body(const Buffer& attachment) {
 
 std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
   std::optional<BodyId> id = retain_known_body(attachment);
-  if (!id && is_enabled_ && attachment.size() >= platform_.limits->min_lineage_bytes) {
+  if (!id && mode_ != Mode::kSaving && attachment.size() >= platform_.limits->min_lineage_bytes) {
     id = next_id_++;
     bodies_.retain_body(*id, attachment, State::kUncollected);
   }
@@ -153,6 +154,7 @@ bool LineageLog::insert_references(Message& message) {
   bool has_reference = false;
   for (Buffer& attachment : message.attachments) {
     if (const auto id = retain_known_body(attachment)) {
+      sent_bytes_ += attachment.size();
       attachment = make_body_reference(*id);
       has_reference = true;
     }
@@ -172,6 +174,7 @@ Message LineageLog::resolve_references(Message message) const {
 void LineageLog::release_references(const Message& message) {
   for (const Buffer& attachment : message.attachments) {
     if (const auto id = parse_body_reference(attachment)) {
+      sent_bytes_ -= bodies_.get_body(*id).size();
       bodies_.release_bodies(std::span(&*id, 1));
     }
   }
@@ -195,13 +198,11 @@ void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
   bodies_.release_bodies(released_ids);
 }
 
-void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, Mode mode,
-                                 uint32_t worker_count) {
-  is_enabled_ = mode == Mode::kLogging;
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count) {
   rewrite_mutations(std::span(mutations).subspan(first_index));
   const bool must_finish =
-      mode == Mode::kSaving ||
-      (mode == Mode::kMoving && bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
+      mode_ == Mode::kSaving ||
+      (mode_ == Mode::kMoving && bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
   if (checkpoint_ && (checkpoint_->is_staged || must_finish)) {
     staging_timer_.cancel();
     finish_checkpoint(std::move(*checkpoint_), mutations);
@@ -211,7 +212,7 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
     if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
       uncollected_tasks_.clear();
       finish_checkpoint(close_generation(), mutations);
-    } else if (!is_enabled_ || is_checkpoint_due(worker_count)) {
+    } else if (mode_ != Mode::kLogging || is_checkpoint_due(worker_count)) {
       staging_timer_.start(
           {}, [this, &checkpoint = checkpoint_.emplace(close_generation())] { stage_checkpoint(checkpoint); });
     }
@@ -225,10 +226,10 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 
 bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
   const uint64_t byte_count = bodies_.get_derived_bytes();
-  const double weighted_bytes =
-      static_cast<double>(byte_count) * (1 + static_cast<double>(byte_count) / kLargeStateBytes);
-  const auto interval = std::min<std::chrono::duration<double>>(
-      platform_.limits->checkpoint_run_time_per_byte * weighted_bytes, kMaxRunTimePerWorker * worker_count);
+  using Seconds = std::chrono::duration<double>;
+  const Seconds cheap_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
+  const auto interval =
+      std::clamp<Seconds>(kTargetRunTimePerWorker * worker_count, cheap_interval / kMaxRateFactor, cheap_interval);
   return generation_.is_overdue || generation_.run_time >= interval ||
          generation_.byte_count >= kMaxLogRatio * byte_count;
 }

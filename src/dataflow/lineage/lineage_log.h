@@ -46,9 +46,11 @@ class LineageLog {
   Message resolve_references(Message message) const;
   void release_references(const Message& message);
 
-  /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own. `mode` holds until the next
-  /// call.
-  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, Mode mode, uint32_t worker_count);
+  void set_mode(Mode mode) { mode_ = mode; }
+  /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own.
+  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count);
+  /// Returns the size of the bodies that unacknowledged messages refer to.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
   bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
 
@@ -94,9 +96,10 @@ class LineageLog {
   /// Starts at a random value, so that no two primaries assign the same id.
   BodyId next_id_;
   BodyId first_output_id_ = next_id_;
-  bool is_enabled_ = false;
+  Mode mode_ = Mode::kSaving;
   /// The bytes that new inputs may still cost: a share of the bytes that logging could have saved.
   uint64_t input_budget_ = 0;
+  uint64_t sent_bytes_ = 0;
   Generation generation_;
   uint64_t oldest_generation_number_ = 0;
   std::vector<Mutation> uncollected_tasks_;
