@@ -91,8 +91,10 @@ void AnchorTable::put_attachment(const ItemId& anchor, AnchorAttachment attachme
 void AnchorTable::add_live_frame(const ItemId& anchor) {
   LiveAnchor& live = live_anchors_[anchor];
   if (live.frame_count++ == 0) {
-    const auto found = anchors_.find(anchor);
-    live.run_time = Duration(found == anchors_.end() ? 0 : found->second.attachment.run_time_ns);
+    if (const auto found = anchors_.find(anchor); found != anchors_.end()) {
+      live.run_time = Duration(found->second.attachment.run_time_ns);
+      live.weight = found->second.attachment.weight;
+    }
     count_load(live, 1);
   }
 }
@@ -110,7 +112,7 @@ uint32_t AnchorTable::get_frame_count(const ItemId& anchor) const {
   return live == live_anchors_.end() ? 0 : live->second.frame_count;
 }
 
-void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
+void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, uint64_t remaining_step_count) {
   // A preempted task seems long, so one sample can raise an estimate only a little.
   const auto smooth = [run_time](Duration mean) {
     return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
@@ -124,9 +126,12 @@ void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time) {
   const bool is_imported =
       found != anchors_.end() && !std::exchange(found->second.has_run_here, true) && live.run_time > Duration();
   live.run_time = is_imported ? std::clamp(run_time, Duration(1), 2 * live.run_time) : smooth(live.run_time);
+  live.weight =
+      static_cast<float>(std::clamp<uint64_t>(remaining_step_count, 1, kHorizonRoundCount)) / kHorizonRoundCount;
   count_load(live, 1);
   if (found != anchors_.end()) {
     found->second.attachment.run_time_ns = live.run_time.count();
+    found->second.attachment.weight = live.weight;
   }
 }
 
@@ -206,8 +211,13 @@ Duration AnchorTable::get_total_run_time() const {
   return std::max(measured_run_time_ + get_default_run_time() * unmeasured_count_ - departing_run_time_, Duration());
 }
 
+double AnchorTable::get_weight() const {
+  return has_measured_anchor() ? 1.0 * weighted_run_time_ / measured_run_time_ : 1;
+}
+
 void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
   measured_run_time_ += sign * anchor.run_time;
+  weighted_run_time_ += sign * scale_time(anchor.run_time, anchor.weight);
   unmeasured_count_ += anchor.run_time == Duration() ? sign : 0;
 }
 
@@ -228,6 +238,7 @@ std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
     }
     loads.emplace_back().id = id;
     loads.back().run_time = live.run_time == Duration() ? get_default_run_time() : live.run_time;
+    loads.back().weight = live.run_time == Duration() ? static_cast<float>(get_weight()) : live.weight;
     if (const auto found = anchors_.find(id); found != anchors_.end()) {
       const std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
       loads.back().neighbour_indexes.assign(indexes.begin(), indexes.end());

@@ -13,6 +13,8 @@
 
 namespace neap {
 
+inline Duration scale_time(Duration time, double factor) { return std::chrono::ceil<Duration>(time * factor); }
+
 /// The keys of the frames that have fired on one anchor, as ranges: consecutive time steps cost constant space.
 struct FiredKeys {
   /// From (microthread, first key) to the last key.
@@ -27,10 +29,15 @@ inline constexpr size_t kMaxNeighbourCount = 8;
 /// The other anchors of the same collection to which an anchor's last frame sent its largest tokens.
 using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
 
+/// Loads are run times for each round, averaged over this many coming rounds. So a stencil that is about to end counts
+/// for little, and sites with equal loads finish together.
+inline constexpr int kHorizonRoundCount = 2000;
+
 /// What moves with an anchor's item.
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
+  float weight = 1;         ///< The fraction of the horizon in which the anchor expects to run.
   std::vector<uint64_t> neighbour_indexes;
   uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
 };
@@ -44,6 +51,7 @@ class AnchorTable {
     Duration run_time{};
     NeighbourIndexes neighbour_indexes;
     uint64_t token_bytes = 0;
+    float weight = 1;
   };
 
   struct Anchor {
@@ -65,7 +73,7 @@ class AnchorTable {
   /// Count a keyed frame, waiting or ready, in and out. Its anchor need not be owned.
   void add_live_frame(const ItemId& anchor);
   void remove_live_frame(const ItemId& anchor);
-  void record_run_time(const ItemId& anchor, Duration run_time);
+  void record_run_time(const ItemId& anchor, Duration run_time, uint64_t remaining_step_count);
   /// Returns the neighbours that are not in this shard.
   NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
   /// A departing anchor is promised to a thief, and no longer counts as load.
@@ -88,6 +96,8 @@ class AnchorTable {
   std::vector<Load> list_loads() const;
   /// Returns the sum over list_loads(), in constant time.
   Duration get_total_run_time() const;
+  /// Returns the mean weight of the run time.
+  double get_weight() const;
   bool has_measured_anchor() const { return measured_run_time_ > Duration(); }
   /// Returns the low id word of up to `max_count` collections with a live anchor that has run.
   std::vector<uint64_t> list_collections(size_t max_count) const;
@@ -98,6 +108,7 @@ class AnchorTable {
  private:
   struct LiveAnchor {
     uint32_t frame_count = 0;
+    float weight = 1;
     Duration run_time{};
   };
 
@@ -114,6 +125,7 @@ class AnchorTable {
   absl::btree_map<ItemId, Duration> departing_anchors_;
   Duration departing_run_time_{};
   Duration measured_run_time_{};
+  Duration weighted_run_time_{};
   int64_t unmeasured_count_ = 0;
   Duration mean_run_time_{};
   int64_t frame_count_ = 0;  ///< That have run.

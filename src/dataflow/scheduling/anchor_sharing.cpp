@@ -52,7 +52,8 @@ std::vector<AnchorSharing::Group> AnchorSharing::list_groups(std::span<FrameRunn
         groups.push_back({runner});
       }
       groups.back().anchors.push_back(anchor);
-      groups.back().time += anchor.run_time;
+      groups.back().next_round_time += anchor.run_time;
+      groups.back().time += scale_time(anchor.run_time, anchor.weight);
       groups.back().byte_count += runner->get_graph().get_placement().get_body_size(anchor.id);
     }
   }
@@ -74,7 +75,7 @@ ShardId AnchorSharing::find_part_shard(const Group& group) const {
 
 bool AnchorSharing::is_move_due(const Group& group, double gain) const {
   const Duration stall =
-      kTransitTimePerByte * static_cast<int64_t>(group.byte_count / group.anchors.size()) - load_.round_time;
+      kTransitTimePerByte * static_cast<int64_t>(group.byte_count / group.anchors.size()) - load_.next_round_time;
   if (stall <= Duration() || (!load_.is_coupled && !request_.is_coupled)) {
     return true;
   }
@@ -86,7 +87,9 @@ bool AnchorSharing::is_move_due(const Group& group, double gain) const {
 }
 
 Duration AnchorSharing::give_anchors(const Group& group, Duration quota, double gain) {
-  if (!is_move_due(group, gain) || (request_.follows_burst && group.byte_count > 0)) {
+  const bool is_about_to_end =
+      group.time < group.next_round_time && group.time * kHorizonRoundCount < kTransitTimePerByte * group.byte_count;
+  if (is_about_to_end || !is_move_due(group, gain) || (request_.follows_burst && group.byte_count > 0)) {
     return {};
   }
   FrameRunner& runner = *group.runner;
@@ -97,8 +100,11 @@ Duration AnchorSharing::give_anchors(const Group& group, Duration quota, double 
     id.index = index;
     return runner.get_graph().get_items().get_probable_owner(id) == receiver;
   };
-  const std::vector<AnchorTable::Load> selection = select_anchors(group.anchors, quota, is_at_receiver);
-  const Duration time = sum_run_times(selection);
+  const double weight = 1.0 * group.time / group.next_round_time;
+  const std::vector<AnchorTable::Load> selection =
+      quota >= group.time ? group.anchors
+                          : select_anchors(group.anchors, scale_time(quota, 1 / weight), is_at_receiver);
+  const Duration time = scale_time(sum_run_times(selection), weight);
   if (receiver == runner.get_link().get_shard().get_id() || selection.empty()) {
     return {};
   }
@@ -173,7 +179,7 @@ bool AnchorSharing::give_limited_share(const std::vector<Group>& groups, Duratio
 bool AnchorSharing::cut_group(const Group& group, Duration quota) {
   // Each half must have work for as long as a token takes to cross the cut.
   const Duration token_latency = 2 * Duration(request_.round_trip_ns) + kTokenProcessingTime;
-  return group.time >= 2 * token_latency && group.time * 3 / 4 > quota &&
+  return group.next_round_time >= 2 * token_latency && group.time * 3 / 4 > quota &&
          kMaxCutRatio * quota * std::max(worker_count_ / request_.worker_count, 1U) >= group.time &&
          give_anchors(group, quota,
                       divide_times(quota, load_.round_time * worker_count_) /

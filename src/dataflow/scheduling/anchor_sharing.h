@@ -32,7 +32,8 @@ class AnchorSharing {
   struct Group {
     FrameRunner* runner = nullptr;
     std::vector<AnchorTable::Load> anchors;  ///< In index order, and never empty.
-    Duration time{};
+    Duration next_round_time{};
+    Duration time{};  ///< As SiteLoad::round_time.
     size_t byte_count = 0;
 
     bool is_coupled() const { return runner->get_graph().is_coupled(); }

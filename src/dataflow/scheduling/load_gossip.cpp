@@ -13,7 +13,7 @@ constexpr int64_t kMinLifetimeNs = 100'000'000;
 constexpr int64_t kMaxLifetimeNs = 2'000'000'000;
 
 double get_weight(const LoadHint& hint) {
-  const int64_t lifetime_ns = std::clamp(kLifetimeRoundCount * hint.load_ns, kMinLifetimeNs, kMaxLifetimeNs);
+  const int64_t lifetime_ns = std::clamp(kLifetimeRoundCount * hint.period_ns, kMinLifetimeNs, kMaxLifetimeNs);
   const double age = static_cast<double>(hint.age_ns) / static_cast<double>(lifetime_ns);
   // Flat at first, or a fresh hint of an average site would displace that of a site with one tile too many.
   return static_cast<double>(hint.load_ns) * (1 - age * age * age * age);
@@ -31,9 +31,14 @@ std::vector<LoadHint> LoadGossip::list_hints(const LoadHint& local_hint) const {
       hints.push_back(hint);
     }
   }
-  const auto end = hints.begin() + static_cast<ptrdiff_t>(std::min(hints.size(), kMaxForwardedHintCount));
+  auto end = hints.begin() + static_cast<ptrdiff_t>(std::min(hints.size(), kMaxForwardedHintCount));
   std::ranges::partial_sort(hints, end, {},
                             [](const LoadHint& hint) { return std::pair(hint.deadline_unix_ms, -get_weight(hint)); });
+  const auto spare = std::ranges::min_element(
+      end, hints.end(), {}, [](const LoadHint& hint) { return std::pair(!hint.has_spare_stencil, hint.age_ns); });
+  if (spare != hints.end() && spare->has_spare_stencil) {
+    *end++ = *spare;
+  }
   hints.erase(end, hints.end());
   hints.push_back(local_hint);
   return hints;

@@ -1,7 +1,5 @@
 #include "dataflow/scheduling/site_load.h"
 
-#include "dataflow/scheduling/time_sharing.h"
-
 namespace neap {
 namespace {
 
@@ -10,6 +8,8 @@ using namespace std::chrono_literals;
 /// Longer than any failover: in a stall, the sites of a stencil must not take each other for empty.
 constexpr Duration kDormantTime = 30s;
 constexpr Duration kNewAnchorDormantTime = 500ms;
+/// An independent stencil runs mostly while the others wait, so it delays them by only a part of its time.
+constexpr int kIndependentLoadDivisor = 3;
 constexpr size_t kMaxListedPartCount = 32;
 
 }  // namespace
@@ -44,14 +44,18 @@ SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now) {
   int64_t anchor_count = 0;
   for (const FrameRunner* runner : dispatcher.get_runners()) {
     FrameGraph& graph = runner->get_graph();
-    const Duration round_time = is_dormant(*runner, now) ? Duration() : graph.get_anchors().get_total_run_time();
+    const Duration run_time = is_dormant(*runner, now) ? Duration() : graph.get_anchors().get_total_run_time();
+    const Duration round_time = scale_time(run_time, graph.get_anchors().get_weight());
+    load.next_round_time += run_time / worker_count;
     load.round_time += round_time / worker_count;
-    load.coupled_round_time += round_time / worker_count / (graph.is_coupled() ? 1 : kCoupledRoundRatio);
+    load.coupled_round_time += round_time / worker_count / (graph.is_coupled() ? 1 : kIndependentLoadDivisor);
     const size_t started_count = runner->get_fetching_count() + runner->get_runnable_count();
-    load.time += (std::max(round_time, estimate_run_time(*runner, started_count)) +
-                  estimate_run_time(*runner, graph.get_ready_queue().get_continuation_count())) /
-                 worker_count;
+    load.time +=
+        (std::max(round_time, scale_time(estimate_run_time(*runner, started_count), graph.get_anchors().get_weight())) +
+         estimate_run_time(*runner, graph.get_ready_queue().get_continuation_count())) /
+        worker_count;
     load.is_coupled |= round_time > Duration() && graph.is_coupled();
+    load.independent_count += round_time > Duration() && !graph.is_coupled() ? 1 : 0;
     anchor_count += round_time > Duration() ? static_cast<int64_t>(graph.get_anchors().get_live_count()) : 0;
   }
   const Duration frame_time = load.round_time / std::max<int64_t>(anchor_count, 1);
@@ -60,7 +64,10 @@ SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now) {
 }
 
 LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoint now) {
-  LoadHint hint{local_site, measure_load(dispatcher, now).surplus_time.count()};
+  const SiteLoad load = measure_load(dispatcher, now);
+  LoadHint hint{local_site, load.surplus_time.count(),
+                (load.surplus_time + load.next_round_time - load.round_time).count()};
+  hint.has_spare_stencil = load.independent_count > dispatcher.get_worker_count();
   for (const FrameRunner* runner : dispatcher.get_runners()) {
     if (runner->get_backlog_count() > 0) {
       hint.deadline_unix_ms = std::min(hint.deadline_unix_ms, runner->get_link().get_urgency().deadline_unix_ms);

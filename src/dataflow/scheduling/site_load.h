@@ -14,7 +14,9 @@ inline constexpr Duration kMinBacklogTime = std::chrono::milliseconds(1);
 
 /// Run times for each worker.
 struct SiteLoad {
-  /// Of one frame on each anchor that has any. Sites with equal round times do not wait for each other.
+  /// Of one frame on each anchor that has any.
+  Duration next_round_time{};
+  /// The mean of that over kHorizonRoundCount rounds. Sites with equal round times do not wait for each other.
   Duration round_time{};
   /// What a round takes for the stencils that span sites, which the Dispatcher favours over the others.
   Duration coupled_round_time{};
@@ -22,7 +24,8 @@ struct SiteLoad {
   Duration time{};
   /// A thief's load must be below this for a steal to bring the two closer: `time` less about one and a half frames.
   Duration surplus_time{};
-  bool is_coupled = false;  ///< The site has a part of a stencil that spans sites.
+  size_t independent_count = 0;  ///< Of the stencils that wait for no other site.
+  bool is_coupled = false;       ///< The site has a part of a stencil that spans sites.
 };
 
 SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now);

@@ -28,8 +28,10 @@ inline constexpr int kStealRoundTripCount = 12;
 struct LoadHint {
   SiteId site = kNoSite;
   int64_t load_ns = 0;                   ///< SiteLoad::surplus_time for each worker.
+  int64_t period_ns = 0;                 ///< The time in which the load may change a little: about one round.
   int64_t deadline_unix_ms = INT64_MAX;  ///< Of its most urgent backlog. An earlier one outweighs any load.
   int64_t age_ns = 0;
+  bool has_spare_stencil = false;  ///< It has more independent stencils than workers.
 };
 
 /// Anchors of one collection that a thief has.

@@ -91,7 +91,7 @@ void Thief::update_idle_state() {
   }
 }
 
-bool Thief::knows_loaded_site() const { return Duration(gossip_.list_hints({}).front().load_ns) > kFirstBackoff; }
+bool Thief::knows_loaded_site() const { return Duration(gossip_.list_hints({}).front().period_ns) > kFirstBackoff; }
 
 Duration Thief::get_probe_delay() const {
   if (refusal_count_ < kImmediateProbeCount) {
@@ -180,6 +180,12 @@ SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   if (hints.empty()) {
     return kNoSite;
   }
+  const auto site_rank =
+      static_cast<double>(platform_.loop.generate_random() % std::max<size_t>(membership_.get_view().sites.size(), 1));
+  if (const auto spare = std::ranges::find(hints, true, &LoadHint::has_spare_stencil);
+      spare != hints.end() && request.kind == Kind::kIdle && request.is_coupled && site_rank < kHintFollowerCount) {
+    return spare->site;
+  }
   // Thieves that know the same hints spread over those that are about as good as the best.
   std::erase_if(hints, [best = hints.front()](const LoadHint& hint) {
     return hint.deadline_unix_ms > best.deadline_unix_ms || hint.load_ns < best.load_ns * 3 / 4;
@@ -193,9 +199,7 @@ SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   }
   const double excess_ratio =
       static_cast<double>(hint.load_ns - request.load_ns) / static_cast<double>(request.load_ns + 1);
-  const uint64_t site_rank =
-      platform_.loop.generate_random() % std::max<size_t>(membership_.get_view().sites.size(), 1);
-  return static_cast<double>(site_rank) < excess_ratio * kHintFollowerCount ? hint.site : kNoSite;
+  return site_rank < excess_ratio * kHintFollowerCount ? hint.site : kNoSite;
 }
 
 SiteId Thief::choose_victim(const StealRequest& request) {

@@ -7,9 +7,6 @@
 
 namespace neap {
 
-/// A delay of a stencil that spans sites idles all of them, so it gets this many rounds for each of one that does not.
-inline constexpr int kCoupledRoundRatio = 3;
-
 struct TimeShare {
   /// The weight of the program's run time. The Dispatcher runs the program with the least weighted time.
   float charge_rate = 1;

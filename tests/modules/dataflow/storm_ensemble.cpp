@@ -98,6 +98,7 @@ void advance_tile(neap::Context& context, const Member& member, int tile, int ro
                   TileOrder order, neap::Tokens<uint8_t> /*halos*/) {
   cells.reset(1);
   context.add_progress(static_cast<uint64_t>(kWetTileDurationUs * compute_wet_fraction(member, tile, round)));
+  context.set_remaining_step_count(member.round_count - round - 1);
   for (int direction = 0; direction < kNeighbourhoodSize; ++direction) {
     if (const int receiver = get_neighbour(member, tile, direction);
         compute_wet_fraction(member, receiver, round + 1) > 0) {
@@ -140,8 +141,10 @@ void coordinate_round(neap::Context& context, const Member& member, int round, A
 }
 
 void start_member(neap::Context& context, int column_count, int row_count, int round_count, uint64_t seed) {
-  Member member{context.create_collection<char>(), column_count, row_count, round_count, {}};
   std::mt19937_64 generator(seed);
+  // Deeper water needs shorter steps.
+  const int member_round_count = round_count * static_cast<int>(88 + generator() % 25) / 100;
+  Member member{context.create_collection<char>(), column_count, row_count, member_round_count, {}};
   const auto draw_position = [&](int length) { return static_cast<float>(length * (100 + generator() % 800)) / 1000; };
   for (Storm& storm : member.storms) {
     storm.start_column = draw_position(column_count);

@@ -17,7 +17,8 @@ struct NightSize {
   int forecast_count = 60;
   int member_count = 8;
   double largest_tile_count = 90;
-  int round_count = 3000;
+  int round_count = 1900;
+  double task_time_factor = 1.75;
   size_t initial_site_count = 20;
   int joiner_count = 400;
   Duration join_duration = 90s;
@@ -88,8 +89,9 @@ class Night {
     SimulatedClusterOptions options{.seed = seed, .site_count = size_.initial_site_count, .executor = {}};
     options.host.link_mbit = kLinkMbit;
     options.wrap_executor = [this](Executor& executor, EventLoop& loop) {
-      const double exponent = static_cast<double>(loop.generate_random() % 101) / 100 - 0.5;
-      return std::make_unique<ForecastExecutor>(executor, loop, bodies_, std::pow(kMaxSlowdown, exponent));
+      const double exponent = static_cast<double>(executor_count_++ * 3 % 7) / 6 - 0.5;
+      return std::make_unique<ForecastExecutor>(executor, loop, bodies_,
+                                                size_.task_time_factor * std::pow(kMaxSlowdown, exponent));
     };
     return options;
   }
@@ -145,6 +147,7 @@ class Night {
 
   NightSize size_;
   ForecastBodies bodies_{10'000'000, 30'000};
+  int executor_count_ = 1;
   ScaleFixture fixture_;
   std::vector<ProgramUid> programs_;
   std::set<size_t> stopped_indexes_;
@@ -158,6 +161,7 @@ TEST(Night, SitesStayBusy) {
                .member_count = 1,
                .largest_tile_count = 30,
                .round_count = 1200,
+               .task_time_factor = 1,
                .initial_site_count = 4,
                .joiner_count = 14,
                .join_duration = 20s,
@@ -173,6 +177,7 @@ TEST(Night, ALargeForecastSpreadsOverABusyPool) {
                .member_count = 48,
                .largest_tile_count = 1,
                .round_count = 100'000,
+               .task_time_factor = 1,
                .initial_site_count = 24},
               1);
   EXPECT_LT(night.measure_late_forecast(), 42s);
