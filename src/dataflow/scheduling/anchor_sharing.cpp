@@ -21,6 +21,9 @@ constexpr double kOversizedShareRatio = 1.5;
 constexpr double kMaxCutRatio = 3;
 /// Loads that differ by less than one part in this many count as equal.
 constexpr int kNoiseDivisor = 40;
+/// Where moves cost nothing, an idle thief gets this much more than evens out the loads. A surplus anchor then wanders
+/// until it finds a gap, instead of holding back all parts from one site.
+constexpr double kOvershootAnchorCount = 0.7;
 // The ratios of a victim's round time to a thief's above which the thief gets...
 constexpr double kIdleLoadRatio = 1.3;       // whole groups, if it is idle;
 constexpr double kBusyLoadRatio = 2;         // whole groups, if it is busy;
@@ -87,9 +90,7 @@ bool AnchorSharing::is_move_due(const Group& group, double gain) const {
 }
 
 Duration AnchorSharing::give_anchors(const Group& group, Duration quota, double gain) {
-  const bool is_about_to_end =
-      group.time < group.next_round_time && group.time * kHorizonRoundCount < kTransitTimePerByte * group.byte_count;
-  if (is_about_to_end || !is_move_due(group, gain) || (request_.follows_burst && group.byte_count > 0)) {
+  if (!is_move_due(group, gain) || (request_.follows_burst && group.byte_count > 0)) {
     return {};
   }
   FrameRunner& runner = *group.runner;
@@ -118,13 +119,22 @@ Duration AnchorSharing::compute_max_part_time(const Group& group) const {
          static_cast<int64_t>(std::max<size_t>((group.byte_count + max_byte_count / 2) / max_byte_count, 1));
 }
 
+Duration AnchorSharing::compute_overshoot(const Group& group) const {
+  const auto anchor_count = std::ssize(group.anchors);
+  const Duration transit_time = kTransitTimePerByte * static_cast<int64_t>(group.byte_count) / anchor_count +
+                                2 * Duration(request_.round_trip_ns);
+  return request_.kind == Kind::kIdle && transit_time < group.next_round_time / anchor_count
+             ? scale_time(group.time / anchor_count, kOvershootAnchorCount)
+             : Duration();
+}
+
 bool AnchorSharing::extend_part(const std::vector<Group>& groups, Duration quota) {
   // The smallest group comes first, since it may dissolve.
   return std::any_of(groups.rbegin(), groups.rend(), [&](const Group& group) {
     if (find_part_shard(group) == kNoShard) {
       return false;
     }
-    const Duration limited_quota = std::min(quota, compute_max_part_time(group));
+    const Duration limited_quota = std::min(quota + compute_overshoot(group), compute_max_part_time(group));
     return give_anchors(group, group.time * 3 / 4 <= limited_quota ? group.time : limited_quota,
                         divide_times(quota, load_.coupled_round_time * worker_count_)) > Duration();
   });

@@ -49,6 +49,8 @@ class AnchorSharing {
   bool is_move_due(const Group& group, double gain) const;
   /// Gives about `quota` of `group`, and returns the run time given.
   Duration give_anchors(const Group& group, Duration quota, double gain);
+  /// Returns the run time of `group` that the thief may get beyond its quota.
+  Duration compute_overshoot(const Group& group) const;
   bool extend_part(const std::vector<Group>& groups, Duration quota);
   /// Returns the run time of the largest part of `group` that one steal may move.
   Duration compute_max_part_time(const Group& group) const;

@@ -6,29 +6,19 @@ namespace {
 constexpr float kMaxChargeRate = 16;
 /// A delay of a stencil that spans sites idles all of them, so it gets this many times the share of other work.
 constexpr float kCoupledShareRatio = 8;
-/// Limits how much a stencil with few remaining rounds is slowed beside one with many.
-constexpr double kMaxLeadRatio = 4;
 
-/// Stencils advance by equal fractions of their remaining rounds, whatever the size of their parts here: a part that
-/// got fewer rounds would hold back the others of its collection.
+/// Stencils advance by equal numbers of rounds: a part that got less would hold back the other parts of its collection.
 TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, std::span<FrameRunner* const> runners) {
   Duration total_time{};
   int64_t stencil_count = 0;
-  double max_weight = 0;
   for (const FrameRunner* other : runners) {
-    const AnchorTable& anchors = other->get_graph().get_anchors();
-    if (const Duration time = anchors.get_total_run_time(); time > Duration()) {
-      total_time += time;
-      ++stencil_count;
-      max_weight = std::max(max_weight, anchors.get_weight());
-    }
+    const Duration time = other->get_graph().get_anchors().get_total_run_time();
+    total_time += time;
+    stencil_count += time > Duration() ? 1 : 0;
   }
   const Duration mean_time = total_time / stencil_count;
   const float ratio = static_cast<float>(mean_time.count()) / static_cast<float>(round_time.count());
-  const auto lead_ratio =
-      static_cast<float>(std::min(max_weight / runner.get_graph().get_anchors().get_weight(), kMaxLeadRatio));
-  return {std::min(ratio, kMaxChargeRate) * lead_ratio / (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1),
-          mean_time};
+  return {std::min(ratio, kMaxChargeRate) / (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1), mean_time};
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // A night of forecasts with Zipf sizes, on a pool that grows, loses sites to crashes and then halves.
+#include <random>
+
 #include "forecast_executor.h"
 #include "scale_fixture.h"
 
@@ -38,7 +40,7 @@ struct NightTotals {
 
 class Night {
  public:
-  Night(const NightSize& size, uint64_t seed) : size_(size), fixture_(make_options(seed)) {
+  Night(const NightSize& size, uint64_t seed) : size_(size), fixture_(make_options(seed)), churn_generator_(seed) {
     for (int rank = 1; rank <= size.forecast_count; ++rank) {
       const double tile_count = size.largest_tile_count / rank;
       const double row_count = std::floor(std::sqrt(tile_count));
@@ -98,7 +100,7 @@ class Night {
 
   size_t choose_staying_site() {
     for (;;) {
-      const size_t index = fixture_.simulator.generate_random() % fixture_.cluster.get_site_count();
+      const size_t index = churn_generator_() % fixture_.cluster.get_site_count();
       if (stopped_indexes_.insert(index).second) {
         return index;
       }
@@ -149,6 +151,7 @@ class Night {
   ForecastBodies bodies_{10'000'000, 30'000};
   int executor_count_ = 1;
   ScaleFixture fixture_;
+  std::mt19937_64 churn_generator_;  ///< Separate, so that a change of the scheduler does not change who leaves.
   std::vector<ProgramUid> programs_;
   std::set<size_t> stopped_indexes_;
   int join_count_ = 0;
