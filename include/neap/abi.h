@@ -133,8 +133,8 @@ struct Host {
   bool (*emit_output)(Task*, Bytes key, Bytes value);
   /// Adds to the program's counts of completed and total work units, which clients display.
   bool (*add_progress)(Task*, uint64_t completed_units, uint64_t total_units);
-  /// An estimate of how many more keyed frames this frame's anchor will run. It affects scheduling only.
-  bool (*set_remaining_step_count)(Task*, uint64_t step_count);
+  /// An estimate of the fraction of its keyed frames that this frame's anchor has run. It affects scheduling only.
+  bool (*set_anchor_progress)(Task*, double fraction);
   /// Fails the program. The host adds the microthread's name to `message`.
   void (*fail_task)(Task*, Bytes message);
   /// Adds a line to the program's log, which is not part of its output.

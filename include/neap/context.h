@@ -205,9 +205,9 @@ class Context {
     host_.call<&abi::Host::add_progress>(completed_units, total_units);
   }
 
-  /// In a keyed frame, estimates how many more frames its anchor will run, so that the sites can even out the work
-  /// that remains and finish together. It affects speed only.
-  void set_remaining_step_count(uint64_t step_count) { host_.call<&abi::Host::set_remaining_step_count>(step_count); }
+  /// In a keyed frame, estimates the fraction of its frames that the anchor has run, from 0 to 1. The sites then even
+  /// out the work that remains, and finish together. It affects speed only.
+  void set_anchor_progress(double fraction) { host_.call<&abi::Host::set_anchor_progress>(fraction); }
 
  private:
   template <auto kFunction, class... Bound>

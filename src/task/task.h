@@ -138,7 +138,7 @@ struct TaskResult {
   std::vector<std::string> microthread_names;  ///< The module's table; set by the entry microthread only.
   uint64_t completed_units = 0;
   uint64_t total_units = 0;
-  uint64_t remaining_step_count = UINT64_MAX;  ///< See abi::Host::set_remaining_step_count.
+  float anchor_progress = 0;  ///< See abi::Host::set_anchor_progress. Its range is not checked.
   uint64_t run_time_ns = 0;
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
   LogTail log;                            ///< Also of a failed task. Its limits are not checked.

@@ -108,7 +108,7 @@ class TaskHost {
     result_.total_units += total_units;
   }
 
-  void set_remaining_step_count(uint64_t step_count) { result_.remaining_step_count = step_count; }
+  void set_anchor_progress(double fraction) { result_.anchor_progress = static_cast<float>(fraction); }
 
   void add_log_line(abi::Bytes line) {
     result_.log.add_line(fmt::format("[{}] {}", module_.microthread_names[task_.microthread],
@@ -202,7 +202,7 @@ constexpr abi::Host kHost{
     .send_keyed_token = call_host<&TaskHost::send_keyed_token>,
     .emit_output = call_host<&TaskHost::emit_output>,
     .add_progress = call_host<&TaskHost::add_progress>,
-    .set_remaining_step_count = call_host<&TaskHost::set_remaining_step_count>,
+    .set_anchor_progress = call_host<&TaskHost::set_anchor_progress>,
     .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
     .add_log_line = call_host<&TaskHost::add_log_line>,
     .allocate_item = call_host<&TaskHost::allocate_item>,

@@ -14,8 +14,7 @@ constexpr size_t kMaxNeighbourCount = 8;
 RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
                       const neap::Accumulate<int64_t>& series) {
   static std::vector<RowBuffer> buffers;
-  const TimeWindow window = round.plan.window;
-  context.set_remaining_step_count(static_cast<uint64_t>((items.duration_s - window.end_s) / window.get_length_s()));
+  context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
   RoundResult result = advance_patch(round, buffers);
   accumulate_series(round.plan, items.interval_count, result,
                     [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });

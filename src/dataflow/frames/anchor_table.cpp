@@ -12,6 +12,7 @@ constexpr size_t kMinorTokenRatio = 8;
 constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
 constexpr Duration kMaxStrandedRunTime = std::chrono::milliseconds(1);
 constexpr Duration kDefaultRunTime = std::chrono::milliseconds(10);
+constexpr float kMinWeight = 1e-3F;
 constexpr int kMaxScannedAnchorCount = 64;
 
 }  // namespace
@@ -112,7 +113,7 @@ uint32_t AnchorTable::get_frame_count(const ItemId& anchor) const {
   return live == live_anchors_.end() ? 0 : live->second.frame_count;
 }
 
-void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, uint64_t remaining_step_count) {
+void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, float progress) {
   // A preempted task seems long, so one sample can raise an estimate only a little.
   const auto smooth = [run_time](Duration mean) {
     return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
@@ -126,8 +127,7 @@ void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, uint6
   const bool is_imported =
       found != anchors_.end() && !std::exchange(found->second.has_run_here, true) && live.run_time > Duration();
   live.run_time = is_imported ? std::clamp(run_time, Duration(1), 2 * live.run_time) : smooth(live.run_time);
-  live.weight =
-      static_cast<float>(std::clamp<uint64_t>(remaining_step_count, 1, kHorizonRoundCount)) / kHorizonRoundCount;
+  live.weight = progress > 0 ? std::max(1 - progress, kMinWeight) : 1;
   count_load(live, 1);
   if (found != anchors_.end()) {
     found->second.attachment.run_time_ns = live.run_time.count();

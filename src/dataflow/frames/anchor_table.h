@@ -29,15 +29,11 @@ inline constexpr size_t kMaxNeighbourCount = 8;
 /// The other anchors of the same collection to which an anchor's last frame sent its largest tokens.
 using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
 
-/// Loads are run times for each round, averaged over this many coming rounds. So a stencil that is about to end counts
-/// for little, and sites with equal loads finish together.
-inline constexpr int kHorizonRoundCount = 2000;
-
 /// What moves with an anchor's item.
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
-  float weight = 1;         ///< The fraction of the horizon in which the anchor expects to run.
+  float weight = 1;         ///< The fraction of its frames that remain, by which its run time counts as load.
   std::vector<uint64_t> neighbour_indexes;
   uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
 };
@@ -73,7 +69,7 @@ class AnchorTable {
   /// Count a keyed frame, waiting or ready, in and out. Its anchor need not be owned.
   void add_live_frame(const ItemId& anchor);
   void remove_live_frame(const ItemId& anchor);
-  void record_run_time(const ItemId& anchor, Duration run_time, uint64_t remaining_step_count);
+  void record_run_time(const ItemId& anchor, Duration run_time, float progress);
   /// Returns the neighbours that are not in this shard.
   NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
   /// A departing anchor is promised to a thief, and no longer counts as load.

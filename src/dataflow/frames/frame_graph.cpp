@@ -128,7 +128,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
     anchors_.record_run_time(
         frame.header.anchor,
         congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()),
-        result.remaining_step_count);
+        result.anchor_progress);
   }
   if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
       !result.frames.empty()) {

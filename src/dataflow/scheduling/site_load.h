@@ -16,7 +16,7 @@ inline constexpr Duration kMinBacklogTime = std::chrono::milliseconds(1);
 struct SiteLoad {
   /// Of one frame on each anchor that has any.
   Duration next_round_time{};
-  /// The mean of that over kHorizonRoundCount rounds. Sites with equal round times do not wait for each other.
+  /// The same, with the anchors' weights. Sites with equal round times do not wait for each other, and finish together.
   Duration round_time{};
   /// What a round takes for the stencils that span sites, which the Dispatcher favours over the others.
   Duration coupled_round_time{};

@@ -98,7 +98,7 @@ void advance_tile(neap::Context& context, const Member& member, int tile, int ro
                   TileOrder order, neap::Tokens<uint8_t> /*halos*/) {
   cells.reset(1);
   context.add_progress(static_cast<uint64_t>(kWetTileDurationUs * compute_wet_fraction(member, tile, round)));
-  context.set_remaining_step_count(2000 * (member.round_count - round - 1) / member.round_count);
+  context.set_anchor_progress((round + 1.0) / member.round_count);
   for (int direction = 0; direction < kNeighbourhoodSize; ++direction) {
     if (const int receiver = get_neighbour(member, tile, direction);
         compute_wet_fraction(member, receiver, round + 1) > 0) {
