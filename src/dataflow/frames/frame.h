@@ -44,7 +44,8 @@ struct Frame {
   TimePoint ready_time;
 
   // Bookkeeping of the AnchorPlacement, for a keyed frame.
-  bool is_interior = false;            ///< No other shard is expected to wait for it.
+  bool is_interior = false;  ///< No other shard is expected to wait for it.
+  bool is_step = false;  ///< It is one of a series on its anchor that has no backlog, and has not yet been overtaken.
   ShardId neighbour_shard = kNoShard;  ///< Of the largest token that names one.
   size_t neighbour_token_bytes = 0;
 

@@ -55,6 +55,7 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
   is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
   is_quick_split_[index] =
       result.frames.size() > 1 && result.writes.empty() && result.keyed_tokens.empty() && run_time < kMaxQuickSplitTime;
+  can_wait_[index] = run_time > kMaxQuickSplitTime && result.keyed_tokens.empty();
   const bool is_entry_split =
       microthread == abi::kEntryMicrothread || (entry_split_count_ > 0 && is_quick_split_[index]);
   entry_split_count_ = is_entry_split ? entry_split_count_ + 1 : 0;
@@ -80,6 +81,20 @@ Frame* ReadyQueue::take_quick_split() {
              : nullptr;
 }
 
+Frame& ReadyQueue::pop_keyed_frame() {
+  while (!has_keyed_frame(collection_turns_.front())) {
+    collection_turns_.pop_front();
+  }
+  const auto first = find_keyed_frame(collection_turns_.front());
+  Frame& frame = *first->second;
+  if (Frame* spawned = std::exchange(frame.is_step, false) ? take_spawned_frame(~can_wait_, 1) : nullptr) {
+    return *spawned;
+  }
+  collection_turns_.pop_front();
+  keyed_.erase(first);
+  return frame;
+}
+
 Frame& ReadyQueue::pop_frame() {
   if (Frame* consumer = spawned_.size() > max_spawned_count_ && size() - spawned_.size() < kMaxOvertakenCount
                             ? take_spawned_frame(~is_producer_, kConsumerSearchLength)
@@ -93,12 +108,7 @@ Frame& ReadyQueue::pop_frame() {
     frame = joins_.front();
     joins_.pop_front();
   } else if (!keyed_.empty()) {
-    for (; frame == nullptr; collection_turns_.pop_front()) {
-      if (const auto first = find_keyed_frame(collection_turns_.front()); first != keyed_.end()) {
-        frame = first->second;
-        keyed_.erase(first);
-      }
-    }
+    frame = &pop_keyed_frame();
   } else if (frame = take_quick_split(); frame == nullptr) {
     frame = spawned_.back();
     spawned_.pop_back();

@@ -15,7 +15,8 @@ namespace neap {
 /// The ready frames of one attempt in one shard, in the order in which they run there:
 ///   1. updates and joins, oldest first: others wait for them, and they release memory;
 ///   2. keyed frames: collections take turns, and in each the shallowest is first, so that no tile falls behind.
-///      Of one depth, those that feed other shards are first;
+///      Of one depth, those that feed other shards are first. Each step of a stencil lets one spawned frame
+///      overtake it, if that may be about to create a tile;
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
 /// Above `max_spawned_count` spawned frames, one that does not increase their number runs first. Among a few
 /// long tasks, a quick split runs first, since the load that it stands for is otherwise hidden from thieves.
@@ -73,10 +74,13 @@ class ReadyQueue {
   /// null.
   Frame* take_spawned_frame(const std::bitset<256>& microthreads, ptrdiff_t search_length);
   Frame* take_quick_split();
+  /// Returns the next keyed frame, or a spawned one that overtakes it.
+  Frame& pop_keyed_frame();
 
   size_t max_spawned_count_;
   std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
   std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
+  std::bitset<256> can_wait_;        ///< Likewise: whether that task was long and sent no keyed token.
   uint64_t tasks_since_long_task_ = 0;
   uint64_t entry_split_count_ = 0;
   UpdateQueue updates_;

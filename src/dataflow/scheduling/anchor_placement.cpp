@@ -4,6 +4,8 @@ namespace neap {
 namespace {
 
 constexpr size_t kMinLargeAnchorCount = 8;
+/// An anchor with more frames consumes a backlog, which its producers must not lengthen.
+constexpr uint32_t kMaxStepFrameCount = 4;
 
 ItemId get_sibling(ItemId anchor, uint64_t index) {
   anchor.index = index;
@@ -40,6 +42,7 @@ void AnchorPlacement::record_received_token(Frame& frame, const KeyedSlotToken& 
 void AnchorPlacement::place_frame(Frame& frame, ShardId local_shard) {
   const ItemId& anchor = frame.header.anchor;
   frame.is_interior = anchors_.is_interior(anchor);
+  frame.is_step = anchors_.count_first_firings(anchor) > 1 && anchors_.get_frame_count(anchor) <= kMaxStepFrameCount;
   if (frame.neighbour_shard == kNoShard || frame.neighbour_shard == local_shard) {
     return;
   }

@@ -123,7 +123,8 @@ Duration AnchorSharing::compute_overshoot(const Group& group) const {
   const auto anchor_count = std::ssize(group.anchors);
   const Duration transit_time = kTransitTimePerByte * static_cast<int64_t>(group.byte_count) / anchor_count +
                                 2 * Duration(request_.round_trip_ns);
-  return request_.kind == Kind::kIdle && transit_time < group.next_round_time / anchor_count
+  return request_.kind == Kind::kIdle && !request_.is_congested && !load_.is_congested &&
+                 transit_time < group.next_round_time / anchor_count
              ? scale_time(group.time / anchor_count, kOvershootAnchorCount)
              : Duration();
 }

@@ -26,6 +26,9 @@ class CongestionMeter {
     return std::chrono::duration_cast<Duration>(run_time * std::clamp(ratio * ratio, 1.0, kMaxRatio));
   }
 
+  /// Returns whether the link delays a good part of the batches.
+  bool is_congested() const { return 4 * congested_time_ > run_time_; }
+
   /// Discards the congestion since the last frame.
   void skip_sample() { last_total_.reset(); }
 

@@ -55,6 +55,7 @@ SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now) {
          estimate_run_time(*runner, graph.get_ready_queue().get_continuation_count())) /
         worker_count;
     load.is_coupled |= round_time > Duration() && graph.is_coupled();
+    load.is_congested |= graph.get_congestion_meter().is_congested();
     load.independent_count += round_time > Duration() && !graph.is_coupled() ? 1 : 0;
     anchor_count += round_time > Duration() ? static_cast<int64_t>(graph.get_anchors().get_live_count()) : 0;
   }

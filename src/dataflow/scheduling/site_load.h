@@ -25,6 +25,7 @@ struct SiteLoad {
   /// A thief's load must be below this for a steal to bring the two closer: `time` less about one and a half frames.
   Duration surplus_time{};
   size_t independent_count = 0;  ///< Of the stencils that wait for no other site.
+  bool is_congested = false;     ///< See CongestionMeter.
   bool is_coupled = false;       ///< The site has a part of a stencil that spans sites.
 };
 

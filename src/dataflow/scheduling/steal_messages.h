@@ -65,6 +65,7 @@ struct StealRequest {
   /// Set by a victim shortly after a burst. It then keeps the items that the burst writes: the thief has its own share.
   bool follows_burst = false;
   bool is_coupled = false;
+  bool is_congested = false;
   bool is_receiving = false;  ///< Anchors are on their way to the thief, so its loads are too low.
   std::vector<CollectionPart> parts;
   std::vector<LoadHint> hints;

@@ -126,6 +126,7 @@ StealRequest Thief::make_request(Kind kind) const {
   request.urgency = urgency_;
   request.is_selective = kind == Kind::kBusy || refusal_count_ + 1 < kImmediateProbeCount;
   request.is_coupled = load.is_coupled;
+  request.is_congested = load.is_congested;
   request.is_receiving = is_receiving_anchors();
   request.parts = list_parts(dispatcher_.get_runners());
   request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));

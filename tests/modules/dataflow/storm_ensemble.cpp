@@ -157,9 +157,10 @@ void start_member(neap::Context& context, int column_count, int row_count, int r
 
 }  // namespace
 
+/// All members start on one site, as they may on a busy pool.
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   for (int index = 0; index < arguments.get<int>(0); ++index) {
-    context.spawn<start_member>(arguments.get<int>(1), arguments.get<int>(2), arguments.get<int>(3),
-                                arguments.get<uint64_t>(4) * 1000 + index);
+    start_member(context, arguments.get<int>(1), arguments.get<int>(2), arguments.get<int>(3),
+                 arguments.get<uint64_t>(4) * 1000 + index);
   }
 }

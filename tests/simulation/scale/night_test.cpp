@@ -172,7 +172,7 @@ TEST(Night, SitesStayBusy) {
                .leave_duration = 25s,
                .crash_interval = 60s},
               1);
-  EXPECT_GT(night.measure_busy_fraction(), 0.65);
+  EXPECT_GT(night.measure_busy_fraction(), 0.75);
 }
 
 TEST(Night, ALargeForecastSpreadsOverABusyPool) {
@@ -189,7 +189,7 @@ TEST(Night, ALargeForecastSpreadsOverABusyPool) {
 /// Takes a few minutes.
 TEST(Night, DISABLED_AnEighthOfTheFullNight) {
   Night night({.member_count = 1, .initial_site_count = 3, .joiner_count = 50, .crash_interval = 240s}, 1);
-  EXPECT_GT(night.measure_busy_fraction(), 0.8);
+  EXPECT_GT(night.measure_busy_fraction(), 0.92);
 }
 
 }  // namespace

@@ -66,12 +66,12 @@ TEST(Stencil, TilesStayWhereTheyAreCreated) {
 
 TEST(Stencil, SitesOfDifferentSpeedsFinishTogether) {
   const StencilFigures figures = run_stencil(8, 8, 100ms, 1.7);
-  EXPECT_GT(figures.efficiency, 0.9);
+  EXPECT_GT(figures.efficiency, 0.94);
   EXPECT_LT(figures.message_ratio, 10);
 }
 
 /// Takes a minute and several GB.
-TEST(Stencil, DISABLED_SpreadsOver420Sites) { EXPECT_GT(run_stencil(20, 21, 100ms, 1.7).efficiency, 0.85); }
+TEST(Stencil, DISABLED_SpreadsOver420Sites) { EXPECT_GT(run_stencil(20, 21, 100ms, 1.7).efficiency, 0.9); }
 
 }  // namespace
 }  // namespace neap
