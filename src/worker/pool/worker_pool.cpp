@@ -5,7 +5,6 @@
 
 #include "base/assert.h"
 #include "base/spill_allocator.h"
-#include "worker/pool/body_sample.h"
 #include "worker/pool/report_collector.h"
 
 namespace neap {
@@ -92,14 +91,6 @@ class WorkerPool final : public Executor {
       }
       schedule_dispatch();
     }
-  }
-
-  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {
-    uint64_t checksum = 0;
-    for (const Buffer* output : outputs) {
-      checksum = extend_sampled_checksum(checksum, output->as_span());
-    }
-    return checksum;
   }
 
  private:

@@ -90,18 +90,6 @@ TEST_F(OutputBlockTest, BodyCanChangeItsSizeAndBeReplacedTwice) {
   }
 }
 
-TEST_F(OutputBlockTest, ChecksumCoversTheSizeAndEveryHundredthOfALargeBody) {
-  const auto compute_checksum = [this](Buffer body) { return executor->compute_checksum(std::array{&body}); };
-  const uint64_t checksum = compute_checksum(initial_body);
-  EXPECT_NE(compute_checksum(initial_body.get_slice(0, kBodyBytes - 1)), checksum);
-  for (size_t index = 0; index < 100; ++index) {
-    Buffer body = Buffer::copy_from(initial_body.as_span());
-    EXPECT_EQ(compute_checksum(body), checksum);
-    std::fill_n(body.get_mutable_data() + kBodyBytes / 100 * index, kBodyBytes / 100, std::byte{0});
-    EXPECT_NE(compute_checksum(body), checksum);
-  }
-}
-
 TEST_F(OutputBlockTest, DurableAndNamedBodiesAreCopied) {
   EXPECT_TRUE(is_copy(rewrite_body(kItem, initial_body, {{kWrite, {kItem}}}, false)));
   EXPECT_TRUE(is_copy(rewrite_body(kNamedItem, initial_body, {{kWrite, {kNamedItem}}})));
