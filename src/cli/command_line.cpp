@@ -93,6 +93,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")
           ->check(make_range_validator(0, 1e6)),
       command.add_option("--link-rtt-ms", site.link_rtt_ms, "Emulated round trip")->check(make_range_validator(0, 1e4)),
+      command.add_flag("--frequent-checkpoints", site.trade_offs.checkpoints_frequently,
+                       "Shorten the replay after a crash"),
       command.add_flag("--ship-each-write", site.trade_offs.ships_each_write, "Replicate every change at once"),
       command.add_flag("--offload-early", site.trade_offs.offloads_before_spilling,
                        "Move cold items to other sites instead of spilling them"),

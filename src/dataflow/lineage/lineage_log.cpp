@@ -8,10 +8,12 @@ namespace {
 using namespace std::chrono_literals;
 using State = BodyTable::State;
 
-/// With the time that a checkpoint takes, this bounds the time that each worker spends on the replay of a small state.
-constexpr Duration kTargetRunTimePerWorker = 2s;
-/// To meet that target, a larger state may exceed the configured checkpoint rate by up to this factor.
-constexpr double kMaxRateFactor = 2.5;
+/// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
+constexpr Duration kMaxRunTimePerWorker = 8s;
+/// The checkpoints of a state of this size fill the link for long enough to delay tokens, and come half as often.
+constexpr double kLargeStateBytes = 16e6;
+/// The factor by which TradeOffs::checkpoints_frequently raises the configured rate.
+constexpr double kFrequentRateFactor = 3;
 constexpr Duration kMaxGenerationAge = 10s;
 /// A generation's records stay within this multiple of the bodies that they stand for.
 constexpr uint64_t kMaxLogRatio = 4;
@@ -227,9 +229,12 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
   const uint64_t byte_count = bodies_.get_derived_bytes();
   using Seconds = std::chrono::duration<double>;
-  const Seconds cheap_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
-  const auto interval =
-      std::clamp<Seconds>(kTargetRunTimePerWorker * worker_count, cheap_interval / kMaxRateFactor, cheap_interval);
+  const Seconds base_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
+  const Seconds interval =
+      platform_.trade_offs.checkpoints_frequently
+          ? base_interval / kFrequentRateFactor
+          : std::min<Seconds>(base_interval * (1 + static_cast<double>(byte_count) / kLargeStateBytes),
+                              kMaxRunTimePerWorker * worker_count);
   return generation_.is_overdue || generation_.run_time >= interval ||
          generation_.byte_count >= kMaxLogRatio * byte_count;
 }

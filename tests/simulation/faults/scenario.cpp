@@ -53,6 +53,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.trade_offs.offloads_before_spilling = trade_off_random.draw_chance(0.25);
   options.host.limits.min_staged_packet_bytes = trade_off_random.draw_value({1 << 10, 1 << 14, 1 << 21});
   options.host.limits.min_large_shard_bytes = trade_off_random.draw_value({1 << 12, 1 << 26});
+  options.host.trade_offs.checkpoints_frequently = trade_off_random.draw_chance(0.2);
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };
