@@ -89,7 +89,7 @@ void assign_new_layout(const PatchRound& round, std::span<const Strip> strips) {
 
 }  // namespace
 
-RoundResult advance_patch(const PatchRound& round, std::vector<RowBuffer>& buffers) {
+RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
   const int step_count = round.plan.window.step_count;
   RoundResult result{.step_outflows = std::vector<int64_t>(step_count)};
   std::vector<Strip> strips(get_strip_count(round.input.cells));
@@ -106,7 +106,7 @@ RoundResult advance_patch(const PatchRound& round, std::vector<RowBuffer>& buffe
     const auto [columns, rows] = strip.owned;
     const bool is_needed = round.is_in_place() && &strip != &strips.back();
     next_overwritten.assign_box(is_needed ? Box{{columns.end - step_count, columns.end}, rows} : Box{});
-    StripPass(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, buffers, result)
+    StripPass(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, ring, result)
         .advance_strip();
     std::swap(overwritten, next_overwritten);
   }

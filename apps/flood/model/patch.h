@@ -9,6 +9,7 @@
 #include "model/features.h"
 #include "model/patch_state.h"
 #include "model/round_plan.h"
+#include "model/row_ring.h"
 
 namespace flood {
 
@@ -77,7 +78,7 @@ struct PatchRound {
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
 };
 
-/// Cells that cannot change are skipped. `buffers` is scratch space, which calls can share to avoid page faults.
-RoundResult advance_patch(const PatchRound& round, std::vector<RowBuffer>& buffers);
+/// Cells that cannot change are skipped.
+RoundResult advance_patch(const PatchRound& round, RowRing& ring);
 
 }  // namespace flood

@@ -38,12 +38,12 @@ std::byte* get_plane_bytes(RowBuffer& buffer, Plane plane, int index) {
 }  // namespace
 
 StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
-                     std::vector<RowBuffer>& buffers, RoundResult& result)
+                     RowRing& ring, RoundResult& result)
     : round_(round),
       strip_(strip),
       overwritten_(overwritten),
       next_overwritten_(next_overwritten),
-      buffers_(buffers),
+      buffers_(ring.get_buffers(round.plan.window.step_count)),
       result_(result),
       step_count_(round.plan.window.step_count),
       coefficients_(compute_coefficients(round.plan)),
@@ -256,11 +256,9 @@ void StripPass::save_overwritten_cells(int row) {
 }
 
 void StripPass::advance_strip() {
-  const size_t buffer_count = step_count_ + 2;
-  buffers_.resize(std::max(buffers_.size(), buffer_count));
   const int first_row = strip_.window.rows.begin - 1;
   for (int row = first_row; row <= strip_.owned.rows.end + step_count_; ++row) {
-    load_row(row, buffers_[(row - first_row) % buffer_count]);
+    load_row(row, buffers_[(row - first_row) % buffers_.size()]);
     save_sent_cells(row);
     save_overwritten_cells(row);
     const int stored_row = row - step_count_ - 1;

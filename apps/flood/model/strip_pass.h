@@ -29,7 +29,7 @@ class StripPass {
  public:
   /// `overwritten` takes precedence over the old state. `next_overwritten` receives the old flow of its box.
   StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
-            std::vector<RowBuffer>& buffers, RoundResult& result);
+            RowRing& ring, RoundResult& result);
 
   /// Writes the strip's part of the new state, and adds to the result.
   void advance_strip();
@@ -83,7 +83,7 @@ class StripPass {
   const Strip& strip_;
   Halo overwritten_;
   SentHalo& next_overwritten_;
-  std::vector<RowBuffer>& buffers_;
+  std::span<RowBuffer> buffers_;
   RoundResult& result_;
   int step_count_;
   StepCoefficients coefficients_;

@@ -13,9 +13,9 @@ constexpr size_t kMaxNeighbourCount = 8;
 
 RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
                       const neap::Accumulate<int64_t>& series) {
-  static std::vector<RowBuffer> buffers;
+  static RowRing ring;
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
-  RoundResult result = advance_patch(round, buffers);
+  RoundResult result = advance_patch(round, ring);
   accumulate_series(round.plan, items.interval_count, result,
                     [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
   return result;

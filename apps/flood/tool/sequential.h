@@ -28,7 +28,7 @@ class WholePatch {
 
   StateWriter& get_state() { return state_; }
   RoundResult advance_round(const RoundPlan& plan) {
-    return advance_patch({kernels_, data_.get_input(), plan, state_, {}, state_}, buffers_);
+    return advance_patch({kernels_, data_.get_input(), plan, state_, {}, state_}, ring_);
   }
 
  private:
@@ -37,7 +37,7 @@ class WholePatch {
   PatchData data_;
   std::unique_ptr<Word, void (*)(void*)> words_;  ///< Most of the capacity for arrivals is never touched.
   StateWriter state_;
-  std::vector<RowBuffer> buffers_;
+  RowRing ring_;
 };
 
 struct MemberRun {
