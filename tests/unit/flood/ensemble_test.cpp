@@ -94,6 +94,13 @@ TEST(TilingTest, LargestTilesFitInAnItem) {
   }
 }
 
+TEST(TilingTest, TilesOfTheDefaultSizeHaveOneStrip) {
+  for (int side = 1000; side < 5000; side += 37) {
+    const Tiling tiling = make_tiling({.grid = {side, side}}, {.is_in_batch = true});
+    EXPECT_EQ(get_strip_count(tiling.get_cells(0)), 1) << side;
+  }
+}
+
 TEST(TilingTest, IndexRangesAreCompact) {
   const Tiling tiling = make_tiling({.grid = {511, 511}}, {.tile_size = 32});
   Box quarter;

@@ -73,6 +73,8 @@ TEST(PackingTest, RastersRoundTripAndShrink) {
   expect_exact_round_trip({0, -0.0F});
   expect_exact_round_trip({200, 0, 200, kLayerResolutionM});
   expect_exact_round_trip({kOutsideBed, 1.0F / 3, kWallBed, std::numeric_limits<float>::quiet_NaN(), 1e-40F});
+  expect_exact_round_trip({0, 0.125, 32767, 14705}, 2);
+  expect_exact_round_trip({0, 32768, 2592000, 1}, 2);
   std::vector<float> depths_m(1000);
   for (size_t index = 0; index < depths_m.size(); ++index) {
     depths_m[index] = static_cast<float>(5000 + index % 97) * kLayerResolutionM;

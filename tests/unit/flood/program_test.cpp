@@ -2,6 +2,8 @@
 
 #include "fixtures.h"
 #include "tool/backend.h"
+#include "tool/forecast_program.h"
+#include "tool/result_files.h"
 
 namespace flood {
 namespace {
@@ -35,6 +37,26 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
   const ForecastResult actual = run_forecast(backend);
   EXPECT_TRUE(actual.members == expected.members);
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
+}
+
+TEST_F(ForecastProgramTest, DownloadThatFailsAfterTheFirstBandLeavesNoSummary) {
+  write_file("rain.csv", "time_s,rain_mm_per_h\n0,100\n");
+  Scenario scenario = load_scenario(write_file("rain.toml", R"(
+      terrain = {columns = 20, rows = 60, cell_size_m = 5}
+      rainfall = "rain.csv"
+      duration_s = 60
+      tile_size = 32)"));
+  neap::Client client = neap::Client::start_local({.is_in_process = true});
+  const std::string program_id = client.submit_program(make_submission(FLOOD_MODULE, "rain", scenario));
+  wait_for_success(client, program_id, [](double) {});
+  ++scenario.tiling.tile_height;  // The output's second band is now unexpected.
+  int end_count = 0;
+  const ForecastResult result = read_result(
+      client, program_id, [&](std::string_view) -> const Scenario& { return scenario; }, [&] { ++end_count; });
+  EXPECT_THROW(write_result_files(get_path(""), scenario, result), std::out_of_range);
+  EXPECT_FALSE(std::filesystem::exists(get_path("summary.json")));
+  result.download.wait();
+  EXPECT_EQ(end_count, 1);
 }
 
 }  // namespace

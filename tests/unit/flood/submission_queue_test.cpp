@@ -1,0 +1,46 @@
+#include "tool/submission_queue.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+namespace flood {
+namespace {
+
+TEST(SubmissionQueueTest, LargeForecastsUploadInTurnByDecreasingSize) {
+  const std::vector<size_t> cell_counts = {10'000'000, 40'000'000, 20'000'000, 50'000'000, 30'000'000};
+  SubmissionQueue queue(cell_counts, 64);
+  std::vector<size_t> uploaded_indexes;
+  std::vector<std::jthread> threads(cell_counts.size());
+  for (size_t index = 0; index < threads.size(); ++index) {
+    threads[index] = std::jthread([&, index] {
+      queue.wait_to_upload(index);
+      uploaded_indexes.push_back(index);
+      queue.remove_forecast(index);
+    });
+  }
+  threads.clear();
+  EXPECT_THAT(uploaded_indexes, testing::ElementsAre(3, 1, 4, 2, 0));
+}
+
+TEST(SubmissionQueueTest, SmallForecastsOverlapTheLargestWhileTheNextLoads) {
+  SubmissionQueue queue({20'000'000, 1000, 50'000'000, 2000}, 1);
+  std::atomic<bool> has_uploaded = false;
+  std::jthread second_largest([&] {
+    queue.wait_to_upload(0);
+    has_uploaded = true;
+  });
+  for (const size_t index : {2, 3, 1}) {
+    queue.wait_to_upload(index);
+  }
+  queue.remove_forecast(1);
+  queue.remove_forecast(3);
+  queue.wait_to_load(0);
+  EXPECT_FALSE(has_uploaded);
+  queue.remove_forecast(2);
+  second_largest.join();
+  EXPECT_TRUE(has_uploaded);
+}
+
+}  // namespace
+}  // namespace flood
