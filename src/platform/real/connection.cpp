@@ -131,7 +131,7 @@ void Connection::start_handshake_step() {
       .start_step(*tls_, std::bind_front(&Connection::finish_handshake_step, shared_from_this()));
 }
 
-void Connection::finish_handshake_step(const HandshakeThread::Result& result) {
+void Connection::finish_handshake_step(const HandshakePool::Result& result) {
   is_in_handshake_step_ = false;
   if (state_ == State::kClosed) {
     release_resources();

@@ -11,7 +11,7 @@
 #include "platform/real/delay_queue.h"
 #include "platform/real/frame_reader.h"
 #include "platform/real/frame_writer.h"
-#include "platform/real/handshake_thread.h"
+#include "platform/real/handshake_pool.h"
 #include "platform/real/tcp_dialer.h"
 #include "platform/real/tls_network.h"
 
@@ -39,8 +39,8 @@ struct ConnectionContext {
   LinkShaper egress{options.link_mbit};
   LinkShaper ingress{options.link_mbit};
   /// Two threads, so that a site's own dials never wait behind a storm of newcomers.
-  HandshakeThread inbound_handshakes{loop};
-  HandshakeThread outbound_handshakes{loop};
+  HandshakePool inbound_handshakes{loop};
+  HandshakePool outbound_handshakes{loop};
   /// The connections that have been used since buffers were last released.
   std::vector<std::weak_ptr<Connection>> buffer_holders{};
   TimePoint buffer_release_time{};
@@ -84,7 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_tls(TcpSocket socket);
   void start_handshake_step();
-  void finish_handshake_step(const HandshakeThread::Result& result);
+  void finish_handshake_step(const HandshakePool::Result& result);
   void send_version();
   void expire_handshake();
   void send_hello();
@@ -126,7 +126,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Timer delivery_timer_{context_.loop};
   bool is_waiting_to_read_ = false;
   bool is_waiting_to_write_ = false;
-  bool is_in_handshake_step_ = false;  ///< Then `tls_` and `socket_` belong to a HandshakeThread.
+  bool is_in_handshake_step_ = false;  ///< Then `tls_` and `socket_` belong to a HandshakePool.
   bool holds_buffers_ = false;
 
   bool is_closing_ = false;

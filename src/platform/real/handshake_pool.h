@@ -2,7 +2,10 @@
 
 #include <asio/thread_pool.hpp>
 
+#include <atomic>
 #include <optional>
+#include <thread>
+#include <vector>
 
 #include "platform/real/connection_error.h"
 #include "platform/real/real_event_loop.h"
@@ -10,8 +13,9 @@
 
 namespace neap {
 
-/// Runs the steps of TLS handshakes in order, off the loop's thread: a key exchange takes milliseconds of CPU time.
-class HandshakeThread {
+/// Runs the steps of TLS handshakes off the loop's thread: a key exchange takes milliseconds of CPU time. Further
+/// threads start only when steps queue up.
+class HandshakePool {
  public:
   struct Result {
     bool is_authenticated = false;
@@ -19,7 +23,11 @@ class HandshakeThread {
   };
   using ResultHandler = absl::AnyInvocable<void(const Result& result)>;
 
-  explicit HandshakeThread(RealEventLoop& loop) : loop_(loop) {}
+  explicit HandshakePool(RealEventLoop& loop) : loop_(loop) {}
+  HandshakePool(const HandshakePool&) = delete;
+  HandshakePool& operator=(const HandshakePool&) = delete;
+  /// Awaits the running steps, and drops the others.
+  ~HandshakePool() { queue_.stop(); }
 
   /// Calls `tls.continue_handshake()` and sends its output, then calls `on_result` on the loop. Until then `on_result`
   /// must keep `tls` and its socket alive, and nothing else may use `tls`. It is destroyed on the loop's thread.
@@ -27,7 +35,9 @@ class HandshakeThread {
 
  private:
   RealEventLoop& loop_;
-  std::optional<asio::thread_pool> thread_;  ///< Its destructor awaits the running step, and drops the others.
+  std::atomic<size_t> pending_step_count_ = 0;
+  asio::thread_pool queue_{0};
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace neap
