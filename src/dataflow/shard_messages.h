@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "dataflow/frames/frame.h"
+#include "memory/element_directory.h"
 #include "memory/item_messages.h"
 
 namespace neap {
@@ -28,6 +29,7 @@ struct AttemptInfo {
   Sha256Digest module_digest{};
   int64_t deadline_unix_ms = 0;
   bool is_durable = false;
+  ElementDirectory directory;
   std::vector<std::string> microthread_names;
   float core_share = 1;                 ///< An estimate; see AttemptShare.
   std::vector<std::string> item_names;  ///< The first names that tasks resolved, for explanations.

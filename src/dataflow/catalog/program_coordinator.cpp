@@ -21,6 +21,21 @@ constexpr float kShareTolerance = 0.1F;
 constexpr Duration kExplanationTimeout = 1s;
 constexpr size_t kMaxDeadlockDetailCount = 4;
 
+ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind) {
+  std::vector<ShardId> shards;
+  for (const auto& [id, config] : view.shards) {
+    if (config.kind == kind && is_working_shard(view, config)) {
+      shards.push_back(id);
+    }
+  }
+  if (shards.size() < platform.limits->min_directory_shard_count) {
+    return {};
+  }
+  // The oldest shards remain.
+  shards.resize(std::min(shards.size(), ElementDirectory::kMaxShardCount));
+  return {platform.limits->directory_block_size, std::move(shards)};
+}
+
 }  // namespace
 
 ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::CreateProgram& request)
@@ -85,9 +100,9 @@ void ProgramCoordinator::start_program() {
 
 void ProgramCoordinator::send_entry_frame() {
   const catalog::ProgramSpec& spec = record_.spec;
-  const ShardId shard = choose_working_shard(context_.membership.get_view(),
-                                             spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable,
-                                             context_.platform.loop.generate_random());
+  const View& view = context_.membership.get_view();
+  const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
+  const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random());
   if (shard == kNoShard) {
     return;
   }
@@ -96,7 +111,8 @@ void ProgramCoordinator::send_entry_frame() {
     arguments.append(argument).push_back('\0');
   }
   const ReadyFrame entry{{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
-  const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable};
+  const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
+                         choose_directory(context_.platform, view, kind)};
   context_.shard.send_message(shard, encode_shard_message(AttemptEnvelope{get_attempt(), info, std::vector{entry}}));
   record_.participants.insert(shard);
   detector_.add_participant(shard);

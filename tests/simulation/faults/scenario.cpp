@@ -54,6 +54,8 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.min_staged_packet_bytes = trade_off_random.draw_value({1 << 10, 1 << 14, 1 << 21});
   options.host.limits.min_large_shard_bytes = trade_off_random.draw_value({1 << 12, 1 << 26});
   options.host.trade_offs.checkpoints_frequently = trade_off_random.draw_chance(0.2);
+  options.host.limits.directory_block_size = trade_off_random.draw_value({1, 1, 4});
+  options.host.limits.min_directory_shard_count = trade_off_random.draw_value({2, 16});
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };
