@@ -28,8 +28,9 @@ struct HostOptions {
   /// Sending or receiving a message occupies the event loop for this long, plus `kibibyte_cpu_time` for each KiB.
   Duration message_cpu_time{};
   Duration kibibyte_cpu_time{};
-  /// A new connection occupies a thread for this long. It does one handshake at a time.
+  /// A new connection occupies one of `handshake_thread_count` threads for this long.
   Duration handshake_cpu_time{};
+  size_t handshake_thread_count = 1;
 
   /// An fsync takes between one and two times this, plus the time to write its bytes.
   Duration sync_latency = std::chrono::milliseconds(1);
@@ -129,7 +130,7 @@ class SimulatedHost {
   LinkShaper egress_;
   LinkShaper ingress_;
   TrafficCounters traffic_;
-  TimePoint handshake_end_time_;
+  std::vector<TimePoint> handshake_end_times_;  ///< For each thread.
   std::string storage_failure_;
   uint64_t next_socket_id_ = 0;
   bool is_powered_ = true;

@@ -155,9 +155,10 @@ bool SimulatedSocket::try_handshake() {
   TimePoint handshake_end = simulator_.get_time();
   for (SimulatedHost* host : {&host_, peer_host_}) {
     ++host->traffic_.handshake_count;
-    host->handshake_end_time_ =
-        std::max(host->handshake_end_time_, simulator_.get_time()) + host->get_options().handshake_cpu_time;
-    handshake_end = std::max(handshake_end, host->handshake_end_time_);
+    host->handshake_end_times_.resize(host->get_options().handshake_thread_count);
+    TimePoint& end_time = *std::ranges::min_element(host->handshake_end_times_);
+    end_time = std::max(end_time, simulator_.get_time()) + host->get_options().handshake_cpu_time;
+    handshake_end = std::max(handshake_end, end_time);
   }
   handshake_end += kHandshakeFlightCount * generate_latency();
   for (SimulatedSocket* socket : {this, peer.get()}) {
