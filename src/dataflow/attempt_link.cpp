@@ -105,6 +105,10 @@ void AttemptLink::mark_counts_changed() {
   if (!std::exchange(are_counts_changed_, true)) {
     shard_.mark_changed();
   }
+  schedule_progress_report();
+}
+
+void AttemptLink::schedule_progress_report() {
   if (!progress_timer_.is_pending()) {
     const Duration interval =
         std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), loop_.get_time() - start_time_);
@@ -124,7 +128,18 @@ void AttemptLink::schedule_report(bool is_passive) {
     passive_timer_.cancel();
   } else if (!passive_timer_.is_pending()) {
     const Duration delay = (loop_.get_time() - start_time_) / kPassiveDelayDivisor;
-    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { send_report(0); });
+    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { report_if_empty(); });
+  }
+}
+
+void AttemptLink::report_if_empty() {
+  AttemptReport state;
+  inspector_(state);
+  // The attempt cannot end while a frame waits here, except in a deadlock.
+  if (state.frame_count == 0) {
+    send_report(0);
+  } else {
+    schedule_progress_report();
   }
 }
 

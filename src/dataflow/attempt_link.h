@@ -15,7 +15,7 @@ namespace neap {
 /// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
 /// catalog shard (see termination_detector.h).
 ///
-/// A report goes out when the shard has been passive for a short delay, and at a slow interval while it is active, so
+/// A report goes out when the shard has had no frames for a short delay, and otherwise at a slow interval, so
 /// the catalog shard's load does not grow with the number of tasks. Reports name the peers that the shard has sent to.
 /// Every participant is thus known to the catalog shard or to a known participant, which is how a lost one is noticed.
 class AttemptLink {
@@ -79,6 +79,8 @@ class AttemptLink {
   void send_to_catalog(const ShardMessage& message);
   void send_message(ShardId receiver, const ShardMessage& message);
   void mark_counts_changed();
+  void schedule_progress_report();
+  void report_if_empty();
 
   Platform& platform_;
   EventLoop& loop_ = platform_.loop;
