@@ -261,6 +261,7 @@ class MembershipService::Components final : public Membership {
                             view_.number, view_.sites.size());
       publish_view(list_all_entries(view_));
     }
+    messenger_.handle_view();
     guard_.handle_view();
     sender_.handle_view(advance.change);
     departure_.handle_view();

@@ -7,12 +7,23 @@
 namespace neap {
 
 /// Selects the receiving layer.
-enum class Service : uint8_t { kMembership, kReplication, kScheduler, kGateway, kStatus, kBody, kRecovery, kOffload };
+enum class Service : uint8_t {
+  kMembership,
+  kReplication,
+  kScheduler,
+  kGateway,
+  kStatus,
+  kBody,
+  kRecovery,
+  kOffload,
+  kOverlay
+};
 
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.
 ///
-/// Delivery is at most once, and in order for one receiver and priority except around an interruption. A message to a
-/// site whose address is unknown here is dropped. Sending to the local site works. Handlers never run inside a call.
+/// Delivery is at most once, and in order for one receiver, service and priority except around an interruption. A
+/// message to a site whose address is unknown here is dropped. Sending to the local site works. Handlers never run
+/// inside a call.
 class Messenger {
  public:
   using MessageHandler = std::function<void(const ProcessId& sender, Message message)>;

@@ -42,7 +42,12 @@ RoutingMessenger::RoutingMessenger(Platform& platform, const ProcessId& process,
       transport_(transport),
       on_refused_(std::move(on_refused)),
       loopback_(platform.loop, process),
+      overlay_(platform, process, view, transport,
+               {.send_directly = std::bind_front(&RoutingMessenger::send_on_path, this),
+                .open_connection = [this](SiteId peer) { send_probe(peer, kNoSite); },
+                .deliver_message = std::bind_front(&RoutingMessenger::deliver_message, this)}),
       search_timer_(platform.loop) {
+  loopback_.set_message_handler(Service::kOverlay, std::bind_front(&OverlayRouter::handle_packet, &overlay_));
   platform_.network.add_disconnect_handler(
       [this](const Address& address, DisconnectReason reason, const std::string& /*detail*/) {
         for (const SiteId peer : transport_.find_sites(address)) {
@@ -54,8 +59,12 @@ RoutingMessenger::RoutingMessenger(Platform& platform, const ProcessId& process,
 void RoutingMessenger::send_message(SiteId receiver, Service service, Priority priority, Message message) {
   if (receiver == site_) {
     loopback_.send_message(receiver, service, priority, std::move(message));
-    return;
+  } else if (!overlay_.try_send(receiver, service, priority, message)) {
+    send_on_path(receiver, service, priority, std::move(message));
   }
+}
+
+void RoutingMessenger::send_on_path(SiteId receiver, Service service, Priority priority, Message message) {
   SiteId relay = kNoSite;
   if (const auto route = relayed_routes_.find(receiver); route != relayed_routes_.end()) {
     relay = route->second.relay;
@@ -207,6 +216,7 @@ void RoutingMessenger::observe_origin(const Origin& origin) {
 }
 
 void RoutingMessenger::handle_disconnect(SiteId peer, DisconnectReason reason) {
+  overlay_.record_disconnect(peer);
   std::vector<SiteId> interrupted_peers;
   for (const auto& [receiver, route] : relayed_routes_) {
     if (route.relay == peer) {
@@ -288,6 +298,7 @@ void RoutingMessenger::probe_relay(SiteId peer, uint32_t attempt_index) {
 
 void RoutingMessenger::remember_neighbor(const Origin& origin) {
   const SiteId neighbor = origin.relay == kNoSite ? origin.process.site : origin.relay;
+  overlay_.record_connection(neighbor);
   std::erase(neighbors_, neighbor);
   if (neighbors_.size() == kMaxNeighborCount) {
     neighbors_.erase(neighbors_.begin());

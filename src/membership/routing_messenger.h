@@ -1,4 +1,5 @@
-// The Messenger of a cluster site: chooses for each peer between the direct link and one relay.
+// The Messenger of a cluster site: chooses for each peer between the direct link and one relay. Where no
+// connection is open, a message may take the OverlayRouter instead.
 //
 // A path is usable if a Probe and its reply both cross it. A search for one starts when the network reports a loss,
 // when a peer's messages arrive through a relay, whenever the failure detector asks, and at intervals while a path is
@@ -18,6 +19,7 @@
 #include <vector>
 
 #include "membership/local_membership.h"
+#include "membership/overlay_router.h"
 #include "membership/site_transport.h"
 
 namespace neap {
@@ -43,6 +45,7 @@ class RoutingMessenger final : public Messenger {
   void handle_probe_reply(const Origin& origin);
   /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
   void observe_origin(const Origin& origin);
+  void handle_view() { overlay_.handle_view(); }
 
  private:
   struct RelayedRoute {
@@ -64,6 +67,7 @@ class RoutingMessenger final : public Messenger {
     TimePoint confirmation_time = TimePoint::min();  ///< Of the last direct ProbeReply.
   };
 
+  void send_on_path(SiteId receiver, Service service, Priority priority, Message message);
   DirectPathUse& get_direct_path_use(SiteId peer);
   void record_direct_send(SiteId peer);
   bool is_directly_confirmed(SiteId peer) const;
@@ -85,6 +89,7 @@ class RoutingMessenger final : public Messenger {
   SiteTransport& transport_;
   std::function<void(SiteId site)> on_refused_;
   LocalMessenger loopback_;
+  OverlayRouter overlay_;
   std::vector<InterruptionHandler> interruption_handlers_;
 
   std::map<SiteId, RelayedRoute> relayed_routes_;

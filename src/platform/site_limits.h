@@ -14,6 +14,8 @@ struct SiteLimits {
   /// The size of the index blocks of collections, and the least pool that shares them: see ElementDirectory.
   size_t directory_block_size = 64;
   size_t min_directory_shard_count = 16;
+  /// A smaller pool opens a connection for every message: see OverlayRouter.
+  size_t min_overlay_site_count = 64;
   /// Under memory pressure, a read copy that has not been used for this long may be evicted.
   Duration copy_eviction_interval = std::chrono::milliseconds(500);
   /// Above this many spawned frames, updates or frames of one anchor in a shard, consumers run before producers.

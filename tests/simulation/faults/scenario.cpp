@@ -56,6 +56,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.trade_offs.checkpoints_frequently = trade_off_random.draw_chance(0.2);
   options.host.limits.directory_block_size = trade_off_random.draw_value({1, 1, 4});
   options.host.limits.min_directory_shard_count = trade_off_random.draw_value({2, 16});
+  options.host.limits.min_overlay_site_count = trade_off_random.draw_value({0, 64});
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };

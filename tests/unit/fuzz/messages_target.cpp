@@ -5,6 +5,7 @@
 #include "dataflow/scheduling/steal_messages.h"
 #include "dataflow/shard_messages.h"
 #include "fuzz/random_value.h"
+#include "membership/overlay_router.h"
 #include "membership/site_transport.h"
 #include "membership/view_delta.h"
 #include "memory/body_messages.h"
@@ -32,10 +33,10 @@ template <class... Types>
 constexpr std::array kCodecsOf{std::pair(&generate_message<Types>, &check_message<Types>)...};
 
 constexpr auto kCodecs =
-    kCodecsOf<ConnectionHello, SiteTransport::Envelope, MembershipMessage, ViewDelta, replication::Envelope,
-              replication::LogPart, ShardMessage, AnchorPayload, StealMessage, Gateway::GatewayMessage, BodyMessage,
-              status_protocol::StatusMessage, recovery_protocol::RecoveryMessage, client_protocol::ClientMessage,
-              client_protocol::SiteMessage>;
+    kCodecsOf<ConnectionHello, SiteTransport::Envelope, OverlayRouter::Packet, MembershipMessage, ViewDelta,
+              replication::Envelope, replication::LogPart, ShardMessage, AnchorPayload, StealMessage,
+              Gateway::GatewayMessage, BodyMessage, status_protocol::StatusMessage, recovery_protocol::RecoveryMessage,
+              client_protocol::ClientMessage, client_protocol::SiteMessage>;
 
 std::string generate_input(Random& random) {
   const size_t type = random() % kCodecs.size();

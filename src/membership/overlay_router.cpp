@@ -1,0 +1,187 @@
+#include "membership/overlay_router.h"
+
+#include <bit>
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The network closes a connection after an idle minute.
+constexpr Duration kConnectionLifetime = 55s;
+/// Longer than the delay of a channel's receipt, which then carries the acknowledgement.
+constexpr Duration kAcknowledgementDelay = 60ms;
+constexpr Duration kAcknowledgementTimeout = 200ms;
+constexpr size_t kMaxPayloadBytes = size_t{16} << 10U;
+constexpr size_t kMaxUnacknowledgedCount = 64;
+constexpr size_t kMaxEarlyPacketCount = 1024;
+constexpr size_t kMaxFormerMemberCount = 1024;
+/// Forwarding a packet costs as much as this many further bytes in it.
+constexpr size_t kPacketCostBytes = size_t{2} << 10U;
+constexpr size_t kHandshakeCostBytes = 32 * kPacketCostBytes;
+
+}  // namespace
+
+OverlayRouter::OverlayRouter(Platform& platform, const ProcessId& process, const View& view, SiteTransport& transport,
+                             Handlers handlers)
+    : platform_(platform), process_(process), view_(view), transport_(transport), handlers_(std::move(handlers)) {}
+
+OverlayRouter::Peer& OverlayRouter::get_peer(const ProcessId& process) {
+  Peer& peer = peers_.try_emplace(process.site, platform_.loop).first->second;
+  if (peer.streams.process != process) {
+    peer.streams = {process};
+    peer.timeout_timer.cancel();
+  }
+  return peer;
+}
+
+void OverlayRouter::record_connection(SiteId site) {
+  peers_.try_emplace(site, platform_.loop).first->second.connection_end_time =
+      platform_.loop.get_time() + kConnectionLifetime;
+}
+
+void OverlayRouter::record_disconnect(SiteId site) {
+  if (const auto peer = peers_.find(site); peer != peers_.end()) {
+    peer->second.connection_end_time = TimePoint::min();
+  }
+}
+
+SiteId OverlayRouter::find_next_hop(SiteId receiver) const {
+  const TimePoint now = platform_.loop.get_time();
+  SiteId next_hop = receiver;
+  uint64_t distance_limit = std::bit_floor(process_.site ^ receiver);
+  for (const auto& [site, peer] : peers_) {
+    if ((site ^ receiver) < distance_limit && now < peer.connection_end_time) {
+      if (const SiteInfo* info = view_.find_site(site);
+          site == receiver || (info != nullptr && info->state == SiteState::kActive)) {
+        next_hop = site;
+        distance_limit = site ^ receiver;
+      }
+    }
+  }
+  return next_hop;
+}
+
+bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority, const Message& message) {
+  // The other services have large replies, serve a waiting client, or must work with no current view.
+  if ((service != Service::kReplication && service != Service::kScheduler) || !view_.sites.contains(receiver)) {
+    return false;
+  }
+  const SiteInfo& info = view_.sites.at(receiver);
+  Peer& peer = get_peer(info.process);
+  Streams& streams = peer.streams;
+  if (platform_.loop.get_time() < std::max(peer.connection_end_time, peer.direct_path_end_time) ||
+      view_.sites.size() < platform_.limits->min_overlay_site_count || message.get_byte_count() > kMaxPayloadBytes ||
+      streams.unacknowledged.size() >= kMaxUnacknowledgedCount || !info.is_live() || !view_.has_process(process_) ||
+      find_next_hop(receiver) == receiver) {
+    use_direct_path(peer);
+    return false;
+  }
+  const Content& content = streams.unacknowledged.emplace_back(
+      Content{service, priority, streams.sent_counts.at(static_cast<size_t>(priority))++, message});
+  forward_packet(receiver, priority, encode_packet(peer, content));
+  platform_.reach_fault_point("overlay.sent");
+  if (!peer.timeout_timer.is_pending()) {
+    start_timeout(peer);
+  }
+  streams.cost_bytes += kPacketCostBytes + message.get_byte_count();
+  if (streams.cost_bytes >= kHandshakeCostBytes) {
+    streams.cost_bytes = 0;
+    handlers_.open_connection(receiver);
+    platform_.reach_fault_point("overlay.connecting");
+  }
+  return true;
+}
+
+Message OverlayRouter::encode_packet(Peer& peer, std::optional<Content> content) {
+  peer.acknowledgement_timer.cancel();
+  return encode(Packet{process_, peer.streams.process, view_.number, peer.streams.received_counts, std::move(content)});
+}
+
+void OverlayRouter::forward_packet(SiteId receiver, Priority priority, Message packet) {
+  transport_.send_message(find_next_hop(receiver), kNoSite, Service::kOverlay, priority, std::move(packet));
+}
+
+void OverlayRouter::start_timeout(Peer& peer) {
+  peer.timeout_timer.start(kAcknowledgementTimeout, [this, &peer] {
+    use_direct_path(peer);
+    platform_.reach_fault_point("overlay.timed_out");
+  });
+}
+
+void OverlayRouter::use_direct_path(Peer& peer) {
+  peer.direct_path_end_time = platform_.loop.get_time() + kConnectionLifetime;
+  peer.timeout_timer.cancel();
+  for (const Content& content : std::exchange(peer.streams.unacknowledged, {})) {
+    handlers_.send_directly(peer.streams.process.site, Service::kOverlay, content.priority,
+                            encode_packet(peer, content));
+    platform_.reach_fault_point("overlay.repeated");
+  }
+}
+
+void OverlayRouter::handle_packet(const ProcessId& previous_hop, const Message& message) {
+  auto packet = decode<Packet>(message);
+  const Priority priority = packet.content ? packet.content->priority : Priority::kControl;
+  if (priority > Priority::kBackground) {
+    throw DecodeError("overlay packet has an unknown priority");
+  }
+  if (previous_hop == packet.sender && packet.receiver == process_) {
+    receive_packet(std::move(packet), true);  // It must not wait, since plain messages may follow it.
+  } else if (packet.view_number > view_.number) {
+    if (early_packets_.size() < kMaxEarlyPacketCount) {
+      early_packets_.emplace_back(previous_hop, message);
+    }
+  } else if (packet.receiver.site != process_.site) {
+    forward_packet(packet.receiver.site, priority, message);
+    platform_.reach_fault_point("overlay.forwarded");
+  } else if (packet.receiver == process_ && view_.has_process(packet.sender)) {
+    receive_packet(std::move(packet), false);
+  }
+}
+
+void OverlayRouter::receive_packet(Packet packet, bool is_direct) {
+  Peer& peer = get_peer(packet.sender);
+  const auto is_acknowledged = [&packet](const Content& content) {
+    return content.index < packet.received_counts.at(static_cast<size_t>(content.priority));
+  };
+  if (std::erase_if(peer.streams.unacknowledged, is_acknowledged) > 0) {
+    peer.timeout_timer.cancel();
+    if (!peer.streams.unacknowledged.empty()) {
+      start_timeout(peer);
+    }
+  }
+  if (!packet.content) {
+    return;
+  }
+  Content& content = *packet.content;
+  uint64_t& received_count = peer.streams.received_counts.at(static_cast<size_t>(content.priority));
+  // A gap on the direct path is a loss, which the sender has reported as an interruption.
+  if (content.index < received_count || (content.index > received_count && !is_direct)) {
+    return;
+  }
+  received_count = content.index + 1;
+  if (!is_direct && !peer.acknowledgement_timer.is_pending()) {
+    peer.acknowledgement_timer.start(kAcknowledgementDelay, [this, &peer] {
+      forward_packet(peer.streams.process.site, Priority::kControl, encode_packet(peer, std::nullopt));
+    });
+  }
+  handlers_.deliver_message(packet.sender, content.service, std::move(content.payload));
+}
+
+void OverlayRouter::handle_view() {
+  // A process that returns to the view should find its streams, so the entries of former members are kept for a while.
+  if (peers_.size() > view_.sites.size() + kMaxFormerMemberCount) {
+    absl::erase_if(peers_, [this](const auto& entry) { return !view_.sites.contains(entry.first); });
+  }
+  if (!early_packets_.empty()) {
+    early_packet_timer_.start({}, [this] {
+      for (const auto& [previous_hop, message] : std::exchange(early_packets_, {})) {
+        handle_packet(previous_hop, message);
+      }
+    });
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,100 @@
+// Carries occasional small messages over connections that are already open, instead of opening another.
+//
+// A handshake costs as much CPU time as a hundred messages, and every site of a large pool has a few messages for each
+// program's coordinator, for the owners of its inputs and for loaded victims. A Packet for a site with no connection
+// goes to the connected site whose id is nearest to the receiver's. That id must share a longer prefix with the
+// receiver's than the local one does; if none does, the site dials the receiver. So routes have a logarithmic length,
+// and a site dials only a logarithmic number of others for them.
+//
+// Packets are numbered and acknowledged end to end. A sender changes to the direct path when a connection appears, when
+// an acknowledgement is overdue, or for a large message. It first repeats its unacknowledged packets there, so neither
+// a failed hop nor the change loses or reorders a message. It dials in the background once the forwarding has cost
+// about as much as a handshake.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <array>
+#include <optional>
+
+#include "membership/site_transport.h"
+
+namespace neap {
+
+class OverlayRouter {
+ public:
+  using PriorityCounts = std::array<uint64_t, kPriorityCount>;
+
+  struct Content {
+    Service service = Service::kReplication;
+    Priority priority = Priority::kControl;
+    uint64_t index = 0;  ///< Among the packets of this priority between the two processes.
+    Message payload;
+  };
+
+  /// Every message of Service::kOverlay.
+  struct Packet {
+    ProcessId sender;
+    ProcessId receiver;
+    uint64_t view_number = 0;  ///< Each hop waits for this view, which it requests from the previous hop.
+    PriorityCounts received_counts{};
+    std::optional<Content> content;
+  };
+
+  struct Handlers {
+    std::function<void(SiteId receiver, Service service, Priority priority, Message message)> send_directly;
+    std::function<void(SiteId peer)> open_connection;
+    std::function<void(const ProcessId& sender, Service service, Message message)> deliver_message;
+  };
+
+  OverlayRouter(Platform& platform, const ProcessId& process, const View& view, SiteTransport& transport,
+                Handlers handlers);
+
+  /// Returns false if the caller must send `message` on the direct path.
+  bool try_send(SiteId receiver, Service service, Priority priority, const Message& message);
+  void handle_packet(const ProcessId& previous_hop, const Message& message);
+  void handle_view();
+  /// A message has arrived on a connection with `site`.
+  void record_connection(SiteId site);
+  void record_disconnect(SiteId site);
+
+ private:
+  struct Streams {
+    ProcessId process;
+    PriorityCounts sent_counts{};
+    PriorityCounts received_counts{};
+    std::vector<Content> unacknowledged;
+    size_t cost_bytes = 0;  ///< Since the last attempt to connect.
+  };
+
+  struct Peer {
+    explicit Peer(EventLoop& loop) : acknowledgement_timer(loop), timeout_timer(loop) {}
+
+    TimePoint connection_end_time = TimePoint::min();
+    TimePoint direct_path_end_time = TimePoint::min();  ///< Until then, a direct message may be in flight.
+    Streams streams;
+    Timer acknowledgement_timer;
+    Timer timeout_timer;
+  };
+
+  /// Restarts the streams if they are those of another process of the site.
+  Peer& get_peer(const ProcessId& process);
+  /// Returns `receiver` if no connected site is nearer to it.
+  SiteId find_next_hop(SiteId receiver) const;
+  Message encode_packet(Peer& peer, std::optional<Content> content);
+  void forward_packet(SiteId receiver, Priority priority, Message packet);
+  void receive_packet(Packet packet, bool is_direct);
+  void start_timeout(Peer& peer);
+  void use_direct_path(Peer& peer);
+
+  Platform& platform_;
+  ProcessId process_;
+  const View& view_;
+  SiteTransport& transport_;
+  Handlers handlers_;
+  absl::node_hash_map<SiteId, Peer> peers_;
+  std::vector<std::pair<ProcessId, Message>> early_packets_;  ///< With their previous hops.
+  Timer early_packet_timer_{platform_.loop};
+};
+
+}  // namespace neap

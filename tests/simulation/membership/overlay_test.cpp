@@ -1,0 +1,75 @@
+// Every site sends a few numbered messages to one receiver.
+#include "base/codec.h"
+#include "membership_cluster.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kSiteCount = 150;
+constexpr size_t kReceiverIndex = kSiteCount - 1;
+
+class Overlay : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.wait_until_stable());
+    cluster.get_service(kReceiverIndex)
+        .get_messenger()
+        .set_message_handler(Service::kScheduler, [this](const ProcessId& sender, const Message& message) {
+          EXPECT_EQ((decode<std::pair<size_t, std::string>>(message).first), received_counts[sender.site]++);
+        });
+  }
+
+  void send_round(size_t byte_count = 0) {
+    for (const size_t index : cluster.get_running_indexes()) {
+      const std::pair content(sent_counts[cluster.get_site_id(index)]++, std::string(byte_count, 'x'));
+      cluster.get_service(index).get_messenger().send_message(cluster.get_site_id(kReceiverIndex), Service::kScheduler,
+                                                              Priority::kBulk, encode(content));
+    }
+  }
+
+  /// Returns the number of handshakes that `round_count` rounds cause at the receiver.
+  uint64_t count_handshakes(size_t round_count) {
+    const TrafficCounters& traffic = cluster.get_host(kReceiverIndex).get_traffic();
+    const uint64_t initial_count = traffic.handshake_count;
+    for (size_t round = 0; round < round_count; ++round) {
+      send_round();
+      cluster.get_simulator().run_for(50ms);
+    }
+    EXPECT_EQ(received_counts, sent_counts);
+    return traffic.handshake_count - initial_count;
+  }
+
+  MembershipCluster cluster{1, kSiteCount};
+  std::map<SiteId, size_t> sent_counts;
+  std::map<SiteId, size_t> received_counts;
+};
+
+TEST_F(Overlay, OnlyFrequentSendersOpenAConnection) {
+  EXPECT_LT(count_handshakes(10), kSiteCount / 4);
+  EXPECT_GT(count_handshakes(30), kSiteCount / 2);
+}
+
+TEST_F(Overlay, ALargeMessageDoesNotOvertakeEarlierOnes) {
+  send_round();
+  send_round(20'000);
+  send_round();
+  cluster.get_simulator().run_for(100ms);
+  EXPECT_EQ(received_counts, sent_counts);
+  EXPECT_GT(cluster.get_simulator().get_fault_point_count("overlay.repeated"), kSiteCount / 2);
+}
+
+TEST_F(Overlay, SilentHopsLoseNoMessage) {
+  for (size_t index = 40; index < 70; ++index) {
+    cluster.get_host(index).cut_power();
+  }
+  send_round();
+  send_round();
+  cluster.get_simulator().run_for(300ms);
+  EXPECT_EQ(received_counts, sent_counts);
+  EXPECT_GT(cluster.get_simulator().get_fault_point_count("overlay.timed_out"), 0);
+}
+
+}  // namespace
+}  // namespace neap
