@@ -110,8 +110,11 @@ void AttemptLink::mark_counts_changed() {
 
 void AttemptLink::schedule_progress_report() {
   if (!progress_timer_.is_pending()) {
+    // A new shard reports sooner, unless the attempt is known to have many others.
+    const Duration early_interval =
+        std::max(get_age(), 2 * kProgressIntervalPerSite * static_cast<int64_t>(state_.info.core_share));
     const Duration interval =
-        std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), loop_.get_time() - start_time_);
+        std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), early_interval);
     progress_timer_.start(std::max(interval, kMinProgressInterval), [this] { send_report(0); });
   }
 }
