@@ -22,6 +22,23 @@ constexpr size_t kMaxFormerMemberCount = 1024;
 constexpr size_t kPacketCostBytes = size_t{2} << 10U;
 constexpr size_t kHandshakeCostBytes = 32 * kPacketCostBytes;
 
+/// Returns an active site next to the id `site` with its first bit that differs from `receiver` inverted. The result
+/// shares a longer prefix with `receiver` than `site` does, and is `receiver` if there is no other.
+SiteId find_hypercube_neighbour(const View& view, SiteId site, SiteId receiver) {
+  const uint64_t bit = std::bit_floor(site ^ receiver);
+  const auto find_active_site = [&](auto entry, auto end) {
+    for (; entry != end && (entry->first ^ receiver) < bit; ++entry) {
+      if (entry->second.state == SiteState::kActive) {
+        return entry->first;
+      }
+    }
+    return receiver;
+  };
+  const auto start = view.sites.lower_bound(site ^ bit);
+  return receiver >= (site ^ bit) ? find_active_site(start, view.sites.end())
+                                  : find_active_site(std::make_reverse_iterator(start), view.sites.rend());
+}
+
 }  // namespace
 
 OverlayRouter::OverlayRouter(Platform& platform, const ProcessId& process, const View& view, SiteTransport& transport,
@@ -50,7 +67,7 @@ void OverlayRouter::record_disconnect(SiteId site) {
 
 SiteId OverlayRouter::find_next_hop(SiteId receiver) const {
   const TimePoint now = platform_.loop.get_time();
-  SiteId next_hop = receiver;
+  SiteId next_hop = kNoSite;
   uint64_t distance_limit = std::bit_floor(process_.site ^ receiver);
   for (const auto& [site, peer] : peers_) {
     if ((site ^ receiver) < distance_limit && now < peer.connection_end_time) {
@@ -61,7 +78,7 @@ SiteId OverlayRouter::find_next_hop(SiteId receiver) const {
       }
     }
   }
-  return next_hop;
+  return next_hop != kNoSite ? next_hop : find_hypercube_neighbour(view_, process_.site, receiver);
 }
 
 bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority, const Message& message) {

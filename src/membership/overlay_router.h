@@ -3,8 +3,8 @@
 // A handshake costs as much CPU time as a hundred messages, and every site of a large pool has a few messages for each
 // program's coordinator, for the owners of its inputs and for loaded victims. A Packet for a site with no connection
 // goes to the connected site whose id is nearest to the receiver's. That id must share a longer prefix with the
-// receiver's than the local one does; if none does, the site dials the receiver. So routes have a logarithmic length,
-// and a site dials only a logarithmic number of others for them.
+// receiver's than the local one does; if none does, the site dials its neighbour in the hypercube of ids. So routes
+// have a logarithmic length, and each site needs only a logarithmic number of connections for them.
 //
 // Packets are numbered and acknowledged end to end. A sender changes to the direct path when a connection appears, when
 // an acknowledgement is overdue, or for a large message. It first repeats its unacknowledged packets there, so neither
