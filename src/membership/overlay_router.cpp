@@ -96,8 +96,8 @@ bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority
     use_direct_path(peer);
     return false;
   }
-  const Content& content = streams.unacknowledged.emplace_back(
-      Content{service, priority, streams.sent_counts.at(static_cast<size_t>(priority))++, message});
+  const OverlayContent& content = streams.unacknowledged.emplace_back(
+      OverlayContent{service, priority, streams.sent_counts.at(static_cast<size_t>(priority))++, message});
   forward_packet(receiver, priority, encode_packet(peer, content));
   platform_.reach_fault_point("overlay.sent");
   if (!peer.timeout_timer.is_pending()) {
@@ -112,7 +112,7 @@ bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority
   return true;
 }
 
-Message OverlayRouter::encode_packet(Peer& peer, std::optional<Content> content) {
+Message OverlayRouter::encode_packet(Peer& peer, std::optional<OverlayContent> content) {
   peer.acknowledgement_timer.cancel();
   return encode(Packet{process_, peer.streams.process, view_.number, peer.streams.received_counts, std::move(content)});
 }
@@ -131,7 +131,7 @@ void OverlayRouter::start_timeout(Peer& peer) {
 void OverlayRouter::use_direct_path(Peer& peer) {
   peer.direct_path_end_time = platform_.loop.get_time() + kConnectionLifetime;
   peer.timeout_timer.cancel();
-  for (const Content& content : std::exchange(peer.streams.unacknowledged, {})) {
+  for (const OverlayContent& content : std::exchange(peer.streams.unacknowledged, {})) {
     handlers_.send_directly(peer.streams.process.site, Service::kOverlay, content.priority,
                             encode_packet(peer, content));
     platform_.reach_fault_point("overlay.repeated");
@@ -160,7 +160,7 @@ void OverlayRouter::handle_packet(const ProcessId& previous_hop, const Message& 
 
 void OverlayRouter::receive_packet(Packet packet, bool is_direct) {
   Peer& peer = get_peer(packet.sender);
-  const auto is_acknowledged = [&packet](const Content& content) {
+  const auto is_acknowledged = [&packet](const OverlayContent& content) {
     return content.index < packet.received_counts.at(static_cast<size_t>(content.priority));
   };
   if (std::erase_if(peer.streams.unacknowledged, is_acknowledged) > 0) {
@@ -172,7 +172,7 @@ void OverlayRouter::receive_packet(Packet packet, bool is_direct) {
   if (!packet.content) {
     return;
   }
-  Content& content = *packet.content;
+  OverlayContent& content = *packet.content;
   uint64_t& received_count = peer.streams.received_counts.at(static_cast<size_t>(content.priority));
   // A gap on the direct path is a loss, which the sender has reported as an interruption.
   if (content.index < received_count || (content.index > received_count && !is_direct)) {

@@ -21,16 +21,16 @@
 
 namespace neap {
 
+struct OverlayContent {
+  Service service = Service::kReplication;
+  Priority priority = Priority::kControl;
+  uint64_t index = 0;  ///< Among the packets of this priority between the two processes.
+  Message payload;
+};
+
 class OverlayRouter {
  public:
   using PriorityCounts = std::array<uint64_t, kPriorityCount>;
-
-  struct Content {
-    Service service = Service::kReplication;
-    Priority priority = Priority::kControl;
-    uint64_t index = 0;  ///< Among the packets of this priority between the two processes.
-    Message payload;
-  };
 
   /// Every message of Service::kOverlay.
   struct Packet {
@@ -38,7 +38,7 @@ class OverlayRouter {
     ProcessId receiver;
     uint64_t view_number = 0;  ///< Each hop waits for this view, which it requests from the previous hop.
     PriorityCounts received_counts{};
-    std::optional<Content> content;
+    std::optional<OverlayContent> content;
   };
 
   struct Handlers {
@@ -63,7 +63,7 @@ class OverlayRouter {
     ProcessId process;
     PriorityCounts sent_counts{};
     PriorityCounts received_counts{};
-    std::vector<Content> unacknowledged;
+    std::vector<OverlayContent> unacknowledged;
     size_t cost_bytes = 0;  ///< Since the last attempt to connect.
   };
 
@@ -81,7 +81,7 @@ class OverlayRouter {
   Peer& get_peer(const ProcessId& process);
   /// Returns `receiver` if no connected site is nearer to it.
   SiteId find_next_hop(SiteId receiver) const;
-  Message encode_packet(Peer& peer, std::optional<Content> content);
+  Message encode_packet(Peer& peer, std::optional<OverlayContent> content);
   void forward_packet(SiteId receiver, Priority priority, Message packet);
   void receive_packet(Packet packet, bool is_direct);
   void start_timeout(Peer& peer);

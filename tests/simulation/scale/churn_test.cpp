@@ -57,8 +57,8 @@ TEST_P(JoinStorm, NewcomersAreBusyWithinOneSecond) {
   EXPECT_LT(measure_first_commits(fixture), 1);
   EXPECT_GT(fixture.measure_utilization(3s), 0.95);
   const std::vector<uint64_t> counts = fixture.list_message_counts();
-  EXPECT_LT(counts[counts.size() / 2], 250);
-  EXPECT_LT(counts.back(), 12 * counts.size());
+  EXPECT_LT(counts[counts.size() / 2], 350);  // A forwarded message counts at each hop.
+  EXPECT_LT(counts.back(), 10 * counts.size());
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, JoinStorm, testing::Values(420, 1000));
