@@ -17,7 +17,7 @@ struct Candidate {
   SiteId partner = kNoSite;  ///< Its latest backup, of any kind. Fewer distinct pairs make a double crash less harmful.
   std::vector<ShardConfig*> primaries;
   size_t backup_count = 0;
-  // Of all kinds of shard for which it is a target.
+  // Of all kinds of shard for which it is a target or the standby.
   uint64_t incoming_bytes = 0;
   uint64_t byte_count = 0;
 
@@ -74,8 +74,7 @@ class KindPlanner {
       candidates_by_site_[candidate.site] = &candidate;
     }
     for (const auto& [shard, config] : draft.shards) {
-      count_bytes(config, config.target_primary, 1);
-      count_bytes(config, config.target_backup, 1);
+      count_bytes(config, 1);
     }
   }
 
@@ -92,6 +91,7 @@ class KindPlanner {
     if (candidates_.size() > 1) {
       balance_backups();
     }
+    assign_standbys();
   }
 
  private:
@@ -122,17 +122,20 @@ class KindPlanner {
     }
   }
 
-  /// Adds `config` to the byte counts of `site`, or with a `sign` of -1 subtracts it.
-  void count_bytes(const ShardConfig& config, SiteId site, int64_t sign) {
-    if (Candidate* candidate = config.byte_count > 0 ? find_candidate({site}) : nullptr) {
-      candidate->incoming_bytes += config.has_holder(site) ? 0 : sign * config.byte_count;
-      candidate->byte_count += sign * config.byte_count;
+  /// Adds `config` to the byte counts of its targets and its standby, or with a `sign` of -1 subtracts it.
+  void count_bytes(const ShardConfig& config, int64_t sign) {
+    for (const SiteId site : {config.target_primary, config.target_backup, config.standby}) {
+      if (Candidate* candidate = config.byte_count > 0 ? find_candidate({site}) : nullptr) {
+        candidate->incoming_bytes += config.has_holder(site) || site == config.standby ? 0 : sign * config.byte_count;
+        candidate->byte_count += sign * config.byte_count;
+      }
     }
   }
 
   void set_target(ShardConfig& config, SiteId ShardConfig::*target, SiteId site) {
-    count_bytes(config, std::exchange(config.*target, site), -1);
-    count_bytes(config, site, 1);
+    count_bytes(config, -1);
+    config.*target = site;
+    count_bytes(config, 1);
   }
 
   void set_primary(ShardConfig& config, Candidate& candidate) {
@@ -143,8 +146,8 @@ class KindPlanner {
   void assign_primaries() {
     std::vector<ShardConfig*> unplaced_shards;
     for (ShardConfig* config : shards_) {
-      if (Candidate* candidate = find_candidate(
-              {config->target_primary, config->primary.site, config->backup.site, config->target_backup})) {
+      if (Candidate* candidate = find_candidate({config->target_primary, config->primary.site, config->backup.site,
+                                                 config->target_backup, config->standby})) {
         set_primary(*config, *candidate);
       } else {
         unplaced_shards.push_back(config);
@@ -228,8 +231,9 @@ class KindPlanner {
   void assign_backups() {
     std::vector<ShardConfig*> unplaced_shards;
     for (ShardConfig* config : shards_) {
-      if (Candidate* candidate = find_candidate({config->target_backup, config->primary.site, config->backup.site},
-                                                config->target_primary)) {
+      if (Candidate* candidate =
+              find_candidate({config->target_backup, config->primary.site, config->backup.site, config->standby},
+                             config->target_primary)) {
         set_backup(*config, *candidate);
       } else if (candidates_.size() > 1) {
         unplaced_shards.push_back(config);
@@ -253,7 +257,8 @@ class KindPlanner {
       const Candidate& primary = get_candidate(config->target_primary);
       Candidate& backup = get_candidate(config->target_backup);
       const bool is_overloaded = backup.backup_count > backup_limit_;
-      if (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index])) {
+      if (backup.site == config->standby ||
+          (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index]))) {
         continue;
       }
       Candidate& best = find_best_backup(*config);
@@ -262,6 +267,27 @@ class KindPlanner {
         set_backup(*config, best);
       } else {
         lacks_remote_backup[primary.host_index] = true;
+      }
+    }
+  }
+
+  void assign_standbys() {
+    for (ShardConfig* config : shards_) {
+      const auto is_target = [config](SiteId site) {
+        return site == config->target_primary || site == config->target_backup;
+      };
+      if (kind_ == ShardKind::kRecomputable || config->byte_count == 0 || candidates_.size() < 3) {
+        set_target(*config, &ShardConfig::standby, kNoSite);
+      } else if (find_candidate({config->standby}) == nullptr ||
+                 (is_target(config->standby) && config->has_holder(config->standby))) {
+        const size_t primary_host = get_candidate(config->target_primary).host_index;
+        const size_t backup_host = get_candidate(config->target_backup).host_index;
+        const auto best = std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
+          return std::tuple(is_target(candidate.site),
+                            candidate.host_index == primary_host || candidate.host_index == backup_host,
+                            candidate.rank_by_bytes(*config));
+        });
+        set_target(*config, &ShardConfig::standby, best->site);
       }
     }
   }

@@ -69,6 +69,8 @@ struct ShardConfig {
   SiteId predecessor = kNoSite;
   /// The size of a large shard, to within a factor of two, or 0. It only guides the placement.
   uint64_t byte_count = 0;
+  /// A large durable shard keeps an older copy here, on which nothing depends: see replication/standby_refresher.h.
+  SiteId standby = kNoSite;
 
   bool is_backup_incomplete() const { return predecessor != kNoSite; }
   /// Returns whether the shard depends on the copy of `site`.

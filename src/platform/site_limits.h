@@ -31,8 +31,8 @@ struct SiteLimits {
   /// A moving shard sends up to this much of an attempt's logged outputs in one batch. It stages a larger amount, so
   /// that its messages do not wait behind it.
   size_t max_unstaged_move_bytes = size_t{128} << 20U;
-  /// From this size on, the view records the size of a shard, so that large shards do not move over the same link.
-  size_t min_large_shard_bytes = size_t{64} << 20U;
+  /// From this size on, the view records the size of a shard, which guides its placement. A durable one gets a standby.
+  size_t min_large_shard_bytes = size_t{32} << 20U;
   /// A recomputable shard whose replicas have been suspect for this long is lost if a write waits for its copy.
   Duration blocked_write_timeout = std::chrono::seconds(10);
   /// How long after its end a program's record and output are kept.

@@ -37,6 +37,7 @@ void Followers::update_streams() {
   if (candidate_ && candidate_state_ == CandidateState::kCatchingUp && may_candidate_be_incomplete()) {
     candidate_->allow_incomplete_copy();
   }
+  standby_.advance_refresh(candidate_ != nullptr);
 }
 
 bool Followers::may_candidate_be_incomplete() const {
@@ -103,7 +104,7 @@ bool Followers::can_accept_batch() const {
 
 bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order) {
   bool is_staged = backup_ != nullptr;
-  for (LogSender* stream : get_streams()) {
+  for (LogSender* stream : {backup_.get(), candidate_.get()}) {
     // A candidate that is full may stay unopened for a long time.
     if (stream != nullptr && (stream == backup_.get() || stream->is_open())) {
       is_staged &= stream->stage_buffers(staging_id, buffers, order);
@@ -121,6 +122,7 @@ void Followers::release_buffers(uint64_t staging_id) {
 }
 
 void Followers::advance_candidate(uint64_t saved_batch) {
+  standby_.advance_refresh(candidate_ != nullptr);
   if (!candidate_ && context_.get_config().is_backup_incomplete() && backup_->get_held_batch() >= saved_batch) {
     context_.propose_backup(backup_->get_follower(), false, "replication.completion_proposed");
   }

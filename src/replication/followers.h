@@ -15,7 +15,7 @@
 // So each configuration names two complete copies, of which one may be divided between the backup and the predecessor.
 #pragma once
 
-#include "replication/log_sender.h"
+#include "replication/standby_refresher.h"
 
 namespace neap::replication {
 
@@ -53,7 +53,7 @@ class Followers {
   std::optional<ProcessId> select_candidate() const;
   bool may_candidate_be_incomplete() const;
   void replace_candidate(const std::optional<ProcessId>& process);
-  std::array<LogSender*, 2> get_streams() const { return {backup_.get(), candidate_.get()}; }
+  std::array<LogSender*, 3> get_streams() const { return {backup_.get(), candidate_.get(), standby_.get_stream()}; }
 
   ShardContext& context_;
   const ReplicaStore& store_;
@@ -62,6 +62,7 @@ class Followers {
   std::unique_ptr<LogSender> backup_;
   std::unique_ptr<LogSender> candidate_;
   CandidateState candidate_state_ = CandidateState::kCatchingUp;
+  StandbyRefresher standby_{context_, store_};
 };
 
 }  // namespace neap::replication

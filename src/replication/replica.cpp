@@ -7,7 +7,8 @@
 namespace neap::replication {
 
 bool is_site_assigned(const ShardConfig& config, SiteId site) {
-  return config.has_holder(site) || site == config.target_primary || site == config.target_backup;
+  return config.has_holder(site) || site == config.target_primary || site == config.target_backup ||
+         site == config.standby;
 }
 
 Replica::Replica(SiteContext& site, ShardId shard, StateMachineFactory& factory)

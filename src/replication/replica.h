@@ -14,7 +14,7 @@
 
 namespace neap::replication {
 
-/// Returns whether `site` has a replica of the shard or is one of its targets.
+/// Returns whether `site` has a replica of the shard, or is one of its targets or its standby.
 bool is_site_assigned(const ShardConfig& config, SiteId site);
 
 class Replica {

@@ -13,12 +13,18 @@ constexpr Duration kQuietPeriod = 1s;
 
 std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
   const View& view = site.get_view();
+  const SiteId id = site.get_report().process.site;
+  const auto is_standby = [&](ShardId shard) {
+    return view.shards.contains(shard) && view.shards.at(shard).standby == id;
+  };
   const auto is_holder = [&](ShardId shard) {
     const auto config = view.shards.find(shard);
-    const SiteId id = site.get_report().process.site;
     return config != view.shards.end() && (config->second.primary.site == id || config->second.backup.site == id);
   };
   for (const ReplicaStatus& replica : site.get_replica_manager().list_replicas()) {
+    if (is_standby(replica.shard)) {
+      continue;  // Its copy may be older than the reclamation.
+    }
     if (!is_holder(replica.shard)) {
       return fmt::format("a surplus replica of shard {}", replica.shard);
     }
@@ -27,7 +33,7 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
     }
   }
   for (ShardId shard = 1; shard < view.next_shard_id; ++shard) {
-    if (!is_holder(shard) && read_disk_position(disk, shard)) {
+    if (!is_holder(shard) && !is_standby(shard) && read_disk_position(disk, shard)) {
       return fmt::format("a surplus replica of shard {} on disk", shard);
     }
   }

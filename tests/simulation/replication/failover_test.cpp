@@ -195,6 +195,47 @@ TEST_F(FailoverTest, BothReplicasLeaveInTheTimeOfOneCopy) {
   expect_state(write);
 }
 
+TEST_F(FailoverTest, AStandbyShortensTheStallOfALargeDurableShard) {
+  select_shard(ShardKind::kCatalog);
+  save_records(125, 1'000'000);
+  for (const auto role : {&ShardConfig::primary, &ShardConfig::backup}) {
+    simulator.run_for(15s);
+    const SiteId standby = get_config().standby;
+    // The standby has older values of these records.
+    const WriteId write = save_records(3, 1'000'000);
+    cluster.crash_site(cluster.get_site((get_config().*role).site));
+    const Duration stall = measure_confirmation();
+    RecordProperty(role == &ShardConfig::primary ? "primary_stall_ms" : "backup_stall_ms",
+                   static_cast<int>(stall / 1ms));
+    EXPECT_LT(stall, 200ms);
+    EXPECT_TRUE(get_config().has_holder(standby));
+    expect_state(write);
+  }
+}
+
+TEST_F(FailoverTest, AnOutdatedStandbyIsNeverPromoted) {
+  select_shard(ShardKind::kCatalog);
+  save_records(50, 1'000'000);
+  simulator.run_for(15s);
+  EXPECT_EQ(simulator.get_fault_point_count("replication.standby_refreshed"), 1);
+  const WriteId write = save_records(1, 10);
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  EXPECT_FALSE(cluster.wait_until_confirmed(shard, 30s));
+  cluster.start_stopped_sites();
+  expect_state(write);
+}
+
+TEST_F(FailoverTest, RecordsThatKeepChangingAreNotSentToTheStandby) {
+  select_shard(ShardKind::kDurable);
+  for (int round = 0; round < 6; ++round) {
+    save_records(40, 1'000'000);
+    simulator.run_for(3s);
+  }
+  EXPECT_NE(get_config().standby, kNoSite);
+  EXPECT_EQ(simulator.get_fault_point_count("replication.standby_refresh_started"), 0);
+}
+
 TEST_F(FailoverTest, TheViewFollowsTheSizeOfALargeShard) {
   save_records(100, kMebibyte);
   EXPECT_TRUE(cluster.wait_until([&] { return get_config().byte_count / kMebibyte == 100; }, 1s));

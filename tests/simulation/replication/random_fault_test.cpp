@@ -43,6 +43,7 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
     options.jitter = options.latency;
     options.link_mbit = generate_below(4) == 0 ? 100 : 1000;
     options.sync_latency = generate_below(4) == 0 ? 20ms : 1ms;
+    options.limits.min_large_shard_bytes = 100'000;
     cluster.add_site(options);
   }
 

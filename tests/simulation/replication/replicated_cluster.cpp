@@ -195,9 +195,20 @@ bool ReplicatedCluster::is_replicated() const {
     const ShardHealth health = get_shard_health(view_, entry.second);
     return !health.is_under_replicated && !health.is_moving;
   };
-  return are_sites_settled && std::ranges::all_of(view_.shards, is_shard_settled) &&
-         sum_counter(&ReplicationCounters::primary_count) == view_.shards.size() &&
-         sum_counter(&ReplicationCounters::replica_count) == 2 * view_.shards.size();
+  if (!are_sites_settled || !std::ranges::all_of(view_.shards, is_shard_settled)) {
+    return false;
+  }
+  size_t standby_copy_count = 0;
+  for (const Site& site : sites_) {
+    if (site.host->is_running()) {
+      standby_copy_count += std::ranges::count_if(site.replicas->list_replicas(), [&](const ReplicaStatus& replica) {
+        const auto entry = view_.shards.find(replica.shard);
+        return replica.position && entry != view_.shards.end() && entry->second.standby == site.process.site;
+      });
+    }
+  }
+  return sum_counter(&ReplicationCounters::primary_count) == view_.shards.size() &&
+         sum_counter(&ReplicationCounters::replica_count) == 2 * view_.shards.size() + standby_copy_count;
 }
 
 bool ReplicatedCluster::wait_until_replicated(Duration timeout) {
