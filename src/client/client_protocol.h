@@ -82,10 +82,16 @@ struct Pong {
   std::map<CallId, std::string> stall_reasons;
 };
 
+/// A site, and the catalog shards of which it is the primary: see primary_routes.h.
+struct Route {
+  Address address;
+  std::vector<ShardId> shards;
+};
+
 struct Answer {
   CallId id = 0;
   Reply reply;
-  Address primary_address;  ///< Empty unless calling that site would have saved a hop: see primary_routes.h.
+  Route route;  ///< Empty unless calling that site would have saved a hop.
 };
 
 struct Refusal {

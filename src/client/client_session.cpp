@@ -84,10 +84,8 @@ void ClientSession::handle_message(const Address& sender, const Message& message
                           if (message.get_byte_count() >= client_protocol::kLargeAnswerBytes) {
                             send_release(sender, answer.id);
                           }
-                          if (const auto call = calls_.find(answer.id);
-                              call != calls_.end() && is_discovery_enabled_ && !answer.primary_address.empty()) {
-                            routes_.record_primary(find_routed_shard(call->second.request), answer.primary_address,
-                                                   message.get_byte_count());
+                          if (calls_.contains(answer.id) && is_discovery_enabled_ && !answer.route.address.empty()) {
+                            routes_.record_route(answer.route, message.get_byte_count());
                           }
                           handle_answer(sender, std::move(answer));
                         }},

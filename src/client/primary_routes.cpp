@@ -25,16 +25,18 @@ const Address* PrimaryRoutes::find_route(ShardId shard) const {
   return site != sites_.end() && site->second.state == Site::State::kUsable ? &site->first : nullptr;
 }
 
-void PrimaryRoutes::record_primary(ShardId shard, const Address& primary, size_t byte_count) {
+void PrimaryRoutes::record_route(const client_protocol::Route& route, size_t byte_count) {
   if (sites_.size() > size_t{2} * kCatalogShardCount) {
     std::erase_if(sites_, [](const auto& entry) { return entry.second.state == Site::State::kUnused; });
   }
-  primaries_[shard] = primary;
-  Site& site = sites_[primary];
+  for (const ShardId shard : route.shards) {
+    primaries_[shard] = route.address;
+  }
+  Site& site = sites_[route.address];
   if (site.state == Site::State::kUnused && loop_.get_time() >= site.retry_time &&
       (++site.forwarded_count >= kMinForwardedCount || byte_count >= client_protocol::kLargeAnswerBytes)) {
     site.state = Site::State::kPinged;
-    send_ping(primary, {});
+    send_ping(route.address, {});
   }
 }
 

@@ -1,8 +1,8 @@
 // Lets a client skip the selected site, and call the primary of a catalog shard itself. That saves a round trip.
 //
-// An answer names the primary that the site forwarded the call to. A primary that is named often is pinged, and gets
-// the calls for its shards once it answers as ready. If it then falls silent, is no longer ready or disconnects, it is
-// avoided for a while. Every site can forward every call, so a stale route costs only a hop.
+// An answer names the primary that the site forwarded the call to, with all its shards. A primary that is named often
+// is pinged, and gets the calls for its shards once it answers as ready. If it then falls silent, is no longer ready or
+// disconnects, it is avoided for a while. Every site can forward every call, so a stale route costs only a hop.
 #pragma once
 
 #include <map>
@@ -22,8 +22,8 @@ class PrimaryRoutes {
 
   /// Returns null unless the primary of `shard` is known and usable.
   const Address* find_route(ShardId shard) const;
-  /// Records an answer of `byte_count` bytes for which a site called `primary`.
-  void record_primary(ShardId shard, const Address& primary, size_t byte_count);
+  /// Records an answer of `byte_count` bytes that named `route`.
+  void record_route(const client_protocol::Route& route, size_t byte_count);
 
   /// These return true if `site` had a route and has lost it, so that its open calls must be sent elsewhere.
   [[nodiscard]] bool handle_pong(const Address& site, const client_protocol::Pong& pong);

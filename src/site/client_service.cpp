@@ -201,18 +201,27 @@ void ClientService::cancel_work(const OpenCall& call) {
   }
 }
 
-Address ClientService::find_remote_primary(ShardId shard) const {
+client_protocol::Route ClientService::find_route(ShardId shard) const {
   const View& view = status_service_.get_known_view();
   const auto config = view.shards.find(shard);
   const SiteInfo* primary = config == view.shards.end() ? nullptr : view.find_site(config->second.primary.site);
-  return primary == nullptr || primary->address == platform_.network.get_local_address() ? "" : primary->address;
+  if (primary == nullptr || primary->address == platform_.network.get_local_address()) {
+    return {};
+  }
+  client_protocol::Route route{primary->address};
+  for (auto entry = view.shards.begin(); entry != view.shards.end() && entry->first <= kCatalogShardCount; ++entry) {
+    if (entry->second.primary.site == primary->process.site) {
+      route.shards.push_back(entry->first);
+    }
+  }
+  return route;
 }
 
 void ClientService::answer_call(const Address& client, CallId id, Reply reply) {
   platform_.reach_fault_point("site.call_answered");
   Connection& connection = connections_.at(client);
   Message answer = encode_site_message(
-      client_protocol::Answer{id, std::move(reply), find_remote_primary(connection.calls.at(id).routed_shard)});
+      client_protocol::Answer{id, std::move(reply), find_route(connection.calls.at(id).routed_shard)});
   if (answer.get_byte_count() < client_protocol::kLargeAnswerBytes) {
     connection.calls.erase(id);
     client_protocol::send_message(platform_.network, client, std::move(answer));

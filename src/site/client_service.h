@@ -59,8 +59,8 @@ class ClientService {
   client_protocol::Reply leave_cluster(const client_protocol::LeaveCluster& request);
   OpenCall* find_call(const Address& client, CallId id);
   void cancel_work(const OpenCall& call);
-  /// Returns an empty address if `shard` is unknown or its primary is this site.
-  Address find_remote_primary(ShardId shard) const;
+  /// Returns an empty route if `shard` is unknown or its primary is this site.
+  client_protocol::Route find_route(ShardId shard) const;
   void answer_call(const Address& client, CallId id, client_protocol::Reply reply);
   void send_large_answers(const Address& client, Connection& connection);
   void send_to_client(const Address& client, const client_protocol::SiteMessage& message);
