@@ -10,6 +10,9 @@ namespace {
 /// Bounds the queue that bodies can build in a switch. It fills 1 Gbit/s up to a round trip of 6 ms.
 constexpr size_t kBodyWindowBytes = size_t{1} << 20;
 
+/// A steady flow of urgent bodies must not starve a catch-up.
+constexpr size_t kMaxOvertakingBytes = size_t{16} << 20;
+
 struct BodyEntry {
   std::vector<std::pair<uint64_t, Buffer>> bodies;
   std::vector<uint64_t> released_ids;
@@ -18,11 +21,28 @@ struct BodyEntry {
 }  // namespace
 
 BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
-                                BodyOrder order) {
+                                BodyPriority priority) {
   BodyHandle handle(new Body{next_id_++, buffer, sent_bytes_counter},
                     [this](Body* body) { release_body(*std::unique_ptr<Body>(body)); });
-  unsent_bodies_.emplace(order == BodyOrder::kFirst ? unsent_bodies_.begin() : unsent_bodies_.end(), handle);
+  (priority == BodyPriority::kUrgent ? urgent_bodies_ : ordinary_bodies_).emplace_back(handle);
   return handle;
+}
+
+BodyHandle BodySender::take_unsent_body() {
+  while (!urgent_bodies_.empty() || !ordinary_bodies_.empty()) {
+    const bool is_overtaking =
+        !urgent_bodies_.empty() && !ordinary_bodies_.empty() && overtaking_bytes_ < kMaxOvertakingBytes;
+    auto& queue = is_overtaking || ordinary_bodies_.empty() ? urgent_bodies_ : ordinary_bodies_;
+    BodyHandle body = queue.front().lock();
+    queue.pop_front();
+    if (body) {
+      const size_t byte_count = body->buffer.size();
+      overtaking_bytes_ =
+          is_overtaking ? overtaking_bytes_ + byte_count : overtaking_bytes_ - std::min(overtaking_bytes_, byte_count);
+      return body;
+    }
+  }
+  return nullptr;
 }
 
 void BodySender::release_body(const Body& body) {
@@ -50,14 +70,16 @@ void BodySender::send_bodies() {
   while (window_.get_queued_bytes() < kBodyWindowBytes || sent_bodies_.size() < 2) {
     BodyEntry entry{.released_ids = std::exchange(released_ids_, {})};
     std::vector<std::weak_ptr<Body>> bodies;
-    for (size_t entry_bytes = 0; entry_bytes < kEntryBytes / 2 && !unsent_bodies_.empty(); unsent_bodies_.pop_front()) {
-      if (const BodyHandle body = unsent_bodies_.front().lock()) {
-        body->is_sent = true;
-        entry_bytes += body->buffer.size();
-        context_.get_counters().*body->sent_bytes_counter += body->buffer.size();
-        entry.bodies.emplace_back(body->id, body->buffer);
-        bodies.emplace_back(body);
+    for (size_t entry_bytes = 0; entry_bytes < kEntryBytes / 2;) {
+      const BodyHandle body = take_unsent_body();
+      if (!body) {
+        break;
       }
+      body->is_sent = true;
+      entry_bytes += body->buffer.size();
+      context_.get_counters().*body->sent_bytes_counter += body->buffer.size();
+      entry.bodies.emplace_back(body->id, body->buffer);
+      bodies.emplace_back(body);
     }
     if (entry.bodies.empty() && entry.released_ids.empty()) {
       return;

@@ -14,8 +14,8 @@
 
 namespace neap::replication {
 
-/// Where a body enters the queue of unsent ones.
-enum class BodyOrder : uint8_t { kFirst, kLast };
+/// Urgent bodies overtake ordinary ones, but leave them a share of the stream.
+enum class BodyPriority : uint8_t { kUrgent, kOrdinary };
 
 class BodySender {
  public:
@@ -33,7 +33,7 @@ class BodySender {
       : context_(context), window_(context, 0, std::move(transmit)) {}
 
   BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
-                      BodyOrder order = BodyOrder::kLast);
+                      BodyPriority priority = BodyPriority::kOrdinary);
   /// Returns null unless the follower holds a body with the address and size of `buffer`.
   BodyHandle find_held_body(const Buffer& buffer) const;
   static bool are_bodies_held(std::span<const BodyHandle> bodies);
@@ -48,11 +48,15 @@ class BodySender {
 
   static BufferKey make_key(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
   void release_body(const Body& body);
+  /// Returns null if none is left.
+  BodyHandle take_unsent_body();
 
   const ShardContext& context_;
   SendWindow window_;
   uint64_t next_id_ = 0;
-  std::deque<std::weak_ptr<Body>> unsent_bodies_;
+  std::deque<std::weak_ptr<Body>> urgent_bodies_;
+  std::deque<std::weak_ptr<Body>> ordinary_bodies_;
+  size_t overtaking_bytes_ = 0;  ///< The lead of the urgent bodies over waiting ordinary ones.
   /// The bodies of each unacknowledged entry.
   std::deque<std::vector<std::weak_ptr<Body>>> sent_bodies_;
   absl::flat_hash_map<BufferKey, std::weak_ptr<Body>> held_bodies_;

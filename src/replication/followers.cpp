@@ -102,12 +102,12 @@ bool Followers::can_accept_batch() const {
          (!candidate_ || !candidate_->is_open() || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
 }
 
-bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order) {
+bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority) {
   bool is_staged = backup_ != nullptr;
   for (LogSender* stream : {backup_.get(), candidate_.get()}) {
     // A candidate that is full may stay unopened for a long time.
     if (stream != nullptr && (stream == backup_.get() || stream->is_open())) {
-      is_staged &= stream->stage_buffers(staging_id, buffers, order);
+      is_staged &= stream->stage_buffers(staging_id, buffers, priority);
     }
   }
   return is_staged;

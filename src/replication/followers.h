@@ -34,7 +34,7 @@ class Followers {
   bool can_accept_batch() const;
 
   /// Calls LogSender::stage_buffers() for each follower. Returns whether there is a backup and all hold `buffers`.
-  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order);
+  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority);
   void release_buffers(uint64_t staging_id);
 
   /// Takes steps 2, 3, b and c when they are due. `saved_batch` is the last batch that was reported as saved.

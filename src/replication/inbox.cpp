@@ -46,9 +46,15 @@ void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateM
 void Inbox::accept_packet(Channel& channel, const Message& contents) noexcept {
   Packet& packet = channel.waiting_packets.emplace_back(
       Packet{decode<PacketContents>(contents).messages, contents.get_byte_count()});
-  if (packet.byte_count >= context_.get_platform().limits->min_staged_packet_bytes) {
+  std::vector<Buffer> bodies;
+  size_t body_bytes = 0;
+  for (const Message& message : packet.messages) {
+    std::ranges::copy(message.attachments, std::back_inserter(bodies));
+    body_bytes += message.get_byte_count() - message.header.size();
+  }
+  if (body_bytes >= context_.get_platform().limits->min_staged_packet_bytes) {
     packet.is_staging = true;
-    packet.staging = stagings_.add_staging(contents.attachments, BodyOrder::kFirst, [this, &packet] {
+    packet.staging = stagings_.add_staging(std::move(bodies), BodyPriority::kUrgent, [this, &packet] {
       packet.is_staging = false;
       on_staged_();
     });

@@ -95,7 +95,7 @@ void LogSender::send_batch(uint64_t batch_number, std::span<const Change> change
   }
 }
 
-bool LogSender::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order) {
+bool LogSender::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority) {
   // The bodies of a catch-up go first, so that staging does not delay the repair of a shard.
   if (!is_open() || (catch_up_ && catch_up_->is_walking())) {
     return false;
@@ -104,7 +104,8 @@ bool LogSender::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffe
   if (is_new) {
     for (const Buffer& buffer : buffers) {
       const BodyHandle held = bodies_->find_held_body(buffer);
-      entry->second.push_back(held ? held : bodies_->add_body(buffer, &ReplicationCounters::sent_batch_bytes, order));
+      entry->second.push_back(held ? held
+                                   : bodies_->add_body(buffer, &ReplicationCounters::sent_batch_bytes, priority));
     }
     bodies_->send_bodies();
   }

@@ -38,7 +38,7 @@ class LogSender {
   /// The store must apply the batch before the next call of any other function.
   void send_batch(uint64_t batch_number, std::span<const Change> changes, const LogPosition& position);
   /// Starts or continues the transfer of `buffers` under `staging_id`, and returns whether the follower holds them.
-  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyOrder order);
+  bool stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority);
   void release_buffers(uint64_t staging_id);
 
   void handle_opened(const LogOpened& opened);

@@ -63,7 +63,7 @@ std::unique_ptr<StagedChanges> Primary::stage_changes(std::span<const Mutation> 
   for (const Mutation& mutation : mutations) {
     std::ranges::copy(mutation.value.attachments, std::back_inserter(buffers));
   }
-  return stagings_.add_staging(std::move(buffers), BodyOrder::kLast, std::move(on_staged));
+  return stagings_.add_staging(std::move(buffers), BodyPriority::kOrdinary, std::move(on_staged));
 }
 
 void Primary::resume_channels() {

@@ -20,9 +20,9 @@ class StagingTable::Handle final : public StagedChanges {
   Staging& staging_;
 };
 
-std::unique_ptr<StagedChanges> StagingTable::add_staging(std::vector<Buffer> buffers, BodyOrder order,
+std::unique_ptr<StagedChanges> StagingTable::add_staging(std::vector<Buffer> buffers, BodyPriority priority,
                                                          Callback on_staged) {
-  Staging& staging = stagings_[next_id_++] = {std::move(buffers), order, std::move(on_staged)};
+  Staging& staging = stagings_[next_id_++] = {std::move(buffers), priority, std::move(on_staged)};
   schedule_advance();
   return std::make_unique<Handle>(*this, staging);
 }
@@ -35,7 +35,7 @@ void StagingTable::schedule_advance() {
 
 void StagingTable::advance_stagings() {
   for (auto& [id, staging] : stagings_) {
-    if (staging.has_handle && followers_.stage_buffers(id, staging.buffers, staging.order) && staging.on_staged) {
+    if (staging.has_handle && followers_.stage_buffers(id, staging.buffers, staging.priority) && staging.on_staged) {
       platform_.reach_fault_point("replication.changes_staged");
       std::exchange(staging.on_staged, nullptr)();
     }

@@ -27,7 +27,7 @@ class StagingTable {
   StagingTable(const Platform& platform, Followers& followers)
       : platform_(platform), followers_(followers), timer_(platform.loop) {}
 
-  std::unique_ptr<StagedChanges> add_staging(std::vector<Buffer> buffers, BodyOrder order, Callback on_staged);
+  std::unique_ptr<StagedChanges> add_staging(std::vector<Buffer> buffers, BodyPriority priority, Callback on_staged);
   /// Call it whenever a stream may have opened, closed or progressed.
   void schedule_advance();
 
@@ -36,7 +36,7 @@ class StagingTable {
 
   struct Staging {
     std::vector<Buffer> buffers;
-    BodyOrder order = BodyOrder::kLast;
+    BodyPriority priority = BodyPriority::kOrdinary;
     Callback on_staged;
     bool has_handle = true;
   };

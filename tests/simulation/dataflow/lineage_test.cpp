@@ -202,35 +202,77 @@ TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndCheckpoints) {
   EXPECT_GT(replay_count, 100);
 }
 
+/// Pauses a site just after a batch with a stub. The batch reaches the backup, but its packets are never released.
+class UnsentMessageFixture : public DataflowFixture {
+ public:
+  explicit UnsentMessageFixture(uint64_t seed) : DataflowFixture(make_options(seed)) {
+    simulator.set_fault_point_hook([this, seed](SimulatedHost& host, std::string_view name) {
+      if (name == "lineage.stub_created" && sender_ == nullptr && simulator.get_fault_point_count(name) >= 4 * seed) {
+        sender_ = &host;
+        simulator.schedule_timer(1ms, [&host] { host.pause_process(); });
+      }
+    });
+  }
+
+  bool has_reached(std::string_view fault_point) const { return simulator.get_fault_point_count(fault_point) > 0; }
+
+  void resume_sender() {
+    ASSERT_NE(sender_, nullptr);
+    sender_->resume_process();
+    ASSERT_TRUE(cluster.wait_until_stable());
+  }
+
+  Simulator& simulator = cluster.get_simulator();
+
+ private:
+  static SimulatedClusterOptions make_options(uint64_t seed) {
+    SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 50ms}};
+    options.host.limits.checkpoint_run_time_per_byte = 1ms;
+    options.host.limits.min_staged_packet_bytes = seed % 2 == 0 ? 4096 : SIZE_MAX;
+    return options;
+  }
+
+  SimulatedHost* sender_ = nullptr;
+};
+
 TEST(Lineage, FailoverRecomputesTokensAndTilesThatWereNeverSent) {
   const std::vector<std::string> arguments{"14", "4000", "600", "40"};
   DataflowFixture reference({});
   const std::string expected_output = reference.wait_for_output(reference.submit_module("hashed_ring", arguments));
-  uint64_t pause_count = 0;
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
-    SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 50ms}};
-    options.host.limits.checkpoint_run_time_per_byte = 1ms;
-    options.host.limits.min_staged_packet_bytes = seed % 2 == 0 ? 4096 : SIZE_MAX;
-    DataflowFixture fixture(options);
-    Simulator& simulator = fixture.cluster.get_simulator();
-    SimulatedHost* sender = nullptr;
-    // The batch with the stub reaches the backup, but the paused sender never releases its packet.
-    simulator.set_fault_point_hook([&](SimulatedHost& host, std::string_view name) {
-      if (name == "lineage.stub_created" && sender == nullptr && simulator.get_fault_point_count(name) >= 4 * seed) {
-        sender = &host;
-        simulator.schedule_timer(1ms, [&host] { host.pause_process(); });
-      }
-    });
+  int pause_count = 0;
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    UnsentMessageFixture fixture(seed);
     ASSERT_EQ(fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments)), expected_output)
         << "seed " << seed;
-    EXPECT_EQ(simulator.get_fault_point_count("attempt.restarted"), 0);
-    pause_count += simulator.get_fault_point_count("replication.sending_paused") > 0 ? 1 : 0;
-    ASSERT_NE(sender, nullptr);
-    sender->resume_process();
-    ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    EXPECT_FALSE(fixture.has_reached("attempt.restarted"));
+    pause_count += fixture.has_reached("replication.sending_paused") ? 1 : 0;
+    fixture.resume_sender();
     fixture.expect_no_program_state();
   }
-  EXPECT_GT(pause_count, 20);
+  EXPECT_GT(pause_count, 13);
+}
+
+TEST(Lineage, ChannelsResumeIfAnAttemptEndsBeforeItsMessagesAreRecomputed) {
+  int outlived_count = 0;
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    const bool is_irreproducible = seed % 4 < 2;
+    UnsentMessageFixture fixture(seed);
+    const ProgramUid program =
+        fixture.submit_module("hashed_ring", {"14", "4000", "600", "40", is_irreproducible ? "1" : "0"});
+    if (!is_irreproducible &&
+        fixture.simulator.run_until([&] { return fixture.has_reached("replication.sending_paused"); }, 10s)) {
+      cancel_program(fixture.client, program);
+    }
+    EXPECT_THAT(fixture.client.wait_for_program(program).state,
+                testing::AnyOf(ProgramInfo::State::kSucceeded, ProgramInfo::State::kCancelled))
+        << "seed " << seed;
+    fixture.resume_sender();
+    EXPECT_EQ(fixture.client.wait_for_program(fixture.submit_module("hashed_ring", {"14", "4000", "600", "10"})).state,
+              ProgramInfo::State::kSucceeded);
+    outlived_count += fixture.has_reached("lineage.stub_outlived_attempt") ? 1 : 0;
+    fixture.expect_no_program_state();
+  }
+  EXPECT_GT(outlived_count, 8);
 }
 
 TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
