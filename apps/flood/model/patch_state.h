@@ -19,7 +19,6 @@ using Word = uint32_t;
 
 /// The first three are the *flow*, which is all that a step depends on.
 enum class Plane : uint8_t { kDepth, kDischargeX, kDischargeY, kPeakDepth };
-inline constexpr int kPlaneCount = 4;
 inline constexpr std::array kFlowPlanes = {Plane::kDepth, Plane::kDischargeX, Plane::kDischargeY};
 
 constexpr int get_zero_bit_count(Plane plane) { return plane == Plane::kDepth ? 0 : kDischargeZeroBitCount; }

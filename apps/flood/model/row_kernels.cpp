@@ -85,6 +85,12 @@ auto get_friction(const StepCoefficients& step, const float* roughness_before, c
   }
 }
 
+/// Prefetches a byte for each lane. At a higher rate, the misses would delay the loop's own loads from the L2 cache.
+void prefetch_bytes(const char*& address) {
+  __builtin_prefetch(address, 0, 2);
+  address += kLaneCount;
+}
+
 void predict_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns) {
   for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
     const Floats depth = load_depths(row.depth + i);
@@ -100,13 +106,11 @@ void predict_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& sou
 }
 
 template <bool kHasRoughness>
-void advance_y_faces(StepCoefficients step, RowStep rows) {
+void advance_y_faces(StepCoefficients step, RowStep rows, const char*& prefetch_address) {
   const RowBuffer& north = *rows.north;
   RowBuffer& row = *rows.centre;
-  const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
   for (ptrdiff_t i = rows.centre_columns.begin; i < rows.centre_columns.end; i += kLaneCount) {
-    __builtin_prefetch(prefetch_address, 0, 2);
-    prefetch_address += sizeof(Floats);
+    prefetch_bytes(prefetch_address);
     const Floats previous = load(row.discharge_y + i);
     const Prediction face =
         predict_face(step.y.gravity, load_depths(north.depth + i), load_depths(row.depth + i), load(row.bed_rise_y + i),
@@ -122,8 +126,10 @@ void advance_y_faces(StepCoefficients step, RowStep rows) {
 }
 
 template <bool kHasRoughness>
-void correct_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns) {
+void correct_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns,
+                     const char*& prefetch_address) {
   for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
+    prefetch_bytes(prefetch_address);
     const Prediction face{load(row.predicted_x + i), load(row.flow_depth_x + i)};
     const Floats transverse_sum = (load(row.predicted_y + i - 1) + load(south.predicted_y + i - 1)) +
                                   (load(row.predicted_y + i) + load(south.predicted_y + i));
@@ -153,9 +159,10 @@ void update_depths(StepCoefficients step, int step_index, RowBuffer& row, const 
 
 template <bool kHasRoughness>
 [[gnu::flatten]] void advance_rows(const StepCoefficients& step, const RowStep& rows) {
+  const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
   predict_x_faces(step, *rows.centre, *rows.south, rows.centre_columns);
-  advance_y_faces<kHasRoughness>(step, rows);
-  correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns);
+  advance_y_faces<kHasRoughness>(step, rows, prefetch_address);
+  correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns, prefetch_address);
   update_depths(step, rows.step, *rows.north, *rows.centre, rows.north_columns);
 }
 

@@ -77,7 +77,7 @@ struct RowStep {
   Interval north_columns;
   Interval centre_columns;
   int step;
-  const void* prefetch_address;  ///< Of as many words as `centre_columns` has.
+  const void* prefetch_address;  ///< Of two bytes for each of `centre_columns`.
 };
 
 /// Adjacent cells of a state, in 14 bytes each.

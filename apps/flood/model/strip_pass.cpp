@@ -107,12 +107,24 @@ StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, 
   };
   const StoredCells loaded = find_cells(round_.old_state, loaded_row);
   const StoredCells stored = find_cells(round_.new_state, stored_row);
-  PrefetchAddresses addresses{
-      loaded.depths, loaded.discharges_x, loaded.discharges_y, find_cells(round_.old_state, stored_row).peak_depths,
-      stored.depths, stored.discharges_x, stored.discharges_y, stored.peak_depths};
-  if (const Interval columns = strip_.get_active_columns(loaded_row); !columns.is_empty()) {
-    addresses.back() = &round_.input.bed_m[bed_box_.get_offset(columns.begin, loaded_row)];
-  }
+  const Interval columns = strip_.get_active_columns(loaded_row);
+  const float* bed_m =
+      columns.is_empty() ? nullptr : &round_.input.bed_m[bed_box_.get_offset(columns.begin, loaded_row)];
+  PrefetchAddresses addresses{};
+  const void** next_address = addresses.data();
+  const auto add_arrays = [&](int row, const uint16_t* half_words, std::initializer_list<const void*> word_arrays) {
+    *next_address++ = half_words;
+    for (const void* words : word_arrays) {
+      *next_address++ = words;
+      *next_address++ = words == nullptr
+                            ? nullptr
+                            : static_cast<const uint16_t*>(words) + strip_.get_active_columns(row).get_length();
+    }
+  };
+  add_arrays(
+      stored_row, stored.discharges_y,
+      {stored.depths, stored.discharges_x, stored.peak_depths, find_cells(round_.old_state, stored_row).peak_depths});
+  add_arrays(loaded_row, loaded.discharges_y, {loaded.depths, loaded.discharges_x, bed_m});
   return addresses;
 }
 

@@ -45,8 +45,8 @@ class StripPass {
   };
 
   static constexpr unsigned kRowRingSize = 2 * kMaxStepsPerRound;
-  /// The planes of both states, and the bed.
-  using PrefetchAddresses = std::array<const void*, 2 * kPlaneCount + 1>;
+  /// Each step prefetches two bytes for each cell: of the old state, the new state or the bed.
+  using PrefetchAddresses = std::array<const void*, 16>;
 
   Row& get_row(int row) { return rows_[static_cast<unsigned>(row) % kRowRingSize]; }
   [[nodiscard]] int get_index(int column) const { return column - first_column_; }
