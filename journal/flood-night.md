@@ -1,6 +1,7 @@
 # Rounds, tiles and halos of the night
 
 The first design had long rounds and packed tiles. [Short rounds](#short-rounds-on-unpacked-tiles) replaced it.
+[flood-task-cost.md](flood-task-cost.md) and [flood-start-and-tail.md](flood-start-and-tail.md) have the later changes.
 
 ## Problem
 

@@ -11,7 +11,7 @@ namespace {
 constexpr int kForecastCount = 60;
 constexpr int kCellSizeM = 5;
 constexpr int kRainIntervalCount = 6;
-/// The bed, and four planes for each member.
+/// The bed, and four float32 planes for each member. neap-flood stores those in 14 bytes.
 constexpr double kStateBytesPerCell = 4 + 16 * kNightMemberCount;
 
 // Measured with `neap-flood run --local` on these scenarios. Dry cells are not counted.
