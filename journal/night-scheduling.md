@@ -63,12 +63,41 @@ Charging 20 ns for each byte of a cut edge raised whole runs from 41% to 45% at 
 | Two rounds instead of three for a member that spans sites, with more cuts allowed | 83% against 86% |
 | Windows half as frequent | The same, with a quarter fewer moves: kept |
 
-## What is still idle
+## What was still idle
 
 Of 13.5 points, about 5 are the last 70 s, in which only the largest members are left. About 4 are the drain, which leaves
 the largest member a third of its speed: one of its dozen shards is nearly always moving. That is also why it ends last.
 About 2 are newcomers that wait for the first sites' links. Not starting a member until it has room would save those
 transfers, and is untried.
+
+## A trace of the real night
+
+An eighth of the real night, with full-size catchments of one member on 52 sites, ran on **separate machines** with a temporary
+patch that logged each site's tiles once a second. The guess was that the scheduler caused most of the idle time. It caused a
+third: sites that always had ready frames ran tasks for only 88 to 90% of the time ([worker-ring.md](worker-ring.md)). The trace
+also corrected the simulated night, which now has 1,900 rounds, give or take 12% for each member, and wet tiles of 21 ms.
+
+## Finishing together
+
+Equal round times do not correct a lag. The largest member loses most of the drain to stalls, while the small members on its
+sites use that time and end early. The last minute then has only parts that wait for each other. So a keyed frame may report its
+anchor's progress, and a load is the run time of a round times the fraction that remains. Busy time in three seeds; the rows
+are cumulative, except for those marked as dropped.
+
+| Change | Busy, % |
+|---|---|
+| None | 89.5, 88.8, 90.8 |
+| Loads count the remaining rounds | 90.7, 92.6, 92.6 |
+| A stencil with more remaining rounds also gets up to 4 times the share of its site | 93.1, 92.1, 92.2 |
+| Dropped: a part gets 2 times the share of other work instead of 3, and whole members move at a load ratio of 1.4 | 91.0, 92.2, 92.1 |
+| Hints name a site with a spare independent member, for sites whose parts wait | 92.5, 93.7, 94.4 |
+| A part gets 8 times the share, so that small members last for the waits | 95.0, 92.6, 95.0 |
+| Dropped: a victim never cuts an independent member while it has a part | 93.4, 93.3, 93.8 |
+| Halos and tiles skip the sender's backup ([lineage.md](lineage.md)); the fraction that remains instead of the rounds | 95.8, 95.2, 96.4 |
+| The larger share for more remaining rounds is removed again | 96.6, 95.9, 96.3 |
+
+Counting rounds is best for the makespan, but a forecast of 30 rounds beside endless ones then had almost no load, and was not
+spread. A fraction treats a new short program like any other. Refusing moves that would outlast the member changed nothing.
 
 ## Starting one stencil
 
@@ -84,6 +113,18 @@ The `Spreader` sends each subtree straight to its share of an idle pool.
 With 100 ms tasks and speeds that differ by 1.7, 64 sites reach 98% and 420 sites 89.5%. There the busiest site receives 9.6
 times the median of messages. Most of that loss is granularity: the most loaded site stays about one slow tile above the
 mean. Judging the last tile by its time on the thief gave 90.2%, and was dropped.
+
+That diagnosis was half wrong. On 100 sites and over 50 steps, a trace showed idleness that grew for 35 s and then faded. Keyed
+frames ran before spawned ones, so a site that was never idle never created its last tile, and a growing cone of the grid waited.
+
+| 100 ms tasks, speeds that differ by 1.7, 50 steps | 100 sites | 256 sites |
+|---|---|---|
+| Before | 93.0% | 97.2% |
+| Where a move takes less than a task, an idle thief gets 0.7 tiles more than evens out the loads | 97.9% (89 to 96% with 0.3 to 1 tiles) | 98.6% |
+| Each step also lets one spawned frame overtake it | 99.2% | |
+
+The first change at first collapsed `Sharing.ASlowLinkDoesNotHoldBackAStencil` to 19%, so it excludes congested sites. With 10 ms
+tasks it gained 0.8 points, and does not apply there.
 
 A slow link made a site's tiles count as slower in proportion, which converged from the wrong side: 85 to 93% over six seeds of
 `Sharing.ASlowLinkDoesNotHoldBackAStencil`. With the factor squared, four seeds give 91 to 94%.
