@@ -174,8 +174,8 @@ void ItemSpace::receive(ShardId sender, OwnershipTransfer& transfer) {
   schedule_item(item);
   host_.import_attachment(item.id, transfer.attachment);
   record_owner(item, shard_id_, transfer.move_count);
-  if (!is_directory(item.id) && sender != item.id.directory_shard) {
-    host_.send_item_message(item.id.directory_shard, OwnerNotice{item.id, transfer.move_count});
+  if (!is_directory(item.id) && sender != find_directory(item.id)) {
+    host_.send_item_message(find_directory(item.id), OwnerNotice{item.id, transfer.move_count});
   }
   ++services_.counters.migrated_item_count;
   services_.platform.reach_fault_point("ownership.received");

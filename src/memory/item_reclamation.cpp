@@ -35,7 +35,7 @@ std::optional<AbsentElement> ItemSpace::release_element(const ItemId& id) {
     return std::nullopt;
   }
   if (!is_directory(id)) {
-    transfer_ownership(item, id.directory_shard);
+    transfer_ownership(item, find_directory(id));
     services_.platform.reach_fault_point("element.returned");
     return std::nullopt;
   }

@@ -24,7 +24,7 @@ ShardId ItemSpace::get_probable_owner(const ItemId& id) {
     return item->state.registered_owner;
   }
   const auto hint = owner_hints_.find(id);
-  return hint == owner_hints_.end() ? id.directory_shard : hint->second;
+  return hint == owner_hints_.end() ? find_directory(id) : hint->second;
 }
 
 void ItemSpace::send_routed(OwnerMessage message) {
@@ -54,7 +54,7 @@ void ItemSpace::route_message(OwnerMessage message) {
     accept_message(*item, message);
   } else if (item == nullptr || !is_directory(id)) {
     services_.platform.reach_fault_point("directory.consulted");
-    host_.send_item_message(id.directory_shard, std::move(message));
+    host_.send_item_message(find_directory(id), std::move(message));
   } else if (item->is_freed) {
     reject_message(message);
   } else if (message.min_move_count > item->state.move_count || item->awaits_salvage()) {
@@ -121,7 +121,7 @@ void ItemSpace::record_owner(Item& item, ShardId owner, uint64_t move_count) {
 }
 
 void ItemSpace::set_hint(const ItemId& id, ShardId owner) {
-  if (owner == shard_id_ || owner == id.directory_shard || is_directory(id)) {
+  if (owner == shard_id_ || owner == find_directory(id) || is_directory(id)) {
     owner_hints_.erase(id);
     return;
   }

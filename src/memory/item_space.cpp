@@ -164,7 +164,7 @@ void ItemSpace::set_value(Item& item, std::optional<Buffer> body, bool is_manife
   table_.mark_changed(item, ItemTable::kState | ItemTable::kBody);
   if (!exists && item.id.kind == ItemKind::kSingle) {
     if (!is_directory(item.id)) {
-      host_.send_item_message(item.id.directory_shard, FreeNotice{item.id});
+      host_.send_item_message(find_directory(item.id), FreeNotice{item.id});
     }
     mark_freed(item);
   } else if (!exists || !item.waits.empty()) {

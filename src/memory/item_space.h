@@ -64,6 +64,8 @@ class ItemSpaceHost {
   virtual ~ItemSpaceHost() = default;
 
   virtual void send_item_message(ShardId receiver, ItemMessage message) = 0;
+  /// The result is the same in every shard, and never changes.
+  virtual ShardId find_directory(const ItemId& item) const { return item.directory_shard; }
   /// Receives, at the item's owner, a payload of ItemSpace::send_to_owner().
   virtual void handle_payload(const ItemId& /*item*/, const Message& /*payload*/) {}
   /// A payload was addressed to a freed item.
@@ -123,6 +125,8 @@ class ItemSpace {
 
   // Routing (item_routing.cpp).
 
+  ShardId find_directory(const ItemId& id) const { return host_.find_directory(id); }
+  bool is_directory(const ItemId& id) const { return find_directory(id) == shard_id_; }
   void send_to_owner(const ItemId& id, Message payload);
   /// Counts a request towards the site's hot items.
   void count_request(const ItemId& id, std::string_view name = {});
@@ -184,7 +188,6 @@ class ItemSpace {
     return 1U << static_cast<uint32_t>(permission);
   }
 
-  bool is_directory(const ItemId& id) const { return id.directory_shard == shard_id_; }
   void schedule_item(Item& item);
   void switch_permission(Item& item, Permission permission);
   bool load_copy_body(Item& item, const BodySources& sources = {});

@@ -65,6 +65,7 @@ class FrameGraph : private ItemSpaceHost {
 
  private:
   void send_item_message(ShardId receiver, ItemMessage message) override;
+  ShardId find_directory(const ItemId& item) const override { return link_.get_info().directory.find_shard(item); }
   void handle_payload(const ItemId& item, const Message& payload) override;
   void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
   Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;

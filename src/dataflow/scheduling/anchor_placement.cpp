@@ -47,8 +47,7 @@ void AnchorPlacement::place_frame(Frame& frame, ShardId local_shard) {
     return;
   }
   if (get_body_size(anchor) == 0 &&
-      ((anchor.directory_shard == local_shard && anchors_.count_first_firings(anchor) == 1) ||
-       anchors_.is_stranded(anchor))) {
+      ((items_.is_directory(anchor) && anchors_.count_first_firings(anchor) == 1) || anchors_.is_stranded(anchor))) {
     moves_.push_back({anchor, frame.neighbour_shard});
   }
 }
@@ -92,7 +91,7 @@ MovedAnchor AnchorPlacement::export_anchor(ItemId anchor, AnchorAttachment attac
 void AnchorPlacement::import_anchor(const ItemId& anchor, MovedAnchor moved) {
   for (size_t position = 0; position < moved.neighbour_shards.size(); ++position) {
     const ItemId neighbour = get_sibling(anchor, moved.attachment.neighbour_indexes.at(position));
-    if (items_.get_probable_owner(neighbour) == neighbour.directory_shard) {
+    if (items_.get_probable_owner(neighbour) == items_.find_directory(neighbour)) {
       items_.set_hint(neighbour, moved.neighbour_shards[position]);
     }
   }
