@@ -45,6 +45,9 @@ void ItemSpace::request_permission(Item& item, Permission permission) {
     return;
   }
   item.requested_permissions |= get_permission_bit(permission);
+  if (is_delta(permission)) {
+    tree_.record_delta_request(item.id);
+  }
   const bool is_hot = !state.is_owned && permission != Permission::kWrite && !is_shared_item(item.id) &&
                       (!state.queue.empty() || tree_.is_predicted_hot(item.id));
   if (!is_hot || !send_to_relay(item.id, {shard_id_, permission})) {
@@ -138,10 +141,25 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
   services_.platform.reach_fault_point("permission.granted");
 }
 
-void ItemSpace::push_copies(Item& item) {
-  for (const ShardId subscriber : round_predictor_.take_subscribers(item.id)) {
+bool ItemSpace::queue_subscribers(Item& item) {
+  const std::set<ShardId> subscribers = round_predictor_.take_subscribers(item.id);
+  for (const ShardId subscriber : subscribers) {
     queue_request(item, {subscriber, Permission::kRead});
     services_.platform.reach_fault_point("copy.pushed");
+  }
+  return !subscribers.empty();
+}
+
+void ItemSpace::push_copies(Item& item) {
+  if (!queue_subscribers(item) || !item.state.is_owned) {
+    return;
+  }
+  // The round has ended for the other elements too.
+  for (const ItemId& id : round_predictor_.list_subscribed_elements(item.id)) {
+    if (Item* element = find_item(id);
+        element != nullptr && element->state.is_owned && !element->has_remote_holders() && !element->deltas.empty()) {
+      queue_subscribers(*element);
+    }
   }
 }
 

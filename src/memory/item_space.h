@@ -215,7 +215,9 @@ class ItemSpace {
   void queue_request(Item& item, const PermissionRequest& request);
   void relay_permission(Item& item, Permission permission);
   void grant_permission(Item& item, const PermissionRequest& request);
-  /// Queues a read request for each subscriber of `item`.
+  /// Queues a read request for each subscriber of `item`, and returns whether there was any.
+  bool queue_subscribers(Item& item);
+  /// Does that for `item`, and at the owner also for the elements of its collection whose deltas have all arrived.
   void push_copies(Item& item);
   void mark_used(Item& item);
   void offer_body(Item& item);

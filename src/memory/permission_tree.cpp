@@ -51,6 +51,12 @@ size_t PermissionTree::get_direct_holder_limit() {
   return std::max(max_fan_out_ / 2, get_shards().size() / max_fan_out_) / 2;
 }
 
+void PermissionTree::record_delta_request(const ItemId& item) {
+  if (item.kind == ItemKind::kElement && !hot_scores_.contains(item) && get_shards().size() > max_fan_out_) {
+    hot_scores_.add_score(item, kInitialScore);
+  }
+}
+
 void PermissionTree::record_grant(const ItemId& item, bool is_relay_shared) {
   if (is_predicted_hot(item)) {
     hot_scores_.add_score(item, is_relay_shared ? 1 : -2);

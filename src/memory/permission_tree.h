@@ -26,6 +26,9 @@ class PermissionTree {
 
   /// Returns whether the recent grants of the collection of `item` came from relays that served other shards too.
   bool is_predicted_hot(const ItemId& item) const { return hot_scores_.is_positive(item); }
+  /// In a large pool, a collection that takes deltas counts as hot until its grants show otherwise. Or every site would
+  /// connect to the owner first.
+  void record_delta_request(const ItemId& item);
   void record_grant(const ItemId& item, bool is_relay_shared);
 
  private:

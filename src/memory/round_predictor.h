@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <vector>
 
 #include "task/item_id.h"
 
@@ -16,6 +18,8 @@ class ItemScores {
     const auto entry = scores_.find(item.low);
     return entry != scores_.end() && entry->second > 0;
   }
+
+  bool contains(const ItemId& item) const { return scores_.contains(item.low); }
 
   void add_score(const ItemId& item, int change) {
     if (scores_.size() >= kMaxEntryCount) {
@@ -75,6 +79,16 @@ class RoundPredictor {
     subscribers_[item].insert(shard);
   }
 
+  /// Returns the elements with subscribers in the collection of `item`.
+  std::vector<ItemId> list_subscribed_elements(const ItemId& item) const {
+    std::vector<ItemId> elements;
+    for (auto entry = subscribers_.lower_bound({item.high, item.low});
+         entry != subscribers_.end() && entry->first.high == item.high && entry->first.low == item.low; ++entry) {
+      elements.push_back(entry->first);
+    }
+    return elements;
+  }
+
   std::set<ShardId> take_subscribers(const ItemId& item) {
     auto node = subscribers_.extract(item);
     return node.empty() ? std::set<ShardId>() : std::move(node.mapped());
@@ -85,7 +99,7 @@ class RoundPredictor {
 
   ItemScores release_scores_;
   ItemScores read_scores_;
-  absl::flat_hash_map<ItemId, std::set<ShardId>> subscribers_;
+  std::map<ItemId, std::set<ShardId>> subscribers_;
   absl::flat_hash_map<ItemId, Uid> released_versions_;
 };
 

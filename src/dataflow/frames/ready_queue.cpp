@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace neap {
 namespace {
@@ -60,6 +61,31 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
       microthread == abi::kEntryMicrothread || (entry_split_count_ > 0 && is_quick_split_[index]);
   entry_split_count_ = is_entry_split ? entry_split_count_ + 1 : 0;
   tasks_since_long_task_ = run_time > kMinLongTaskTime ? 0 : tasks_since_long_task_ + 1;
+  if (run_time > kMinLongTaskTime && result.frames.empty() && result.keyed_tokens.empty() && result.followers.empty()) {
+    leaf_time_ = tasks_since_long_leaf_ < kMaxEarlySplitCount ? (7 * leaf_time_ + run_time) / 8 : run_time;
+    leaf_microthread_ = microthread;
+    tasks_since_long_leaf_ = 0;
+  } else {
+    ++tasks_since_long_leaf_;
+  }
+}
+
+Duration ReadyQueue::get_leaf_time() const {
+  const auto is_producer = [this](const Frame* frame) {
+    return is_producer_[frame->header.spec.microthread % is_producer_.size()];
+  };
+  // In depth-first order, the frames that stand for subtrees are the oldest.
+  return tasks_since_long_leaf_ < kMaxEarlySplitCount &&
+                 std::ranges::none_of(spawned_ | std::views::take(kConsumerSearchLength), is_producer)
+             ? leaf_time_
+             : Duration();
+}
+
+std::vector<Frame*> ReadyQueue::take_leaves(size_t max_count) {
+  const auto end = spawned_.begin() + static_cast<ptrdiff_t>(std::min(max_count, spawned_.size()));
+  std::vector<Frame*> leaves(spawned_.begin(), end);
+  spawned_.erase(spawned_.begin(), end);
+  return leaves;
 }
 
 Frame* ReadyQueue::take_spawned_frame(const std::bitset<256>& microthreads, ptrdiff_t search_length) {
@@ -95,6 +121,12 @@ Frame& ReadyQueue::pop_keyed_frame() {
   return frame;
 }
 
+bool ReadyQueue::is_oldest_an_outlier() const {
+  return tasks_since_long_leaf_ == 0 && spawned_.size() > 1 && get_leaf_time() > Duration() &&
+         spawned_[0]->header.spec.microthread != leaf_microthread_ &&
+         spawned_[1]->header.spec.microthread == leaf_microthread_;
+}
+
 Frame& ReadyQueue::pop_frame() {
   if (Frame* consumer = spawned_.size() > max_spawned_count_ && size() - spawned_.size() < kMaxOvertakenCount
                             ? take_spawned_frame(~is_producer_, kConsumerSearchLength)
@@ -109,6 +141,9 @@ Frame& ReadyQueue::pop_frame() {
     joins_.pop_front();
   } else if (!keyed_.empty()) {
     frame = &pop_keyed_frame();
+  } else if (is_oldest_an_outlier()) {
+    frame = spawned_.front();
+    spawned_.pop_front();
   } else if (frame = take_quick_split(); frame == nullptr) {
     frame = spawned_.back();
     spawned_.pop_back();

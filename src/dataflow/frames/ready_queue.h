@@ -20,6 +20,7 @@ namespace neap {
 ///   3. spawned frames, newest first: depth-first order bounds their number and leaves the large subtrees to thieves.
 /// Above `max_spawned_count` spawned frames, one that does not increase their number runs first. Among a few
 /// long tasks, a quick split runs first, since the load that it stands for is otherwise hidden from thieves.
+/// So does a single frame of another microthread below a backlog of leaves, whose commit may have to wait.
 class ReadyQueue {
  public:
   explicit ReadyQueue(size_t max_spawned_count = SIZE_MAX) : max_spawned_count_(max_spawned_count) {}
@@ -40,6 +41,10 @@ class ReadyQueue {
   size_t get_continuation_count() const { return joins_.size() + spawned_.size(); }
   /// Removes about half of the work that the continuation frames stand for.
   std::vector<Frame*> take_continuation_share();
+  /// Returns the run time of a spawned frame if they are long tasks that spawn nothing (leaves), and otherwise 0.
+  Duration get_leaf_time() const;
+  /// Removes up to `max_count` of the oldest spawned frames.
+  std::vector<Frame*> take_leaves(size_t max_count);
 
   // For the Spreader.
   /// Returns whether the oldest spawned frames are so many siblings that halving would be slow to spread them.
@@ -76,12 +81,16 @@ class ReadyQueue {
   Frame* take_quick_split();
   /// Returns the next keyed frame, or a spawned one that overtakes it.
   Frame& pop_keyed_frame();
+  bool is_oldest_an_outlier() const;
 
   size_t max_spawned_count_;
   std::bitset<256> is_producer_;     ///< By microthread modulo its size: whether the last task fed several frames.
   std::bitset<256> is_quick_split_;  ///< Likewise: whether that task was also short and wrote nothing.
   std::bitset<256> can_wait_;        ///< Likewise: whether that task was long and sent no keyed token.
   uint64_t tasks_since_long_task_ = 0;
+  uint64_t tasks_since_long_leaf_ = UINT32_MAX;
+  uint32_t leaf_microthread_ = 0;
+  Duration leaf_time_{};  ///< A moving average.
   uint64_t entry_split_count_ = 0;
   UpdateQueue updates_;
   std::deque<Frame*> joins_;

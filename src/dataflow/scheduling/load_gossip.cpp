@@ -13,7 +13,9 @@ constexpr int64_t kMinLifetimeNs = 100'000'000;
 constexpr int64_t kMaxLifetimeNs = 2'000'000'000;
 
 double get_weight(const LoadHint& hint) {
-  const int64_t lifetime_ns = std::clamp(kLifetimeRoundCount * hint.period_ns, kMinLifetimeNs, kMaxLifetimeNs);
+  const int64_t lifetime_ns = hint.is_transient
+                                  ? kMinLifetimeNs
+                                  : std::clamp(kLifetimeRoundCount * hint.period_ns, kMinLifetimeNs, kMaxLifetimeNs);
   const double age = static_cast<double>(hint.age_ns) / static_cast<double>(lifetime_ns);
   // Flat at first, or a fresh hint of an average site would displace that of a site with one tile too many.
   return static_cast<double>(hint.load_ns) * (1 - age * age * age * age);
@@ -47,6 +49,9 @@ std::vector<LoadHint> LoadGossip::list_hints(const LoadHint& local_hint) const {
 void LoadGossip::merge_hints(const std::vector<LoadHint>& hints) {
   const TimePoint now = loop_.get_time();
   for (const LoadHint& hint : hints) {
+    if (hint.is_transient && &hint != &hints.back()) {
+      continue;
+    }
     const Entry entry{hint, now - Duration(hint.age_ns)};
     auto replaced = std::ranges::find(entries_, hint.site, [](const Entry& known) { return known.hint.site; });
     if (replaced == entries_.end() && entries_.size() == kMaxEntryCount) {

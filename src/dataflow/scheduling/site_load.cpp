@@ -59,6 +59,15 @@ SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now) {
     load.independent_count += round_time > Duration() && !graph.is_coupled() ? 1 : 0;
     anchor_count += round_time > Duration() ? static_cast<int64_t>(graph.get_anchors().get_live_count()) : 0;
   }
+  if (dispatcher.get_runners().size() == 1 && load.round_time == Duration()) {
+    const FrameRunner& runner = *dispatcher.get_runners().front();
+    const ReadyQueue& queue = runner.get_graph().get_ready_queue();
+    load.leaf_time = queue.get_leaf_time() / worker_count;
+    if (load.leaf_time > Duration()) {
+      load.time = load.leaf_time * static_cast<int64_t>(runner.get_fetching_count() + runner.get_runnable_count() +
+                                                        queue.get_continuation_count());
+    }
+  }
   const Duration frame_time = load.round_time / std::max<int64_t>(anchor_count, 1);
   load.surplus_time = std::max(load.time - frame_time * 3 / 2, Duration());
   return load;
@@ -74,6 +83,7 @@ LoadHint make_load_hint(SiteId local_site, const Dispatcher& dispatcher, TimePoi
       hint.deadline_unix_ms = std::min(hint.deadline_unix_ms, runner->get_link().get_urgency().deadline_unix_ms);
     }
   }
+  hint.is_transient = load.round_time == Duration() && hint.deadline_unix_ms == INT64_MAX;
   return hint;
 }
 

@@ -24,6 +24,9 @@ struct SiteLoad {
   Duration time{};
   /// A thief's load must be below this for a steal to bring the two closer: `time` less about one and a half frames.
   Duration surplus_time{};
+  /// If the load is one program's leaves (see ReadyQueue), what each adds to `time`, which is then when the site runs
+  /// out of work. Otherwise 0.
+  Duration leaf_time{};
   size_t independent_count = 0;  ///< Of the stencils that wait for no other site.
   bool is_congested = false;     ///< See CongestionMeter.
   bool is_coupled = false;       ///< The site has a part of a stencil that spans sites.

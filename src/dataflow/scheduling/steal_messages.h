@@ -7,6 +7,10 @@
 // out the two sites' loads, so work spreads exponentially. A busy site probes too, slowly: that is how an urgent or a
 // starved program spreads over a full pool.
 //
+// A site whose backlog consists of leaves knows when it will run out. It probes more often as that time approaches, and
+// a victim with such a backlog gives as many leaves as make both end together. So the sites reach a barrier at about
+// the same time, whatever their speeds.
+//
 // A site with a part of a collection also probes its peers, the sites with the neighbouring tiles, so load diffuses
 // among the parts. Requests and replies carry the most loaded sites that the sender has heard of, so the few overloaded
 // sites of a large pool are found in a logarithmic number of probes.
@@ -32,6 +36,10 @@ struct LoadHint {
   int64_t deadline_unix_ms = INT64_MAX;  ///< Of its most urgent backlog. An earlier one outweighs any load.
   int64_t age_ns = 0;
   bool has_spare_stencil = false;  ///< It has more independent stencils than workers.
+  /// The load is a backlog of continuation frames with no deadline, and only sites that hear this from `site` itself
+  /// follow it. It would have run before a whole pool of thieves is connected, and their handshakes would delay the
+  /// site's own.
+  bool is_transient = false;
 };
 
 /// Anchors of one collection that a thief has.
@@ -57,6 +65,7 @@ struct StealRequest {
   int64_t load_ns = 0;
   int64_t round_ns = 0;
   int64_t coupled_round_ns = 0;
+  int64_t leaf_ns = 0;
   int64_t round_trip_ns = 0;
   Urgency urgency;              ///< Of the program that a busy thief runs.
   bool accepts_anchors = true;  ///< False under memory pressure, since an anchor brings data that stays.

@@ -12,6 +12,8 @@ using Kind = StealRequest::Kind;
 constexpr float kUnfairShareRatio = 1.25F;
 /// Cutting a collection costs throughput, so that needs a larger ratio.
 constexpr float kStarvedShareRatio = 16;
+/// A moved leaf is saved, sent and has its items fetched, and its token comes back.
+constexpr int kLeafMoveRoundTripCount = 4;
 
 /// Returns whether the program of `runner` should displace the one that a busy thief runs.
 bool has_precedence(const FrameRunner& runner, const StealRequest& request, float share_ratio) {
@@ -36,6 +38,29 @@ bool share_continuations(FrameRunner& runner, const StealRequest& request, TimeP
   }
   runner.give_frames(get_receiver(runner, request), queue.take_continuation_share());
   return true;
+}
+
+/// Gives as many leaves as make both sites run out at the same time.
+bool share_leaves(FrameRunner& runner, const StealRequest& request, const SiteLoad& load) {
+  const Duration thief_leaf_time(request.leaf_ns);
+  const Duration running_time = request.kind == Kind::kBusy ? thief_leaf_time / 2 : Duration();
+  const Duration thief_end =
+      std::max(Duration(request.load_ns) + running_time, kLeafMoveRoundTripCount * Duration(request.round_trip_ns));
+  // The last leaf that moves must end on the thief before it would have ended here.
+  const int64_t count = (load.time + load.leaf_time * 5 / 4 - thief_end) / (load.leaf_time + thief_leaf_time);
+  if (count <= 0) {
+    return false;
+  }
+  ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  if (std::cmp_less(queue.size(), count)) {
+    runner.cancel_runnable_runs();
+  }
+  const std::vector<Frame*> leaves = queue.take_leaves(count);
+  if (!leaves.empty()) {
+    runner.give_frames(get_receiver(runner, request), leaves);
+    runner.get_link().get_platform().reach_fault_point("steal.leaves_balanced");
+  }
+  return !leaves.empty();
 }
 
 /// Gives items away together with the updates that wait for them.
@@ -78,6 +103,11 @@ bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief
   std::ranges::stable_sort(candidates, {}, [](const FrameRunner* runner) { return runner->get_link().get_urgency(); });
   const uint32_t worker_count = std::max(dispatcher.get_worker_count(), 1U);
   const SiteLoad load = measure_load(dispatcher, now);
+  if (load.leaf_time > Duration() && request.leaf_ns > 0 && !candidates.empty() &&
+      (request.kind != Kind::kBusy ||
+       candidates.front()->get_link().get_urgency().program_tag == request.urgency.program_tag)) {
+    return share_leaves(*candidates.front(), request, load);
+  }
   const bool is_overloaded = load.surplus_time > get_min_victim_load(request);
   // An idle thief whose frames wait for items is about to be as busy as its load says.
   const bool needs_frames =

@@ -25,6 +25,13 @@ constexpr Duration kDeliveryTimeout = 250ms;
 constexpr int kTransientIdleRoundTripCount = 2;
 constexpr Duration kMinTransientIdleTime = 1ms;
 constexpr Duration kLifelineRefreshDelay = 20ms;
+/// A site with a backlog of leaves probes each time that this fraction of it has run.
+constexpr int kLeafProbeDivisor = 8;
+constexpr Duration kMinLeafProbeInterval = 8ms;
+
+Duration get_leaf_probe_delay(const SiteLoad& load) {
+  return std::clamp(load.time / kLeafProbeDivisor, kMinLeafProbeInterval, kBusyProbeInterval);
+}
 
 }  // namespace
 
@@ -41,10 +48,26 @@ Thief::Thief(Platform& platform, const Membership& membership, Messenger& messen
 
 void Thief::update_search() {
   update_idle_state();
+  schedule_leaf_probe();
   if (const bool is_low = is_running_low(); !std::exchange(was_running_low_, is_low) && is_low) {
     refusal_count_ = 0;
     if (probed_site_ == kNoSite) {
       schedule_probe({});
+    }
+  }
+}
+
+void Thief::schedule_leaf_probe() {
+  const auto& runners = dispatcher_.get_runners();
+  if (runners.size() != 1 || runners.front()->get_graph().get_ready_queue().get_leaf_time() == Duration()) {
+    return;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  if (load.leaf_time > Duration() && load.time > Duration()) {
+    cancel_lifelines();  // They state a load of 0.
+    if (!idle_start_time_ && probed_site_ == kNoSite) {
+      schedule_probe(std::max(probe_time_ + get_leaf_probe_delay(load) - now, Duration()));
     }
   }
 }
@@ -57,7 +80,8 @@ bool Thief::is_running_low() const {
     return false;
   }
   const SiteLoad load = measure_load(dispatcher_, platform_.loop.get_time());
-  return load.round_time == Duration() && load.time <= kStealRoundTripCount * round_trip_;
+  return load.round_time == Duration() && load.leaf_time == Duration() &&
+         load.time <= kStealRoundTripCount * round_trip_;
 }
 
 void Thief::update_idle_state() {
@@ -99,7 +123,11 @@ Duration Thief::get_probe_delay() const {
   }
   const TimePoint now = platform_.loop.get_time();
   const Duration backoff = kFirstBackoff * (1U << std::min(refusal_count_ - kImmediateProbeCount, kBackoffProbeCount));
-  if (measure_load(dispatcher_, now).round_time == Duration()) {
+  const SiteLoad load = measure_load(dispatcher_, now);
+  if (load.leaf_time > Duration() && !idle_start_time_) {
+    return get_leaf_probe_delay(load);
+  }
+  if (load.round_time == Duration()) {
     return !idle_start_time_     ? kBusyProbeInterval
            : knows_loaded_site() ? std::min(backoff, kBusyProbeInterval)
                                  : backoff;
@@ -122,6 +150,7 @@ StealRequest Thief::make_request(Kind kind) const {
   request.load_ns = load.time.count();
   request.round_ns = load.round_time.count();
   request.coupled_round_ns = load.coupled_round_time.count();
+  request.leaf_ns = load.leaf_time.count();
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
   request.is_selective = kind == Kind::kBusy || refusal_count_ + 1 < kImmediateProbeCount;
@@ -130,7 +159,8 @@ StealRequest Thief::make_request(Kind kind) const {
   request.is_receiving = is_receiving_anchors();
   request.parts = list_parts(dispatcher_.get_runners());
   request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
-  request.accepts_anchors = !was_running_low_ && !platform_.is_under_memory_pressure();
+  request.accepts_anchors =
+      !was_running_low_ && (kind != Kind::kBusy || request.leaf_ns == 0) && !platform_.is_under_memory_pressure();
   return request;
 }
 

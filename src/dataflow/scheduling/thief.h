@@ -41,6 +41,7 @@ class Thief {
   void schedule_probe(Duration delay);
   bool knows_loaded_site() const;
   Duration get_probe_delay() const;
+  void schedule_leaf_probe();
   void send_probe();
   void update_idle_state();
   /// See StealRequest::is_running_low.

@@ -115,9 +115,13 @@ void Victim::place_frames() {
     const bool is_round_start =
         dispatcher_.get_runners().size() == 1 && !burst_timer_.is_pending() &&
         platform_.loop.get_time() < runner->get_graph().get_last_barrier_time() + kBurstDuration;
+    // These are the end of a round, and not worth a connection for each.
+    const ReadyQueue& queue = runner->get_graph().get_ready_queue();
+    const bool has_few_leaves =
+        queue.size() < membership_.get_view().sites.size() && queue.get_leaf_time() > Duration();
     const bool may_start_burst =
         !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
-        ((local_thief_.is_pool_idle() && !is_first_burst(kCreationDuration)) || is_round_start) &&
+        ((local_thief_.is_pool_idle() && !is_first_burst(kCreationDuration) && !has_few_leaves) || is_round_start) &&
         (runner->get_graph().get_ready_queue().is_splitting_entry() ||
          has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count()));
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {

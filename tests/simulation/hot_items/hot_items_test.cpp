@@ -18,6 +18,7 @@ struct Workload {
   uint32_t site_count = 0;
   uint32_t round_task_count = 32;  ///< For each site.
   uint64_t round_count = 6;
+  bool is_on_virtual_machines = false;  ///< See configure_virtual_machines().
 };
 
 struct Measurement {
@@ -65,11 +66,33 @@ Duration run_program(DataflowFixture& fixture, const bench::HotItemsSpec& spec) 
   return fixture.client.get_time() - start_time;
 }
 
+InProcessExecutorOptions make_executor_options(Duration update_time) {
+  return {.min_task_duration = update_time * 98 / 100,
+          .max_task_duration = update_time * 102 / 100,
+          .adjust_duration = adjust_duration};
+}
+
+/// Applies the link rate and the CPU costs that were measured on separate virtual machines.
+void configure_virtual_machines(SimulatedCluster& cluster) {
+  for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+    cluster.get_host(index).set_options(
+        {.link_mbit = 440, .message_cpu_time = 25us, .kibibyte_cpu_time = 1500ns, .handshake_cpu_time = 4ms});
+  }
+}
+
 Measurement run_workload(const Workload& workload) {
-  DataflowFixture fixture({.site_count = workload.site_count,
-                           .executor = {.min_task_duration = kUpdateTime * 98 / 100,
-                                        .max_task_duration = kUpdateTime * 102 / 100,
-                                        .adjust_duration = adjust_duration}});
+  DataflowFixture fixture({.site_count = workload.is_on_virtual_machines ? 3 : workload.site_count,
+                           .executor = make_executor_options(kUpdateTime)});
+  if (workload.is_on_virtual_machines) {
+    constexpr std::array kSpeedPercents{74, 100, 126};
+    for (size_t index = fixture.cluster.get_site_count(); index < workload.site_count; ++index) {
+      fixture.cluster.set_executor_options(
+          make_executor_options(kUpdateTime * 100 / kSpeedPercents.at(index % kSpeedPercents.size())));
+      fixture.cluster.add_site();
+    }
+    EXPECT_TRUE(fixture.cluster.wait_until_stable());
+    configure_virtual_machines(fixture.cluster);
+  }
   const bench::HotItemsSpec spec{1, workload.round_count, 0, workload.site_count * workload.round_task_count,
                                  workload.variant};
   const std::vector<TrafficCounters> before = list_traffic(fixture.cluster);
@@ -105,6 +128,10 @@ TEST(HotItems, RangeWritesScaleTo150Sites) {
   EXPECT_GT(large.efficiency, 0.65);
   EXPECT_LT(small.message_ratio, 3);
   EXPECT_LT(large.message_ratio, 10);
+}
+
+TEST(HotItems, RoundsEndTogetherDespiteUnequalSpeedsAndCostlyHandshakes) {
+  EXPECT_GT(run_workload({.site_count = 100, .is_on_virtual_machines = true}).efficiency, 0.55);
 }
 
 TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
