@@ -198,7 +198,56 @@ void Transaction::release_pins() {
   pins_.clear();
 }
 
+Item* Transaction::find_readable_item(const ItemId& id) const {
+  Item* item = get_space(id).find_item(id);
+  if (item == nullptr || item->is_write_pinned) {
+    return nullptr;
+  }
+  const ItemState& state = item->state;
+  const bool is_permitted = state.shared_permission ? state.shared_permission == Permission::kRead : state.is_owned;
+  return is_permitted && !item->body.empty() && !state.value.is_manifest ? item : nullptr;
+}
+
+bool Transaction::offer_read(const ItemId& id, size_t max_bytes, std::vector<ItemSnapshot>& items) {
+  Item* item = find_readable_item(id);
+  if (item == nullptr || item->body.size() > max_bytes) {
+    return false;
+  }
+  offered_versions_.emplace_back(id, get_version(*item));
+  items.push_back({{id}, true, item->body});
+  return true;
+}
+
+void Transaction::select_call(const CallOrigin& origin) {
+  if (result_->is_fused()) {
+    accessor_.depth = frame_depth_ + origin.depth_offset;
+    accessor_.microthread = origin.microthread;
+  }
+}
+
+abi::Access Transaction::select_read(const FusedRead& read) {
+  select_call(read.origin);
+  return {offered_versions_.at(read.item_index).first, AccessMode::kRead, read.begin, read.end};
+}
+
+Transaction::Status Transaction::check_fused_reads() {
+  for (const FusedRead& read : result_->fusion.reads) {
+    const abi::Access access = select_read(read);
+    const Item* item = find_readable_item(access.item);
+    if (item == nullptr || get_version(*item) != offered_versions_[read.item_index].second) {
+      return Status::kStale;
+    }
+    if (!check_depth(*item, access)) {
+      return Status::kFailed;
+    }
+  }
+  return Status::kDone;
+}
+
 Transaction::Status Transaction::apply_result() {
+  if (const Status status = check_fused_reads(); status != Status::kDone) {
+    return status;
+  }
   for (const ItemWrite& write : result_->writes) {
     const auto seen = seen_versions_.find(write.item);
     if (seen != seen_versions_.end() && seen->second != get_version(get_space(write.item).get_item(write.item))) {
@@ -226,8 +275,16 @@ Transaction::Status Transaction::apply_result() {
   for (const ItemDelta& delta : result_->deltas) {
     ItemSpace& space = get_space(delta.item);
     Item& item = space.get_item(delta.item);
+    select_call(delta.origin);
     record_access(item, get_access(delta));
     space.add_delta(item, delta, accessor_);
+  }
+  for (const FusedRead& read : result_->fusion.reads) {
+    const abi::Access access = select_read(read);
+    ItemSpace& space = get_space(access.item);
+    Item& item = space.get_item(access.item);
+    space.try_permission(item, Permission::kRead);  // Marks the copy as used.
+    record_access(item, access);
   }
   return Status::kDone;
 }
@@ -277,6 +334,7 @@ bool Transaction::check_write(const ItemWrite& write) {
 }
 
 bool Transaction::check_delta(const ItemDelta& delta) {
+  select_call(delta.origin);
   const Item& item = get_space(delta.item).get_item(delta.item);
   const ValueHeader& value = item.state.value;
   if (!value.exists || value.is_sealed) {

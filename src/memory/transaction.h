@@ -29,7 +29,7 @@ class Transaction : private ItemWaiter {
     kDone,
     kWaiting,  ///< `on_finished` will report the outcome.
     kFailed,   ///< The program is at fault; see get_error().
-    kStale,    ///< Another frame has changed an item that this one wrote, so it must run again.
+    kStale,    ///< Another frame has changed an item that this one used, so it must run again.
   };
 
   Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished);
@@ -42,6 +42,10 @@ class Transaction : private ItemWaiter {
   Status acquire_undeclared(const abi::Access& access);
   /// Returns the values that the last acquisition found.
   std::vector<ItemSnapshot> take_snapshots() { return std::exchange(snapshots_, {}); }
+
+  /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
+  /// it takes effect with the commit, which is kStale if the value is no longer current.
+  bool offer_read(const ItemId& id, size_t max_bytes, std::vector<ItemSnapshot>& items);
 
   /// Applies the writes and deltas of `result`, all or none, at the moment of kDone. `result` must live until then.
   Status commit_result(const TaskResult& result);
@@ -69,11 +73,17 @@ class Transaction : private ItemWaiter {
   bool check_write(const ItemWrite& write);
   bool check_delta(const ItemDelta& delta);
   void record_access(Item& item, const abi::Access& access);
+  Item* find_readable_item(const ItemId& id) const;
+  /// Makes `accessor_` the call of a fused task that `origin` names.
+  void select_call(const CallOrigin& origin);
+  abi::Access select_read(const FusedRead& read);
+  Status check_fused_reads();
   Status apply_result();
   bool fail_access(const ItemId& id, std::string_view action, std::string_view reason);
 
   const ProgramMemory& memory_;
   Accessor accessor_;
+  uint64_t frame_depth_ = accessor_.depth;
   absl::AnyInvocable<void(Status)> on_finished_;
   Phase phase_ = Phase::kDeclared;
   std::vector<abi::Access> steps_;
@@ -82,6 +92,7 @@ class Transaction : private ItemWaiter {
   std::vector<std::pair<Item*, Permission>> pins_;
   std::vector<ItemSnapshot> snapshots_;
   absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.
+  std::vector<std::pair<ItemId, Uid>> offered_versions_;
   const TaskResult* result_ = nullptr;
   std::string error_;
   bool has_read_named_item_ = false;

@@ -44,8 +44,8 @@ class Executor {
   virtual void resume_task(TaskId task, ItemSnapshot snapshot) = 0;
   /// No more events arrive for `task`. If it is running, it may run to its end.
   virtual void cancel_task(TaskId task) = 0;
-  /// Whether a task may be a batch of accumulations, whose result does not tell the calls' deltas apart.
-  virtual bool can_merge_deltas() const { return true; }
+  /// Whether a task may be fused. The result of such a task does not list its calls.
+  virtual bool can_fuse_tasks() const { return true; }
   /// Returns the checksum by which a replay recognizes `outputs`, buffers of one of this executor's results.
   virtual uint64_t compute_checksum(std::span<Buffer* const> outputs) const {
     uint64_t checksum = 0;

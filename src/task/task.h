@@ -23,12 +23,55 @@ struct ItemSnapshot {
   Buffer body;  ///< The whole item.
 };
 
+/// In the result of a fused task, the call that an effect comes from. Otherwise it is all zeros.
+struct CallOrigin {
+  uint32_t depth_offset = 0;  ///< From the depth of the task's frame.
+  uint32_t microthread = 0;
+
+  auto operator<=>(const CallOrigin&) const = default;
+};
+
+struct FrameSpec {
+  uint32_t microthread = 0;
+  uint32_t slot_count = 0;
+  Buffer arguments;
+  std::vector<abi::Access> accesses;
+
+  bool operator==(const FrameSpec&) const = default;
+};
+
+struct NewFrame {
+  FrameId id;
+  FrameSpec spec;
+  bool is_update = false;  ///< Runs at the owner of the item of spec.accesses[0], and has no slots.
+  CallOrigin origin;
+};
+
+/// A microthread whose calls take longer is not fused.
+inline constexpr uint64_t kMaxFusedCallNs = 250'000;
+
+/// Only the first 64 microthreads have a bit, and can be fused.
+constexpr uint64_t get_microthread_bit(uint32_t microthread) {
+  return microthread < 64 ? uint64_t{1} << microthread : 0;
+}
+
+constexpr bool is_fusible_access(const abi::Access& access) {
+  return access.item.kind != ItemKind::kNamed && (access.mode == AccessMode::kRead || is_accumulation(access.mode));
+}
+
+/// Makes a task fused: after its own frame, it may run further frames for a few milliseconds (worker/fused_task.h). The
+/// calls only read, accumulate, create frames and send tokens, and they commit together.
+struct FusionPlan {
+  uint64_t microthreads = 0;        ///< The bits of those that may run. If 0, the task is not fused.
+  std::vector<NewFrame> siblings;   ///< Frames with no slots, of the same depth as the task's.
+  std::vector<ItemSnapshot> items;  ///< All that the calls may read. No body is empty.
+};
+
 /// A further frame of a batch.
 struct FollowerCall {
   FrameId frame;
   Buffer arguments;
   std::vector<Buffer> slots;
-  std::vector<ItemSnapshot> items;  ///< In a batch of accumulations, the declared reads.
 };
 
 /// Storage for the new value of `item`, which is large enough for any value.
@@ -50,36 +93,22 @@ struct Task {
   /// mode and range. Reads of a named item are never covered, except by the task's own write: each is requested, so
   /// that it returns the latest write.
   std::vector<ItemSnapshot> items;
-  /// If not empty, the task is a batch: the microthread is called again for each follower. In a batch of updates,
-  /// `items` is one commutative write, and all calls change the same copy of its body. In a batch of accumulations,
-  /// each call makes its declared reads and accumulates into items that no call reads, and the result has the merged
-  /// deltas. A batch fails if a call fails or makes any other use of an item.
+  /// If not empty, the task is a batch of updates: the microthread is called again for each follower. `items` is one
+  /// commutative write, and all calls change the same copy of its body. A batch fails if a call fails or makes any
+  /// other use of an item.
   std::vector<FollowerCall> followers;
+  FusionPlan fusion;
   /// Whether the private items that the task writes never reach a disk.
   bool is_recomputable = false;
   std::vector<OutputBlock> output_blocks;  ///< Only an Executor sets them, for declared writes.
 
-  bool is_update_batch() const { return !followers.empty() && !items.empty() && is_write(items.front().access.mode); }
-};
-
-struct FrameSpec {
-  uint32_t microthread = 0;
-  uint32_t slot_count = 0;
-  Buffer arguments;
-  std::vector<abi::Access> accesses;
-
-  bool operator==(const FrameSpec&) const = default;
-};
-
-struct NewFrame {
-  FrameId id;
-  FrameSpec spec;
-  bool is_update = false;  ///< Runs at the owner of the item of spec.accesses[0], and has no slots.
+  bool is_fused() const { return fusion.microthreads != 0; }
 };
 
 struct Token {
   SlotId slot;
   Buffer value;
+  CallOrigin origin;
 };
 
 struct KeyedToken {
@@ -105,6 +134,7 @@ struct ItemDelta {
   AccessMode mode = AccessMode::kWriteRange;
   uint32_t offset = 0;
   Buffer data;
+  CallOrigin origin;
 };
 
 struct TaskOutput {
@@ -112,12 +142,28 @@ struct TaskOutput {
   Buffer value;
 };
 
-/// The effects of a FollowerCall. Its write, deltas, progress and names are part of the batch's TaskResult.
+/// The effects of a FollowerCall. Its write, progress and names are part of the batch's TaskResult.
 struct FollowerResult {
   std::vector<NewFrame> frames;
   std::vector<Token> tokens;
   std::vector<KeyedToken> keyed_tokens;
   std::vector<TaskOutput> outputs;
+};
+
+struct FusedRead {
+  uint32_t item_index = 0;  ///< In FusionPlan::items.
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  CallOrigin origin;
+
+  auto operator<=>(const FusedRead&) const = default;
+};
+
+struct FusionReport {
+  uint32_t call_count = 0;
+  uint32_t sibling_count = 0;      ///< This many of the first siblings have run.
+  uint64_t slow_microthreads = 0;  ///< The bits of those with a call over kMaxFusedCallNs.
+  std::vector<FusedRead> reads;    ///< No item is both here and in the deltas.
 };
 
 /// The executor guarantees the following even if the module overwrote its worker's memory: enumerators are valid; the
@@ -142,6 +188,10 @@ struct TaskResult {
   uint64_t run_time_ns = 0;
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
   LogTail log;                            ///< Also of a failed task. Its limits are not checked.
+  FusionReport fusion;
+
+  bool is_fused() const { return fusion.call_count > 0; }
+  size_t get_call_count() const { return is_fused() ? fusion.call_count : 1 + followers.size(); }
 };
 
 }  // namespace neap

@@ -15,6 +15,7 @@ class EffectBudget {
 
   void add_effect(uint64_t data_bytes) { add_bytes(data_bytes + kEffectOverheadBytes); }
   void remove_effect(uint64_t data_bytes) { used_bytes_ -= data_bytes + kEffectOverheadBytes; }
+  uint64_t get_used_bytes() const { return used_bytes_; }
 
  private:
   uint64_t used_bytes_ = 0;

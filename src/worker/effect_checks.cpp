@@ -29,14 +29,20 @@ void check_access(const abi::Access& access) {
   }
 }
 
-void check_frame_spec(const FrameSpec& spec, size_t microthread_count) {
+abi::FrameSpec as_abi_spec(const FrameSpec& spec) {
+  check_limit("access count", spec.accesses.size(), abi::kMaxAccessCount);
+  return {spec.microthread, spec.slot_count, abi::Bytes{spec.arguments.data(), spec.arguments.size()},
+          spec.accesses.data(), static_cast<uint32_t>(spec.accesses.size())};
+}
+
+void check_frame_spec(const abi::FrameSpec& spec, size_t microthread_count) {
   if (spec.microthread >= microthread_count) {
     throw TaskError("microthread index {} is out of range: the module has {}", spec.microthread, microthread_count);
   }
   check_limit("slot count", spec.slot_count, abi::kMaxSlotCount);
-  check_limit("argument size", spec.arguments.size(), abi::kMaxValueBytes);
-  check_limit("access count", spec.accesses.size(), abi::kMaxAccessCount);
-  std::ranges::for_each(spec.accesses, check_access);
+  check_limit("argument size", spec.arguments.size, abi::kMaxValueBytes);
+  check_limit("access count", spec.access_count, abi::kMaxAccessCount);
+  std::for_each_n(spec.accesses, spec.access_count, check_access);
 }
 
 void check_write(const ItemWrite& write) {
@@ -112,9 +118,12 @@ void check_delta(const ItemId& item, AccessMode mode, uint64_t offset, uint64_t 
 }
 
 void check_new_frame(const NewFrame& frame, size_t microthread_count) {
-  const FrameSpec& spec = frame.spec;
+  check_new_frame(as_abi_spec(frame.spec), frame.is_update, microthread_count);
+}
+
+void check_new_frame(const abi::FrameSpec& spec, bool is_update, size_t microthread_count) {
   check_frame_spec(spec, microthread_count);
-  if (frame.is_update && (spec.slot_count != 0 || spec.accesses.empty() || !abi::is_write(spec.accesses[0].mode))) {
+  if (is_update && (spec.slot_count != 0 || spec.access_count == 0 || !abi::is_write(spec.accesses[0].mode))) {
     throw TaskError("an update must have no slots, and a write as its first access");
   }
 }
@@ -132,11 +141,26 @@ void check_keyed_token(const KeyedToken& token, size_t microthread_count) {
   if (is_shared_item(token.anchor)) {
     throw TaskError("{} cannot be an anchor: only a private item can", describe_item(token.anchor));
   }
-  check_frame_spec(token.spec, microthread_count);
+  check_frame_spec(as_abi_spec(token.spec), microthread_count);
   if (token.slot_index >= token.spec.slot_count) {
     throw TaskError("slot index {} is out of range: the keyed frame has {}", token.slot_index, token.spec.slot_count);
   }
   check_limit("argument and token size", token.spec.arguments.size() + token.value.size(), abi::kMaxValueBytes);
+}
+
+void check_fusion_report(const Task& task, const TaskResult& result) {
+  const FusionReport& report = result.fusion;
+  check_limit("sibling count", report.sibling_count, task.fusion.siblings.size());
+  const auto is_valid_read = [&](const FusedRead& read) {
+    return read.item_index < task.fusion.items.size() && read.begin <= read.end &&
+           std::ranges::count(result.deltas, task.fusion.items[read.item_index].access.item, &ItemDelta::item) == 0;
+  };
+  const auto is_valid_delta = [](const ItemDelta& delta) { return is_fusible_access({delta.item, delta.mode}); };
+  if (result.is_fused() != task.is_fused() || !std::ranges::all_of(report.reads, is_valid_read) ||
+      (task.is_fused() && (report.call_count <= report.sibling_count || !result.writes.empty() ||
+                           !std::ranges::all_of(result.deltas, is_valid_delta)))) {
+    throw TaskError("the effects do not match the fusion plan");
+  }
 }
 
 void check_task_result(const TaskResult& result, size_t microthread_count) {

@@ -28,10 +28,12 @@ void check_writable_item(const ItemId& item);
 void check_direct_access(const abi::Access& access);
 void check_delta(const ItemId& item, AccessMode mode, uint64_t offset, uint64_t size);
 void check_new_frame(const NewFrame& frame, size_t microthread_count);
+void check_new_frame(const abi::FrameSpec& spec, bool is_update, size_t microthread_count);
 void check_token(const Token& token);
 void check_keyed_token(const KeyedToken& token, size_t microthread_count);
 
-/// Checks all that task/task.h guarantees of a result.
+void check_fusion_report(const Task& task, const TaskResult& result);
+/// Checks all else that task/task.h guarantees of a result.
 void check_task_result(const TaskResult& result, size_t microthread_count);
 
 }  // namespace neap

@@ -77,7 +77,11 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     }
     Program& program = programs_[program_id];
     if (loaded->second.module != nullptr) {
-      program.runner.emplace(*loaded->second.module);
+      program.runner.emplace(*loaded->second.module, [this, &program](uint32_t microthread) {
+        const Duration duration = draw_call_duration(program, microthread);
+        fused_run_time_ += duration;
+        return duration.count();
+      });
       program.microthread_names = get_microthread_names(*loaded->second.module);
     } else {
       // A failure is not cached: the next program may come with the right code.
@@ -152,13 +156,18 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     return options_.min_task_duration + Duration(derive_uid({0, options_.seed}, draw_count_++).low % (range_ns + 1));
   }
 
+  Duration draw_call_duration(const Program& program, uint32_t microthread) {
+    const Duration duration = draw_duration();
+    const std::vector<std::string>& names = program.microthread_names;
+    return options_.adjust_duration && microthread < names.size()
+               ? options_.adjust_duration(names[microthread], duration)
+               : duration;
+  }
+
   Duration draw_task_duration(const Task& task) {
-    Duration duration = draw_duration();
-    const std::vector<std::string>& names = programs_.at(task.program).microthread_names;
-    if (options_.adjust_duration && task.microthread < names.size()) {
-      duration = options_.adjust_duration(names[task.microthread], duration);
-    }
-    return duration * (1 + std::ssize(task.followers));
+    return task.is_fused()
+               ? Duration()
+               : draw_call_duration(programs_.at(task.program), task.microthread) * (1 + std::ssize(task.followers));
   }
 
   void start_queued_tasks() {
@@ -181,12 +190,22 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     RunOutcome outcome = std::holds_alternative<Task>(input)
                              ? program.runner->start_task(std::move(std::get<Task>(input)))
                              : program.runner->resume_task(task, std::move(std::get<ItemSnapshot>(input)));
-    program.runner->add_run_time(outcome, duration.count());
+    program.runner->add_run_time(outcome, (duration + fused_run_time_).count());
     return outcome;
   }
 
   void finish_run(TaskId task, Duration duration) {
     RunOutcome outcome = run_task(task, duration);
+    if (fused_run_time_ == Duration()) {
+      deliver_outcome(task, std::move(outcome));
+    } else {
+      tasks_.at(task).run_timer.start(
+          std::exchange(fused_run_time_, {}),
+          [this, task, outcome = std::move(outcome)]() mutable { deliver_outcome(task, std::move(outcome)); });
+    }
+  }
+
+  void deliver_outcome(TaskId task, RunOutcome outcome) {
     --running_count_;
     start_queued_tasks();
     if (auto* result = std::get_if<TaskResult>(&outcome)) {
@@ -213,6 +232,7 @@ class TimerDrivenExecutor final : public InProcessExecutor {
   std::deque<TaskId> queued_tasks_;
   uint32_t running_count_ = 0;
   uint64_t draw_count_ = 0;
+  Duration fused_run_time_{};  ///< A fused task runs first, and then occupies its worker for this long.
   Timer capacity_timer_;
 };
 

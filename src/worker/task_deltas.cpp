@@ -41,7 +41,7 @@ bool TaskDeltas::overlaps_range(size_t begin, size_t end) const {
   return begin < end && next != segments_.begin() && get_segment_end(std::prev(next)) > begin;
 }
 
-void TaskDeltas::append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas) const {
+void TaskDeltas::append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas, CallOrigin origin) const {
   for (auto segment = segments_.begin(); segment != segments_.end();) {
     const size_t begin = segment->first;
     size_t end = begin;
@@ -53,7 +53,7 @@ void TaskDeltas::append_deltas(const ItemId& item, std::vector<ItemDelta>& delta
     for (; segment != range_end; ++segment) {
       std::copy(segment->second.begin(), segment->second.end(), data.get_mutable_data() + (segment->first - begin));
     }
-    deltas.push_back({item, mode_, static_cast<uint32_t>(begin), std::move(data)});
+    deltas.push_back({item, mode_, static_cast<uint32_t>(begin), std::move(data), origin});
   }
 }
 

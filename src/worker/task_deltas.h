@@ -18,7 +18,7 @@ class TaskDeltas {
   void add_delta(size_t offset, std::span<const std::byte> data, EffectBudget& budget);
   bool overlaps_range(size_t begin, size_t end) const;
   /// Appends one delta for each maximal contiguous range, in ascending order.
-  void append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas) const;
+  void append_deltas(const ItemId& item, std::vector<ItemDelta>& deltas, CallOrigin origin = {}) const;
 
  private:
   AccessMode mode_;

@@ -12,30 +12,16 @@ constexpr unsigned kDefaultMxcsr = 0x1f80;
 std::string_view as_text(abi::Bytes bytes) { return {static_cast<const char*>(bytes.data), bytes.size}; }
 abi::Bytes as_abi_bytes(const Buffer& buffer) { return {buffer.data(), buffer.size()}; }
 
-/// A rounding mode or flush-to-zero flag left by an earlier task would make results depend on the schedule.
-void reset_floating_point_state() {
-  _mm_setcsr(kDefaultMxcsr);
-  const fpu_control_t control_word = _FPU_DEFAULT;
-  _FPU_SETCW(control_word);
-}
-
-/// What the calls of a batch share.
-struct BatchState {
-  bool are_bodies_private = false;
-  TaskItems* delta_items = nullptr;
-};
-
 /// The state behind an abi::Task. Its functions are those of abi::Host, and throw to end the task.
 class TaskHost {
  public:
   TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-           EffectBudget& budget, const BatchState& batch)
+           EffectBudget& budget, bool are_bodies_private)
       : module_(module),
         task_(task),
         request_snapshot_(request_snapshot),
         budget_(budget),
-        items_(task.items, budget, batch.are_bodies_private),
-        delta_items_(batch.delta_items != nullptr ? *batch.delta_items : items_) {
+        items_(task.items, budget, are_bodies_private) {
     items_.set_output_blocks(task.output_blocks);
   }
 
@@ -57,7 +43,7 @@ class TaskHost {
   void truncate_item(const ItemId* item, size_t size) { items_.truncate_item(*item, size); }
 
   void apply_delta(const ItemId* item, AccessMode mode, size_t offset, abi::Bytes data) {
-    delta_items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
+    items_.apply_delta(*item, mode, offset, {static_cast<const std::byte*>(data.data), data.size});
   }
 
   void seal_item(const ItemId* item) { items_.seal_item(*item); }
@@ -165,80 +151,54 @@ class TaskHost {
   TaskItems::RequestFunction request_snapshot_;
   EffectBudget& budget_;
   TaskItems items_;
-  TaskItems& delta_items_;
   absl::flat_hash_set<ItemId> resolved_items_;
   uint64_t created_count_ = 0;
   TaskResult result_;
   std::optional<std::string> error_;
 };
 
-TaskHost& get_host(abi::Task* task) { return *reinterpret_cast<TaskHost*>(task); }
-
-/// Calls a TaskHost function for the module. No exception may cross into a module, which has its own C++ runtime.
-template <auto kFunction, class... Arguments>
-bool call_host(abi::Task* task, Arguments... arguments) {
-  TaskHost& host = get_host(task);
-  if (!host.has_failed()) {
-    try {
-      (host.*kFunction)(arguments...);
-    } catch (const std::exception& error) {
-      host.record_error(error.what());
-    }
-  }
-  return !host.has_failed();
-}
-
 constexpr abi::Host kHost{
-    .access_item = call_host<&TaskHost::access_item>,
-    .create_item = call_host<&TaskHost::create_item>,
-    .replace_item = call_host<&TaskHost::replace_item>,
-    .apply_delta = call_host<&TaskHost::apply_delta>,
-    .seal_item = call_host<&TaskHost::seal_item>,
-    .free_item = call_host<&TaskHost::free_item>,
-    .resolve_item = call_host<&TaskHost::resolve_item>,
-    .create_frame = call_host<&TaskHost::create_frame>,
-    .create_update = call_host<&TaskHost::create_update>,
-    .send_token = call_host<&TaskHost::send_token>,
-    .send_keyed_token = call_host<&TaskHost::send_keyed_token>,
-    .emit_output = call_host<&TaskHost::emit_output>,
-    .add_progress = call_host<&TaskHost::add_progress>,
-    .set_anchor_progress = call_host<&TaskHost::set_anchor_progress>,
-    .fail_task = [](abi::Task* task, abi::Bytes message) { get_host(task).record_error(as_text(message)); },
-    .add_log_line = call_host<&TaskHost::add_log_line>,
-    .allocate_item = call_host<&TaskHost::allocate_item>,
-    .truncate_item = call_host<&TaskHost::truncate_item>,
+    .access_item = call_host<TaskHost, &TaskHost::access_item>,
+    .create_item = call_host<TaskHost, &TaskHost::create_item>,
+    .replace_item = call_host<TaskHost, &TaskHost::replace_item>,
+    .apply_delta = call_host<TaskHost, &TaskHost::apply_delta>,
+    .seal_item = call_host<TaskHost, &TaskHost::seal_item>,
+    .free_item = call_host<TaskHost, &TaskHost::free_item>,
+    .resolve_item = call_host<TaskHost, &TaskHost::resolve_item>,
+    .create_frame = call_host<TaskHost, &TaskHost::create_frame>,
+    .create_update = call_host<TaskHost, &TaskHost::create_update>,
+    .send_token = call_host<TaskHost, &TaskHost::send_token>,
+    .send_keyed_token = call_host<TaskHost, &TaskHost::send_keyed_token>,
+    .emit_output = call_host<TaskHost, &TaskHost::emit_output>,
+    .add_progress = call_host<TaskHost, &TaskHost::add_progress>,
+    .set_anchor_progress = call_host<TaskHost, &TaskHost::set_anchor_progress>,
+    .fail_task = [](abi::Task* task,
+                    abi::Bytes message) { reinterpret_cast<TaskHost*>(task)->record_error(as_text(message)); },
+    .add_log_line = call_host<TaskHost, &TaskHost::add_log_line>,
+    .allocate_item = call_host<TaskHost, &TaskHost::allocate_item>,
+    .truncate_item = call_host<TaskHost, &TaskHost::truncate_item>,
 };
 
 TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-                    EffectBudget& budget, const BatchState& batch) {
-  TaskHost host(module, task, request_snapshot, budget, batch);
+                    EffectBudget& budget, bool are_bodies_private) {
+  TaskHost host(module, task, request_snapshot, budget, are_bodies_private);
   absl::InlinedVector<abi::Bytes, 16> slots;
   for (const Buffer& slot : task.slots) {
     slots.push_back(as_abi_bytes(slot));
   }
-  const abi::Invocation invocation{&kHost, reinterpret_cast<abi::Task*>(&host), as_abi_bytes(task.arguments),
-                                   slots.data(), static_cast<uint32_t>(slots.size())};
-  reset_floating_point_state();
-  try {
-    module.run_microthread(task.microthread, &invocation);
-  } catch (const std::exception& error) {
-    host.record_error(fmt::format("uncaught exception: {}", error.what()));
-  } catch (...) {
-    host.record_error("uncaught exception that is not a std::exception");
-  }
+  invoke_microthread(module, task.microthread, kHost, host, task.arguments, slots);
   return host.take_result();
 }
 
 constexpr std::string_view kBatchError = "a call uses an item in a way that its batch does not permit";
 
 /// Runs one call of a batch, and moves the body that an update wrote from the result into the snapshot of `call`.
-TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget, const BatchState& state) {
+TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget) {
   TaskResult result = run_call(
       module, call, [](const abi::Access& /*access*/) -> ItemSnapshot { throw TaskError("{}", kBatchError); }, budget,
-      state);
+      true);
   const auto is_batch_write = [&](const ItemWrite& write) {
-    return state.are_bodies_private && write.item == call.items.front().access.item &&
-           write.mode == AccessMode::kCommutativeWrite;
+    return write.item == call.items.front().access.item && write.mode == AccessMode::kCommutativeWrite;
   };
   if (!result.deltas.empty() || !std::ranges::all_of(result.writes, is_batch_write)) {
     return make_failed_result(call, get_microthread_names(module), kBatchError);
@@ -252,29 +212,11 @@ TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget&
   return result;
 }
 
-bool are_deltas_mergeable(const Task& task, std::span<const ItemDelta> deltas) {
-  absl::flat_hash_set<ItemId> changed_items;
-  for (const ItemDelta& delta : deltas) {
-    changed_items.insert(delta.item);
-  }
-  const auto reads_changed_item = [&changed_items](const auto& call) {
-    return std::ranges::any_of(call.items,
-                               [&](const ItemSnapshot& read) { return changed_items.contains(read.access.item); });
-  };
-  return std::ranges::all_of(deltas, is_accumulation, &ItemDelta::mode) && !reads_changed_item(task) &&
-         std::ranges::none_of(task.followers, reads_changed_item);
-}
-
 TaskResult run_batch(const abi::Module& module, const Task& task) {
   Task call{task.id, task.program, task.frame, task.shard, task.microthread, task.arguments, task.slots, task.items};
   EffectBudget budget;
-  TaskItems delta_items({}, budget);
-  const bool is_update = task.is_update_batch();
-  const BatchState state{is_update, is_update ? nullptr : &delta_items};
-  if (is_update) {
-    call.items.front().body = Buffer::copy_from(call.items.front().body.as_span());
-  }
-  TaskResult batch = run_batched_call(module, call, budget, state);
+  call.items.front().body = Buffer::copy_from(call.items.front().body.as_span());
+  TaskResult batch = run_batched_call(module, call, budget);
   if (!batch.error.empty()) {
     return batch;
   }
@@ -283,10 +225,7 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
     call.frame = follower.frame;
     call.arguments = follower.arguments;
     call.slots = follower.slots;
-    if (!is_update) {
-      call.items = follower.items;
-    }
-    TaskResult result = run_batched_call(module, call, budget, state);
+    TaskResult result = run_batched_call(module, call, budget);
     if (!result.error.empty()) {
       return result;
     }
@@ -297,12 +236,6 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
     batch.completed_units += result.completed_units;
     batch.total_units += result.total_units;
   }
-  if (!is_update) {
-    delta_items.move_changes(batch);
-    return are_deltas_mergeable(task, batch.deltas)
-               ? std::move(batch)
-               : make_failed_result(task, get_microthread_names(module), kBatchError);
-  }
   const ItemSnapshot& snapshot = call.items.front();
   batch.writes = {{.item = snapshot.access.item,
                    .mode = AccessMode::kCommutativeWrite,
@@ -311,6 +244,12 @@ TaskResult run_batch(const abi::Module& module, const Task& task) {
 }
 
 }  // namespace
+
+void reset_floating_point_state() {
+  _mm_setcsr(kDefaultMxcsr);
+  const fpu_control_t control_word = _FPU_DEFAULT;
+  _FPU_SETCW(control_word);
+}
 
 TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot) {
   if (task.microthread >= module.microthread_count) {

@@ -9,6 +9,40 @@ namespace neap {
 /// result has no run time.
 TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot);
 
+/// A rounding mode or flush-to-zero flag left by an earlier call would make results depend on the schedule.
+void reset_floating_point_state();
+
+/// Calls a function of `Host` for the module. No exception may cross into a module, which has its own C++ runtime.
+template <class Host, auto kFunction, class... Arguments>
+bool call_host(abi::Task* task, Arguments... arguments) {
+  Host& host = *reinterpret_cast<Host*>(task);
+  if (!host.has_failed()) {
+    try {
+      (host.*kFunction)(arguments...);
+    } catch (const std::exception& error) {
+      host.record_error(error.what());
+    }
+  }
+  return !host.has_failed();
+}
+
+/// Makes one call of `microthread`, with `host` as its abi::Task.
+template <class Host>
+void invoke_microthread(const abi::Module& module, uint32_t microthread, const abi::Host& functions, Host& host,
+                        const Buffer& arguments, std::span<const abi::Bytes> slots) {
+  const abi::Invocation invocation{&functions, reinterpret_cast<abi::Task*>(&host),
+                                   abi::Bytes{arguments.data(), arguments.size()}, slots.data(),
+                                   static_cast<uint32_t>(slots.size())};
+  reset_floating_point_state();
+  try {
+    module.run_microthread(microthread, &invocation);
+  } catch (const std::exception& error) {
+    host.record_error(fmt::format("uncaught exception: {}", error.what()));
+  } catch (...) {
+    host.record_error("uncaught exception that is not a std::exception");
+  }
+}
+
 std::vector<std::string> get_microthread_names(const abi::Module& module);
 
 /// Returns a result that has only the error `reason`, preceded by the microthread's name if `names` has it.

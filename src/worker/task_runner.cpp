@@ -42,7 +42,8 @@ struct TaskRunner::Execution {
   std::optional<Fiber> fiber;
 };
 
-TaskRunner::TaskRunner(const abi::Module& module) : module_(module) {}
+TaskRunner::TaskRunner(const abi::Module& module, CallTimer measure_call)
+    : module_(module), measure_call_(std::move(measure_call)) {}
 TaskRunner::~TaskRunner() = default;
 
 RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
@@ -70,8 +71,11 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
   if (!execution->fiber) {
     execution->run_time_ns = 0;
     execution->fiber.emplace([this, &running = *execution] {
-      running.result = run_microthread(
-          module_, running.task, [&running](const abi::Access& access) { return running.request_snapshot(access); });
+      running.result = running.task.is_fused()
+                           ? run_fused_task(module_, running.task, measure_call_)
+                           : run_microthread(module_, running.task, [&running](const abi::Access& access) {
+                               return running.request_snapshot(access);
+                             });
     });
   }
   execution->fiber->resume();

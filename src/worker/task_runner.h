@@ -10,7 +10,7 @@
 
 #include <variant>
 
-#include "task/task.h"
+#include "worker/fused_task.h"
 
 namespace neap {
 
@@ -31,7 +31,7 @@ using RunOutcome = std::variant<TaskResult, AccessRequest>;
 
 class TaskRunner {
  public:
-  explicit TaskRunner(const abi::Module& module);
+  TaskRunner(const abi::Module& module, CallTimer measure_call);
   /// Cancels the suspended tasks.
   ~TaskRunner();
 
@@ -52,6 +52,7 @@ class TaskRunner {
   std::unique_ptr<Execution> take_suspended_execution(TaskId task);
 
   const abi::Module& module_;
+  CallTimer measure_call_;
   absl::btree_map<TaskId, std::unique_ptr<Execution>> suspended_executions_;
   size_t suspended_fiber_count_ = 0;
 };

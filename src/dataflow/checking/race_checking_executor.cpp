@@ -72,7 +72,7 @@ class RaceCheckingExecutor final : public ForwardingExecutor {
     ForwardingExecutor::cancel_task(task);
   }
 
-  bool can_merge_deltas() const override { return false; }
+  bool can_fuse_tasks() const override { return false; }
 
   std::optional<std::string> check_commit(const TaskResult& result) override {
     UncommittedTask task = std::move(tasks_.at(result.id));

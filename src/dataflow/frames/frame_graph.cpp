@@ -142,7 +142,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   erase_frame(frame);
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
-    FrameHeader header{created->id, std::move(created->spec), depth};
+    FrameHeader header{created->id, std::move(created->spec), depth + created->origin.depth_offset};
     header.pool_interval = header.spec.slot_count == 0 ? intervals.take_last_interval() : PoolInterval();
     const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
     if (anchor) {
@@ -157,7 +157,10 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
   for (Token& token : result.tokens) {
     const SlotId& slot = token.slot;
-    SlotToken message{{slot.frame_high, slot.frame_low}, slot.index, {depth, std::move(token.value)}, microthread};
+    SlotToken message{{slot.frame_high, slot.frame_low},
+                      slot.index,
+                      {depth + token.origin.depth_offset, std::move(token.value)},
+                      result.is_fused() ? token.origin.microthread : microthread};
     if (slot.shard == link_.get_shard().get_id() || slot.shard <= kCatalogShardCount) {
       accept_token(std::move(message));
     } else {

@@ -31,6 +31,8 @@ class FrameGraph : private ItemSpaceHost {
   void handle_message(ShardId sender, AttemptMessage message);
   /// Replaces `frame`, which has run, by the frames and tokens of its result.
   void complete_frame(Frame& frame, TaskResult& result);
+  /// Removes `frame` with no effects.
+  void erase_frame(Frame& frame);
   /// Has the owner of `item` free it as an access of `frame`. A deeper access that comes first fails the depth rule.
   void send_free(const Frame& frame, const ItemId& item);
   /// Sends an update on if its item has moved away, and returns whether it did.
@@ -80,7 +82,6 @@ class FrameGraph : private ItemSpaceHost {
   void handle_delta_overflow(const ItemId& item) override;
 
   Frame* insert_frame(FrameHeader header);
-  void erase_frame(Frame& frame);
   void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
   void accept_payload(const ItemId& anchor, AnchorPayload payload);
   void add_frame(FrameHeader header, std::vector<SlotValue> slots);

@@ -18,6 +18,19 @@ constexpr size_t kMinFetchCountPerWorker = 2;
 constexpr size_t kMaxFetchCountPerWorker = 512;
 constexpr size_t kMaxDescribedRunCount = 3;
 
+Accessor get_accessor(const Frame& frame) {
+  return {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread};
+}
+
+std::vector<Buffer> list_slot_values(const Frame& frame) {
+  std::vector<Buffer> values;
+  values.reserve(frame.slots.size());
+  for (const SlotValue& slot : frame.slots) {
+    values.push_back(slot.value);
+  }
+  return values;
+}
+
 }  // namespace
 
 FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
@@ -74,10 +87,12 @@ bool FrameRunner::submit_next_task() {
     }
     const TaskId id = dispatcher_.allocate_task_id();
     Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
+    fusion_.record_reads(frame);
     advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
   }
-  submit_task(*runnable_runs_.front());
+  Run& run = *runnable_runs_.front();
   runnable_runs_.pop_front();
+  submit_task(run);
   return true;
 }
 
@@ -107,15 +122,34 @@ void FrameRunner::submit_task(Run& run) {
     for (const Frame* follower : run.followers) {
       task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
     }
-  } else if (is_accumulating(header) && dispatcher_.get_executor().can_merge_deltas()) {
-    // The other workers get their share of the frames too.
-    const size_t max_count = std::min(batch_sizer_.get_frame_limit(task.microthread) - 1,
-                                      graph_.get_ready_queue().size() / dispatcher_.get_executor().get_worker_count());
-    run.followers = take_accumulating_followers(run.frame, max_count, graph_.get_ready_queue(), memory_, task);
+  } else if (fusion_.is_fusible(run.frame) && dispatcher_.get_executor().can_fuse_tasks()) {
+    plan_fusion(run, task);
   }
   run.stage = Stage::kRunning;
   run.expected_fan_out = fan_out_budget_.start_task(task.microthread);
   dispatcher_.submit_task(*this, std::move(task));
+}
+
+void FrameRunner::plan_fusion(Run& run, Task& task) {
+  // Frames that have waited for the same items become siblings.
+  while (!runnable_runs_.empty() && fusion_.is_fusible(runnable_runs_.back()->frame)) {
+    cancel_run(*runnable_runs_.back());
+    runnable_runs_.pop_back();
+  }
+  run.followers = fusion_.plan_task(run.frame, dispatcher_.get_executor().get_worker_count(), graph_.get_ready_queue(),
+                                    run.transaction, task);
+  run.is_fused = task.is_fused();
+}
+
+void FrameRunner::return_followers(Run& run, size_t kept_count) {
+  const auto returned = std::span(run.followers).subspan(kept_count);
+  if (run.is_fused) {
+    std::ranges::reverse(returned);  // They came from a stack.
+  }
+  for (Frame* follower : returned) {
+    graph_.get_ready_queue().push_frame(*follower);
+  }
+  run.followers.resize(kept_count);
 }
 
 void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
@@ -172,7 +206,10 @@ void FrameRunner::handle_task_result(TaskResult result) {
   fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
   fan_out_budget_.record_fan_out(run.frame.header.spec.microthread, result.frames.size());
   if (!result.error.empty() || link_.has_failed()) {
-    if (run.followers.empty()) {
+    if (run.is_fused) {
+      fusion_.record_failure();
+      link_.get_platform().reach_fault_point("fusion.failed");
+    } else if (run.followers.empty()) {
       link_.fail_program(std::move(result.error), result.log);
     }
     batch_sizer_.record_failure(run.frame.header.spec.microthread);
@@ -204,19 +241,12 @@ void FrameRunner::defer_remote_frees(Run& run) {
 
 void FrameRunner::record_run_time(const Run& run) {
   const TaskResult& result = run.result;
-  const Duration frame_time(result.run_time_ns / (1 + run.followers.size()));
+  const Duration frame_time(result.run_time_ns / result.get_call_count());
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   }
-  if (const FrameHeader& header = run.frame.header;
-      is_accumulating(header) && !run.has_requested_access && is_mergeable(header, result)) {
-    batch_sizer_.record_success(header.spec.microthread, 1 + run.followers.size(), Duration(result.run_time_ns));
-    if (!run.followers.empty()) {
-      sharing_cost_.record_batch(result, link_.get_platform().loop.get_time());
-      link_.get_platform().reach_fault_point("accumulation.batched");
-    }
-  }
+  fusion_.record_result(run.frame, result, run.has_requested_access, link_.get_platform().loop.get_time());
   if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
       result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
     const uint32_t microthread = run.frame.header.spec.microthread;
@@ -237,7 +267,9 @@ void FrameRunner::advance_run(Run& run, Status status) {
                                                      : run.frame.header.kind != FrameKind::kFree;
     fetching_count_ += run.is_fetching ? 1 : 0;
   } else if (status != Status::kDone) {
-    if (status == Status::kFailed) {
+    if (status == Status::kFailed && run.is_fused) {
+      fusion_.record_failure();
+    } else if (status == Status::kFailed) {
       link_.fail_program(run.transaction.get_error());
     }
     cancel_run(run);
@@ -265,6 +297,13 @@ void FrameRunner::commit_run(Run& run) {
   for (const ItemId& item : run.remote_frees) {
     graph_.send_free(run.frame, item);
   }
+  if (run.is_fused) {
+    return_followers(run, run.result.fusion.sibling_count);
+    for (Frame* sibling : std::exchange(run.followers, {})) {
+      graph_.erase_frame(*sibling);
+    }
+    link_.get_platform().reach_fault_point("fusion.committed");
+  }
   commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
   for (size_t index = 0; index < run.followers.size(); ++index) {
     commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
@@ -277,7 +316,7 @@ void FrameRunner::log_lineage(Run& run) {
   const FrameHeader& header = run.frame.header;
   const std::vector<Buffer*> outputs = list_output_bodies(run.result);
   const Duration run_time(run.result.run_time_ns);
-  if (run.followers.empty() && lineage_.is_worth_logging(outputs, run_time)) {
+  if (run.followers.empty() && !run.is_fused && lineage_.is_worth_logging(outputs, run_time)) {
     lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
                        std::move(run.declared_items), std::move(run.requested_items)},
                       outputs, run_time, dispatcher_.get_executor());
@@ -289,10 +328,6 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
                     .tokens = std::move(effects.tokens),
                     .keyed_tokens = std::move(effects.keyed_tokens),
                     .outputs = std::move(effects.outputs)};
-  if (!is_batchable(frame.header)) {
-    commit_frame(frame, result, false);
-    return;
-  }
   // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
   result.writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}};
   Transaction transaction(memory_, get_accessor(frame), nullptr);
@@ -309,7 +344,7 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (frame.header.kind != FrameKind::kFree) {
     link_.record_result(frame, result, has_read_named_item);
-    dispatcher_.count_commit();
+    dispatcher_.count_commits(std::max(result.fusion.call_count, 1U));
   }
   graph_.complete_frame(frame, result);
 }
@@ -325,9 +360,7 @@ void FrameRunner::discard_run(Run& run) {
     dispatcher_.cancel_task(run.id);
   }
   fetching_count_ -= run.is_fetching ? 1 : 0;
-  for (Frame* follower : run.followers) {
-    graph_.get_ready_queue().push_frame(*follower);
-  }
+  return_followers(run, 0);
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);
   }

@@ -6,9 +6,9 @@
 #include <deque>
 #include <optional>
 
-#include "dataflow/frames/accumulation_batch.h"
 #include "dataflow/frames/fan_out_budget.h"
 #include "dataflow/frames/frame_graph.h"
+#include "dataflow/frames/fusion_planner.h"
 #include "dataflow/frames/program_opener.h"
 #include "dataflow/lineage/lineage_log.h"
 
@@ -64,7 +64,7 @@ class FrameRunner {
   /// Returns a moving average, or nullopt before the first task has ended.
   std::optional<Duration> get_mean_run_time() const { return mean_run_time_; }
   /// Returns the backlog time below which the ready frames finish sooner here than if some moved to other sites.
-  Duration get_sharing_cost(TimePoint now) const { return sharing_cost_.get_cost(now); }
+  Duration get_sharing_cost(TimePoint now) const { return fusion_.get_sharing_cost(now); }
   void describe_runs(std::vector<std::string>& lines) const;
 
  private:
@@ -78,8 +78,9 @@ class FrameRunner {
     Stage stage = Stage::kAcquiring;
     bool is_fetching = false;
     bool has_requested_access = false;
+    bool is_fused = false;
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
-    std::vector<Frame*> followers;  ///< See update_queue.h and accumulation_batch.h.
+    std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
     std::vector<ItemId> remote_frees;
     std::vector<ItemSnapshot> declared_items;
     std::vector<ItemSnapshot> requested_items;
@@ -89,6 +90,9 @@ class FrameRunner {
 
   size_t get_fetch_limit() const;
   void submit_task(Run& run);
+  void plan_fusion(Run& run, Task& task);
+  /// Returns the followers of `run` after the first `kept_count` to the ready queue.
+  void return_followers(Run& run, size_t kept_count);
   void advance_run(Run& run, Transaction::Status status);
   bool should_move_to_owner(const Run& run, const abi::Access& access) const;
   void move_to_owner(Run& run, abi::Access access);
@@ -118,7 +122,7 @@ class FrameRunner {
   std::optional<Duration> mean_run_time_;
   BatchSizer batch_sizer_;
   FanOutBudget fan_out_budget_;
-  SharingCostEstimator sharing_cost_;
+  FusionPlanner fusion_;
 };
 
 }  // namespace neap

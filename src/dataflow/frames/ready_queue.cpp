@@ -51,6 +51,12 @@ void ReadyQueue::push_frame(Frame& frame) {
 }
 
 void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
+  if (result.is_fused()) {  // Its net effects say nothing about `microthread`.
+    entry_split_count_ = 0;
+    tasks_since_long_task_ += result.get_call_count();
+    tasks_since_long_leaf_ += result.get_call_count();
+    return;
+  }
   const size_t index = microthread % is_producer_.size();
   const Duration run_time(result.run_time_ns);
   is_producer_[index] = result.frames.size() + result.keyed_tokens.size() > 1;
@@ -98,6 +104,14 @@ Frame* ReadyQueue::take_spawned_frame(const std::bitset<256>& microthreads, ptrd
   }
   Frame* frame = *found;
   spawned_.erase(std::next(found).base());
+  return frame;
+}
+
+Frame* ReadyQueue::take_newest_spawned_frame(absl::FunctionRef<bool(const Frame&)> is_accepted) {
+  Frame* frame = !spawned_.empty() && is_accepted(*spawned_.back()) ? spawned_.back() : nullptr;
+  if (frame != nullptr) {
+    spawned_.pop_back();
+  }
   return frame;
 }
 

@@ -29,6 +29,8 @@ class ReadyQueue {
   void push_frame(Frame& frame);
   /// The queue is not empty.
   Frame& pop_frame();
+  /// Removes the newest spawned frame if it satisfies `is_accepted`, and otherwise returns null.
+  Frame* take_newest_spawned_frame(absl::FunctionRef<bool(const Frame&)> is_accepted);
   size_t size() const { return updates_.size() + joins_.size() + keyed_.size() + spawned_.size(); }
   bool empty() const { return size() == 0; }
 

@@ -162,8 +162,8 @@ void Dispatcher::cancel_task(TaskId task) {
   executor_.cancel_task(task);
 }
 
-void Dispatcher::count_commit() {
-  ++committed_frame_count_;
+void Dispatcher::count_commits(uint64_t frame_count) {
+  committed_frame_count_ += frame_count;
   platform_.reach_fault_point("frame.committed");
 }
 

@@ -48,7 +48,7 @@ class Dispatcher : private ExecutorListener {
   void submit_replayed_task(AttemptReplay& replay, Task task);
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot);
   void cancel_task(TaskId task);
-  void count_commit();
+  void count_commits(uint64_t frame_count);
 
  private:
   struct Program {

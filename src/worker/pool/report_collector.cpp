@@ -44,11 +44,8 @@ void validate_result(TaskResult& result, const Task& task, const Program& progra
   if (result.followers.size() != task.followers.size()) {
     throw TaskError("it reported {} follower results for {} calls", result.followers.size(), task.followers.size());
   }
-  if (!task.followers.empty() && !task.is_update_batch() &&
-      (!result.writes.empty() || !std::ranges::all_of(result.deltas, is_accumulation, &ItemDelta::mode))) {
-    throw TaskError("it reported a write in a batch of accumulations");
-  }
-  if (task.is_update_batch() &&
+  check_fusion_report(task, result);
+  if (!task.followers.empty() &&
       (!result.deltas.empty() || result.writes.size() != 1 || result.writes[0].item != task.items[0].access.item)) {
     throw TaskError("it reported a batch that changes other items than its own");
   }
@@ -97,10 +94,11 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
     attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
     worker.program.estimator.record_run_time(task.start.task.microthread,
-                                             result->run_time_ns / (1 + task.start.task.followers.size()));
+                                             result->run_time_ns / result->get_call_count());
   } else {
     check_direct_access(request->access);
     check_limit("the follower count of a task that requests an access", task.start.task.followers.size(), 0);
+    check_limit("the fusion plan of a task that requests an access", task.start.task.fusion.microthreads, 0);
     task.pending_request = request->access;
     task.run_time_ns = request->run_time_ns;
     task.suspending_worker = worker.weak_from_this();

@@ -69,8 +69,9 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
     waiting_programs_.push_back(&program);
   }
   const uint32_t weight_ns =
-      task->is_cancelled
-          ? kMinCommandNs
+      task->is_cancelled ? kMinCommandNs
+      : task->start.task.is_fused()
+          ? kWorkerCapacityNs / 2
           : program.estimator.get_weight_ns(task->start.task.microthread, 1 + task->start.task.followers.size());
   program.waiting_runs.push_back({std::move(task), weight_ns});
   waiting_weight_ns_ += weight_ns;

@@ -89,7 +89,10 @@ void CommandLoop::send_report(const Message& report) {
 }
 
 void CommandLoop::run_commands(const abi::Module& module) {
-  TaskRunner runner(module);
+  TaskRunner runner(module, [this](uint32_t /*microthread*/) {
+    const uint64_t begin_ticks = std::exchange(call_begin_ticks_, __rdtsc());
+    return convert_to_ns(begin_ticks, call_begin_ticks_);
+  });
   while (true) {
     if (run_next_command(runner)) {
       has_released_memory_ = false;
@@ -118,10 +121,9 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
   }
   uint64_t command_index = command_count_++;
   const bool is_recalled = !shared_state_.claimed_command_count.compare_exchange_strong(command_index, command_count_);
+  call_begin_ticks_ = __rdtsc();
   RunOutcome outcome = run_command(runner, header.kind, is_recalled, decoder);
-  // The counter can step back when the machine resumes from sleep.
-  const auto tick_count = std::max<int64_t>(static_cast<int64_t>(__rdtsc() - begin_ticks), 0);
-  const auto duration_ns = static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);
+  const uint64_t duration_ns = convert_to_ns(begin_ticks, __rdtsc());
   runner.add_run_time(outcome, duration_ns);
   Encoder encoder;
   auto* result = std::get_if<TaskResult>(&outcome);
@@ -133,6 +135,12 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
   }
   report_delay_ns_ += std::max<uint64_t>(duration_ns, kMinCommandNs);
   return true;
+}
+
+uint64_t CommandLoop::convert_to_ns(uint64_t begin_ticks, uint64_t end_ticks) const {
+  // The counter can step back when the machine resumes from sleep.
+  const auto tick_count = std::max<int64_t>(static_cast<int64_t>(end_ticks - begin_ticks), 0);
+  return static_cast<uint64_t>(static_cast<double>(tick_count) * timestamp_tick_ns_);
 }
 
 void CommandLoop::wait_for_commands() {

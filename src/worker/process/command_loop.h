@@ -28,6 +28,7 @@ class CommandLoop {
   /// Sleeps until the site ends `state`. Returns false if `timeout`, which may be null, passes first.
   bool wait_for_site(WaitState state, const timespec* timeout);
   void wake_site();
+  uint64_t convert_to_ns(uint64_t begin_ticks, uint64_t end_ticks) const;
 
   SharedWorkerState& shared_state_;
   GateTable& gates_;
@@ -38,6 +39,7 @@ class CommandLoop {
   double timestamp_tick_ns_;
   /// The duration of the commands answered since the site was last woken.
   uint64_t report_delay_ns_ = 0;
+  uint64_t call_begin_ticks_ = 0;
   uint64_t command_count_ = 0;
   bool has_released_memory_ = false;
 };

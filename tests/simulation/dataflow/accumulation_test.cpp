@@ -18,7 +18,7 @@ std::string run_without_batches(const std::string& irregularity) {
   DataflowFixture fixture({.executor = {.min_task_duration = 5ms, .max_task_duration = 5ms}});
   std::string output = run_rounds(fixture, irregularity);
   EXPECT_THAT(output, testing::Not(HasSubstr("error")));
-  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("accumulation.batched"), 0);
+  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("fusion.committed"), 0);
   return output;
 }
 
@@ -26,7 +26,7 @@ TEST(Accumulation, BatchesDoNotChangeTheOutput) {
   for (const std::string irregularity : {"none", "undeclared_read", "write"}) {
     DataflowFixture fixture({.executor = kShortTasks});
     EXPECT_EQ(run_rounds(fixture, irregularity), run_without_batches(irregularity)) << irregularity;
-    EXPECT_GT(fixture.cluster.get_simulator().get_fault_point_count("accumulation.batched"), 0) << irregularity;
+    EXPECT_GT(fixture.cluster.get_simulator().get_fault_point_count("fusion.committed"), 0) << irregularity;
   }
 }
 
