@@ -132,8 +132,9 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
   if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
       !result.frames.empty()) {
-    last_barrier_time_ = platform_.loop.get_time();
+    last_round_ = {last_round_.end_time, platform_.loop.get_time(), std::exchange(fused_time_, {})};
   }
+  fused_time_ += Duration(result.is_fused() ? result.run_time_ns : 0);
   const uint64_t depth = frame.depth + 1;
   const uint32_t microthread = frame.header.spec.microthread;
   ready_queue_.record_task(microthread, result);

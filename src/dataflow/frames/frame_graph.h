@@ -24,6 +24,13 @@ FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t
 /// and its waiting frames follow as tokens.
 class FrameGraph : private ItemSpaceHost {
  public:
+  /// The time between two barriers: joins that run as the only ready frame here, and create frames.
+  struct Round {
+    TimePoint begin_time = TimePoint::min();
+    TimePoint end_time = TimePoint::min();
+    Duration fused_time{};  ///< The run time of the fused tasks here.
+  };
+
   /// `on_ready` is called whenever a frame enters the ready queue, except during construction.
   FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix, const RecordMap& records,
              std::function<void()> on_ready);
@@ -57,8 +64,7 @@ class FrameGraph : private ItemSpaceHost {
   /// Returns how much longer the attempt's messages should wait for a batch: 0 unless all are keyed tokens.
   Duration compute_token_delay(Duration frame_time) const;
   TimePoint get_last_ready_time() const { return last_ready_time_; }
-  /// Returns when a join last ran as the only ready frame here, as at the end of a round.
-  TimePoint get_last_barrier_time() const { return last_barrier_time_; }
+  const Round& get_last_round() const { return last_round_; }
   size_t get_frame_count() const { return frames_.size(); }
   /// Appends a line for each of the shallowest frames with an empty slot.
   void describe_waiting_frames(std::vector<std::string>& lines);
@@ -107,7 +113,8 @@ class FrameGraph : private ItemSpaceHost {
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
   int64_t ready_update_count_ = 0;
   TimePoint last_ready_time_ = platform_.loop.get_time();
-  TimePoint last_barrier_time_ = TimePoint::min();
+  Round last_round_;
+  Duration fused_time_{};  ///< Since `last_round_`.
   uint64_t frames_since_remote_token_ = UINT32_MAX;
 };
 

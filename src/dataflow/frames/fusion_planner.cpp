@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kMaxSeriesLength = 1U << 20U;
+constexpr Duration kMaxPreemptionTime = 30ms;
 constexpr size_t kMinSiblingLimit = 16;
 constexpr size_t kMaxSiblingCount = 512;
 constexpr size_t kMaxSiblingBytes = size_t{1} << 20U;
@@ -99,7 +100,10 @@ void FusionPlanner::record_result(const Frame& frame, const TaskResult& result, 
   const uint32_t microthread = frame.header.spec.microthread;
   const uint64_t bit = get_microthread_bit(microthread);
   if (result.is_fused()) {
-    restart_series(result.fusion.slow_microthreads, false);
+    // A single slow call has most likely been preempted.
+    const uint64_t slow = result.fusion.slow_microthreads;
+    const uint64_t previously_slow = std::exchange(slow_microthreads_, slow);
+    restart_series(Duration(result.run_time_ns) > kMaxPreemptionTime ? slow : slow & previously_slow, false);
     last_sibling_count_ = std::max<size_t>(result.fusion.sibling_count, last_sibling_count_ * 3 / 4);
     Duration cost{};
     for (const ItemDelta& delta : result.deltas) {

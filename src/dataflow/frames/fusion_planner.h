@@ -1,8 +1,8 @@
 // Decides which frames run as a fused task (see FusionPlan), and with which siblings and items.
 //
 // A microthread qualifies after a series of separate tasks that were short and had only effects that a fused task
-// permits. A task or a fused call that was slow starts a new series. One with other effects, and a fused task that
-// fails, also double the length of the series, so the cause of a failure soon runs alone.
+// permits. A slow task, or slow calls in two successive fused tasks, start a new series. One with other effects, and a
+// fused task that fails, also double the length of the series, so the cause of a failure soon runs alone.
 #pragma once
 
 #include "dataflow/frames/ready_queue.h"
@@ -38,6 +38,7 @@ class FusionPlanner {
 
   std::array<Series, 64> series_;  ///< By microthread.
   uint64_t fusible_microthreads_ = 0;
+  uint64_t slow_microthreads_ = 0;    ///< Of the last fused task.
   std::vector<ItemId> recent_reads_;  ///< The most recent is last.
   size_t last_sibling_count_ = 0;
   Duration sharing_cost_{};

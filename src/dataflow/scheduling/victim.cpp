@@ -96,7 +96,15 @@ bool Victim::is_first_burst(Duration max_age) const {
   });
 }
 
+bool Victim::was_round_worth_spreading(const FrameRunner& runner) const {
+  const FrameGraph::Round& round = runner.get_graph().get_last_round();
+  const int64_t site_count = last_burst_time_ >= round.begin_time ? std::ssize(membership_.get_view().sites) : 1;
+  return round.fused_time * site_count >
+         std::max(runner.get_sharing_cost(platform_.loop.get_time()), kBurstDuration) * dispatcher_.get_worker_count();
+}
+
 void Victim::record_burst(const FrameRunner& runner) {
+  last_burst_time_ = platform_.loop.get_time();
   burst_attempt_ = runner.get_link().get_id();
   if (const Duration delay = kFirstBurstDuration - runner.get_link().get_age(); delay > Duration()) {
     first_burst_timer_.start(delay, [this] { schedule_push(); });
@@ -114,7 +122,7 @@ void Victim::place_frames() {
     // Probes are too slow to notice that the only program's round has ended everywhere.
     const bool is_round_start =
         dispatcher_.get_runners().size() == 1 && !burst_timer_.is_pending() &&
-        platform_.loop.get_time() < runner->get_graph().get_last_barrier_time() + kBurstDuration;
+        platform_.loop.get_time() < runner->get_graph().get_last_round().end_time + kBurstDuration;
     // These are the end of a round, and not worth a connection for each.
     const ReadyQueue& queue = runner->get_graph().get_ready_queue();
     const bool has_few_leaves =
@@ -123,6 +131,7 @@ void Victim::place_frames() {
         !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
         ((local_thief_.is_pool_idle() && !is_first_burst(kCreationDuration) && !has_few_leaves) || is_round_start) &&
         (runner->get_graph().get_ready_queue().is_splitting_entry() ||
+         (is_round_start && was_round_worth_spreading(*runner)) ||
          has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count()));
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
       record_burst(*runner);

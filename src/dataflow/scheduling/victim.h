@@ -37,6 +37,8 @@ class Victim {
   /// Returns whether the attempt of the last burst has been here for under `max_age`. Other sites may then seem idle
   /// only because they have not started it yet.
   bool is_first_burst(Duration max_age) const;
+  /// The few frames at the start of a round of tiny tasks do not show its size, so that of the last round decides.
+  bool was_round_worth_spreading(const FrameRunner& runner) const;
   void record_burst(const FrameRunner& runner);
   void push_surplus();
   void place_new_collections(FrameRunner& runner);
@@ -57,6 +59,7 @@ class Victim {
   Duration lightest_refused_load_{};  ///< Valid while that timer is pending.
   Spreader spreader_{platform_, membership_};
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
+  TimePoint last_burst_time_ = TimePoint::min();
   Timer burst_timer_{platform_.loop};
   Timer creation_timer_{platform_.loop};  ///< Likewise for the anchors that the burst creates.
   AttemptId burst_attempt_;
