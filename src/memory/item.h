@@ -13,6 +13,9 @@ namespace neap {
 /// A body up to this size travels in the grant and is replicated with the copy; a larger one uses the BodyExchange.
 inline constexpr uint32_t kMaxSmallBodyBytes = 4096;
 
+/// Sending a body of this size takes about as long as opening a connection.
+inline constexpr uint32_t kMaxRelayedBodyBytes = 256U << 10U;
+
 struct Item;
 
 /// A local party that waits for a permission on one item.

@@ -23,6 +23,7 @@ void ItemSpace::serve_scheduled_items() {
 
 void ItemSpace::serve_item(Item& item) {
   if (item.state.is_owned) {
+    merge_early(item);
     serve_queue(item);
   } else {
     serve_holder(item);
@@ -71,7 +72,11 @@ bool ItemSpace::is_redundant(const Item& item) const {
 void ItemSpace::serve_queue(Item& item) {
   ItemState& state = item.state;
   while (!state.queue.empty() && state.awaited_releases.empty() && !item.is_write_pinned) {
-    const PermissionRequest request = state.queue.front();
+    PermissionRequest request = state.queue.front();
+    if (should_move_to_root(item, request)) {
+      request.permission = Permission::kWrite;
+      services_.platform.reach_fault_point("ownership.moved_to_root");
+    }
     if (state.shared_permission != request.permission) {
       if (state.shared_permission == Permission::kRead &&
           NEAP_HAS_DEFECT(is_shared_item(item.id) ? "skipped_named_invalidation" : "skipped_invalidation")) {
@@ -86,6 +91,8 @@ void ItemSpace::serve_queue(Item& item) {
       switch_permission(item, request.permission);
       if (request.permission == Permission::kRead) {
         push_copies(item);
+      } else if (is_delta(request.permission)) {
+        round_predictor_.record_delta_phase(item.id);
       }
     }
     state.queue.erase(state.queue.begin());

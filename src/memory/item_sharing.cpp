@@ -6,16 +6,14 @@
 namespace neap {
 namespace {
 
-/// Sending a body of this size takes about as long as opening a connection.
-constexpr uint32_t kMaxRelayedBodyBytes = 256U << 10U;
-
 /// The readers of a large body fetch it from each other, and no other shard should have to relay it.
 bool is_large_copy(const ItemState& state, Permission permission) {
   return permission == Permission::kRead && state.value.size > kMaxRelayedBodyBytes;
 }
 
 /// Returns the shards from which the holder at `index` fetches the body.
-BodySources list_body_sources(const Membership& membership, const ItemState& state, size_t index, ShardId grantor) {
+BodySources list_body_sources(const Membership& membership, const ItemState& state, size_t index, ShardId grantor,
+                              bool is_relay) {
   const std::vector<ShardId>& holders = state.holders;
   if (state.value.size > kMaxRelayedBodyBytes) {
     // Downloads skip a holder on the owner's site, and its substitute would have to serve twice as many.
@@ -28,7 +26,7 @@ BodySources list_body_sources(const Membership& membership, const ItemState& sta
     return choose_body_sources(remote_holders);
   }
   BodySources sources{static_cast<uint32_t>(index), {grantor}};
-  if (state.is_owned && index >= 2 && index < holders.size()) {
+  if (!is_relay && index >= 2 && index < holders.size()) {
     // With the nearest id, the same few connections serve every round.
     const auto compute_distance = [&](ShardId holder) { return holder ^ holders[index]; };
     sources.shards = {std::ranges::min(std::span(holders).first(index), {}, compute_distance)};
@@ -132,35 +130,14 @@ void ItemSpace::grant_permission(Item& item, const PermissionRequest& request) {
     grant.small_body = item.body;
   }
   const bool is_large = is_large_copy(state, request.permission);
+  const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, shard_id_);
   grant.owner = state.is_owned ? shard_id_ : state.owner;
   if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
-    grant.body_sources = list_body_sources(services_.membership, state, index, shard_id_);
+    grant.body_sources = list_body_sources(services_.membership, state, index, shard_id_, is_relay);
   }
-  grant.is_relay_shared = !state.is_owned && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
+  grant.is_relay_shared = is_relay && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
   host_.send_item_message(request.requester, std::move(grant));
   services_.platform.reach_fault_point("permission.granted");
-}
-
-bool ItemSpace::queue_subscribers(Item& item) {
-  const std::set<ShardId> subscribers = round_predictor_.take_subscribers(item.id);
-  for (const ShardId subscriber : subscribers) {
-    queue_request(item, {subscriber, Permission::kRead});
-    services_.platform.reach_fault_point("copy.pushed");
-  }
-  return !subscribers.empty();
-}
-
-void ItemSpace::push_copies(Item& item) {
-  if (!queue_subscribers(item) || !item.state.is_owned) {
-    return;
-  }
-  // The round has ended for the other elements too.
-  for (const ItemId& id : round_predictor_.list_subscribed_elements(item.id)) {
-    if (Item* element = find_item(id);
-        element != nullptr && element->state.is_owned && !element->has_remote_holders() && !element->deltas.empty()) {
-      queue_subscribers(*element);
-    }
-  }
 }
 
 void ItemSpace::mark_used(Item& item) {
@@ -244,23 +221,6 @@ void ItemSpace::start_release(Item& item) {
   item.state.is_revoked = true;
   revoke_holders(item);
   schedule_item(item);
-}
-
-void ItemSpace::set_idle(bool is_idle) {
-  is_idle_ = is_idle;
-  idle_count_ += is_idle ? 1 : 0;
-  if (is_idle && !releasable_ids_.empty()) {
-    has_become_idle_ = true;
-    schedule_service();
-  }
-}
-
-void ItemSpace::schedule_idle_releases() {
-  if (std::exchange(has_become_idle_, false) && is_idle_) {
-    for (const ItemId& id : releasable_ids_) {
-      schedule_item(get_item(id));
-    }
-  }
 }
 
 void ItemSpace::serve_holder(Item& item) {

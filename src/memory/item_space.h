@@ -15,6 +15,8 @@
 // Each grant is answered by exactly one release, which may also come before any revocation: when a copy is evicted,
 // when the RoundPredictor expects no further delta, or when a repeated request has been granted twice. A release of
 // deltas can subscribe to the next value, whose copies then go down the same tree as soon as any shard reads it.
+// In a large pool, a hot item that takes deltas moves to the root of its tree, so a collection has many owners. A root
+// pushes the copies as soon as the last release has arrived.
 //
 // A message for the owner goes to the sender's hint, or else to the item's directory shard. A shard that is not the
 // owner passes it to the directory, which forwards it to the registered owner. If it comes back, the item has moved,
@@ -215,9 +217,11 @@ class ItemSpace {
   void queue_request(Item& item, const PermissionRequest& request);
   void relay_permission(Item& item, Permission permission);
   void grant_permission(Item& item, const PermissionRequest& request);
-  /// Queues a read request for each subscriber of `item`, and returns whether there was any.
-  bool queue_subscribers(Item& item);
-  /// Does that for `item`, and at the owner also for the elements of its collection whose deltas have all arrived.
+  /// Returns whether to answer a request for a delta permission with ownership.
+  bool should_move_to_root(const Item& item, const PermissionRequest& request);
+  /// At the owner: pushes copies if all holders have released their deltas, and the shard is idle.
+  void merge_early(Item& item);
+  /// Queues a read request for each subscriber of `item`.
   void push_copies(Item& item);
   void mark_used(Item& item);
   void offer_body(Item& item);
@@ -252,7 +256,7 @@ class ItemSpace {
   ItemTable table_;
   PermissionTree tree_;
   RoundPredictor round_predictor_;
-  std::set<ItemId> releasable_ids_;  ///< The delta permissions held that are released when the shard is idle.
+  std::set<ItemId> releasable_ids_;  ///< The items whose deltas are released or merged when the shard is idle.
   bool has_programs_ = true;
   uint32_t idle_count_ = 0;  ///< How often the shard has run out of ready frames.
   bool is_idle_ = true;

@@ -47,6 +47,11 @@ ShardId PermissionTree::find_parent(const ItemId& item, ShardId shard) {
   return kNoShard;
 }
 
+bool PermissionTree::is_hot_root(const ItemId& item, ShardId shard) {
+  return !is_shared_item(item) && is_predicted_hot(item) && get_shards().size() > max_fan_out_ &&
+         std::ranges::binary_search(get_shards(), shard) && find_parent(item, shard) == kNoShard;
+}
+
 size_t PermissionTree::get_direct_holder_limit() {
   return std::max(max_fan_out_ / 2, get_shards().size() / max_fan_out_) / 2;
 }

@@ -20,6 +20,8 @@ class PermissionTree {
 
   /// Returns kNoShard for the root.
   ShardId find_parent(const ItemId& item, ShardId shard);
+  /// Returns whether `shard` is the root of a tree of several levels, and `item` is predicted to be hot.
+  bool is_hot_root(const ItemId& item, ShardId shard);
   /// Returns how many shards an owner serves itself before it redirects requests to the tree. With fewer, most relays
   /// would serve one shard each.
   size_t get_direct_holder_limit();

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <vector>
 
@@ -79,19 +78,21 @@ class RoundPredictor {
     subscribers_[item].insert(shard);
   }
 
-  /// Returns the elements with subscribers in the collection of `item`.
-  std::vector<ItemId> list_subscribed_elements(const ItemId& item) const {
-    std::vector<ItemId> elements;
-    for (auto entry = subscribers_.lower_bound({item.high, item.low});
-         entry != subscribers_.end() && entry->first.high == item.high && entry->first.low == item.low; ++entry) {
-      elements.push_back(entry->first);
-    }
-    return elements;
+  std::vector<ShardId> take_subscribers(const ItemId& item) {
+    const auto node = subscribers_.extract(item);
+    return node.empty() ? std::vector<ShardId>() : std::vector(node.mapped().begin(), node.mapped().end());
   }
 
-  std::set<ShardId> take_subscribers(const ItemId& item) {
-    auto node = subscribers_.extract(item);
-    return node.empty() ? std::set<ShardId>() : std::move(node.mapped());
+  /// Returns whether an owner that has all deltas of `item` should expect no further ones before a read.
+  bool should_merge(const ItemId& item) const {
+    return subscribers_.contains(item) && !late_delta_scores_.is_positive(item);
+  }
+
+  void record_early_merge(const ItemId& item) { last_merged_item_ = item; }
+
+  /// The owner of `item` switches to a delta permission.
+  void record_delta_phase(const ItemId& item) {
+    late_delta_scores_.add_score(item, std::exchange(last_merged_item_, {}) == item ? kMispredictionCost : -1);
   }
 
  private:
@@ -99,7 +100,9 @@ class RoundPredictor {
 
   ItemScores release_scores_;
   ItemScores read_scores_;
-  std::map<ItemId, std::set<ShardId>> subscribers_;
+  ItemScores late_delta_scores_;
+  ItemId last_merged_item_{};
+  absl::flat_hash_map<ItemId, std::set<ShardId>> subscribers_;
   absl::flat_hash_map<ItemId, Uid> released_versions_;
 };
 
