@@ -20,6 +20,8 @@ struct SiteLimits {
   Duration copy_eviction_interval = std::chrono::milliseconds(500);
   /// Above this many spawned frames, updates or frames of one anchor in a shard, consumers run before producers.
   size_t max_backlog_frame_count = 32768;
+  /// A microthread whose calls take longer does not run in fused tasks.
+  Duration max_fused_call_time = std::chrono::microseconds(250);
   /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
   size_t min_lineage_bytes = size_t{16} << 10U;
   /// A received packet of at least this size travels to the backup in the background before it is delivered.

@@ -47,9 +47,6 @@ struct NewFrame {
   CallOrigin origin;
 };
 
-/// A microthread whose calls take longer is not fused.
-inline constexpr uint64_t kMaxFusedCallNs = 250'000;
-
 /// Only the first 64 microthreads have a bit, and can be fused.
 constexpr uint64_t get_microthread_bit(uint32_t microthread) {
   return microthread < 64 ? uint64_t{1} << microthread : 0;
@@ -63,6 +60,7 @@ constexpr bool is_fusible_access(const abi::Access& access) {
 /// calls only read, accumulate, create frames and send tokens, and they commit together.
 struct FusionPlan {
   uint64_t microthreads = 0;        ///< The bits of those that may run. If 0, the task is not fused.
+  uint64_t max_call_ns = 0;         ///< A longer call is slow. The task ends after a few times as long.
   std::vector<NewFrame> siblings;   ///< Frames with no slots, of the same depth as the task's.
   std::vector<ItemSnapshot> items;  ///< All that the calls may read. No body is empty.
 };
@@ -162,7 +160,7 @@ struct FusedRead {
 struct FusionReport {
   uint32_t call_count = 0;
   uint32_t sibling_count = 0;      ///< This many of the first siblings have run.
-  uint64_t slow_microthreads = 0;  ///< The bits of those with a call over kMaxFusedCallNs.
+  uint64_t slow_microthreads = 0;  ///< The bits of those with a call over FusionPlan::max_call_ns.
   std::vector<FusedRead> reads;    ///< No item is both here and in the deltas.
 };
 

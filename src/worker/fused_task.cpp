@@ -11,8 +11,8 @@
 namespace neap {
 namespace {
 
-/// Tokens for other tasks, and frames that thieves could take, wait this long.
-constexpr uint64_t kMaxRunTimeNs = 2'000'000;
+/// Tokens for other tasks, and frames that thieves could take, wait this many times FusionPlan::max_call_ns.
+constexpr uint64_t kMaxRunTimeRatio = 8;
 constexpr uint32_t kMaxCallCount = 8192;
 constexpr size_t kMaxPendingFrameCount = 256;
 constexpr size_t kMaxCopiedBytes = size_t{2} << 20U;
@@ -125,7 +125,7 @@ class FusedHost {
   }
 
   bool may_continue() const {
-    return run_time_ns_ < kMaxRunTimeNs && result_.fusion.call_count < kMaxCallCount &&
+    return run_time_ns_ < kMaxRunTimeRatio * task_.fusion.max_call_ns && result_.fusion.call_count < kMaxCallCount &&
            pending_frame_count_ < kMaxPendingFrameCount && budget_.get_used_bytes() < kMaxCopiedBytes;
   }
 
@@ -302,7 +302,8 @@ void FusedHost::run_call(const LocalFrame& frame) {
   const uint64_t call_time_ns = measure_call_(frame.microthread);
   run_time_ns_ += call_time_ns;
   ++result_.fusion.call_count;
-  result_.fusion.slow_microthreads |= call_time_ns > kMaxFusedCallNs ? get_microthread_bit(frame.microthread) : 0;
+  result_.fusion.slow_microthreads |=
+      call_time_ns > task_.fusion.max_call_ns ? get_microthread_bit(frame.microthread) : 0;
 }
 
 }  // namespace

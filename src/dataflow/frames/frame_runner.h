@@ -122,7 +122,7 @@ class FrameRunner {
   std::optional<Duration> mean_run_time_;
   BatchSizer batch_sizer_;
   FanOutBudget fan_out_budget_;
-  FusionPlanner fusion_;
+  FusionPlanner fusion_{link_.get_platform().limits->max_fused_call_time};
 };
 
 }  // namespace neap

@@ -6,6 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kMaxSeriesLength = 1U << 20U;
+/// A task with deltas gains the most, and is rarely the root of longer ones.
+constexpr uint32_t kAccumulationWeight = 8;
 constexpr Duration kMaxPreemptionTime = 30ms;
 constexpr size_t kMinSiblingLimit = 16;
 constexpr size_t kMaxSiblingCount = 512;
@@ -60,7 +62,7 @@ void FusionPlanner::record_read(const ItemId& item) {
 
 std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_count, ReadyQueue& queue,
                                              Transaction& transaction, Task& task) {
-  FusionPlan plan{fusible_microthreads_};
+  FusionPlan plan{fusible_microthreads_, max_call_ns_};
   const auto add_item = [&](const ItemId& item, size_t max_bytes) {
     return std::ranges::count(plan.items, item, [](const ItemSnapshot& read) { return read.access.item; }) > 0 ||
            transaction.offer_read(item, max_bytes, plan.items);
@@ -117,10 +119,12 @@ void FusionPlanner::record_result(const Frame& frame, const TaskResult& result, 
     return;
   } else if (has_requested_access || !has_fusible_effects(frame.header, result)) {
     restart_series(bit, true);
-  } else if (result.run_time_ns > kMaxFusedCallNs) {
+  } else if (result.run_time_ns > max_call_ns_) {
     restart_series(bit, false);
-  } else if (Series& series = series_.at(microthread); ++series.length >= series.required_length) {
-    fusible_microthreads_ |= bit;
+  } else {
+    Series& series = series_.at(microthread);
+    series.length += result.deltas.empty() ? 1 : kAccumulationWeight;
+    fusible_microthreads_ |= series.length >= series.required_length ? bit : 0;
   }
 }
 

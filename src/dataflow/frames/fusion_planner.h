@@ -13,6 +13,8 @@ namespace neap {
 /// All of it is soft state.
 class FusionPlanner {
  public:
+  explicit FusionPlanner(Duration max_call_time) : max_call_ns_(max_call_time.count()) {}
+
   bool is_fusible(const Frame& frame) const;
   /// Notes the declared reads of a frame that starts to run, as candidates for later plans.
   void record_reads(const Frame& frame);
@@ -36,6 +38,7 @@ class FusionPlanner {
   void restart_series(uint64_t microthreads, bool is_doubled);
   void record_read(const ItemId& item);
 
+  uint64_t max_call_ns_;
   std::array<Series, 64> series_;  ///< By microthread.
   uint64_t fusible_microthreads_ = 0;
   uint64_t slow_microthreads_ = 0;    ///< Of the last fused task.

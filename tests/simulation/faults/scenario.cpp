@@ -57,6 +57,8 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.directory_block_size = trade_off_random.draw_value({1, 1, 4});
   options.host.limits.min_directory_shard_count = trade_off_random.draw_value({2, 16});
   options.host.limits.min_overlay_site_count = trade_off_random.draw_value({0, 64});
+  options.host.limits.max_fused_call_time =
+      options.executor.max_task_duration * trade_off_random.draw_value({1, 97, 100, 400}) / 100;
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };
