@@ -59,8 +59,9 @@ constexpr bool is_fusible_access(const abi::Access& access) {
 /// Makes a task fused: after its own frame, it may run further frames for a few milliseconds (worker/fused_task.h). The
 /// calls only read, accumulate, create frames and send tokens, and they commit together.
 struct FusionPlan {
-  uint64_t microthreads = 0;        ///< The bits of those that may run. If 0, the task is not fused.
-  uint64_t max_call_ns = 0;         ///< A longer call is slow. The task ends after a few times as long.
+  uint64_t microthreads = 0;  ///< The bits of those that may run. If 0, the task is not fused.
+  uint64_t max_call_ns = 0;   ///< A longer call is slow. The task ends after a few times as long.
+  uint32_t max_call_count = 0;
   std::vector<NewFrame> siblings;   ///< Frames with no slots, of the same depth as the task's.
   std::vector<ItemSnapshot> items;  ///< All that the calls may read. No body is empty.
 };

@@ -13,7 +13,6 @@ namespace {
 
 /// Tokens for other tasks, and frames that thieves could take, wait this many times FusionPlan::max_call_ns.
 constexpr uint64_t kMaxRunTimeRatio = 8;
-constexpr uint32_t kMaxCallCount = 8192;
 constexpr size_t kMaxPendingFrameCount = 256;
 constexpr size_t kMaxCopiedBytes = size_t{2} << 20U;
 /// A larger value is not copied again if it becomes part of the result.
@@ -125,8 +124,9 @@ class FusedHost {
   }
 
   bool may_continue() const {
-    return run_time_ns_ < kMaxRunTimeRatio * task_.fusion.max_call_ns && result_.fusion.call_count < kMaxCallCount &&
-           pending_frame_count_ < kMaxPendingFrameCount && budget_.get_used_bytes() < kMaxCopiedBytes;
+    return run_time_ns_ < kMaxRunTimeRatio * task_.fusion.max_call_ns &&
+           result_.fusion.call_count < task_.fusion.max_call_count && pending_frame_count_ < kMaxPendingFrameCount &&
+           budget_.get_used_bytes() < kMaxCopiedBytes;
   }
 
   bool is_runnable(const LocalFrame& frame) const {

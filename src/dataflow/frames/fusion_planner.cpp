@@ -9,6 +9,7 @@ constexpr uint32_t kMaxSeriesLength = 1U << 20U;
 /// A task with deltas gains the most, and is rarely the root of longer ones.
 constexpr uint32_t kAccumulationWeight = 8;
 constexpr Duration kMaxPreemptionTime = 30ms;
+constexpr uint32_t kMaxCallCount = 8192;
 constexpr size_t kMinSiblingLimit = 16;
 constexpr size_t kMaxSiblingCount = 512;
 constexpr size_t kMaxSiblingBytes = size_t{1} << 20U;
@@ -62,7 +63,7 @@ void FusionPlanner::record_read(const ItemId& item) {
 
 std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_count, ReadyQueue& queue,
                                              Transaction& transaction, Task& task) {
-  FusionPlan plan{fusible_microthreads_, max_call_ns_};
+  FusionPlan plan{fusible_microthreads_, max_call_ns_, max_call_count_};
   const auto add_item = [&](const ItemId& item, size_t max_bytes) {
     return std::ranges::count(plan.items, item, [](const ItemSnapshot& read) { return read.access.item; }) > 0 ||
            transaction.offer_read(item, max_bytes, plan.items);
@@ -106,6 +107,7 @@ void FusionPlanner::record_result(const Frame& frame, const TaskResult& result, 
     const uint64_t slow = result.fusion.slow_microthreads;
     const uint64_t previously_slow = std::exchange(slow_microthreads_, slow);
     restart_series(Duration(result.run_time_ns) > kMaxPreemptionTime ? slow : slow & previously_slow, false);
+    max_call_count_ = std::min(2 * max_call_count_, kMaxCallCount);
     last_sibling_count_ = std::max<size_t>(result.fusion.sibling_count, last_sibling_count_ * 3 / 4);
     Duration cost{};
     for (const ItemDelta& delta : result.deltas) {
@@ -128,7 +130,10 @@ void FusionPlanner::record_result(const Frame& frame, const TaskResult& result, 
   }
 }
 
-void FusionPlanner::record_failure() { restart_series(fusible_microthreads_, true); }
+void FusionPlanner::record_failure() {
+  restart_series(fusible_microthreads_, true);
+  max_call_count_ = kInitialCallCount;
+}
 
 void FusionPlanner::restart_series(uint64_t microthreads, bool is_doubled) {
   fusible_microthreads_ &= ~microthreads;

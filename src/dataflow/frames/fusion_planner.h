@@ -2,7 +2,8 @@
 //
 // A microthread qualifies after a series of separate tasks that were short and had only effects that a fused task
 // permits. A slow task, or slow calls in two successive fused tasks, start a new series. One with other effects, and a
-// fused task that fails, also double the length of the series, so the cause of a failure soon runs alone.
+// fused task that fails, also double the length of the series, so the cause of a failure soon runs alone. The number of
+// calls in a task starts low, and doubles with each success.
 #pragma once
 
 #include "dataflow/frames/ready_queue.h"
@@ -30,6 +31,8 @@ class FusionPlanner {
   Duration get_sharing_cost(TimePoint now) const { return now < cost_expiry_time_ ? sharing_cost_ : Duration(); }
 
  private:
+  static constexpr uint32_t kInitialCallCount = 2;
+
   struct Series {
     uint32_t length = 0;
     uint32_t required_length = 16;
@@ -39,6 +42,7 @@ class FusionPlanner {
   void record_read(const ItemId& item);
 
   uint64_t max_call_ns_;
+  uint32_t max_call_count_ = kInitialCallCount;
   std::array<Series, 64> series_;  ///< By microthread.
   uint64_t fusible_microthreads_ = 0;
   uint64_t slow_microthreads_ = 0;    ///< Of the last fused task.
