@@ -37,6 +37,9 @@ class TracingExecutor final : public ForwardingExecutor, private ExecutorListene
     ForwardingExecutor::set_listener(listener != nullptr ? this : nullptr);
   }
 
+  /// The trace has a slice for each frame.
+  bool can_fuse_tasks() const override { return false; }
+
   void submit_task(Task task) override {
     if (++task_count_ <= kMaxTracedTaskCount) {
       const size_t track =
