@@ -80,7 +80,7 @@ class Benchmark {
         return std::nullopt;
       }
       plan_run(resources);
-      const double start_s = hosts_.synchronize_start();
+      const double start_s = hosts_.synchronize_start(result_.initial_sequential_s / resources.core_count);
       supervisor_.start_schedule(result_.events, start_s);
       run_workload(start_s);
       return collect_report(start_s);
@@ -124,7 +124,7 @@ class Benchmark {
     Client client = Client::connect({connection_.addresses, connection_.key_file, kStatusTimeout});
     cli::ClusterReadiness readiness({addresses_.begin(), addresses_.begin() + schedule_.get_initial_site_count()});
     // Each status visits every site, so a large cluster is asked less often.
-    const double interval_s = 0.05 + 2e-3 * schedule_.get_initial_site_count();
+    const double interval_s = 0.05 + 5e-4 * schedule_.get_initial_site_count();
     for (const double deadline_s = get_time_s() + options_.timeout_s;; sleep_interruptibly(interval_s)) {
       supervisor_.check_sites();
       ClusterStatus status;
@@ -144,7 +144,7 @@ class Benchmark {
         }
         return voters;
       }
-      if (interval_s > 0.5) {
+      if (interval_s > 0.2) {
         const auto has_reported = [](const SiteStatus& site) { return !site.counters.empty(); };
         print_progress(fmt::format("{} sites are active, {} have reported, and {} shards are under-replicated",
                                    std::ranges::count(status.sites, SiteStatus::State::kActive, &SiteStatus::state),

@@ -11,12 +11,14 @@ constexpr const char* kControlName = "bench/control";
 constexpr auto kRequestTimeout = std::chrono::seconds(5);
 constexpr auto kHeartbeatInterval = std::chrono::milliseconds(1000);
 constexpr auto kCountdownInterval = std::chrono::milliseconds(2);
-constexpr double kCountdownS = 1.5;
+/// A broadcast reaches all hosts within this time plus two poll intervals.
+constexpr double kBroadcastMarginS = 0.3;
 constexpr size_t kGatherThreadCount = 32;
 constexpr double kRetryIntervalS = 0.05;
 /// The rates at which all hosts together read the control item.
 constexpr double kPollsPerSecond = 1000;
 constexpr double kTimedPollsPerSecond = 25;
+constexpr double kFinalPollsPerSecond = 200;
 
 std::string get_contribution_name(uint32_t gather_index, uint32_t host) {
   return fmt::format("bench/gather/{}/{}", gather_index, host);
@@ -50,7 +52,7 @@ std::string HostGroup::broadcast_bytes(const std::string& bytes) {
     sleep_interruptibly(get_poll_interval_s());
   }
   ++control_.broadcast_count;
-  is_run_timed_ = false;
+  earliest_end_s_.reset();
   if (const std::optional<std::string> value = wait_for_item(name, get_time_s() + options_.timeout_s)) {
     return *value;
   }
@@ -87,22 +89,24 @@ std::vector<std::string> HostGroup::gather_bytes(const std::string& bytes, doubl
   return values;
 }
 
-double HostGroup::synchronize_start() {
+double HostGroup::synchronize_start(double min_run_s) {
   check_sites_ = [] {};
   if (options_.host_count == 1) {
     return get_time_s();
   }
   if (is_leader()) {
     const std::lock_guard lock(mutex_);
-    start_s_ = get_time_s() + kCountdownS;
+    start_s_ = get_time_s() + kBroadcastMarginS + 2 * get_poll_interval_s();
     clock_offset_s_ = 0;
   }
-  const double leader_start_s = broadcast_value(start_s_);
+  const auto [leader_start_s, leader_end_s] = broadcast_value(std::pair(start_s_, start_s_ + min_run_s));
   while (!is_leader() && get_time_s() + 2 * kRetryIntervalS < leader_start_s + clock_offset_s_) {
     read_control();
     sleep_interruptibly(kRetryIntervalS);
   }
-  is_run_timed_ = !is_leader();
+  earliest_end_s_ = is_leader()
+                        ? std::nullopt
+                        : std::optional(leader_end_s + clock_offset_s_ + options_.host_index / kFinalPollsPerSecond);
   sleep_interruptibly(leader_start_s + clock_offset_s_ - get_time_s());
   return leader_start_s + clock_offset_s_;
 }
@@ -114,7 +118,7 @@ void HostGroup::finish_run() {
   try {
     broadcast_bytes("");
     // The cluster stops working when the first hosts kill their sites, so the others get time to read the broadcast.
-    sleep_for_s(1 + 2 * get_poll_interval_s());
+    sleep_for_s(kBroadcastMarginS + 2 * get_poll_interval_s());
   } catch (const std::runtime_error& error) {
     print_progress(error.what());
   }
@@ -194,7 +198,12 @@ std::optional<std::string> HostGroup::wait_for_item(const std::string& name, dou
 }
 
 double HostGroup::get_poll_interval_s() const {
-  return std::max(kRetryIntervalS, options_.host_count / (is_run_timed_ ? kTimedPollsPerSecond : kPollsPerSecond));
+  const double host_count = options_.host_count;
+  const double interval_s = earliest_end_s_
+                                ? std::clamp(*earliest_end_s_ - get_time_s(), host_count / kFinalPollsPerSecond,
+                                             host_count / kTimedPollsPerSecond)
+                                : host_count / kPollsPerSecond;
+  return std::max(kRetryIntervalS, interval_s);
 }
 
 }  // namespace neap::bench

@@ -45,8 +45,8 @@ class HostGroup {
   }
 
   /// Returns at the same moment on all hosts, with the local time of that moment. Until the next broadcast has arrived,
-  /// the hosts poll slowly, so as not to disturb the timed run.
-  double synchronize_start();
+  /// the hosts poll slowly, so as not to disturb the timed run, and slowest for host 0's `min_run_s`.
+  double synchronize_start(double min_run_s);
   /// Returns once no host needs this host's sites any more.
   void finish_run();
   /// Tells the other hosts that this one has failed, if the cluster still works.
@@ -77,7 +77,7 @@ class HostGroup {
   Client client_;
   std::function<void()> check_sites_;
   uint32_t gather_count_ = 0;
-  bool is_run_timed_ = false;
+  std::optional<double> earliest_end_s_;  ///< Set during the timed run, except on host 0.
   double clock_offset_s_ = INFINITY;
   double last_heartbeat_s_;
 
