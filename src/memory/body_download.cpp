@@ -9,9 +9,9 @@ using namespace std::chrono_literals;
 
 /// The downloads of a site share this many outstanding chunks, but each has at least one.
 constexpr size_t kSiteWindowChunkCount = 6;
-constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kProbeInterval = 200ms;
 /// A site that receives fewer chunks in a probe interval, about 170 Mbit/s, may be below a slow holder.
-constexpr uint64_t kMinChunksPerProbeInterval = 24;
+constexpr uint64_t kMinChunksPerProbeInterval = 16;
 constexpr uint32_t kMaxUnansweredProbeCount = 2;
 /// A holder's own grant may still be in flight, so each holder is tried a few times before the owner is asked.
 constexpr Duration kMissDelay = 2ms;
