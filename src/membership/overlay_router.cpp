@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The network closes a connection after an idle minute.
+/// No direct message is in flight for this long, and the network keeps an idle connection longer.
 constexpr Duration kConnectionLifetime = 55s;
 /// Longer than the delay of a channel's receipt, which then carries the acknowledgement.
 constexpr Duration kAcknowledgementDelay = 60ms;
@@ -54,25 +54,14 @@ OverlayRouter::Peer& OverlayRouter::get_peer(const ProcessId& process) {
   return peer;
 }
 
-void OverlayRouter::record_connection(SiteId site) {
-  peers_.try_emplace(site, platform_.loop).first->second.connection_end_time =
-      platform_.loop.get_time() + kConnectionLifetime;
-}
-
-void OverlayRouter::record_disconnect(SiteId site) {
-  if (const auto peer = peers_.find(site); peer != peers_.end()) {
-    peer->second.connection_end_time = TimePoint::min();
-  }
-}
-
 SiteId OverlayRouter::find_next_hop(SiteId receiver) const {
-  const TimePoint now = platform_.loop.get_time();
   SiteId next_hop = kNoSite;
   uint64_t distance_limit = std::bit_floor(process_.site ^ receiver);
   for (const auto& [site, peer] : peers_) {
-    if ((site ^ receiver) < distance_limit && now < peer.connection_end_time) {
-      if (const SiteInfo* info = view_.find_site(site);
-          site == receiver || (info != nullptr && info->state == SiteState::kActive)) {
+    if ((site ^ receiver) < distance_limit) {
+      if (const SiteInfo* info = view_.find_site(site); info != nullptr &&
+                                                        (site == receiver || info->state == SiteState::kActive) &&
+                                                        platform_.network.is_connected(info->address)) {
         next_hop = site;
         distance_limit = site ^ receiver;
       }
@@ -89,7 +78,7 @@ bool OverlayRouter::try_send(SiteId receiver, Service service, Priority priority
   const SiteInfo& info = view_.sites.at(receiver);
   Peer& peer = get_peer(info.process);
   Streams& streams = peer.streams;
-  if (platform_.loop.get_time() < std::max(peer.connection_end_time, peer.direct_path_end_time) ||
+  if (platform_.loop.get_time() < peer.direct_path_end_time ||
       view_.sites.size() < platform_.limits->min_overlay_site_count || message.get_byte_count() > kMaxPayloadBytes ||
       streams.unacknowledged.size() >= kMaxUnacknowledgedCount || !info.is_live() || !view_.has_process(process_) ||
       find_next_hop(receiver) == receiver) {

@@ -54,9 +54,8 @@ class OverlayRouter {
   bool try_send(SiteId receiver, Service service, Priority priority, const Message& message);
   void handle_packet(const ProcessId& previous_hop, const Message& message);
   void handle_view();
-  /// A message has arrived on a connection with `site`.
-  void record_connection(SiteId site);
-  void record_disconnect(SiteId site);
+  /// A message has arrived on a connection with `site`, which makes it a candidate hop.
+  void record_connection(SiteId site) { peers_.try_emplace(site, platform_.loop); }
 
  private:
   struct Streams {
@@ -70,7 +69,6 @@ class OverlayRouter {
   struct Peer {
     explicit Peer(EventLoop& loop) : acknowledgement_timer(loop), timeout_timer(loop) {}
 
-    TimePoint connection_end_time = TimePoint::min();
     TimePoint direct_path_end_time = TimePoint::min();  ///< Until then, a direct message may be in flight.
     Streams streams;
     Timer acknowledgement_timer;
@@ -79,7 +77,6 @@ class OverlayRouter {
 
   /// Restarts the streams if they are those of another process of the site.
   Peer& get_peer(const ProcessId& process);
-  /// Returns `receiver` if no connected site is nearer to it.
   SiteId find_next_hop(SiteId receiver) const;
   Message encode_packet(Peer& peer, std::optional<OverlayContent> content);
   void forward_packet(SiteId receiver, Priority priority, Message packet);

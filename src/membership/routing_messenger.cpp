@@ -216,7 +216,6 @@ void RoutingMessenger::observe_origin(const Origin& origin) {
 }
 
 void RoutingMessenger::handle_disconnect(SiteId peer, DisconnectReason reason) {
-  overlay_.record_disconnect(peer);
   std::vector<SiteId> interrupted_peers;
   for (const auto& [receiver, route] : relayed_routes_) {
     if (route.relay == peer) {

@@ -43,6 +43,8 @@ class Network {
   virtual ~Network() = default;
 
   virtual const Address& get_local_address() const = 0;
+  /// Returns whether a message to `peer` would need no handshake.
+  virtual bool is_connected(const Address& peer) const = 0;
   virtual void send_message(const Address& receiver, Port port, Priority priority, Message message) = 0;
   /// A DecodeError that escapes from `handler` closes the sender's connection and is logged.
   virtual void set_message_handler(Port port, MessageHandler handler) = 0;

@@ -43,6 +43,12 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
 
   const Address& get_local_address() const override { return local_address_; }
 
+  bool is_connected(const Address& peer) const override {
+    const auto entry = peers_.find(peer);
+    const Connection* sender = entry == peers_.end() ? nullptr : entry->second.sender;
+    return sender != nullptr && sender->get_peer_hello() && !sender->is_closing();
+  }
+
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override {
     if (MessageCounters* counters = context_.options.counters) {
       ++counters->sent_count;
@@ -191,7 +197,8 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
     const Duration delay = context_.options.idle_timeout / (has_excess ? kExcessIdleTimeoutDivisor : 2);
     const TimePoint time = context_.loop.get_time() + delay;
     // A client's name lasts only as long as its connection, so neither end closes that.
-    if (listener_ && !connections_.empty() && (!idle_timer_.is_pending() || time < idle_check_time_)) {
+    if (listener_ && connections_.size() > context_.options.retained_connection_count &&
+        (!idle_timer_.is_pending() || time < idle_check_time_)) {
       idle_check_time_ = time;
       idle_timer_.start(delay, [this] { close_idle_connections(); });
     }
@@ -206,7 +213,7 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
     }
     std::ranges::sort(candidates, std::greater(), &Connection::get_last_activity_time);
     const TimePoint now = context_.loop.get_time();
-    for (size_t rank = 0; rank < candidates.size(); ++rank) {
+    for (size_t rank = context_.options.retained_connection_count; rank < candidates.size(); ++rank) {
       const int divisor = rank < context_.options.soft_max_connection_count ? 1 : kExcessIdleTimeoutDivisor;
       if (now - candidates[rank]->get_last_activity_time() >= context_.options.idle_timeout / divisor) {
         logger_.debug("closing the idle connection with {}", candidates[rank]->get_peer_name());

@@ -43,6 +43,8 @@ struct NetworkOptions {
   unsigned max_retransmission_count = 5;
   /// A connection between two sites closes, without loss, after this long with no message.
   Duration idle_timeout = std::chrono::seconds(60);
+  /// This many of the most recently used ones stay open, since they forward the first messages of the next program.
+  size_t retained_connection_count = 48;
   /// Above this count, the least recently used connections between sites close after 1/6 of `idle_timeout`.
   size_t soft_max_connection_count = 256;
   /// At this count of incomplete inbound handshakes, further connections wait in the listen backlog.

@@ -6,6 +6,11 @@
 
 namespace neap {
 
+bool SimulatedNetwork::is_connected(const Address& peer) const {
+  const auto entry = sending_sockets_.find(peer);
+  return entry != sending_sockets_.end() && entry->second->get_handshake_end() <= host_.simulator_.get_time();
+}
+
 void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority priority, Message message) {
   const size_t byte_count = message.get_byte_count();
   NEAP_ASSERT(byte_count <= kMaxMessageBytes);

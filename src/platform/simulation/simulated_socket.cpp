@@ -163,6 +163,7 @@ bool SimulatedSocket::try_handshake() {
   handshake_end += kHandshakeFlightCount * generate_latency();
   for (SimulatedSocket* socket : {this, peer.get()}) {
     socket->is_connected_ = true;
+    socket->handshake_end_ = handshake_end;
     for (Stream& stream : socket->streams_) {
       stream.transmission_end = handshake_end;
     }

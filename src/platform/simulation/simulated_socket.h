@@ -22,6 +22,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   const Address& get_peer_name() const { return peer_name_; }
   const SimulatedHost* get_peer_host() const { return peer_host_; }
+  TimePoint get_handshake_end() const { return handshake_end_; }
   bool is_half_open() const { return is_connected_ && !find_open_peer(); }
 
   void start_connecting();
@@ -64,6 +65,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   std::weak_ptr<SimulatedSocket> peer_;
   std::array<Stream, kPriorityCount> streams_;
   std::optional<TimePoint> blocked_since_;
+  TimePoint handshake_end_ = TimePoint::max();
   TimePoint reset_arrival_ = TimePoint::max();
   bool is_open_ = true;
   bool is_connected_ = false;

@@ -115,6 +115,7 @@ TEST_F(TlsNetworkTest, SendQueueIsBounded) {
 TEST_F(TlsNetworkTest, IdleClosesLoseAndReorderNothing) {
   logger.set_level(spdlog::level::debug);
   options.idle_timeout = 400us;
+  options.retained_connection_count = 0;
   for (const double link_rtt_ms : {0.0, 2.0}) {
     options.link_rtt_ms = link_rtt_ms;
     const std::array sites{&start_site(), &start_site()};
@@ -136,6 +137,7 @@ TEST_F(TlsNetworkTest, IdleClosesLoseAndReorderNothing) {
 
 TEST_F(TlsNetworkTest, ConnectionsAboveTheSoftLimitCloseEarly) {
   const std::array peers{&start_site(), &start_site(), &start_site(), &start_site()};
+  options.retained_connection_count = 0;
   options.soft_max_connection_count = 1;
   auto& site = start_site();
   const ptrdiff_t initial_count = count_open_descriptors();
@@ -144,6 +146,18 @@ TEST_F(TlsNetworkTest, ConnectionsAboveTheSoftLimitCloseEarly) {
   }
   ASSERT_TRUE(loop.run_until([&] { return count_open_descriptors() == initial_count + 2; }, options.idle_timeout / 2));
   EXPECT_THAT(site.details, IsEmpty());
+}
+
+TEST_F(TlsNetworkTest, TheMostRecentlyUsedConnectionOutlastsTheIdleTimeout) {
+  options.idle_timeout = 1ms;
+  options.retained_connection_count = 1;
+  auto& site = start_site();
+  auto& first = start_site();
+  auto& second = start_site();
+  transfer_text(*this, site, first, "text");
+  transfer_text(*this, site, second, "text");
+  ASSERT_TRUE(loop.run_until([&] { return !site.network.is_connected(first.get_address()); }, 30s));
+  EXPECT_FALSE(loop.run_until([&] { return !site.network.is_connected(second.get_address()); }, 20ms));
 }
 
 TEST_F(TlsNetworkTest, EmulatedRoundTripIsALowerBound) {
