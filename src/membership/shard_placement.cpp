@@ -257,8 +257,7 @@ class KindPlanner {
       const Candidate& primary = get_candidate(config->target_primary);
       Candidate& backup = get_candidate(config->target_backup);
       const bool is_overloaded = backup.backup_count > backup_limit_;
-      if (backup.site == config->standby ||
-          (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index]))) {
+      if (!is_overloaded && (backup.host_index != primary.host_index || lacks_remote_backup[primary.host_index])) {
         continue;
       }
       Candidate& best = find_best_backup(*config);

@@ -67,7 +67,9 @@ std::optional<ProcessId> Followers::select_candidate() const {
       (config.is_backup_incomplete() && is_process_live(context_.get_view(), config.backup))) {
     return std::nullopt;
   }
-  for (const SiteId site : {config.target_primary, config.target_backup}) {
+  // The standby ends a stall soonest, even if the shard then moves on to other targets.
+  const SiteId standby = context_.get_view().is_site_live(config.backup.site) ? kNoSite : config.standby;
+  for (const SiteId site : {standby, config.target_primary, config.target_backup}) {
     const std::optional<ProcessId> process = find_live_process(context_.get_view(), site);
     if (process && site != config.primary.site) {
       return process == config.backup ? std::nullopt : process;

@@ -213,6 +213,28 @@ TEST_F(FailoverTest, AStandbyShortensTheStallOfALargeDurableShard) {
   }
 }
 
+TEST_F(FailoverTest, AStandbyEndsTheStallOfAShardThatIsRebalanced) {
+  Site& crashed = cluster.get_sites().back();
+  std::vector<ShardId> shards;
+  for (ShardId id = 1; id <= kCatalogShardCount; ++id) {
+    if (cluster.get_view().shards.at(id).primary == crashed.process) {
+      shards.push_back(id);
+      shard = id;
+      put_records(40, 1'000'000);
+    }
+  }
+  simulator.run_for(20s);
+  const uint64_t swap_count = simulator.get_fault_point_count("replication.swap_proposed");
+  const TimePoint start = simulator.get_time();
+  cluster.crash_site(crashed);
+  for (const ShardId id : shards) {
+    EXPECT_TRUE(cluster.wait_until_confirmed(id));
+  }
+  EXPECT_LT(simulator.get_time() - start, 200ms);
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_GT(simulator.get_fault_point_count("replication.swap_proposed"), swap_count);
+}
+
 TEST_F(FailoverTest, AnOutdatedStandbyIsNeverPromoted) {
   select_shard(ShardKind::kCatalog);
   save_records(50, 1'000'000);
