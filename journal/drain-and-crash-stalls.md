@@ -28,7 +28,7 @@ much as they do.
   swap and all its messages for 2.3 s. Above 128 MiB they are now staged. They still cross two links in turn: such a leave
   with 512 MiB took 10.2 s on one host with emulated links.
 - Exits remain late where copies overlap. Up to three shared one link while the leaver's own was idle, and two leaving
-  replicas need two copies in turn. Sending from the leaver, two candidates at once, and placement by bytes are untried.
+  replicas need two copies in turn. Sending from the leaver, two candidates at once, and placement by bytes are in leaves.md.
 
 ## The background stream
 
@@ -63,4 +63,4 @@ With no program, the first commit of a 100 MB shard after a kill takes 45 ms ins
 A silent machine still costs about 15 points in those 10 s, nearly all of it the 1.5 to 2.75 s of detection, during which a
 small stencil stops. Five points would need suspicion after well under a second.
 
-Durable shards still wait for a whole copy. Recovery from disks would otherwise have to combine three of them.
+Durable shards have no incomplete backups, since recovery would have to combine three disks. See standbys.md.

@@ -85,6 +85,21 @@ was 508 to 529 MiB. Filling took 14 s and reading 15 s, and the sum was right. T
 files, so these times say nothing about a disk. A second run, at a later commit, peaked at 509 to 519 MiB. With `--memory 8060M`, a
 quarter of this host's default, nothing was spilled and the peaks were 790 to 1,180 MiB.
 
+## 40 GB on 20 sites
+
+One run on one host: `memory_load hold 38147 1048576` with `--memory 7G`. A lower cap would have needed more disk than the host
+had free. The sum was right.
+
+| Phase | Seconds | Spilled MiB | Peak resident MiB of a daemon |
+|---|---|---|---|
+| Fill; the outputs are only logged | 9.8 | 0 | 2,106 |
+| Until the checkpoints have made second copies | 33.6 more | 27,088 | 3,583 |
+| Kill a site, until no shard is under-replicated | 10.1 | 28,944 | 3,583 |
+| Read all items | 32.1 | not sampled | 3,587 |
+
+The host's free disk space fell by a further 13 GB during the read, probably for the copies that readers make. So the run needs
+about 45 GB of disk. The page cache could again hold all of it.
+
 ## Offloading
 
 The design moved owned items before it spilled. That is built, but by default it starts only when the disk is nearly full, where
