@@ -88,7 +88,7 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
   }
   unreported_log_.add_tail(result.log);
   AttemptTotals& totals = counts_.totals;
-  ++totals.task_count;
+  totals.task_count += std::max(result.fusion.call_count, 1U);
   totals.run_time_ns += result.run_time_ns;
   totals.completed_units += result.completed_units;
   totals.total_units += result.total_units;

@@ -344,10 +344,6 @@ void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (frame.header.kind != FrameKind::kFree) {
     link_.record_result(frame, result, has_read_named_item);
-    TaskResult no_effects;
-    for (uint32_t call = 1; call < result.fusion.call_count; ++call) {
-      link_.record_result(frame, no_effects, false);
-    }
     dispatcher_.count_commits(std::max(result.fusion.call_count, 1U));
   }
   graph_.complete_frame(frame, result);

@@ -10,7 +10,7 @@ constexpr uint32_t kMaxSeriesLength = 1U << 20U;
 constexpr uint32_t kAccumulationWeight = 8;
 constexpr Duration kMaxPreemptionTime = 30ms;
 constexpr uint32_t kMaxCallCount = 8192;
-constexpr size_t kMinSiblingLimit = 16;
+constexpr size_t kMinSiblingLimit = 64;
 constexpr size_t kMaxSiblingCount = 512;
 constexpr size_t kMaxSiblingBytes = size_t{1} << 20U;
 constexpr size_t kMaxRecentReadCount = 32;
@@ -79,9 +79,10 @@ std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_
   for (const ItemId& item : recent_reads_) {
     add_item(item, kMaxOptionalBodyBytes);
   }
+  const size_t recent_count = plan.items.size();
   // The other workers get their share of the frames too.
-  const size_t max_count =
-      std::min({kMinSiblingLimit + 2 * last_sibling_count_, kMaxSiblingCount, queue.size() / worker_count});
+  const size_t max_count = std::min({kMinSiblingLimit + 2 * last_sibling_count_, kMaxSiblingCount,
+                                     size_t{max_call_count_} - 1, queue.size() / worker_count});
   std::vector<Frame*> siblings;
   for (size_t byte_count = 0; siblings.size() < max_count && byte_count < kMaxSiblingBytes;) {
     Frame* frame = queue.take_newest_spawned_frame(
@@ -92,6 +93,9 @@ std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_
     siblings.push_back(frame);
     plan.siblings.push_back({frame->header.id, frame->header.spec});
     byte_count += frame->byte_count;
+  }
+  for (const ItemSnapshot& item : std::span(plan.items).subspan(recent_count)) {
+    record_read(item.access.item);
   }
   task.items.clear();
   task.fusion = std::move(plan);

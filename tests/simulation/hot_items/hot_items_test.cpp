@@ -131,7 +131,7 @@ TEST(HotItems, RangeWritesScaleTo150Sites) {
 }
 
 TEST(HotItems, RoundsEndTogetherDespiteUnequalSpeedsAndCostlyHandshakes) {
-  EXPECT_GT(run_workload({.site_count = 100, .is_on_virtual_machines = true}).efficiency, 0.55);
+  EXPECT_GT(run_workload({.site_count = 100, .is_on_virtual_machines = true}).efficiency, 0.65);
 }
 
 TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
