@@ -231,6 +231,9 @@ void WorkShard::stop_attempt(const AttemptId& id) {
 
 void WorkShard::end_attempt(const AttemptId& id) {
   ended_attempts_.insert(id);
+  if (const ShardAttempt* attempt = find_attempt(id); attempt != nullptr && attempt->is_replaying()) {
+    shard_.resume_channels();  // Messages of other programs may wait behind those of this attempt.
+  }
   if (attempts_.erase(id) > 0) {
     if (!NEAP_HAS_DEFECT("leaked_attempt")) {
       journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));

@@ -275,6 +275,24 @@ TEST(Lineage, ChannelsResumeIfAnAttemptEndsBeforeItsMessagesAreRecomputed) {
   EXPECT_GT(outlived_count, 8);
 }
 
+TEST(Lineage, CancellationResumesPausedChannelsWithNoFurtherMessage) {
+  int paused_count = 0;
+  for (uint64_t seed = 10; seed <= 25; ++seed) {
+    UnsentMessageFixture fixture(seed);
+    const ProgramUid program = fixture.submit_module("hashed_ring", {"14", "4000", "600", "40"});
+    if (!fixture.simulator.run_until([&] { return fixture.has_reached("replication.sending_paused"); }, 10s)) {
+      continue;
+    }
+    cancel_program(fixture.client, program);
+    fixture.simulator.run_for(30s);
+    if (!fixture.has_reached("lineage.replay_finished")) {
+      ++paused_count;
+      EXPECT_TRUE(fixture.has_reached("replication.messages_restored")) << "seed " << seed;
+    }
+  }
+  EXPECT_GT(paused_count, 0);
+}
+
 TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
   SimulatedClusterOptions options{.site_count = 2,
                                   .executor = {.min_task_duration = 100ms, .max_task_duration = 100ms}};
