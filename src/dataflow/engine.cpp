@@ -117,6 +117,7 @@ class SiteEngine final : public Engine {
       thief_.refresh_lifelines();
     };
     machines[id] = machine.get();
+    victim_.schedule_merge();
     thief_.refresh_lifelines();
     dispatcher_.request_dispatch();
     return machine;

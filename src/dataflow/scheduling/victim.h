@@ -7,6 +7,7 @@
 #include "dataflow/scheduling/evacuator.h"
 #include "dataflow/scheduling/load_gossip.h"
 #include "dataflow/scheduling/migrator.h"
+#include "dataflow/scheduling/part_merger.h"
 #include "dataflow/scheduling/spreader.h"
 #include "dataflow/scheduling/thief.h"
 #include "membership/membership.h"
@@ -26,6 +27,7 @@ class Victim {
   void place_frames();
   /// Arranges to push any surplus to the registered thieves.
   void schedule_push();
+  void schedule_merge() { merger_.schedule_merge(); }
   void begin_leave() { evacuator_.begin_leave(); }
 
  private:
@@ -51,6 +53,7 @@ class Victim {
   LoadGossip& gossip_;
   Thief& local_thief_;
   Migrator migrator_{platform_, membership_, messenger_, dispatcher_};
+  PartMerger merger_{platform_, membership_, dispatcher_, migrator_};
   Evacuator evacuator_{platform_, membership_, dispatcher_, migrator_};
   std::vector<std::pair<SiteId, StealRequest>> lifeline_requests_;  ///< Oldest first; one for each thief.
   bool is_push_repeated_ = false;

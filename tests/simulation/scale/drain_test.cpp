@@ -127,6 +127,15 @@ TEST(Drain, AStencilContinuesWhileBothReplicasOfLargeShardsLeave) {
   EXPECT_LT(fixture.get_leave_ratio(), 1.25);
 }
 
+TEST(Drain, AStencilRecoversAfterHalfOfTheSitesLeaveAtOnce) {
+  DrainFixture fixture(42, 3, 1, 10ms, 1024);
+  run_drain(fixture, 3, {});
+  fixture.run_for(3s);
+  EXPECT_GT(fixture.simulator.get_fault_point_count("migration.merge_started"), 0);
+  EXPECT_GT(fixture.take_utilization(), 0.85);
+  EXPECT_LT(fixture.get_leave_ratio(), 1);
+}
+
 TEST(Drain, AStallAfterACrashDoesNotGrowWithTheBytesHeld) {
   DrainFixture fixture(24, 2, 512, 10ms, 32768);
   fixture.cluster.kill_site(0);
