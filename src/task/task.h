@@ -97,7 +97,7 @@ struct Task {
   /// other use of an item.
   std::vector<FollowerCall> followers;
   FusionPlan fusion;
-  /// Whether the private items that the task writes never reach a disk.
+  /// Whether the task runs in a recomputable shard.
   bool is_recomputable = false;
   std::vector<OutputBlock> output_blocks;  ///< Only an Executor sets them, for declared writes.
 

@@ -17,18 +17,23 @@ void accept_load_report(Worker& worker, LoadReport report) {
   }
 }
 
-void attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_writes, const Task& task,
-                         BodyArena& arena) {
+std::vector<HashedBody> attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_writes,
+                                            const Task& task, BodyArena& arena) {
   // Of two blocks for an item that is declared twice, the task uses the last.
   const auto blocks = std::views::reverse(task.output_blocks);
-  for (const auto& [write_index, size] : block_writes) {
+  std::vector<HashedBody> hashed_bodies;
+  for (const auto& [write_index, size, checksum] : block_writes) {
     ItemWrite& write = result.writes.at(write_index);
     const auto block = std::ranges::find(blocks, write.item, &OutputBlock::item);
     if (block == blocks.end() || size > block->storage.size()) {
       throw TaskError("it reported {} bytes of {} outside its output blocks", size, describe_item(write.item));
     }
     write.body = arena.truncate_block(block->storage, size);
+    if (checksum) {
+      hashed_bodies.push_back({*write.body, *checksum});
+    }
   }
+  return hashed_bodies;
 }
 
 /// Checks `result`, and replaces the parts that the site knows better than the worker.
@@ -90,8 +95,9 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
     return;
   }
   TaskState& task = *worker.runs.front().task;
+  std::vector<HashedBody> hashed_bodies;
   if (result != nullptr) {
-    attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
+    hashed_bodies = attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
     worker.program.estimator.record_run_time(task.start.task.microthread,
                                              result->run_time_ns / result->get_call_count());
@@ -106,7 +112,7 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
   }
   Run run = dispatcher_.finish_run(worker);
   if (!task.is_cancelled) {
-    events_.push_back({std::move(run.task), std::move(outcome)});
+    events_.push_back({std::move(run.task), std::move(outcome), std::move(hashed_bodies)});
   } else if (request != nullptr) {
     dispatcher_.queue_run(std::move(run.task));
   }

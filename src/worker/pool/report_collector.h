@@ -7,9 +7,15 @@ namespace neap::pool {
 /// How often a task is run again after its worker is killed from outside, for example for lack of memory.
 inline constexpr uint32_t kMaxRetryCount = 4;
 
+struct HashedBody {
+  Buffer body;
+  uint64_t checksum = 0;
+};
+
 struct TaskEvent {
   std::shared_ptr<TaskState> task;
   RunOutcome outcome;
+  std::vector<HashedBody> hashed_bodies;
 };
 
 /// Turns the untrusted reports and the deaths of workers into validated events.

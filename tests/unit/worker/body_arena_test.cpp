@@ -90,6 +90,22 @@ TEST_F(OutputBlockTest, BodyCanChangeItsSizeAndBeReplacedTwice) {
   }
 }
 
+TEST_F(OutputBlockTest, ChecksumIsTheSameWhetherTheWorkerOrTheSiteComputesIt) {
+  std::vector<uint64_t> checksums;
+  on_result = [&] {
+    checksums.push_back(executor->compute_checksum(std::array{&results.begin()->second.writes.at(0).body.value()}));
+  };
+  for (const uint32_t worker_count : {1, 16}) {
+    start_pool({.worker_count = worker_count});
+    for (const bool is_recomputable : {false, true}) {
+      rewrite_body(kItem, initial_body, {{kWrite, {kItem}, 0, 'a'}}, is_recomputable);
+    }
+  }
+  rewrite_body(kItem, initial_body, {{kWrite, {kItem}, 0, 'b'}});
+  const uint64_t first = checksums.at(0);
+  EXPECT_THAT(checksums, ElementsAre(first, first, first, first, testing::Ne(first)));
+}
+
 TEST_F(OutputBlockTest, DurableAndNamedBodiesAreCopied) {
   EXPECT_TRUE(is_copy(rewrite_body(kItem, initial_body, {{kWrite, {kItem}}}, false)));
   EXPECT_TRUE(is_copy(rewrite_body(kNamedItem, initial_body, {{kWrite, {kNamedItem}}})));
