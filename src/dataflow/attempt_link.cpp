@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 constexpr int kPassiveDelayDivisor = 64;
 constexpr Duration kMinPassiveDelay = 200us;
 constexpr Duration kMaxPassiveDelay = 100ms;
+constexpr Duration kFinalReportDelay = 1ms;
 constexpr Duration kMinProgressInterval = 250ms;
 constexpr Duration kProgressIntervalPerSite = 10ms;
 
@@ -126,9 +127,12 @@ void AttemptLink::fail_program(std::string error, const LogTail& task_log) {
   }
 }
 
-void AttemptLink::schedule_report(bool is_passive) {
+void AttemptLink::schedule_report(bool is_passive, size_t frame_count) {
   if (!is_passive) {
     passive_timer_.cancel();
+  } else if (const Duration run_time(counts_.totals.run_time_ns); frame_count == 0 && run_time >= final_run_time_) {
+    final_run_time_ = 4 * run_time;  // So the number of such reports is logarithmic.
+    passive_timer_.start(kFinalReportDelay, [this] { report_if_empty(); });
   } else if (!passive_timer_.is_pending()) {
     const Duration delay = (loop_.get_time() - start_time_) / kPassiveDelayDivisor;
     passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { report_if_empty(); });

@@ -53,7 +53,7 @@ class AttemptLink {
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
 
   /// To be called after every change of the attempt's frames or counts.
-  void schedule_report(bool is_passive);
+  void schedule_report(bool is_passive, size_t frame_count);
   void send_report(uint64_t probe_id);
 
   /// Returns whether another shard depends on changes that have not been collected: a message was sent or consumed.
@@ -104,6 +104,8 @@ class AttemptLink {
   TimePoint share_sample_time_ = start_time_;
   uint64_t share_sample_ns_ = 0;
   float local_core_share_ = 0;
+  /// The run time in this shard at which running out of frames is next taken for the end of the attempt.
+  Duration final_run_time_ = std::chrono::milliseconds(250);
   Timer passive_timer_;
   Timer progress_timer_;
 };

@@ -17,7 +17,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, owner.context_.shared_items,
-             [this, &owner] { owner.link_.schedule_report(is_passive()); }),
+             [this, &owner] { owner.link_.schedule_report(is_passive(), graph.get_frame_count()); }),
       checkpoint_timer(owner.link_.get_platform().loop, owner.context_.shard) {
   lineage.set_mode(owner.context_.policy.lineage_mode);
 }
@@ -96,7 +96,7 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   NEAP_ASSERT(!is_replaying());
   link_.count_received(std::move(envelope.info));
   execution_->graph.handle_message(sender, std::move(envelope.message));
-  link_.schedule_report(execution_->is_passive());
+  link_.schedule_report(execution_->is_passive(), execution_->graph.get_frame_count());
 }
 
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
