@@ -151,6 +151,7 @@ void check_keyed_token(const KeyedToken& token, size_t microthread_count) {
 void check_fusion_report(const Task& task, const TaskResult& result) {
   const FusionReport& report = result.fusion;
   check_limit("sibling count", report.sibling_count, task.fusion.siblings.size());
+  check_limit("fused call count", report.call_count, std::max(task.fusion.max_call_count, 1U));
   const auto is_valid_read = [&](const FusedRead& read) {
     return read.item_index < task.fusion.items.size() && read.begin <= read.end &&
            std::ranges::count(result.deltas, task.fusion.items[read.item_index].access.item, &ItemDelta::item) == 0;

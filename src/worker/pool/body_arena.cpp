@@ -9,7 +9,7 @@ namespace neap {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kBlockBytes = abi::kMaxItemBytes;
+constexpr size_t kBlockBytes = kBodyBlockStrideBytes;
 
 size_t round_to_pages(size_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
@@ -17,7 +17,8 @@ size_t round_to_pages(size_t size) { return (size + kPageBytes - 1) / kPageBytes
 
 BodyArena::BodyArena()
     : file_(create_memory_file("neap-body-arena", kBodyArenaBytes)),
-      mapping_(kBodyArenaBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()) {}
+      mapping_(kBodyArenaBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()),
+      may_have_excess_pages_(kBodyBlockCount) {}
 
 std::optional<Buffer> BodyArena::allocate_block(size_t expected_size) {
   if (!can_allocate_in_memory(expected_size)) {
@@ -29,7 +30,7 @@ std::optional<Buffer> BodyArena::allocate_block(size_t expected_size) {
     return std::nullopt;
   }
   const auto deleter = [arena = shared_from_this(), freed = *index](std::byte*) { arena->free_block(freed); };
-  return Buffer({&mapping_.get_bytes()[*index * kBlockBytes], deleter}, kBlockBytes);
+  return Buffer({&mapping_.get_bytes()[*index * kBlockBytes], deleter}, abi::kMaxItemBytes);
 }
 
 std::optional<size_t> BodyArena::take_block(size_t expected_size) {
@@ -51,12 +52,13 @@ std::optional<size_t> BodyArena::take_block(size_t expected_size) {
   } else if (!released_blocks_.empty()) {
     index = released_blocks_.back();
     released_blocks_.pop_back();
-  } else if (index < kBodyArenaBytes / kBlockBytes) {
+  } else if (index < kBodyBlockCount) {
     resident_sizes_.push_back(0);
   } else {
     return std::nullopt;
   }
   grow_block(index, expected_size);
+  may_have_excess_pages_[index] = true;
   return index;
 }
 
@@ -64,18 +66,16 @@ Buffer BodyArena::truncate_block(const Buffer& block, size_t size) {
   const size_t index = (block.data() - get_bytes().data()) / kBlockBytes;
   const std::scoped_lock lock(mutex_);
   grow_block(index, size);
-  const size_t resident_size = resident_sizes_[index];
-  const auto offset = static_cast<off_t>(index * kBlockBytes + resident_size);
-  if (resident_size > 2 * size) {
+  if (resident_sizes_[index] > 2 * size) {
     shrink_block(index, size);
-  } else if (static_cast<size_t>(::lseek(file_.get_number(), offset, SEEK_DATA)) < (index + 1) * kBlockBytes) {
-    shrink_block(index, resident_size);  // The task used more of the block before it truncated the item.
   }
+  release_excess_pages(index);
   return block.get_slice(0, size);
 }
 
 void BodyArena::free_block(size_t index) {
   const std::scoped_lock lock(mutex_);
+  release_excess_pages(index);
   retained_bytes_ += resident_sizes_[index];
   if (retained_bytes_ <= SharedArena::kMaxRetainedBytes) {
     retained_blocks_.push_back({index});
@@ -105,6 +105,15 @@ void BodyArena::grow_block(size_t index, size_t size) {
 void BodyArena::shrink_block(size_t index, size_t size) {
   const size_t offset = resident_sizes_[index] = round_to_pages(size);
   ::madvise(mapping_.get_bytes().data() + index * kBlockBytes + offset, kBlockBytes - offset, MADV_REMOVE);
+}
+
+void BodyArena::release_excess_pages(size_t index) {
+  const auto offset = static_cast<off_t>(index * kBlockBytes + resident_sizes_[index]);
+  if (may_have_excess_pages_[index] &&
+      static_cast<size_t>(::lseek(file_.get_number(), offset, SEEK_DATA)) < (index + 1) * kBlockBytes) {
+    shrink_block(index, resident_sizes_[index]);
+  }
+  may_have_excess_pages_[index] = false;
 }
 
 void BodyArena::release_block(size_t index) {

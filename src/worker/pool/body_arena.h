@@ -3,7 +3,7 @@
 // The site lends a task one block for each large item that it is to rewrite, and the block becomes the new body. A
 // block has the address space of the largest item, so only its resident size matters when it is reused.
 //
-// The program's workers can write to the whole arena at any time. So it holds only private items of a recomputable
+// A worker keeps write access to the blocks that it was lent. So the arena holds only private items of a recomputable
 // shard, whose bytes the site never interprets and no other program reads.
 #pragma once
 
@@ -44,6 +44,8 @@ class BodyArena : public std::enable_shared_from_this<BodyArena> {
   // These require `mutex_`.
   void grow_block(size_t index, size_t size);
   void shrink_block(size_t index, size_t size);
+  /// Gives back what a task has touched beyond the resident size, before it truncated the item or failed.
+  void release_excess_pages(size_t index);
   void release_block(size_t index);
 
   FileDescriptor file_;
@@ -51,6 +53,7 @@ class BodyArena : public std::enable_shared_from_this<BodyArena> {
   std::mutex mutex_;
   /// Of each block that has been used, in bytes.
   std::vector<size_t> resident_sizes_;
+  std::vector<bool> may_have_excess_pages_;
   /// The most recently freed last.
   std::vector<FreeBlock> retained_blocks_;
   size_t retained_bytes_ = 0;

@@ -32,7 +32,11 @@ bool may_delay_reports(const Worker* worker) {
          (runs.size() > 2 || (runs.size() == 2 && runs.back().weight_ns < kMaxReportDelayNs));
 }
 
-bool ends_with_queued_start(const Worker* worker) { return worker->runs.size() > 1 && worker->runs.back().is_start; }
+size_t count_queued_runs(const Worker& worker) { return worker.runs.size() - (worker.predecessor == nullptr ? 1 : 0); }
+
+bool ends_with_queued_start(const Worker* worker) {
+  return count_queued_runs(*worker) > 0 && worker->runs.back().is_start;
+}
 
 /// Returns the weight of `last_worker` and of all the workers that it waits for.
 uint64_t get_chain_weight_ns(const Worker* last_worker) {
@@ -258,9 +262,6 @@ Run RunDispatcher::finish_run(Worker& worker) {
 }
 
 std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Worker& worker) {
-  if (worker.predecessor != nullptr) {
-    return {};
-  }
   const TimePoint now = loop_.get_time();
   worker.silence_start_time = worker.silence_start_time.value_or(now);
   const Duration silence = now - *worker.silence_start_time;
@@ -268,20 +269,28 @@ std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Wor
     return {};
   }
   // If the worker has not begun its first command either, it waits for a core, and the next task would fare no better.
-  if (!worker.connection.recall_commands(worker.runs.size() - 1)) {
+  if (!worker.connection.recall_commands(count_queued_runs(worker))) {
     return {};
   }
   std::vector<std::shared_ptr<TaskState>> tasks;
-  for (Run& run : worker.runs | std::views::drop(1)) {
+  for (Run& run : worker.runs | std::views::drop(worker.runs.size() - count_queued_runs(worker))) {
     if (std::exchange(run.is_start, false)) {
       run.is_cancellation = true;
       --run_count_;
       tasks.push_back(run.task);
     }
   }
-  Run& long_run = worker.runs.front();
-  worker.program.estimator.record_run_time(long_run.task->start.task.microthread, silence.count());
-  set_weight(worker, worker.weight_ns + kWorkerCapacityNs - std::exchange(long_run.weight_ns, kWorkerCapacityNs));
+  Worker* running_worker = &worker;
+  for (Worker* member = &worker; member != nullptr; member = member->predecessor) {
+    const uint32_t weight_ns = std::exchange(member->runs.front().weight_ns, kWorkerCapacityNs);
+    set_weight(*member, member->weight_ns + kWorkerCapacityNs - weight_ns);
+    running_worker = member;
+  }
+  running_worker->program.estimator.record_run_time(running_worker->runs.front().task->start.task.microthread,
+                                                    silence.count());
+  if (running_worker != &worker) {
+    workers_.get_gates().open_gate(worker.gate);  // It answers the recalled commands, and so leaves the chain.
+  }
   return tasks;
 }
 

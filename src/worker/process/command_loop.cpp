@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <malloc.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 #include <x86gprintrin.h>
@@ -51,6 +52,11 @@ RunOutcome CommandLoop::run_command(TaskRunner& runner, CommandKind kind, bool i
 void CommandLoop::open_output_blocks(Task& task) {
   for (OutputBlock& block : task.output_blocks) {
     const auto storage = body_arena_.subspan(block.storage.data() - read_only_body_arena_.data(), block.storage.size());
+    if (const size_t index = (storage.data() - body_arena_.data()) / kBodyBlockStrideBytes;
+        !is_block_writable_.test(index)) {
+      check_system_call(::mprotect(storage.data(), storage.size(), PROT_READ | PROT_WRITE), "mprotect");
+      is_block_writable_.set(index);
+    }
     block.storage = Buffer::borrow_from(storage);
     for (size_t offset = 0; offset < block.expected_size; offset += kFaultAroundBytes) {
       [[maybe_unused]] const std::byte value = *static_cast<const volatile std::byte*>(&storage[offset]);
@@ -92,6 +98,7 @@ void CommandLoop::send_report(const Message& report) {
 }
 
 void CommandLoop::run_commands(const abi::Module& module) {
+  wake_site();  // For the LoadReport, since the first command may wait at a gate.
   TaskRunner runner(module, [this](uint32_t /*microthread*/) {
     const uint64_t begin_ticks = std::exchange(call_begin_ticks_, __rdtsc());
     return convert_to_ns(begin_ticks, call_begin_ticks_);

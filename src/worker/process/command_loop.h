@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "base/codec.h"
 #include "worker/ring/worker_protocol.h"
 
@@ -8,7 +10,7 @@ namespace neap {
 /// The worker's end of the protocol in worker/ring/worker_protocol.h. It throws DecodeError if a ring is corrupt.
 class CommandLoop {
  public:
-  /// `site_arena` ends with a read-only mapping of `body_arena`.
+  /// `site_arena` ends with a read-only mapping of `body_arena`, which starts inaccessible.
   CommandLoop(SharedWorkerState& shared_state, GateTable& gates, SharedArena& arena, std::span<std::byte> site_arena,
               std::span<std::byte> body_arena);
 
@@ -35,6 +37,7 @@ class CommandLoop {
   SharedArena& arena_;
   std::span<const std::byte> read_only_body_arena_;
   std::span<std::byte> body_arena_;
+  std::bitset<kBodyBlockCount> is_block_writable_;
   RingChannel channel_;
   double timestamp_tick_ns_;
   /// The duration of the commands answered since the site was last woken.

@@ -30,7 +30,7 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   const void* extension = ::mmap(&site_arena.get_bytes()[kSiteArenaBytes], kBodyArenaBytes, PROT_READ,
                                  MAP_SHARED | MAP_FIXED, kBodyArenaDescriptor, 0);
   check_system_call(extension == MAP_FAILED ? -1 : 0, "mmap");
-  const MemoryMapping body_arena = map_and_close(kBodyArenaDescriptor, kBodyArenaBytes, PROT_READ | PROT_WRITE);
+  const MemoryMapping body_arena = map_and_close(kBodyArenaDescriptor, kBodyArenaBytes, PROT_NONE);
   SharedArena arena(FileDescriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
   set_process_arena(arena);
   auto& shared_state = *reinterpret_cast<SharedWorkerState*>(state.get_bytes().data());

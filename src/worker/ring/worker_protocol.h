@@ -41,8 +41,11 @@ enum WorkerDescriptor : int {
 
 /// Address space, not memory. Beyond it, buffers come from the heap and are copied through the ring.
 inline constexpr size_t kSiteArenaBytes = size_t{256} << 30U;
+inline constexpr size_t kBodyBlockCount = 1024;
+/// Each block is followed by a guard, which workers cannot access.
+inline constexpr size_t kBodyBlockStrideBytes = abi::kMaxItemBytes + (2U << 20U);
 /// In a command, offsets in the body arena follow those in the site arena.
-inline constexpr size_t kBodyArenaBytes = size_t{64} << 30U;
+inline constexpr size_t kBodyArenaBytes = kBodyBlockCount * kBodyBlockStrideBytes;
 inline constexpr size_t kWorkerArenaBytes = size_t{4} << 30U;
 
 inline constexpr uint32_t kMaxReportDelayNs = 125'000;

@@ -39,6 +39,7 @@ enum class Operation : uint32_t {
   kThrow,
   kWriteNull,
   kWriteReadOnly,
+  kOverrunItem,  ///< Sets `size` bytes from the start of the item.
   kOverflowStack,
   kAbort,
   kExit,

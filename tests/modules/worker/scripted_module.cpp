@@ -57,6 +57,8 @@ class Interpreter {
         [[fallthrough]];
       case Operation::kWriteReadOnly:
         return host_.access_item(task_, &access, &view) && set_first_byte(view, step.value);
+      case Operation::kOverrunItem:
+        return host_.access_item(task_, &access, &view) && std::memset(view.data, 0, step.size) != nullptr;
       case Operation::kCreate:
         return host_.create_item(task_, access.item.kind, &latest_item_);
       case Operation::kReplace:

@@ -11,7 +11,7 @@ namespace {
 
 using enum Operation;
 
-constexpr size_t kBodyBytes = 1U << 20U;
+constexpr size_t kBodyBytes = 2U << 20U;
 
 size_t get_resident_bytes(const BodyArena& arena) {
   struct stat status {};
@@ -35,6 +35,12 @@ TEST(BodyArenaTest, ReusesBlocksOfSimilarSizeAndReleasesUnusedPages) {
   EXPECT_GE(get_resident_bytes(*arena), 5 * kBodyBytes);
   arena->release_unused_memory(1);
   EXPECT_EQ(get_resident_bytes(*arena), 0);
+}
+
+TEST(BodyArenaTest, ReleasesThePagesThatAFailedTaskTouched) {
+  const auto arena = std::make_shared<BodyArena>();
+  std::fill_n(arena->allocate_block(kBodyBytes).value().get_mutable_data(), 8 * kBodyBytes, std::byte{1});
+  EXPECT_EQ(get_resident_bytes(*arena), kBodyBytes);
 }
 
 TEST(BodyArenaTest, LendsNoBlockWhileTheSiteSpills) {
@@ -104,6 +110,18 @@ TEST_F(OutputBlockTest, ChecksumIsTheSameWhetherTheWorkerOrTheSiteComputesIt) {
   rewrite_body(kItem, initial_body, {{kWrite, {kItem}, 0, 'b'}});
   const uint64_t first = checksums.at(0);
   EXPECT_THAT(checksums, ElementsAre(first, first, first, first, testing::Ne(first)));
+}
+
+TEST_F(OutputBlockTest, OverrunFaultsBeforeItReachesAnotherBody) {
+  Buffer body = initial_body;
+  for (int count = 0; count < 2; ++count) {  // Leaves the first block free, and the body in the second.
+    body = rewrite_body(kItem, body, {{kWrite, {kItem}, 0, '.'}});
+  }
+  const abi::Access access{kItem, AccessMode::kWrite};
+  Task task = make_task({{kOverrunItem, access, 2 * abi::kMaxItemBytes}}, {{access, true, body}});
+  task.is_recomputable = true;
+  EXPECT_THAT(wait_for_result(submit_task(std::move(task))).error, HasSubstr("crashed with SIGSEGV"));
+  EXPECT_TRUE(body == initial_body);
 }
 
 TEST_F(OutputBlockTest, DurableAndNamedBodiesAreCopied) {

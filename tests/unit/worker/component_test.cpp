@@ -96,6 +96,17 @@ TEST(TaskItemsTest, RewriteKeepsTheOldViewAndCommitsTheTruncatedValue) {
   EXPECT_EQ(result.writes.at(0).body, Buffer::copy_from("nn"));
 }
 
+TEST(FusionReportTest, RefusesMoreCallsThanThePlanAllows) {
+  Task task;
+  task.fusion.microthreads = 1;
+  task.fusion.max_call_count = 8;
+  TaskResult result;
+  result.fusion.call_count = 8;
+  EXPECT_NO_THROW(check_fusion_report(task, result));
+  ++result.fusion.call_count;
+  EXPECT_THROW(check_fusion_report(task, result), TaskError);
+}
+
 TEST(RunTimeEstimatorTest, QueueDepthFollowsRunTime) {
   RunTimeEstimator estimator;
   const auto get_depth_after = [&](Duration run_time, int sample_count) {

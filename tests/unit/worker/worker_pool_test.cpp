@@ -328,7 +328,11 @@ TEST_F(WorkerPoolTest, WorkerStartsItsSuccessorWithoutTheSite) {
   submit_script({});
   program = second_program;
   submit_script({{kExit, {}, 0, 7}});
-  EXPECT_FALSE(loop.run_until([&] { return !results.empty(); }, 30ms));
+  wait_until([this, count = capacity_change_count] { return capacity_change_count > count; });
+  std::this_thread::sleep_for(30ms);
+  info = {};
+  ASSERT_EQ(::waitid(P_PID, second_pid, &info, WEXITED | WNOWAIT | WNOHANG), 0);
+  EXPECT_EQ(info.si_pid, 0) << "the successor ran before its predecessor";
   ::kill(first_pid, SIGCONT);
   ASSERT_EQ(::waitid(P_PID, second_pid, &info, WEXITED | WNOWAIT), 0);
   EXPECT_EQ(info.si_status, 7);
@@ -348,6 +352,22 @@ TEST_F(WorkerPoolTest, SuccessorRunsWhenItsPredecessorEndsOrACoreIsFree) {
     executor->close_program(closes_predecessor ? predecessor : unmeasured_program);
     EXPECT_EQ(wait_for_result(task).error, "");
   }
+}
+
+TEST_F(WorkerPoolTest, OffersBackATaskBehindAnotherProgramsLongTask) {
+  start_pool();
+  run_until_batches_are_deep();
+  submit_script({kSpinForever});
+  open_program();
+  const TaskId stranded_task = submit_script({});
+  std::vector<TaskId> recalled_tasks;
+  on_recall = [&](TaskId task) {
+    recalled_tasks.push_back(task);
+    return true;
+  };
+  wait_until([&] { return !recalled_tasks.empty(); });
+  EXPECT_FALSE(loop.run_until([&] { return executor->has_capacity() || !results.empty(); }, 50ms));
+  EXPECT_THAT(recalled_tasks, ElementsAre(stranded_task));
 }
 
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
