@@ -53,6 +53,8 @@ class Transaction : private ItemWaiter {
   const std::string& get_error() const { return error_; }
   /// Returns the access that the transaction waits for, if any.
   const abi::Access* get_awaited_access() const { return awaited_item_ != nullptr ? &steps_[next_step_] : nullptr; }
+  /// Returns whether other transactions wait for the same item.
+  bool is_wait_shared() const { return awaited_item_ != nullptr && awaited_item_->waits.size() > 1; }
   /// Returns whether the commit depends on the version of `id` that the task saw.
   bool has_acquired_for_write(const ItemId& id) const { return seen_versions_.contains(id); }
   bool has_read_named_item() const { return has_read_named_item_; }

@@ -82,6 +82,12 @@ bool FrameRunner::submit_next_task() {
       on_frame_removed_();
       continue;
     }
+    // A fused split would lack the awaited item, and return most of its subtree as frames and tokens.
+    if (split_blocker_count_ > 0 && frame.slots.empty() && frame.header.spec.accesses.empty() &&
+        fusion_.is_fusible(frame)) {
+      ready_queue.push_frame(frame);
+      return false;
+    }
     if (is_batchable(frame.header)) {
       ready_queue.get_updates().block_group(frame);
     }
@@ -260,7 +266,11 @@ void FrameRunner::record_run_time(const Run& run) {
 
 void FrameRunner::advance_run(Run& run, Status status) {
   fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
+  split_blocker_count_ -= std::exchange(run.blocks_splits, false) ? 1 : 0;
   if (status == Status::kWaiting) {
+    run.blocks_splits =
+        run.stage == Stage::kAcquiring && run.transaction.is_wait_shared() && fusion_.is_fusible(run.frame);
+    split_blocker_count_ += run.blocks_splits ? 1 : 0;
     // A frame that awaits a named item may wait for any length of time, so it must not hold back the others.
     run.is_fetching = run.stage == Stage::kAcquiring ? std::ranges::count(run.frame.header.spec.accesses,
                                                                           AccessMode::kAwait, &abi::Access::mode) == 0
@@ -360,6 +370,7 @@ void FrameRunner::discard_run(Run& run) {
     dispatcher_.cancel_task(run.id);
   }
   fetching_count_ -= run.is_fetching ? 1 : 0;
+  split_blocker_count_ -= run.blocks_splits ? 1 : 0;
   return_followers(run, 0);
   if (is_batchable(run.frame.header)) {
     graph_.get_ready_queue().get_updates().unblock_group(run.frame);

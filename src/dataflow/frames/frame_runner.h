@@ -79,6 +79,7 @@ class FrameRunner {
     bool is_fetching = false;
     bool has_requested_access = false;
     bool is_fused = false;
+    bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
     std::vector<ItemId> remote_frees;
@@ -119,6 +120,7 @@ class FrameRunner {
   absl::node_hash_map<TaskId, Run> runs_;
   std::deque<Run*> runnable_runs_;
   size_t fetching_count_ = 0;
+  size_t split_blocker_count_ = 0;
   std::optional<Duration> mean_run_time_;
   BatchSizer batch_sizer_;
   FanOutBudget fan_out_budget_;
