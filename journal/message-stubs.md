@@ -20,6 +20,9 @@ Together they raised the **simulated** eighth of a night from 84.6% to 90.5% bus
 If the attempt ends before its messages are recomputed, their bodies are gone. Dropping such a message would break the order
 that later ones rely on, such as an item before its tokens. It is replaced by an `AttemptStop`.
 
+A leaver that gives tiles away postpones its checkpoint until they are acknowledged, for 3 s at most. A simulated one with
+3.2 MB of tiles sent 4.8 MB in all, instead of 6.4.
+
 The first version put staged packets at the front of the background queue. A review showed that a steady flow could starve
 a catch-up and earlier packets. They now have their own queue, with a lead of at most 16 MiB.
 

@@ -128,6 +128,20 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
   EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
 }
 
+TEST(Lineage, LeaverSendsATileToItsNewOwnerOnly) {
+  LineageFixture fixture(4);
+  const ProgramUid program = fixture.submit_ring();
+  const size_t leaver = fixture.find_busiest_site();
+  const uint64_t derived_bytes = fixture.read_counter(&EngineCounters::derived_bytes)[leaver];
+  const uint64_t initial_bytes = fixture.cluster.get_host(leaver).get_traffic().sent_byte_count;
+  fixture.cluster.stop_site(leaver);
+  ASSERT_TRUE(fixture.cluster.wait_until_exited(leaver));
+  EXPECT_GT(fixture.count_fault_point("lineage.receipts_awaited"), 0);
+  // Sending each tile to the backup as well takes over twice `derived_bytes`.
+  EXPECT_LT(fixture.cluster.get_host(leaver).get_traffic().sent_byte_count - initial_bytes, derived_bytes * 9 / 5);
+  EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
+}
+
 TEST(Lineage, JoinsAndOverlappingLeavesRecomputeNothing) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = 6, .executor = {.max_task_duration = 200ms}};
