@@ -1,6 +1,6 @@
 # The start and the tail of the night
 
-All figures are single runs on **one host** at a load of 10 to 60, with emulated links of 440 Mbit/s and 2 ms.
+Unless stated, figures are single runs on **one host** at a load of 10 to 60, with emulated links of 440 Mbit/s and 2 ms.
 
 ## Start
 
@@ -51,3 +51,8 @@ client's CPU time, which is already close to being the limit. Of that time, 47% 
 Left: the output enters one catalog shard, and leaves it only once the program has ended. Reading it earlier would gain nothing,
 because the same link carries it to the shard's backup. Spreading large outputs over all catalog shards would save up to 4 s, but
 a result would then be lost with any one of them. If all forecasts of a night end together, their 1.1 GB take 20 s to download.
+
+## In a full night
+
+On **separate machines**, half of the cores were busy after 0.9 s, but only 45 to 60% until 15 s, and about 75% from 17 s. The cause
+was not isolated. The last file was written about 4 s after the last task. The tail still lasted 19.5 s, while the last members ran.

@@ -24,8 +24,10 @@ bodies through memory that has none. On three storm scenarios of 2, 9 and 16 til
 sequential driver's useful time, and their owned updates exceeded its count by at most 0.4%. So dry rows cost nothing that the
 driver does not pay.
 
-The first row leaves 6 to 13 points of the separate machines unexplained. The suspect is the daemon and the network on a worker's
-sibling hyperthread, since the sample is timed without them.
+**The gain did not show on separate machines.** A full night with these changes still had a ratio of 1.22, as a tenth-size night
+had before them. So most of that ratio has another cause. In a profile there, interrupts and system calls took about 4% of a
+worker's samples. The suspect for the rest is the daemon and the network on sibling hyperthreads, since the sample is timed without
+them: on one host, its update takes 1.05 ns at best and 1.4 to 1.7 ns under load. That was not tested.
 
 ## Bytes
 
