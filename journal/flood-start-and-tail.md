@@ -56,3 +56,5 @@ a result would then be lost with any one of them. If all forecasts of a night en
 
 On **separate machines**, half of the cores were busy after 0.9 s, but only 45 to 60% until 15 s, and about 75% from 17 s. The cause
 was not isolated. The last file was written about 4 s after the last task. The tail still lasted 19.5 s, while the last members ran.
+About 40 forecasts, including the largest, were last seen running between 418 and 432 s of 444. By calculation their download
+takes 15 s, so it would limit that tail even without late members. The large forecasts should end earlier than the others.
