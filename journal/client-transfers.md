@@ -51,3 +51,18 @@ One run each of a program that echoes its inputs, on the same cluster:
 | Submission of 1,000 inputs of 250 KB | 772 | 780 |
 | Submission of 4 inputs of 64 MB, produced on demand | 315 | 673 |
 | 128 MB of output | 445 | 787 |
+
+## The tail of small calls
+
+A client learned one shard's primary from each forwarded answer. Eight clients thus made about 200 forwarded calls among 7,500,
+each with a third round trip, which is enough to set the p99. An answer now names all shards of that primary.
+
+| p99 in ms, alternating runs on a shared host | Before | After |
+|---|---|---|
+| `get` | 14.1, 9.7, 9.5 | 15.8, 8.5, 7.1 |
+| `put` | 19.7, 14.9, 14.0 | 22.4, 11.2, 9.7 |
+
+The first pair ran with 26 to 29 runnable threads, and the others with 15 to 17. Three more runs of the new code gave 15.3, 7.3 and
+6.0 ms for `get`, and 23.9, 9.8 and 8.5 ms for `put`, with 36, 17 and 3 runnable threads.
+
+Reads that pass unsaved writes were not built. With Zipf keys, an estimated half of the overlaps are on the same key, and must wait.
