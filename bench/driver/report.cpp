@@ -186,6 +186,7 @@ class ReportBuilder {
     std::vector<double> durations_s;
     std::vector<double> worker_stops_s;
     size_t late_count = 0;
+    double on_time_mbit = INFINITY;
     Json leaves = Json::array();
     for (const LeaveReport& leave : cluster_.leaves) {
       window = {std::min(window.begin_s, leave.time_s), std::max(window.end_s, leave.time_s + leave.duration_s)};
@@ -194,6 +195,9 @@ class ReportBuilder {
       const double transfer_s =
           leave.held_bytes * 8e-6 / (options_.link_mbit > 0 ? options_.link_mbit : kOfficeLinkMbit);
       late_count += leave.duration_s > 3 + 1.5 * transfer_s;
+      if (leave.duration_s > 3) {
+        on_time_mbit = std::min(on_time_mbit, 1.5 * leave.held_bytes * 8e-6 / (leave.duration_s - 3));
+      }
       leaves.push_back({{"site", leave.site},
                         {"time_s", leave.time_s},
                         {"worker_stop_s", leave.worker_stop_s},
@@ -204,6 +208,7 @@ class ReportBuilder {
     if (has_event(Action::kLeave)) {
       report_.update(Json{{"leaver_count", leaves.size()},
                           {"late_leave_count", late_count},
+                          {"on_time_link_mbit", std::isinf(on_time_mbit) ? Json() : Json(on_time_mbit)},
                           {"leave_p95_s", get_percentile(durations_s, 95)},
                           {"leave_s", summarize_values(durations_s)},
                           {"worker_stop_s", summarize_values(worker_stops_s)},
