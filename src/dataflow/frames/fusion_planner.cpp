@@ -16,6 +16,8 @@ constexpr size_t kMaxSiblingBytes = size_t{1} << 20U;
 constexpr size_t kMaxRecentReadCount = 32;
 /// A body that has been spilled to disk is copied to the worker, even if no call reads it.
 constexpr size_t kMaxOptionalBodyBytes = size_t{256} << 10U;
+/// For the same reason, this bounds the bodies that only siblings read.
+constexpr size_t kMaxSiblingBodyBytes = size_t{8} << 20U;
 /// A byte crosses an office link about four times: as a source, twice to the backup, and to the owner.
 constexpr Duration kCostPerDeltaByte = 32ns;
 constexpr Duration kMaxSharingCost = 20ms;
@@ -68,9 +70,13 @@ std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_
     return std::ranges::count(plan.items, item, [](const ItemSnapshot& read) { return read.access.item; }) > 0 ||
            transaction.offer_read(item, max_bytes, plan.items);
   };
+  size_t remaining_body_bytes = SIZE_MAX;
   const auto add_reads = [&](const Frame& frame) {
     return std::ranges::all_of(frame.header.spec.accesses, [&](const abi::Access& access) {
-      return access.mode != AccessMode::kRead || add_item(access.item, SIZE_MAX);
+      const size_t item_count = plan.items.size();
+      const bool is_available = access.mode != AccessMode::kRead || add_item(access.item, remaining_body_bytes);
+      remaining_body_bytes -= plan.items.size() > item_count ? plan.items.back().body.size() : 0;
+      return is_available;
     });
   };
   if (!add_reads(leader)) {
@@ -80,6 +86,7 @@ std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_
     add_item(item, kMaxOptionalBodyBytes);
   }
   const size_t recent_count = plan.items.size();
+  remaining_body_bytes = kMaxSiblingBodyBytes;
   // The other workers get their share of the frames too.
   const size_t max_count = std::min({kMinSiblingLimit + 2 * last_sibling_count_, kMaxSiblingCount,
                                      size_t{max_call_count_} - 1, queue.size() / worker_count});
