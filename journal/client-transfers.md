@@ -66,6 +66,3 @@ The first pair ran with 26 to 29 runnable threads, and the others with 15 to 17.
 6.0 ms for `get`, and 23.9, 9.8 and 8.5 ms for `put`, with 36, 17 and 3 runnable threads.
 
 Reads that pass unsaved writes were not built. With Zipf keys, an estimated half of the overlaps are on the same key, and must wait.
-
-The bodies that siblings read had no bound at first. `test_site_that_cannot_spill_exits_with_an_error` then hung in 10 of 16 runs,
-in a fused task with over 100 spilled items of 1 MiB. With a bound of 8 MiB, 24 of 24 runs passed.
