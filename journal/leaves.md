@@ -59,3 +59,10 @@ other changes.
 
 One leave is late in every run. The probable cause is that the holder's items are seconds old and only logged, so they go to its
 backup and only then to a third site. Forwarding staged bodies from the backup would overlap the two, and is not built.
+Three longer runs of 8 sites support that: 512 MiB left in 11.2 s at 10 s into a run, and in 5.6 to 5.7 s at 14 to 36 s. They ran
+at once and at low priority on a loaded host, at 41 to 51% efficiency.
+
+## Separate machines
+
+The drain of the first paragraph, at commit `9fa7147`, ran at 86.6%, and 95% of the leaves took under 10.1 s. At 1 Gbit/s, 11 of 200
+would be late, but the links gave about 55 MB/s. Five sites were still leaving when the stencil ended; their times were not kept.
