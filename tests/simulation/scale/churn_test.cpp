@@ -102,6 +102,34 @@ TEST(Churn, AJoinStormSurvivesCrashesOfTheLeaderAndOfASeed) {
   EXPECT_EQ(get_program(fixture.client, program).attempt_number, 1);
 }
 
+TEST(Churn, NewcomersCommitWithinTwoSecondsOfACrashOfTheCoordinator) {
+  ScaleFixture fixture(
+      {.site_count = 20, .host = kCostlyHost, .executor = {.min_task_duration = 50ms, .max_task_duration = 50ms}});
+  const ProgramUid program = fixture.submit_tree(100'000'000, 4, 65536);
+  fixture.simulator.run_for(1s);
+  add_sites(fixture, 400);
+  fixture.simulator.run_for(200ms);
+  const View& view = fixture.cluster.get_site(0).get_view();
+  const SiteId coordinator = view.shards.at(get_catalog_shard(program)).primary.site;
+  fixture.simulator.find_host(view.sites.at(coordinator).address)->crash_process();
+  EXPECT_LT(measure_first_commits(fixture), 1.8);
+  EXPECT_GT(fixture.measure_utilization(1s), 0.9);
+}
+
+TEST(Churn, NewcomersThatShareOneSeedCommitWithinTwoSeconds) {
+  HostOptions host = kCostlyHost;
+  host.handshake_thread_count = 4;
+  ScaleFixture fixture(
+      {.site_count = 20,
+       .host = host,
+       .executor = {.min_task_duration = 50ms, .max_task_duration = 50ms},
+       .configure_site = [](size_t /*index*/, MembershipOptions& options) { options.seed_addresses.resize(1); }});
+  fixture.submit_tree(100'000'000, 4, 65536);
+  fixture.simulator.run_for(1s);
+  add_sites(fixture, 400);
+  EXPECT_LT(measure_first_commits(fixture), 2);
+}
+
 TEST(Churn, ADrainSurvivesCrashesOfTheLeaderAndOfASilentSite) {
   ScaleFixture fixture(420, 50ms);
   const ProgramUid program = fixture.submit_tree(60'000, 4);

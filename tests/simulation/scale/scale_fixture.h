@@ -6,6 +6,12 @@
 
 namespace neap {
 
+/// The link and CPU costs that were measured on virtual machines with a P-384 key exchange.
+inline const HostOptions kCostlyHost{.link_mbit = 440,
+                                     .message_cpu_time = std::chrono::microseconds(25),
+                                     .kibibyte_cpu_time = std::chrono::nanoseconds(1500),
+                                     .handshake_cpu_time = std::chrono::milliseconds(4)};
+
 /// One-worker sites on office links, whose tasks all take about the same simulated time.
 class ScaleFixture : public DataflowFixture {
  public:

@@ -28,6 +28,12 @@ InProcessExecutorOptions make_executor_options(Duration task_time) {
           }};
 }
 
+ProgramUid submit_bench_stencil(ScaleFixture& fixture, const bench::StencilSpec& spec) {
+  return fixture.client.submit_program(
+      {.module_path = NEAP_BENCH_MODULE_PATH,
+       .inputs = {{bench::kSpecInputKey, encode_value(bench::ProgramSpec{.stencil = spec})}}});
+}
+
 /// The sites' task times range from `task_time` to `max_slowdown` times that.
 StencilFigures run_stencil(uint32_t row_count, uint32_t column_count, Duration task_time, double max_slowdown) {
   const uint32_t site_count = row_count * column_count;
@@ -45,9 +51,7 @@ StencilFigures run_stencil(uint32_t row_count, uint32_t column_count, Duration t
   fixture.simulator.run_for(1s);
   const bench::StencilSpec spec{row_count, column_count, kStepCount};
   const TimePoint start_time = fixture.simulator.get_time();
-  const ProgramUid program = fixture.client.submit_program(
-      {.module_path = NEAP_BENCH_MODULE_PATH,
-       .inputs = {{bench::kSpecInputKey, encode_value(bench::ProgramSpec{.stencil = spec})}}});
+  const ProgramUid program = submit_bench_stencil(fixture, spec);
   EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
   const auto ideal_time = task_time * kStepCount * spec.get_tile_count() / total_speed;
   const std::vector<uint64_t> counts = fixture.list_message_counts();
@@ -68,6 +72,21 @@ TEST(Stencil, SitesOfDifferentSpeedsFinishTogether) {
   const StencilFigures figures = run_stencil(8, 8, 100ms, 1.7);
   EXPECT_GT(figures.efficiency, 0.94);
   EXPECT_LT(figures.message_ratio, 10);
+}
+
+TEST(Stencil, StartsWithNoCentralSite) {
+  ScaleFixture fixture({.site_count = 144, .host = kCostlyHost, .executor = make_executor_options(10ms)});
+  fixture.simulator.run_for(1s);
+  std::vector<uint64_t> initial_counts(fixture.cluster.get_site_count());
+  for (size_t index = 0; index < initial_counts.size(); ++index) {
+    initial_counts[index] = fixture.cluster.get_host(index).get_traffic().handshake_count;
+  }
+  submit_bench_stencil(fixture, {12, 12, kStepCount});
+  fixture.simulator.run_for(400ms);
+  EXPECT_GT(fixture.measure_utilization(200ms), 0.85);
+  for (size_t index = 0; index < initial_counts.size(); ++index) {
+    EXPECT_LT(fixture.cluster.get_host(index).get_traffic().handshake_count - initial_counts[index], 60);
+  }
 }
 
 /// Takes a minute and several GB.
