@@ -70,6 +70,8 @@ at once, the drain takes 2.6 s instead of 1.1 s.
 
 ## Not solved
 
+program-start.md has the later work on both problems.
+
 The busiest site still handles 16 to 35 times the median on real processes, and 22 to 49 times in short simulated storms.
 It is no longer the leader that matters: in the simulated storm, 98% of the busiest site's messages were replication and
 shard channels. About three sites of each program get a channel from almost every shard. They are probably the owners of
