@@ -132,6 +132,9 @@ void FailureDetector::schedule_tick() {
 }
 
 void FailureDetector::handle_tick(Duration lateness) {
+  if (messenger_.is_overloaded()) {
+    lateness = std::max(lateness, kTick + kToleratedLateness);
+  }
   timeout_extension_ =
       std::clamp(timeout_extension_ + lateness - kToleratedLateness, Duration::zero(), kMaxTimeoutExtension);
   advance_watches();

@@ -112,6 +112,9 @@ void OverlayRouter::forward_packet(SiteId receiver, Priority priority, Message p
 
 void OverlayRouter::start_timeout(Peer& peer) {
   peer.timeout_timer.start(kAcknowledgementTimeout, [this, &peer] {
+    if (platform_.network.is_overloaded()) {
+      return start_timeout(peer);
+    }
     use_direct_path(peer);
     platform_.reach_fault_point("overlay.timed_out");
   });

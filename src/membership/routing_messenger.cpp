@@ -256,6 +256,9 @@ void RoutingMessenger::advance_searches() {
       silent_peers.push_back(peer);
     }
   }
+  if (platform_.network.is_overloaded()) {
+    silent_peers.clear();
+  }
   const size_t max_probe_count = is_partitioned() ? kRelayProbesPerTickInPartition : 1;
   for (size_t count = 0; count < max_probe_count && !silent_peers.empty(); ++count) {
     const SiteId peer = silent_peers[platform_.loop.generate_random() % silent_peers.size()];

@@ -45,6 +45,7 @@ class RoutingMessenger final : public Messenger {
   void handle_probe_reply(const Origin& origin);
   /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
   void observe_origin(const Origin& origin);
+  bool is_overloaded() const { return platform_.network.is_overloaded(); }
   void handle_view() { overlay_.handle_view(); }
 
  private:

@@ -40,7 +40,7 @@ SeedDialer::SeedDialer(Platform& platform, std::vector<Address> seed_addresses, 
 }
 
 void SeedDialer::dial_members() {
-  if (view_.number == 0) {
+  if (view_.number == 0 || platform_.network.is_overloaded()) {
     return;
   }
   dial_address(view_.sites.at(view_.voters[next_voter_index_++ % view_.voters.size()]).address);

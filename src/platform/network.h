@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -11,6 +12,8 @@ namespace neap {
 inline constexpr uint32_t kWireProtocolVersion = 1;
 /// Senders split larger transfers; a peer that announces a larger message is disconnected.
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
+inline constexpr std::chrono::milliseconds kHandshakeOverloadDelay{100};
+inline constexpr std::chrono::seconds kHandshakeOverloadPeriod{1};
 
 /// A site's advertised "host:port". A peer that does not listen (a client) appears under a name that is unique to its
 /// connection, and can be sent to only while that connection lasts.
@@ -45,6 +48,9 @@ class Network {
   virtual const Address& get_local_address() const = 0;
   /// Returns whether a message to `peer` would need no handshake.
   virtual bool is_connected(const Address& peer) const = 0;
+  /// Returns whether a handshake has waited kHandshakeOverloadDelay for the CPU within kHandshakeOverloadPeriod.
+  /// Silence is then weak evidence of a failure, and further connections would prolong it.
+  virtual bool is_overloaded() const = 0;
   virtual void send_message(const Address& receiver, Port port, Priority priority, Message message) = 0;
   /// A DecodeError that escapes from `handler` closes the sender's connection and is logged.
   virtual void set_message_handler(Port port, MessageHandler handler) = 0;

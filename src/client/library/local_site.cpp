@@ -42,6 +42,7 @@ class LoopbackNetwork : public Network {
   LoopbackNetwork(RealEventLoop& loop, LoopbackNetwork* peer) : loop_(loop), peer_(peer) {}
 
   const Address& get_local_address() const override { return address_; }
+  bool is_overloaded() const override { return false; }
   bool is_connected(const Address& /*peer*/) const override { return true; }
   void send_message(const Address& /*receiver*/, Port /*port*/, Priority /*priority*/, Message message) override {
     loop_.post_callback(

@@ -14,7 +14,7 @@
 namespace neap {
 
 /// Runs the steps of TLS handshakes off the loop's thread: a key exchange takes milliseconds of CPU time. Further
-/// threads start only when steps queue up.
+/// threads start only when steps queue up, and all yield to the loop's thread, which must keep answering probes.
 class HandshakePool {
  public:
   struct Result {
@@ -32,9 +32,14 @@ class HandshakePool {
   /// Calls `tls.continue_handshake()` and sends its output, then calls `on_result` on the loop. Until then `on_result`
   /// must keep `tls` and its socket alive, and nothing else may use `tls`. It is destroyed on the loop's thread.
   void start_step(TlsStream& tls, ResultHandler on_result);
+  /// See Network::is_overloaded().
+  bool is_overloaded() const { return Clock::now() < overload_end_time_.load(); }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   RealEventLoop& loop_;
+  std::atomic<Clock::time_point> overload_end_time_{Clock::time_point::min()};
   std::atomic<size_t> pending_step_count_ = 0;
   asio::thread_pool queue_{0};
   std::vector<std::jthread> threads_;

@@ -43,6 +43,10 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
 
   const Address& get_local_address() const override { return local_address_; }
 
+  bool is_overloaded() const override {
+    return context_.inbound_handshakes.is_overloaded() || context_.outbound_handshakes.is_overloaded();
+  }
+
   bool is_connected(const Address& peer) const override {
     const auto entry = peers_.find(peer);
     const Connection* sender = entry == peers_.end() ? nullptr : entry->second.sender;

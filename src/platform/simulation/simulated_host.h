@@ -131,6 +131,7 @@ class SimulatedHost {
   LinkShaper ingress_;
   TrafficCounters traffic_;
   std::vector<TimePoint> handshake_end_times_;  ///< For each thread.
+  TimePoint overload_end_time_;
   std::string storage_failure_;
   uint64_t next_socket_id_ = 0;
   bool is_powered_ = true;

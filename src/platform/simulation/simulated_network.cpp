@@ -11,6 +11,8 @@ bool SimulatedNetwork::is_connected(const Address& peer) const {
   return entry != sending_sockets_.end() && entry->second->get_handshake_end() <= host_.simulator_.get_time();
 }
 
+bool SimulatedNetwork::is_overloaded() const { return host_.simulator_.get_time() < host_.overload_end_time_; }
+
 void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority priority, Message message) {
   const size_t byte_count = message.get_byte_count();
   NEAP_ASSERT(byte_count <= kMaxMessageBytes);

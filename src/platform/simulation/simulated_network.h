@@ -19,6 +19,7 @@ class SimulatedNetwork final : public NetworkHandlers {
       : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
 
   const Address& get_local_address() const override { return host_.get_address(); }
+  bool is_overloaded() const override;
   bool is_connected(const Address& peer) const override;
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override;
 

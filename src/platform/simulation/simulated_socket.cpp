@@ -159,6 +159,9 @@ bool SimulatedSocket::try_handshake() {
     TimePoint& end_time = *std::ranges::min_element(host->handshake_end_times_);
     end_time = std::max(end_time, simulator_.get_time()) + host->get_options().handshake_cpu_time;
     handshake_end = std::max(handshake_end, end_time);
+    if (end_time > simulator_.get_time() + kHandshakeOverloadDelay) {
+      host->overload_end_time_ = end_time + kHandshakeOverloadPeriod;
+    }
   }
   handshake_end += kHandshakeFlightCount * generate_latency();
   for (SimulatedSocket* socket : {this, peer.get()}) {

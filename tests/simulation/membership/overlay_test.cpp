@@ -71,5 +71,16 @@ TEST_F(Overlay, SilentHopsLoseNoMessage) {
   EXPECT_GT(cluster.get_simulator().get_fault_point_count("overlay.timed_out"), 0);
 }
 
+TEST(HandshakeOverload, OpensFewFurtherConnections) {
+  MembershipCluster cluster(1, kSiteCount, {.handshake_cpu_time = 150ms});
+  ASSERT_TRUE(cluster.wait_until_stable(2min));
+  uint64_t handshake_count = 0;
+  for (size_t index = 0; index < kSiteCount; ++index) {
+    handshake_count += cluster.get_host(index).get_traffic().handshake_count;
+  }
+  fmt::print("handshakes for each site: {}\n", handshake_count / kSiteCount);
+  EXPECT_LT(handshake_count / kSiteCount, 30);
+}
+
 }  // namespace
 }  // namespace neap

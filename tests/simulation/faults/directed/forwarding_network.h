@@ -11,6 +11,7 @@ class ForwardingNetwork : public Network {
   explicit ForwardingNetwork(Network& network) : network_(network) {}
 
   const Address& get_local_address() const override { return network_.get_local_address(); }
+  bool is_overloaded() const override { return network_.is_overloaded(); }
   bool is_connected(const Address& peer) const override { return network_.is_connected(peer); }
   void set_message_handler(Port port, MessageHandler handler) override {
     network_.set_message_handler(port, std::move(handler));
