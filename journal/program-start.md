@@ -21,8 +21,10 @@ collection's creator, which sent 188 MB. A slow start also lets thieves scatter 
 1.4 afterwards.
 
 Delegating a block to its first writer would keep a sequential producer local, but every site would still ask the creator. A
-fixed list needs no message. Its price, not measured: on 16 sites or more, a chain of tasks that creates elements beyond
-the first 256 waits for a remote owner each time, even if it runs on the creator.
+fixed list needs no message. Its price: a chain of tasks that creates elements beyond
+the first 256 waits for a remote owner each time, even if it runs on the creator. Empty hot-item tasks on 16 sites fell from
+291,000 to under 144,000 a second, so the least pool for it was raised from 16 sites to 32. The storms below, which start on
+20 sites, were measured before that.
 
 ## Forwarding instead of trees
 

@@ -256,8 +256,9 @@ void RoutingMessenger::advance_searches() {
       silent_peers.push_back(peer);
     }
   }
-  if (platform_.network.is_overloaded()) {
+  if (!silent_peers.empty() && platform_.network.is_overloaded()) {
     silent_peers.clear();
+    platform_.reach_fault_point("membership.relay_postponed");
   }
   const size_t max_probe_count = is_partitioned() ? kRelayProbesPerTickInPartition : 1;
   for (size_t count = 0; count < max_probe_count && !silent_peers.empty(); ++count) {

@@ -59,6 +59,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.min_overlay_site_count = trade_off_random.draw_value({0, 64});
   options.host.limits.max_fused_call_time =
       options.executor.max_task_duration * trade_off_random.draw_value({1, 97, 100, 400}) / 100;
+  options.host.handshake_cpu_time = trade_off_random.draw_value<Duration>({0ms, 0ms, 4ms, 40ms});
   options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
     return recorder.wrap_executor(executor);
   };

@@ -72,7 +72,7 @@ TEST_F(Overlay, SilentHopsLoseNoMessage) {
 }
 
 TEST(HandshakeOverload, OpensFewFurtherConnections) {
-  MembershipCluster cluster(1, kSiteCount, {.handshake_cpu_time = 150ms});
+  MembershipCluster cluster(1, kSiteCount, {.handshake_cpu_time = 400ms});
   ASSERT_TRUE(cluster.wait_until_stable(2min));
   uint64_t handshake_count = 0;
   for (size_t index = 0; index < kSiteCount; ++index) {
