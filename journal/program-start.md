@@ -61,7 +61,7 @@ stall in storms-and-drains.md: in the simulator, a crash of the coordinator duri
 
 Handshake threads now yield to the protocol thread. While a site's handshakes wait over 100 ms for the CPU, it opens none of those
 connections and extends its failure timeouts. One run with these changes together, under 143 drivers, was ready after 60 s with
-36,000 connections.
+36,000 connections. In the simulator, 150 sites with handshakes of 400 ms make 16 each instead of 40.
 
 ## A test failure
 
