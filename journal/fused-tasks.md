@@ -42,5 +42,5 @@ tiny tasks.
 At the start of a round, a site has not yet read the new arrays. Its first fused tasks return their leaves unrun, and
 thieves take those one small share at a time, with a token for each.
 
-The bodies that siblings read had no bound at first. `test_site_that_cannot_spill_exits_with_an_error` then hung in 10 of 16 runs,
-in a fused task with over 100 spilled items of 1 MiB. With a bound of 8 MiB, 24 of 24 runs passed.
+The bodies that siblings read had no bound at first. `test_site_that_cannot_spill_exits_with_an_error` then timed out in 10 of 16 runs,
+with the worker busy on fused tasks that carried hundreds of spilled items of 1 MiB. With a bound of 8 MiB, 24 of 24 runs passed.
