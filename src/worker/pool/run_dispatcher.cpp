@@ -268,6 +268,14 @@ std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Wor
   if (!worker.has_loaded_module || silence < Duration(kLongTaskNs) || !ends_with_queued_start(&worker)) {
     return {};
   }
+  Worker* running_worker = &worker;
+  while (running_worker->predecessor != nullptr) {
+    running_worker = running_worker->predecessor;
+  }
+  // A recalled command with large inputs is slow to receive. Recalling the next one would repeat that without end.
+  if (running_worker->runs.front().is_cancellation) {
+    return {};
+  }
   // If the worker has not begun its first command either, it waits for a core, and the next task would fare no better.
   if (!worker.connection.recall_commands(count_queued_runs(worker))) {
     return {};
@@ -280,11 +288,9 @@ std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Wor
       tasks.push_back(run.task);
     }
   }
-  Worker* running_worker = &worker;
   for (Worker* member = &worker; member != nullptr; member = member->predecessor) {
     const uint32_t weight_ns = std::exchange(member->runs.front().weight_ns, kWorkerCapacityNs);
     set_weight(*member, member->weight_ns + kWorkerCapacityNs - weight_ns);
-    running_worker = member;
   }
   running_worker->program.estimator.record_run_time(running_worker->runs.front().task->start.task.microthread,
                                                     silence.count());

@@ -370,6 +370,35 @@ TEST_F(WorkerPoolTest, OffersBackATaskBehindAnotherProgramsLongTask) {
   EXPECT_THAT(recalled_tasks, ElementsAre(stranded_task));
 }
 
+TEST_F(WorkerPoolTest, RecallsNoTaskFromBehindARecalledCommand) {
+  start_pool();
+  const pid_t pid = get_worker_pid();
+  const auto make_second_task = [this] {
+    Task task = make_task({});
+    task.microthread = script::kSecond;
+    return task;
+  };
+  for (int index = 0; index < 100; ++index) {
+    run_script({});
+    wait_for_result(submit_task(make_second_task()));
+  }
+  size_t recall_count = 0;
+  on_recall = [&](TaskId /*task*/) {
+    ++recall_count;
+    return false;
+  };
+  const std::vector<std::byte> heap_body(32 * kRingBytes);
+  Task large_task = make_second_task();
+  large_task.items = {{{kItem}, true, Buffer::borrow_from(heap_body)}};
+  const TaskId long_task = submit_script({{kSpin, {}, 0, 3'000'000'000}});
+  const TaskId recalled_task = submit_task(std::move(large_task));
+  wait_for_result(long_task);
+  ::kill(pid, SIGSTOP);  // It has received only a part of the recalled command.
+  EXPECT_FALSE(loop.run_until([&] { return recall_count > 1; }, 300ms));
+  ::kill(pid, SIGCONT);
+  EXPECT_EQ(wait_for_result(recalled_task).error, "");
+}
+
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
   start_pool({.worker_count = 0});
   EXPECT_FALSE(executor->has_capacity());
