@@ -71,7 +71,7 @@ class OutputBlockTest : public ExecutorFixture {
 
 TEST_F(OutputBlockTest, BodiesAreNotCopiedAndOutliveTheirWorkerAndProgram) {
   std::vector<Buffer> bodies{initial_body};
-  for (const uint64_t value : {'a', 'b', 'c'}) {
+  for (uint64_t value = 'a'; value <= 'c'; ++value) {
     bodies.push_back(rewrite_body(kItem, bodies.back(), {{kWrite, {kItem}, 0, value}}));
     EXPECT_FALSE(is_copy(bodies.back()));
     EXPECT_THAT(run_script({{kWriteReadOnly, {kItem}}}, {{{kItem}, true, bodies.back()}}).error,
