@@ -42,3 +42,23 @@ and got 0.24 ms. Small nights now take up to 64 steps in a round, which narrows 
 With each writer's 32 updates summed in one task, Ray made 9,485 and Dask 13,193 hot-item updates a second in a short run
 on a loaded host, and MPI 360,249. Sending each update to an actor had given about 3,000 and 1,700, so a ratio against
 actors would flatter Neap several times over.
+
+## The night's sample overstated the sequential time
+
+The sample was a forecast of 1,000 x 300 cells under uniform rain, on the assumption that a state in the cache suits the kernel
+best. But a full night reported 85,467 sequential seconds, and the reference runs had taken 67,081 on other machines. So four
+forecasts ran side by side, twice on each of six **separate machines**:
+
+| Forecast | Mean ns for an owned update |
+|---|---|
+| The sample | 1.93 |
+| 700² cells for 4,000 s | 1.86 |
+| 4,000² cells for 1,500 s | 1.87 |
+| 1,040² cells for 14,700 s, like the night's smallest | 1.71 |
+
+Short runs cost more for each update; the cause was not isolated. So earlier night efficiencies in this journal are up to 13% too
+high, relatively. The benchmark now times one of the night's own members. On the two fastest reference machines, updates of
+large forecasts took 1.00 ns and those of small ones 0.92, so the new figure errs low.
+
+Pinning daemons to the spare cores and workers to their own changed nothing: a 16-site stencil's tasks took 6 to 7% longer than
+their CPU time in the sample either way. The machines reported about 3% of their busy time as stolen by the host.

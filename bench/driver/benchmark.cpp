@@ -214,6 +214,7 @@ class Benchmark {
     if (hosts_.is_leader()) {
       record_failure([&] { result_.is_correct = result_.has_finished && workload_->verify_answers(get_cluster()); });
       result_.final_sequential_s = compute_sequential_s(average_costs(result_.hosts, &HostReport::final_costs_s));
+      result_.is_initial_time_an_estimate = workload_->has_costs_that_depend_on_plan();
       report = build_report(options_, result_, *workload_);
     }
     hosts_.finish_run();

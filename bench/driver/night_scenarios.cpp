@@ -27,6 +27,7 @@ constexpr double kMinUpdatesPerCell = 2000;
 constexpr double kMaxTileMs = 50;
 /// A smaller catchment can be one tile, whose tasks have any number of rounds.
 constexpr double kMaxTileCellCount = 1.75e6;
+constexpr double kMaxTimedMemberS = 40;
 
 /// Returns the fraction of all cells that the catchment of `rank`, from 1, has.
 double compute_zipf_share(int rank) {
@@ -93,6 +94,17 @@ std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t see
     scenarios.push_back(generate_forecast(fmt::format("forecast-{:02}", rank), share, kNightMemberCount, generator));
   }
   return scenarios;
+}
+
+ForecastScenario select_timed_member(const std::vector<ForecastScenario>& night, double work_s) {
+  int rank = 1;
+  while (rank < kForecastCount && work_s * compute_zipf_share(rank) / kNightMemberCount > kMaxTimedMemberS) {
+    ++rank;
+  }
+  ForecastScenario scenario = night.at(rank - 1);
+  const std::string member_line = fmt::format("members = {}", kNightMemberCount);
+  scenario.settings.replace(scenario.settings.find(member_line), member_line.size(), "members = 1");
+  return scenario;
 }
 
 ForecastScenario generate_sample_forecast() {

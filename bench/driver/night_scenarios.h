@@ -33,8 +33,11 @@ double get_max_state_bytes(double work_s);
 /// Returns 60 forecasts, the largest first. Their areas follow Zipf's law, and three local storms cross each.
 std::vector<ForecastScenario> generate_night(const NightSize& size, uint64_t seed);
 
-/// Returns a forecast of one member that takes half a second. Its long wet rows and small state suit the kernel best,
-/// so it does not overstate the sequential time.
+/// Returns one member of a forecast of the night: of the largest whose members take under 40 s, or else of the
+/// smallest.
+ForecastScenario select_timed_member(const std::vector<ForecastScenario>& night, double work_s);
+
+/// Returns a forecast of one member that takes under a second. An update costs about a tenth more than in a night.
 ForecastScenario generate_sample_forecast();
 
 }  // namespace neap::bench

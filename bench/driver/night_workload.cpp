@@ -19,10 +19,11 @@ class NightWorkload final : public Workload {
 
   std::vector<double> measure_costs() override {
     const uint32_t core_count = context_.options.get_local_core_count();
+    const ForecastScenario scenario = timed_member_.value_or(generate_sample_forecast());
     std::atomic<double> mean_cost_s = 0;
     run_in_parallel(core_count, core_count, [&](size_t copy) {
-      const Json sample = run_flood_sequentially(context_.directory.get_data_path() / fmt::format("sample-{}", copy),
-                                                 generate_sample_forecast(), 1);
+      const Json sample =
+          run_flood_sequentially(context_.directory.get_data_path() / fmt::format("sample-{}", copy), scenario, 1);
       mean_cost_s +=
           sample.at("useful_cpu_s").get<double>() / sample.at("owned_update_count").get<double>() / core_count;
       if (copy == 0) {
@@ -31,6 +32,8 @@ class NightWorkload final : public Workload {
     });
     return {mean_cost_s};
   }
+
+  bool has_costs_that_depend_on_plan() const override { return true; }
 
   std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) override {
     const Options& options = context_.options;
@@ -42,6 +45,7 @@ class NightWorkload final : public Workload {
     size_ = size_night(work_s, options.task_ms,
                        options.data_mib ? *options.data_mib * kMebibyte : std::max(default_bytes, kMebibyte));
     scenarios_ = generate_night(size_, options.seed);
+    timed_member_ = select_timed_member(scenarios_, work_s);
     references_ = obtain_references(context_, hosts, scenarios_, sample_digest_, options.timeout_s + work_s);
     double owned_update_count = 0;
     for (const ForecastReference& reference : references_) {
@@ -97,6 +101,7 @@ class NightWorkload final : public Workload {
   std::string sample_digest_;
   NightSize size_;
   std::vector<ForecastScenario> scenarios_;
+  std::optional<ForecastScenario> timed_member_;
   std::vector<ForecastReference> references_;
   double cell_update_count_ = 0;
   double reference_cpu_s_ = 0;

@@ -56,7 +56,8 @@ class ReportBuilder {
         cluster_(merge_hosts(result.hosts)),
         bin_s_(result.makespan_s / cluster_.timeline.size()),
         sequential_s_(result.has_finished && result.hosts.size() == options.host_count
-                          ? (result.initial_sequential_s + result.final_sequential_s) / 2
+                          ? std::lerp(result.initial_sequential_s, result.final_sequential_s,
+                                      result.is_initial_time_an_estimate ? 1 : 0.5)
                           : NAN) {}
 
   Json build_report(const Workload& workload) {

@@ -14,6 +14,7 @@ struct RunResult {
   /// The CPU seconds of the sequential program, at the kernel costs from before and from after the run.
   double initial_sequential_s = 0;
   double final_sequential_s = 0;
+  bool is_initial_time_an_estimate = false;
   std::vector<Event> events;
   std::vector<HostReport> hosts;  ///< Those that answered.
   std::vector<std::string> errors;

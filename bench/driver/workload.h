@@ -32,6 +32,8 @@ class Workload {
 
   /// Times the kernels of the sequential program on each of this host's cores at once. Returns their CPU seconds.
   virtual std::vector<double> measure_costs() = 0;
+  /// Returns whether measure_costs() gives only an estimate until plan_work() has run. The report then ignores it.
+  virtual bool has_costs_that_depend_on_plan() const { return false; }
   /// Sizes the workload and computes its expected answers. On host 0, returns how often the sequential program runs
   /// each kernel.
   virtual std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) = 0;
