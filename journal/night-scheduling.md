@@ -97,7 +97,13 @@ are cumulative, except for those marked as dropped.
 | The larger share for more remaining rounds is removed again | 96.6, 95.9, 96.3 |
 
 Counting rounds is best for the makespan, but a forecast of 30 rounds beside endless ones then had almost no load, and was not
-spread. A fraction treats a new short program like any other. Refusing moves that would outlast the member changed nothing.
+spread. A fraction treats a new short program like any other.
+
+A trace of the full night on separate machines showed two faults near the end. Nearly finished members had no weight, gathered on
+one site and then took a minute for their last 30 rounds. And moves tripled the time of the last member's final rounds. With a
+weight of at least 0.05, and no move that the remaining rounds cannot repay, a simulated night with larger first forecasts went
+from 95.6, 96.8 and 95.8% to 96.2, 96.3 and 96.4%. The floor alone changed nothing, and one of 0.15 lost a point. So did cutting
+for a site that already has a part at a load ratio of 1.6 instead of 3.
 
 ## Starting one stencil
 

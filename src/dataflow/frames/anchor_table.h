@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <string>
@@ -21,6 +22,8 @@ struct FiredKeys {
   std::map<std::pair<uint32_t, uint64_t>, uint64_t> ranges;
 
   bool contains(uint32_t microthread, uint64_t key) const;
+  /// Returns the number of keys in the last range.
+  uint64_t count_last_range() const;
   /// The key is not yet contained.
   void insert(uint32_t microthread, uint64_t key);
 };
@@ -33,7 +36,8 @@ using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
-  float weight = 1;         ///< The fraction of its frames that remain, by which its run time counts as load.
+  float weight = 1;         ///< About the fraction of its frames that remain, by which its run time counts as load.
+  float remaining_frame_count = INFINITY;  ///< Extrapolated from its progress.
   std::vector<uint64_t> neighbour_indexes;
   uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
 };
@@ -48,6 +52,7 @@ class AnchorTable {
     NeighbourIndexes neighbour_indexes;
     uint64_t token_bytes = 0;
     float weight = 1;
+    float remaining_frame_count = INFINITY;
   };
 
   struct Anchor {
@@ -73,6 +78,7 @@ class AnchorTable {
   /// Returns the neighbours that are not in this shard.
   NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
   /// A departing anchor is promised to a thief, and no longer counts as load.
+  float remaining_frame_count = INFINITY;  ///< Extrapolated from its progress.
   void begin_departure(const Load& anchor);
   void end_departure(const ItemId& anchor);
   bool is_interior(const ItemId& anchor) const;

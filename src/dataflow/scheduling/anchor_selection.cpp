@@ -6,7 +6,7 @@ namespace neap {
 namespace {
 
 constexpr int kCheapAnchorRatio = 8;
-/// What a token for another shard is charged. It crosses three links, but in parallel with the tasks.
+/// What a token for another shard is charged. It crosses two links, but in parallel with the tasks.
 constexpr Duration kTokenTimePerByte = std::chrono::nanoseconds(20);
 
 /// The greatest is selected first.

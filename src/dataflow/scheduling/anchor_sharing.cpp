@@ -32,7 +32,7 @@ constexpr double kFurtherPartLoadRatio = 3;  // a part beside others, through wh
 // The ratios of a hinted load to the victim's above which it refuses to cut, for a selective thief and for any.
 constexpr double kBetterVictimRatio = 1.5;
 constexpr double kFarBetterVictimRatio = 8;
-/// To the victim's backup, to the thief and to its backup, on shared office links.
+/// To the thief and to its backup, on office links that checkpoints and other moves share.
 constexpr Duration kTransitTimePerByte = 50ns;
 constexpr Duration kMoveWindow = 500ms;
 /// To cut one part of a collection gains less, since the others must shrink too.
@@ -43,6 +43,16 @@ constexpr double kStallPaybackRatio = 6;
 
 double divide_times(Duration dividend, Duration divisor) {
   return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count() + 1);
+}
+
+/// An anchor that started late underestimates the count, and one that reports no progress says nothing.
+float estimate_remaining_rounds(std::span<const AnchorTable::Load> anchors) {
+  float round_count = -1;
+  for (const AnchorTable::Load& anchor : anchors) {
+    round_count =
+        std::isinf(anchor.remaining_frame_count) ? round_count : std::max(round_count, anchor.remaining_frame_count);
+  }
+  return round_count < 0 ? INFINITY : round_count;
 }
 
 }  // namespace
@@ -81,6 +91,10 @@ bool AnchorSharing::is_move_due(const Group& group, double gain) const {
       kTransitTimePerByte * static_cast<int64_t>(group.byte_count / group.anchors.size()) - load_.next_round_time;
   if (stall <= Duration() || (!load_.is_coupled && !request_.is_coupled)) {
     return true;
+  }
+  if (estimate_remaining_rounds(group.anchors) * gain <
+      divide_times(stall, load_.next_round_time) * kStallPaybackRatio) {
+    return false;
   }
   const auto window_count =
       static_cast<uint64_t>(std::min(stall * kStallPaybackRatio / std::max(gain, 0.01) / kMoveWindow, kMaxWindowCount));
