@@ -1,3 +1,4 @@
+#include "dataflow/frames/ready_queue.h"
 #include "dataflow/scheduling/anchor_selection.h"
 #include "scale_fixture.h"
 
@@ -31,6 +32,21 @@ TEST(Locality, CheapTilesMoveOnlyWithTheirNeighbours) {
   ASSERT_EQ(half.size(), 2);
   EXPECT_EQ(half[0].id.index, 2);
   EXPECT_EQ(half[1].id.index, 3);
+}
+
+TEST(Locality, EachStepLetsOneSpawnedFrameOvertakeIt) {
+  ReadyQueue queue;
+  std::array<Frame, 2> creators;
+  Frame step;
+  step.header.kind = FrameKind::kKeyed;
+  step.is_step = true;
+  for (Frame& creator : creators) {
+    queue.push_frame(creator);
+  }
+  queue.push_frame(step);
+  EXPECT_EQ(&queue.pop_frame(), &creators.back());
+  EXPECT_EQ(&queue.pop_frame(), &step);
+  EXPECT_EQ(&queue.pop_frame(), &creators.front());
 }
 
 TEST(Locality, ShortStencilTasksShareTheirMessages) {
