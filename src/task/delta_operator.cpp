@@ -68,6 +68,12 @@ template <class Operator>
   combine_with<Operator>(target, operand);
 }
 
+template <class Operator>
+[[gnu::target("avx512f"), gnu::flatten]] void combine_with_avx512(std::span<std::byte> target,
+                                                                  std::span<const std::byte> operand) {
+  combine_with<Operator>(target, operand);
+}
+
 template <class Visitor>
 void visit_operator(AccessMode mode, const Visitor& visitor) {
   switch (mode) {
@@ -103,7 +109,9 @@ void visit_operator(AccessMode mode, const Visitor& visitor) {
 void combine_elements(AccessMode mode, std::span<std::byte> target, std::span<const std::byte> operand) {
   NEAP_ASSERT(target.size() == operand.size() && target.size() % get_element_size(mode) == 0);
   visit_operator(mode, [target, operand]<class Operator>(Operator /*operator*/) {
-    (__builtin_cpu_supports("avx2") ? combine_with_avx2<Operator> : combine_with<Operator>)(target, operand);
+    (__builtin_cpu_supports("avx512f") ? combine_with_avx512<Operator>
+     : __builtin_cpu_supports("avx2")  ? combine_with_avx2<Operator>
+                                       : combine_with<Operator>)(target, operand);
   });
 }
 
