@@ -14,6 +14,18 @@ were read recently. The worker runs the frames and their descendants depth first
 This replaces the batches of accumulations of [hot-item-rounds.md](hot-item-rounds.md), and also serves any recursion of
 tiny tasks.
 
+All figures are from **one host** with 16 sites, whose other load varied widely.
+
+| Empty tasks | Before | After |
+|---|---|---|
+| `hot-items`, thousand updates a second | 44 to 154 | 158 to 327 |
+| The same with `--round-tasks 8192` | 213 to 632 | 1,580 and 1,650 |
+| `fork-join --tasks 6000000`, million a second (one run each) | 2.3 | 10.0 |
+| The daemons' CPU seconds in that run | 15.9 | 1.7 |
+
+An undisturbed round of 512 now takes 1.5 to 1.8 ms. One fused task takes 0.9 ms, nearly all in the kernel and the merge,
+which take as long in a plain loop. The rest is four trips to the worker in sequence, and five copies of the 512 KiB of arrays.
+
 ## Details, and what was rejected
 
 - **Reads take effect at the commit.** The site cannot know which of the offered items the calls will read, and marking
@@ -36,6 +48,11 @@ tiny tasks.
   `max_fused_call_time`.
 - A large round starts as 16 frames that look cheap, and waited 16 ms before it spread. The fused time of the last round
   now decides. This was not measured by itself.
+- At the start of a large round, sites kept splitting while an array was missing, and replicated thousands of leaves and
+  tokens. Holding the splits back took two alternating runs from 0.95 and 1.32 million to 1.58 and 1.65.
+- Spreading a collection's index blocks halved the rate of small rounds: a message in each round forces a checkpoint of
+  all arrays. Blocks now spread from 32 sites on, not 16. Larger pools still pay that cost.
+- Merging with AVX-512 saves about 10% of an update in a plain loop. Merging backwards, for the cache, saves nothing.
 
 ## What remains
 

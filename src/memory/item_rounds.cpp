@@ -44,6 +44,21 @@ void ItemSpace::merge_early(Item& item) {
   }
 }
 
+void ItemSpace::prefetch_next_element(const ItemId& created) {
+  if (created.kind != ItemKind::kElement || created.directory_shard != shard_id_) {
+    return;
+  }
+  created_run_length_ = std::exchange(next_created_id_, created) == created ? created_run_length_ + 1 : 1;
+  ++next_created_id_.index;
+  const size_t block_size = services_.platform.limits->directory_block_size;
+  ItemId id = next_created_id_;
+  id.index += block_size / 2;
+  if (created_run_length_ >= 2 * block_size && !is_directory(id) && !is_owned(id)) {
+    request_permission(get_item(id), Permission::kWrite);
+    services_.platform.reach_fault_point("element.prefetched");
+  }
+}
+
 void ItemSpace::push_copies(Item& item) {
   std::vector<ShardId> subscribers = round_predictor_.take_subscribers(item.id);
   // The relays of other groups go first.

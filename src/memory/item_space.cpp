@@ -157,6 +157,9 @@ void ItemSpace::set_value(Item& item, std::optional<Buffer> body, bool is_manife
   NEAP_ASSERT(item.state.is_owned && !item.has_remote_holders());
   EventLoop& loop = services_.platform.loop;
   const bool exists = body.has_value();
+  if (exists && !item.state.value.exists) {
+    prefetch_next_element(item.id);
+  }
   item.body = std::move(body).value_or(Buffer());
   item.state.value = {
       {loop.generate_random(), loop.generate_random()}, static_cast<uint32_t>(item.body.size()), exists};

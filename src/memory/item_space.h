@@ -221,6 +221,8 @@ class ItemSpace {
   bool should_move_to_root(const Item& item, const PermissionRequest& request);
   /// At the owner: pushes copies if all holders have released their deltas, and the shard is idle.
   void merge_early(Item& item);
+  /// If this shard creates the elements of its own collection in order, requests one ahead of `created`.
+  void prefetch_next_element(const ItemId& created);
   /// Queues a read request for each subscriber of `item`.
   void push_copies(Item& item);
   void mark_used(Item& item);
@@ -256,6 +258,8 @@ class ItemSpace {
   ItemTable table_;
   PermissionTree tree_;
   RoundPredictor round_predictor_;
+  ItemId next_created_id_{};  ///< Follows the last `created_run_length_` elements that were created here.
+  uint64_t created_run_length_ = 0;
   std::set<ItemId> releasable_ids_;  ///< The items whose deltas are released or merged when the shard is idle.
   bool has_programs_ = true;
   uint32_t idle_count_ = 0;  ///< How often the shard has run out of ready frames.
