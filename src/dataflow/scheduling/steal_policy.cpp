@@ -124,9 +124,14 @@ bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief
       return true;
     }
   }
-  // A site that is busy with other frames has no round time, but must not attract every stencil for that.
-  return request.accepts_anchors && (request.kind != Kind::kBusy || is_overloaded || !request.parts.empty()) &&
-         anchors.balance_loads(candidates);
+  // A site that is busy with other frames has no round time, but must not attract every stencil for that. It takes
+  // tiles of its own program, which would otherwise be left on few sites when the other frames have ended.
+  if (request.kind == Kind::kBusy && !is_overloaded && request.parts.empty()) {
+    std::erase_if(candidates, [&](const FrameRunner* runner) {
+      return runner->get_link().get_urgency().program_tag != request.urgency.program_tag;
+    });
+  }
+  return request.accepts_anchors && anchors.balance_loads(candidates);
 }
 
 ShardId choose_working_shard(const View& view, ShardKind kind, uint64_t random) {
