@@ -23,8 +23,9 @@ collection's creator, which sent 188 MB. A slow start also lets thieves scatter 
 Delegating a block to its first writer would keep a sequential producer local, but every site would still ask the creator. A
 fixed list needs no message. Its price: a chain of tasks that creates elements beyond
 the first 256 waits for a remote owner each time, even if it runs on the creator. Empty hot-item tasks on 16 sites fell from
-291,000 to under 144,000 a second, so the least pool for it was raised from 16 sites to 32. The storms below, which start on
-20 sites, were measured before that.
+291,000 to under 144,000 a second, so the least pool for it was raised to 32 sites. A storm that starts on 20 then had one
+directory, with 45 times the median of messages instead of 11. The limit of 17 sites merely lies between these two cases. A list
+that grows with the pool, or delegation, would need no limit.
 
 ## Forwarding instead of trees
 
@@ -39,7 +40,7 @@ the median in a simultaneous join of 400 sites rose from 179 to 265, while their
   with frames now reports at the progress interval, which gave 4.4 times. A deadlock is found that much later.
 
 The coordinator receives about 8 messages for each newcomer. In the 3 s after a simultaneous join, that is still 16 times the
-median at 420 sites and 29 times at 1,000. Over a 10 s storm it is 8 to 9 times. Merging reports up a tree is untried.
+median at 420 sites and 29 times at 1,000. Over a 10 s storm it is 8 to 11 times. Merging reports up a tree is untried.
 
 ## The join storm
 
@@ -51,6 +52,14 @@ median at 420 sites and 29 times at 1,000. Over a 10 s storm it is 8 to 9 times.
 | Stencil alone | 78% | 0.40 s, 0.65 s | 1.33 s | 7.6 |
 
 So the time to a first commit is a third to a half of the idle time. The rest goes while tiles are rebalanced.
+
+On 420 separate sites, half of the pool idled after the storm. A site that was busy with the tree took tiles only from a victim
+with four times its load, so the stencil could stay on few sites until the tree ended. It now takes tiles of its own program. In
+six storms of 80 or 120 sites, whole runs were 83, 89, 95, 95, 96 and 96% busy before, and 96, 93, 95, 95, 96 and 96% after. Tiles
+move up to a third more often.
+
+There, the stencil's start took 0.6 s, and its busiest site had 2.9 times the median of messages. Its last 0.85 s were idle,
+against 0.2 s on 100 simulated sites. That difference is not explained.
 
 ## A congestion collapse
 

@@ -13,7 +13,7 @@ struct SiteLimits {
   size_t absent_element_batch_size = 1024;
   /// The size of the index blocks of collections, and the least pool that shares them: see ElementDirectory.
   size_t directory_block_size = 64;
-  size_t min_directory_shard_count = 32;
+  size_t min_directory_shard_count = 17;
   /// A smaller pool opens a connection for every message: see OverlayRouter.
   size_t min_overlay_site_count = 64;
   /// Under memory pressure, a read copy that has not been used for this long may be evicted.
