@@ -77,3 +77,5 @@ connections and extends its failure timeouts. One run with these changes togethe
 Forwarding changed the order of grants, and `SealedInput.HoldersThatFailAreReplacedByOtherHolders` took 6.2 transfers. Both
 children of a dead holder chose the same substitute, which then served four. With different substitutes it took 5.9, and with
 probes every 200 ms instead of 300, 5.2.
+Later commits raised it to 6.0 again. Every stalled site below a dead holder was changing its source, although only
+two had to. Now a site that gets no chunk at all keeps a source that answers: five seeds take 4.7 to 5.5.

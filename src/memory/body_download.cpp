@@ -164,9 +164,10 @@ void BodyDownload::fail_request(Requests::iterator request, bool is_source_aband
 }
 
 void BodyDownload::probe_slow_requests() {
-  const uint64_t chunk_count = context_.received_chunk_count;
-  if (chunk_count - std::exchange(probed_chunk_count_, chunk_count) < kMinChunksPerProbeInterval &&
-      holders_.size() > 1) {
+  const uint64_t chunk_count = context_.received_chunk_count - probed_chunk_count_;
+  probed_chunk_count_ = context_.received_chunk_count;
+  // With no chunk at all, a holder further up has failed. Only its children replace it, or the tree would be skewed.
+  if (chunk_count > 0 && chunk_count < kMinChunksPerProbeInterval && holders_.size() > 1) {
     holders_.splice(holders_.begin(), holders_, std::next(holders_.begin()));
   }
   for (auto next = requests_.begin(); next != requests_.end();) {
