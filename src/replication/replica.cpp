@@ -85,6 +85,7 @@ void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
     primary_ = std::make_unique<Primary>(context_, store_, factory_);
   }
   primary_->handle_view_change(change);
+  context_.report_size(store_.get_byte_count());  // The size may have changed while the last report was pending.
 }
 
 void Replica::reset_copy() {

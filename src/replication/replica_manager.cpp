@@ -59,7 +59,8 @@ class ReplicaManager::Implementation {
     std::vector<ReplicaStatus> statuses;
     statuses.reserve(replicas_.size());
     for (const auto& [shard, replica] : replicas_) {
-      statuses.push_back({shard, replica.get_store().get_position(), replica.get_saved_position()});
+      const auto& store = replica.get_store();
+      statuses.push_back({shard, store.get_position(), replica.get_saved_position(), store.get_byte_count()});
     }
     return statuses;
   }

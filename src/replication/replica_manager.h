@@ -15,6 +15,7 @@ struct ReplicaStatus {
   ShardId shard = kNoShard;
   std::optional<replication::LogPosition> position;        ///< Empty while the site has no copy.
   std::optional<replication::LogPosition> saved_position;  ///< Set only on a primary that has saved a batch.
+  uint64_t byte_count = 0;
 };
 
 /// The replication layer of one site: it plays the roles that the view gives to the site, and moves the replicas to

@@ -25,9 +25,13 @@ void ShardContext::propose_abandonment(const ProcessId& replica) {
 }
 
 void ShardContext::report_size(uint64_t byte_count) {
+  if (is_proposal_pending(get_view(), size_report_)) {
+    return;
+  }
+  size_report_ = {};  // It would seem pending again if a late copy of an earlier report undid it.
   const uint64_t min_bytes = site_.platform.limits->min_large_shard_bytes;
   const bool has_grown = byte_count >= min_bytes && 2 * byte_count > 3 * config_.byte_count;
-  if ((has_grown || 2 * byte_count < config_.byte_count) && !is_proposal_pending(get_view(), size_report_)) {
+  if (has_grown || 2 * byte_count < config_.byte_count) {
     size_report_ = {id_, config_.epoch, byte_count >= min_bytes ? byte_count : 0};
     site_.membership.propose_change(size_report_);
     site_.platform.reach_fault_point("replication.size_reported");

@@ -44,7 +44,7 @@ class ShardContext {
   /// Proposes a new epoch with the same replicas, which voids every other proposal in flight.
   void propose_same_replicas() { propose_replicas(config_.primary, config_.backup, "replication.epoch_proposed"); }
   void propose_abandonment(const ProcessId& replica);
-  /// Updates ShardConfig::byte_count if it is far from `byte_count`.
+  /// Updates ShardConfig::byte_count if it is far from `byte_count`. Call it after each change of either.
   void report_size(uint64_t byte_count);
 
  private:

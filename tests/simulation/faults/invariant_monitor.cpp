@@ -168,7 +168,8 @@ Site* InvariantMonitor::find_process(const ProcessId& process) const {
 }
 
 void InvariantMonitor::check_saved_batches(size_t site_index) {
-  for (const auto& [shard, position, saved] : cluster_.get_site(site_index).get_replica_manager().list_replicas()) {
+  for (const auto& [shard, position, saved, byte_count] :
+       cluster_.get_site(site_index).get_replica_manager().list_replicas()) {
     if (!saved || std::exchange(checked_positions_[{site_index, shard}], *saved) == *saved) {
       continue;
     }

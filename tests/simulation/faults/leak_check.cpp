@@ -22,11 +22,16 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
     return config != view.shards.end() && (config->second.primary.site == id || config->second.backup.site == id);
   };
   for (const ReplicaStatus& replica : site.get_replica_manager().list_replicas()) {
-    if (is_standby(replica.shard)) {
+    if (is_standby(replica.shard) && !is_holder(replica.shard)) {
       continue;  // Its copy may be older than the reclamation.
     }
     if (!is_holder(replica.shard)) {
       return fmt::format("a surplus replica of shard {}", replica.shard);
+    }
+    if (const uint64_t recorded_bytes = view.shards.at(replica.shard).byte_count;
+        recorded_bytes > 2 * replica.byte_count) {
+      return fmt::format("a recorded size of {} bytes, which can retain a standby, for shard {} of {} bytes",
+                         recorded_bytes, replica.shard, replica.byte_count);
     }
     if (const std::string leak = find_leaked_record(site.get_replica_manager(), replica.shard); !leak.empty()) {
       return fmt::format("{} in shard {}", leak, replica.shard);

@@ -265,6 +265,17 @@ TEST_F(FailoverTest, TheViewFollowsTheSizeOfALargeShard) {
   EXPECT_TRUE(cluster.wait_until([&] { return get_config().byte_count == 0; }, 1s));
 }
 
+TEST_F(FailoverTest, AnIdleShardCorrectsALateSizeReport) {
+  select_shard(ShardKind::kDurable);
+  for (const size_t record_bytes : {size_t{1'000'000}, size_t{10}}) {
+    save_records(40, record_bytes);
+    simulator.run_for(3s);
+  }
+  primary->membership->get_membership().propose_change(ReportShardSize{shard, get_config().epoch, 100 * kMebibyte});
+  ASSERT_TRUE(cluster.wait_until([&] { return simulator.get_fault_point_count("replication.size_reported") > 2; }, 5s));
+  EXPECT_TRUE(cluster.wait_until([&] { return get_config().byte_count == 0 && get_config().standby == kNoSite; }, 5s));
+}
+
 TEST_F(FailoverTest, CommitsContinueWhileACandidateCatchesUp) {
   save_records(1000, kMebibyte / 4);
   const TimePoint start = simulator.get_time();
