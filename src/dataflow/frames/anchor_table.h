@@ -78,7 +78,6 @@ class AnchorTable {
   /// Returns the neighbours that are not in this shard.
   NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
   /// A departing anchor is promised to a thief, and no longer counts as load.
-  float remaining_frame_count = INFINITY;  ///< Extrapolated from its progress.
   void begin_departure(const Load& anchor);
   void end_departure(const ItemId& anchor);
   bool is_interior(const ItemId& anchor) const;
