@@ -144,3 +144,57 @@ Each was reviewed by someone other than its author.
 | `InvalidProgramsFailWithTheCause` repeats a program until its free is remote | As strict: every run must fail, and a remote one must name the cause |
 | `CommutativeWritesRunAtTheOwner` allows 150 migrations instead of 100 | Looser. It is not a fault test; the count was 102 |
 | `LogIsBoundedWhileTheShardHasNoBackup` has tokens of 1,000 bytes instead of 2,000 | As strict: they must stay under the attachment size, which was halved |
+
+# The third check
+
+It read the runtime changes from `d79131b` to `ae0de01`, and the flood tool, tasks and halos, but not the flood kernels or
+`bench/`.
+
+## Faults
+
+| Fault | Found | Fix |
+|---|---|---|
+| An attempt that ended during its replay left its stubs' channels paused until their next packet, with any other program's messages behind them | Reproduced in 14 of 16 seeds | Its end resumes the channels |
+| A shard's recorded size could stay too large, which kept its standby and the deleted values in it: the shard shrank while a report was pending, or a late copy of a report undid a later one | Reproduced: 3 of 1,200 seeds failed a new leak check | The primary compares the size after each view, and forgets a decided report |
+| A runaway write from an output block could fill 64 GiB of shared memory, which the worker's death does not free | Reading | A guard follows each block |
+| A corrupt call count of a fused task made the site loop up to 2^32 times | Reading | The plan bounds it |
+| A chained worker's task was never recalled from behind another program's long task | Reading | It is recalled |
+| The manual described sibling batches and held messages, and not what a standby costs | Reading | Corrected |
+
+The simulation missed the first row because any later message on the channel ends the pause. So did a first test, which ran a
+second stencil beside the cancelled one. The test that failed has no further traffic.
+
+Two searches found nothing. 300 random forecasts, with odd grid sizes, tiles from 16 cells, rounds of 1 to 64 steps and small
+storms, equalled the sequential driver's files. 5,000 fresh fault seeds passed, and reached every fault point that was new by then.
+
+## Caveats that remain
+
+- A stray write can corrupt its own program's committed items. Like uninitialized memory, that is a stated condition of P3.
+- A standby keeps a deleted value until its next refresh, or until the shard becomes small.
+- `OverlayRouter` restarts a peer's streams whenever it sees another process of that site, so around a restart it may repeat or
+  drop a message. This was not reproduced. Its two users, channels and stealing, tolerate both.
+
+## Tests and checks that were changed
+
+| Change | Verdict |
+|---|---|
+| `no_leak` exempts a standby's copy | **Weaker**, and it hid the second fault. It now demands that the recorded size, on which the standby depends, is true |
+| `is_replicated` counts standby copies | As strict: the count is still exact |
+| `simulate_faults` draws eight more settings; `RandomFaultTest` has standbys | Stricter. The earlier draws are unchanged |
+| `OverlappingRepair` aims at `delivery_paused` instead of `message_held` | As strict: it is the same step |
+| `JoinStorm` allows a median of 350 messages, not 250, and a maximum of 10 for each site, not 12 | Looser in the median, which now counts hops, and stricter in the maximum. It is no fault test |
+| `Night`: members have unequal lengths and start on one site; speeds follow a fixed cycle; churn has its own generator; 0.75, not 0.65 | Stricter. The disabled eighth has 1,900 longer rounds and demands 0.92, so its figures are not comparable |
+| `ForecastExecutor` checksums sizes instead of 64 bytes | As strict: its bodies differ only in size, and `Lineage` hashes real ones |
+| `Stencil` demands 0.94 and 0.9, not 0.9 and 0.85; the new `HotItems` test 0.65, not 0.55 | Stricter |
+| `Drain` demands 0.75 and 1.25, not 0.65 and 2, and a divided part instead of an evacuation | Stricter in its limits. Only the fault seeds still reach the timed evacuation: 50 of 5,000 |
+| `Accumulation` counts fused tasks instead of batches | As strict |
+| Two idle connection tests retain no connection | As strict: that is their old setting, and a new test covers retention |
+| `WorkerStartsItsSuccessorWithoutTheSite` asks the kernel whether the successor ran; the arena tests use 2 MiB bodies | As strict |
+| The halo test adds an unchanged round and a lower size; the largest tile includes halos | Stricter |
+
+## Structure
+
+The paths of a frame and of a write are still direct, and the layers have no cycle. `ShardAttempt` took the replay out of
+`WorkShard`, which is simpler for it. `FrameRunner` is the largest file, and should be split before it gets a third kind of
+batch. `FusedHost` and `TaskHost` both derive frame ids, and must agree. "Standby" names both a shard's third copy and a site
+that stays up with no workers.
