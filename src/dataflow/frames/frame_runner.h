@@ -89,6 +89,8 @@ class FrameRunner {
     Transaction transaction;
   };
 
+  static Accessor get_accessor(const Frame& frame);
+  static std::vector<Buffer> list_slot_values(const Frame& frame);
   size_t get_fetch_limit() const;
   void submit_task(Run& run);
   void plan_fusion(Run& run, Task& task);
@@ -98,6 +100,12 @@ class FrameRunner {
   bool should_move_to_owner(const Run& run, const abi::Access& access) const;
   void move_to_owner(Run& run, abi::Access access);
   void move_suspended_runs();
+  /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
+  void discard_run(Run& run);
+  void cancel_run(Run& run);
+  std::vector<TaskId> list_run_ids() const;
+
+  // frame_commit.cpp
   /// Takes out of the result the frees that would fetch an item only to discard it.
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
@@ -105,10 +113,6 @@ class FrameRunner {
   void log_lineage(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
   void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
-  /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
-  void discard_run(Run& run);
-  void cancel_run(Run& run);
-  std::vector<TaskId> list_run_ids() const;
 
   Dispatcher& dispatcher_;
   AttemptLink& link_;

@@ -20,7 +20,7 @@
 namespace neap {
 namespace {
 
-constexpr Duration kStandbyCheckInterval = std::chrono::seconds(10);
+constexpr Duration kTakeoverCheckInterval = std::chrono::seconds(10);
 /// The voters never shrink below this number.
 constexpr int kMinSuccessorCount = 3;
 
@@ -37,7 +37,7 @@ void require_way_to_join(const DaemonOptions& options, bool is_new_site) {
   }
 }
 
-/// Other sites in standby do not count, or all of them would leave together and restart forever.
+/// Other storage-only sites do not count, or all of them would leave together and restart forever.
 bool has_successors(const View& view) {
   const auto is_successor = [](const auto& entry) {
     const SiteInfo& site = entry.second;
@@ -48,12 +48,12 @@ bool has_successors(const View& view) {
              view.shards, [&view](const auto& entry) { return get_shard_health(view, entry.second).is_unavailable; });
 }
 
-void schedule_standby_check(Timer& timer, Site& site) {
-  timer.start(kStandbyCheckInterval, [&timer, &site] {
+void schedule_takeover_check(Timer& timer, Site& site) {
+  timer.start(kTakeoverCheckInterval, [&timer, &site] {
     if (has_successors(site.get_view())) {
       site.begin_leave();
     } else {
-      schedule_standby_check(timer, site);
+      schedule_takeover_check(timer, site);
     }
   });
 }
@@ -143,9 +143,9 @@ SiteExit run_site(const DaemonOptions& options) {
     counter_file.emplace(loop, options.counter_file, std::chrono::milliseconds(options.counter_interval_ms), site,
                          message_counters);
   }
-  Timer standby_timer(loop);
-  if (options.is_standby) {
-    schedule_standby_check(standby_timer, site);
+  Timer takeover_timer(loop);
+  if (options.is_storage_only) {
+    schedule_takeover_check(takeover_timer, site);
   }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
   loop.run_loop();

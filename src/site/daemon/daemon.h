@@ -28,7 +28,7 @@ struct DaemonOptions {
   double link_rtt_ms = 0;           ///< Emulated round trip of the site's connections.
   std::string log_level = "info";   ///< trace, debug, info, warn, error or off. The log goes to stderr.
   std::string log_format = "text";  ///< text or json.
-  bool is_standby = false;          ///< The site leaves by itself once others can take over from it.
+  bool is_storage_only = false;     ///< The site leaves by itself once others can take over from it.
   TradeOffs trade_offs;
 
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).

@@ -20,7 +20,7 @@ namespace {
 constexpr int kClockCheckIntervalMs = 1000;
 constexpr int kStillMemberExitCode = 10;
 
-enum class Mode : uint8_t { kAway, kStandby, kWorking };
+enum class Mode : uint8_t { kAway, kStorageOnly, kWorking };
 
 int open_signal_descriptor() {
   std::signal(SIGPIPE, SIG_IGN);
@@ -96,7 +96,7 @@ class Supervisor {
     if (schedule_.contains_time(absl::Now()) && !is_paused()) {
       return Mode::kWorking;
     }
-    return may_be_member_ ? Mode::kStandby : Mode::kAway;
+    return may_be_member_ ? Mode::kStorageOnly : Mode::kAway;
   }
 
   std::string describe_state() const {
@@ -113,7 +113,7 @@ class Supervisor {
                            : absl::FormatTime("%a %Y-%m-%d %H:%M", start, absl::LocalTimeZone()));
   }
 
-  /// Without the file, a site that has data starts in standby. So a failure to write it is harmless.
+  /// Without the file, a site that has data starts as storage-only. So a failure to write it is harmless.
   void save_state() const {
     if (has_site_data()) {
       std::ofstream(state_path_) << may_be_member_ << ' ' << pause_end_unix_s_ << '\n';
@@ -153,11 +153,11 @@ class Supervisor {
 
   int run_site_process() try {
     DaemonOptions options = site_;
-    if (mode_ == Mode::kStandby) {
+    if (mode_ == Mode::kStorageOnly) {
       logger_.info("staying up with no workers, because the cluster may need this site's replicas or vote");
       options.worker_count = 0;
       options.is_always_on = false;
-      options.is_standby = true;
+      options.is_storage_only = true;
     }
     return run_child_(options) == SiteExit::kLeft ? EXIT_SUCCESS : kStillMemberExitCode;
   } catch (const std::exception& error) {

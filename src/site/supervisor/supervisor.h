@@ -2,7 +2,7 @@
 // returned when it leaves. There are three modes:
 //
 //   working  in a period and not paused;
-//   standby  otherwise, while the cluster may still need this site's replicas or vote: the child has no workers;
+//   storage  otherwise, while the cluster may still need this site's replicas or vote: the child has no workers;
 //   away     otherwise: there is no child.
 //
 // Every change of mode is a graceful leave and a new start, so the protocols see nothing but leaves and restarts.
