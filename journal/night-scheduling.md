@@ -105,6 +105,19 @@ weight of at least 0.05, and no move that the remaining rounds cannot repay, a s
 from 95.6, 96.8 and 95.8% to 96.2, 96.3 and 96.4%. The floor alone changed nothing, and one of 0.15 lost a point. So did cutting
 for a site that already has a part at a load ratio of 1.6 instead of 3.
 
+Both changes were removed again. The next full night's tail grew from 20 to 31 s, and the simulation, given a crash every 70 s
+instead of every 240 s, agreed:
+
+| Busy in four seeds | % |
+|---|---|
+| Floor of 0.05, and late moves refused | 94.6, 95.3, 94.8, 95.4 |
+| **Neither** | 95.5, 96.1, 96.4, 96.2 |
+| Floor of 0.1 for parts only, and fewer refusals | 95.8, 95.6, 94.7, 95.0 |
+| The same with 0.25 | 93.5, 94.3, 94.7, 93.9 |
+
+A floor does make the large forecasts end first, which saves up to 5 s of downloads, but it costs as much in idle time. In both
+real nights, a crash in the last minute stalled a member for 11 to 15 s, which it had no time to make up.
+
 ## Starting one stencil
 
 `tests/simulation/scale/stencil_test.cpp` runs the program of `neap bench stencil`, whose tiles a tree of short tasks creates.

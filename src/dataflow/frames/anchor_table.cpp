@@ -12,8 +12,7 @@ constexpr size_t kMinorTokenRatio = 8;
 constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
 constexpr Duration kMaxStrandedRunTime = std::chrono::milliseconds(1);
 constexpr Duration kDefaultRunTime = std::chrono::milliseconds(10);
-/// With no weight, a large stencil would gather on one site for its last rounds, and so end no earlier than any other.
-constexpr float kFinalWeight = 0.05F;
+constexpr float kMinWeight = 1e-3F;
 constexpr int kMaxScannedAnchorCount = 64;
 
 }  // namespace
@@ -21,10 +20,6 @@ constexpr int kMaxScannedAnchorCount = 64;
 bool FiredKeys::contains(uint32_t microthread, uint64_t key) const {
   const auto next = ranges.upper_bound({microthread, key});
   return next != ranges.begin() && std::prev(next)->first.first == microthread && key <= std::prev(next)->second;
-}
-
-uint64_t FiredKeys::count_last_range() const {
-  return ranges.empty() ? 0 : ranges.rbegin()->second - ranges.rbegin()->first.second + 1;
 }
 
 void FiredKeys::insert(uint32_t microthread, uint64_t key) {
@@ -119,7 +114,6 @@ uint32_t AnchorTable::get_frame_count(const ItemId& anchor) const {
 }
 
 void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, float progress) {
-  progress = progress > 0 ? std::min(progress, 1.0F) : 0;
   // A preempted task seems long, so one sample can raise an estimate only a little.
   const auto smooth = [run_time](Duration mean) {
     return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
@@ -133,15 +127,11 @@ void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, float
   const bool is_imported =
       found != anchors_.end() && !std::exchange(found->second.has_run_here, true) && live.run_time > Duration();
   live.run_time = is_imported ? std::clamp(run_time, Duration(1), 2 * live.run_time) : smooth(live.run_time);
-  live.weight = std::lerp(1.0F, kFinalWeight, progress);
+  live.weight = progress > 0 ? std::max(1 - progress, kMinWeight) : 1;
   count_load(live, 1);
   if (found != anchors_.end()) {
     found->second.attachment.run_time_ns = live.run_time.count();
     found->second.attachment.weight = live.weight;
-    found->second.attachment.remaining_frame_count =
-        progress > 0
-            ? static_cast<float>(found->second.attachment.fired_keys.count_last_range()) * (1 - progress) / progress
-            : INFINITY;
   }
 }
 
@@ -253,7 +243,6 @@ std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
       const std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
       loads.back().neighbour_indexes.assign(indexes.begin(), indexes.end());
       loads.back().token_bytes = found->second.attachment.token_bytes;
-      loads.back().remaining_frame_count = found->second.attachment.remaining_frame_count;
     }
   }
   return loads;

@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
-#include <cmath>
 #include <map>
 #include <ranges>
 #include <string>
@@ -22,8 +21,6 @@ struct FiredKeys {
   std::map<std::pair<uint32_t, uint64_t>, uint64_t> ranges;
 
   bool contains(uint32_t microthread, uint64_t key) const;
-  /// Returns the number of keys in the last range.
-  uint64_t count_last_range() const;
   /// The key is not yet contained.
   void insert(uint32_t microthread, uint64_t key);
 };
@@ -36,8 +33,7 @@ using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
-  float weight = 1;         ///< About the fraction of its frames that remain, by which its run time counts as load.
-  float remaining_frame_count = INFINITY;  ///< Extrapolated from its progress.
+  float weight = 1;         ///< The fraction of its frames that remain, by which its run time counts as load.
   std::vector<uint64_t> neighbour_indexes;
   uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
 };
@@ -52,7 +48,6 @@ class AnchorTable {
     NeighbourIndexes neighbour_indexes;
     uint64_t token_bytes = 0;
     float weight = 1;
-    float remaining_frame_count = INFINITY;
   };
 
   struct Anchor {

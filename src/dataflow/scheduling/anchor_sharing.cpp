@@ -45,16 +45,6 @@ double divide_times(Duration dividend, Duration divisor) {
   return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count() + 1);
 }
 
-/// An anchor that started late underestimates the count, and one that reports no progress says nothing.
-float estimate_remaining_rounds(std::span<const AnchorTable::Load> anchors) {
-  float round_count = -1;
-  for (const AnchorTable::Load& anchor : anchors) {
-    round_count =
-        std::isinf(anchor.remaining_frame_count) ? round_count : std::max(round_count, anchor.remaining_frame_count);
-  }
-  return round_count < 0 ? INFINITY : round_count;
-}
-
 }  // namespace
 
 std::vector<AnchorSharing::Group> AnchorSharing::list_groups(std::span<FrameRunner* const> runners) {
@@ -91,10 +81,6 @@ bool AnchorSharing::is_move_due(const Group& group, double gain) const {
       kTransitTimePerByte * static_cast<int64_t>(group.byte_count / group.anchors.size()) - load_.next_round_time;
   if (stall <= Duration() || (!load_.is_coupled && !request_.is_coupled)) {
     return true;
-  }
-  if (estimate_remaining_rounds(group.anchors) * gain <
-      divide_times(stall, load_.next_round_time) * kStallPaybackRatio) {
-    return false;
   }
   const auto window_count =
       static_cast<uint64_t>(std::min(stall * kStallPaybackRatio / std::max(gain, 0.01) / kMoveWindow, kMaxWindowCount));
