@@ -29,3 +29,9 @@ with the newest entries, so that case still waits.
 The new message sizes changed the schedule of `AllSitesLeaveTogetherAndReturnInReverseOrder`, which found an older bug. The
 neighbour that should tell a site of its release exited before its connection was open, and the site waited for its 2 s
 timeout. The leader now tells offline sites itself.
+
+Seed 61059306, one of 100,000, found a further stall. A restarted voter was told to leave while it had no quorum, and the quorum
+returned just as it stopped waiting. Its admission erased the closure during its last fsync. A sweep of the timing
+(`AQuorumReturnsAsALeaverStopsWaitingForIt`) then found a second window of 6 ms, in which the voter exited without learning of its
+admission. Such a voter now stops announcing itself a second before it exits, and an admission after that writes a new closure.
+A message that is delayed for over a second can still void the closure; the cluster then waits for the third voter.

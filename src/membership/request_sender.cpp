@@ -99,6 +99,9 @@ void RequestSender::handle_read_reply(uint64_t view_number, const ReadReply& rep
 }
 
 bool RequestSender::needs_announcement() const {
+  if (!is_announcing_) {
+    return false;
+  }
   const SiteInfo* info = view_.find_site(announcement_.process.site);
   if (info == nullptr) {
     return announcement_.state == SiteState::kActive;

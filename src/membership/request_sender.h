@@ -24,6 +24,8 @@ class RequestSender {
                 const FailureDetector& detector, SeedDialer& dialer, RequestForwarder& forwarder);
 
   void announce_state(SiteState state);
+  /// Sends no further announcement. One that is under way may still take effect.
+  void stop_announcements() { is_announcing_ = false; }
   void propose_change(const ShardProposal& proposal);
   void synchronize_view(Callback on_current);
   /// Sends the unsent requests and the detector's reports after the pending events.
@@ -60,6 +62,7 @@ class RequestSender {
   SeedDialer& dialer_;
   RequestForwarder& forwarder_;
 
+  bool is_announcing_ = true;
   bool is_announcement_sent_ = false;
   std::vector<ShardProposal> unsent_proposals_;
   std::vector<ShardProposal> sent_proposals_;

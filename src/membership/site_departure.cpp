@@ -11,6 +11,7 @@ constexpr uint32_t kMaxUnansweredChecks = 6;
 /// A replica that can resume alone has done so after this many checks.
 constexpr uint32_t kResumeCheckCount = 2;
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
+constexpr Duration kAdmissionTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -42,7 +43,14 @@ void SiteDeparture::exit_as_offline(Callback on_finished) {
   is_join_pending_ = false;
   sender_.announce_state(SiteState::kOffline);
   release_timer_.start(Duration::zero(), [this] { check_release(); });
-  exit_timer_.start(kExitTimeout, [this] { finish_departure(); });
+  exit_timer_.start(kExitTimeout, [this] {
+    if (replica_.was_admitted() || !view_.is_voter(replica_.get_process().site)) {
+      return finish_departure();
+    }
+    // An admission of which this process never learns would void the closure on its disk.
+    sender_.stop_announcements();
+    exit_timer_.start(kAdmissionTimeout, [this] { finish_departure(); });
+  });
 }
 
 bool SiteDeparture::lacks_quorum() const { return unanswered_check_count_ >= kMaxUnansweredChecks; }
@@ -145,7 +153,7 @@ void SiteDeparture::finish_departure() {
   }
   platform_.reach_fault_point("membership.departure_finishing");
   if (view_.is_voter(replica_.get_process().site)) {
-    replica_.get_raft().begin_recovery(RaftClosure{replica_.get_process().incarnation, select_witness()});
+    replica_.close_voter(select_witness());
   }
   // The next start looks for the members of this view.
   replica_.persist_state([this] {

@@ -78,6 +78,11 @@ void ViewReplica::handle_raft_message(const ProcessId& sender, RaftMessage messa
   process_raft_output();
 }
 
+void ViewReplica::close_voter(SiteId witness) {
+  closure_ = RaftClosure{process_.incarnation, witness};
+  raft_.begin_recovery(closure_);
+}
+
 void ViewReplica::set_sole_election_allowed(bool is_allowed) {
   is_sole_election_allowed_ = is_allowed;
   schedule_raft_timeout();
@@ -174,6 +179,9 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
   if (!was_admitted_ && view_.has_process(process_)) {
     was_admitted_ = true;
     raft_.finish_recovery();
+    if (closure_) {
+      raft_.begin_recovery(closure_);  // The admission has made the closure of the previous process obsolete.
+    }
     // The cluster id must precede on the disk whatever the other layers write as members.
     output.must_persist = true;
     platform_.reach_fault_point("membership.admitted");

@@ -47,6 +47,8 @@ class ViewReplica {
   void handle_raft_message(const ProcessId& sender, RaftMessage message);
   /// Sets whether this site may start an election while it is the only voter, which it may by default.
   void set_sole_election_allowed(bool is_allowed);
+  /// Takes effect at once, or when this process is admitted. The next persist_state() writes it.
+  void close_voter(SiteId witness);
 
   /// Returns what a site with view `known_number` lacks.
   ViewUpdate build_update(uint64_t known_number) const;
@@ -72,6 +74,7 @@ class ViewReplica {
   View view_;
   RaftNode raft_;
   bool is_id_synced_ = true;
+  std::optional<RaftClosure> closure_;  ///< Of this process.
   bool was_admitted_ = false;
   bool is_sole_election_allowed_ = true;
 

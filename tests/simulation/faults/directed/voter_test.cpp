@@ -219,6 +219,26 @@ TEST(LostVoter, OtherTwoLeaveWhileItsReplacementJoins) {
   }
 }
 
+TEST(LostVoter, AQuorumReturnsAsALeaverStopsWaitingForIt) {
+  for (auto delay = 1500ms; delay < 3200ms; delay += 3ms) {
+    SCOPED_TRACE(delay.count());
+    MonitoredCluster cluster(make_cluster_options(3, 1ms));
+    cluster.get_host(2).cut_power();
+    cluster.stop_site(0);
+    cluster.stop_site(1);
+    ASSERT_TRUE(cluster.wait_until_exited(0) && cluster.wait_until_exited(1));
+    cluster.restart_site(0);
+    cluster.run_for(5s);
+    cluster.stop_site(0);
+    cluster.run_for(delay);
+    cluster.restart_site(1);
+    ASSERT_TRUE(cluster.wait_until_exited(0));
+    cluster.restart_site(0);
+    restart_with_disk(cluster, 2, {});
+    EXPECT_TRUE(cluster.wait_until_stable(30s)) << cluster.get_site(0).describe_wait();
+  }
+}
+
 TEST(LostVoter, OtherTwoRestartInTurn) {
   MonitoredCluster cluster(make_cluster_options(3, 1ms));
   cluster.get_client().put_item("saved", "value");
