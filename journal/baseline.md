@@ -25,3 +25,10 @@ A later comparison, in the same way:
 |---|---|---|---|---|
 | The baseline | 50.6, 45.2, 46.1 | 0.35, 0.39, 0.34 | 418, 401, 424 | 1.7 to 1.9 billion |
 | The code of `3f3df48`, with lineage and one-pass rounds | 28.2, 24.1, 26.7 | 0.60, 0.58, 0.60 | 82, 63, 75 | 3.0 to 3.5 billion |
+
+And on another host of 32 cores:
+
+| Commit | Makespan (s) | Efficiency | Daemon CPU (s) |
+|---|---|---|---|
+| The baseline | 48.2, 46.9, 46.1 | 0.39, 0.39, 0.37 | 410, 390, 449 |
+| `243af33` | 27.5, 25.8, 24.7 | 0.63, 0.63, 0.63 | 70, 62, 62 |

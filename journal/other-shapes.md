@@ -91,3 +91,13 @@ A site forwards only whole values, so a `get` over two hops had half of the link
 512 KiB in a window, and checks that their versions are equal. That costs one more round trip, which shows at 1 MiB.
 A `put` still makes three hops in sequence. The p99 of a small `get` became worse; the larger batches of
 [stencil-cost.md](stencil-cost.md) are the likely cause, but that was not isolated.
+
+## The shuffle became slower again
+
+Nine alternating runs of each program on an idle host, with the arguments above: median (range) in seconds.
+
+| | `d79131b` | `243af33` |
+|---|---|---|
+| `wavefront` | 1.15 (1.02 to 1.29) | 1.15 (1.02 to 1.35) |
+| `shuffle` | 1.40 (1.27 to 2.20) | 2.38 (2.26 to 2.61) |
+| `pipeline` | 1.22 (1.04 to 1.33) | 1.25 (1.07 to 1.59) |

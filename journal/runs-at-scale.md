@@ -58,6 +58,21 @@ submitting one of 4,500² cells (two alternating runs):
 The tenth-size night then gave 66%, with a tail of 40 s instead of 14. One run each, on different machines, cannot tell a cost of
 this change from chance.
 
-Still open: at 254 s the second largest forecast kept about 25 cores busy, and needed about twice that to end with the others. Large
+A further fault: at 254 s the second largest forecast kept about 25 cores busy, and needed about twice that to end with the others. Large
 members need a head start, or their tiles should be created where they will run. The simulated night missed all of this because
 it submits the largest forecast first and has no memory cap.
+
+## Three complete nights
+
+| Commit | Makespan | Tail | Efficiency | Sequential seconds |
+|---|---|---|---|---|
+| `cfcce66`, with a trace | 444 s | 20 s | 74.5%, overstated ([benchmark-method.md](benchmark-method.md)) | 85,467 by the short sample |
+| `6f6cb24`, beside other runs on 145 further machines | 460 s | 31 s | 69.2% | 81,798 |
+| `243af33` | 426 s | 22 s | 69.8% | 77,402 |
+
+Each ran on other machines, and all outputs were correct. In the last two, the short sample was 4% above the night's own member, so
+the first was about 72%. In the night of 100 ms tasks it was 17% above, which is why that night's figure fell from 77 to 69% while
+its makespan fell from 419 to 395 s. That night is 18% idle after its drain; the cause is not known.
+
+The 420-site drain had 86.6% efficiency with one kill, and 83.8% in a longer run that also had a freeze. In the join storm, a sixth
+of the pool still idles after the last join, probably while the stencil spreads to the sites that ran the tree.

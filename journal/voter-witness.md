@@ -35,3 +35,9 @@ returned just as it stopped waiting. Its admission erased the closure during its
 (`AQuorumReturnsAsALeaverStopsWaitingForIt`) then found a second window of 6 ms, in which the voter exited without learning of its
 admission. Such a voter now stops announcing itself a second before it exits, and an admission after that writes a new closure.
 A message that is delayed for over a second can still void the closure; the cluster then waits for the third voter.
+
+Open: seed 62082843, one of the next 100,000, stalls. The leader of three voters is paused just before it adds a fourth. That site
+crashes, and 15 ms later one of the three machines is destroyed. The leader then resumes and apparently proposes the fourth voter,
+and four voters with one lost and one restarted have no quorum. No answer is wrong, and the joining sites say what they wait for.
+Untried: a fresh round of replies before a promotion. The harness may also be too generous, since it means to excuse a lost disk
+that coincides with a crash.
