@@ -88,7 +88,7 @@ cache came from another such root.
 - `./run.sh test` exited 8, after 1,626 of 1,627 tests had passed. `PeerMayBeDialedUnderTwoNames` dials `localhost`, and
   debootstrap writes no `/etc/hosts`. With that file, the test passed.
 - The command was not repeated as a whole. Its later steps ran separately: pytest passed 330 tests, and skipped the two that
-  need real terrain.
+  need real terrain. The ASan run passed. The TSan run was stopped for lack of time. The linters did not finish in time.
 
 ## Earlier checks
 
