@@ -101,3 +101,6 @@ Nine alternating runs of each program on an idle host, with the arguments above:
 | `wavefront` | 1.15 (1.02 to 1.29) | 1.15 (1.02 to 1.35) |
 | `shuffle` | 1.40 (1.27 to 2.20) | 2.38 (2.26 to 2.61) |
 | `pipeline` | 1.22 (1.04 to 1.33) | 1.25 (1.07 to 1.59) |
+
+Bisection found the balancing of leaves by their end times, which treated mappers and reducers as free to move. A task that writes
+or frees items is no longer a leaf. The best of three shuffles then took 1.30, 1.34 and 1.47 s on three clusters.

@@ -67,7 +67,9 @@ void ReadyQueue::record_task(uint32_t microthread, const TaskResult& result) {
       microthread == abi::kEntryMicrothread || (entry_split_count_ > 0 && is_quick_split_[index]);
   entry_split_count_ = is_entry_split ? entry_split_count_ + 1 : 0;
   tasks_since_long_task_ = run_time > kMinLongTaskTime ? 0 : tasks_since_long_task_ + 1;
-  if (run_time > kMinLongTaskTime && result.frames.empty() && result.keyed_tokens.empty() && result.followers.empty()) {
+  // A task that writes or frees items is no leaf: its run time leaves out the transfer of their bodies.
+  if (run_time > kMinLongTaskTime && result.frames.empty() && result.writes.empty() && result.keyed_tokens.empty() &&
+      result.followers.empty()) {
     leaf_time_ = tasks_since_long_leaf_ < kMaxEarlySplitCount ? (7 * leaf_time_ + run_time) / 8 : run_time;
     leaf_microthread_ = microthread;
     tasks_since_long_leaf_ = 0;
