@@ -24,8 +24,17 @@ fs::path get_output_path(const CommandOptions& options, const std::string& name)
   return options.arguments.size() == 1 ? options.output_directory : options.output_directory / name;
 }
 
+void print_warnings(Batch& batch, const std::string& name, std::span<const std::string> warnings) {
+  for (const std::string& warning : warnings) {
+    batch.print_warning(name, warning);
+  }
+}
+
+/// The caller has printed `scenario.warnings`.
 Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, const fs::path& output_path,
                 Deadline end_time) {
+  const std::vector<std::string> warnings = list_quality_warnings(scenario, run.result);
+  print_warnings(batch, scenario.name, std::span(warnings).subspan(scenario.warnings.size()));
   const double max_depth_m = get_max_depth_m(run.result);
   const double volume_error = get_volume_error(run.result);
   const bool is_sequential = run.task_count == 0;
@@ -39,6 +48,7 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   Json report = {{"output_directory", output_path.string()},
                  {"max_depth_m", max_depth_m},
                  {"volume_error", volume_error},
+                 {"warnings", warnings},
                  {"cpu_s", run.cpu_s},
                  {is_sequential ? "cell_update_count" : "task_count", work_count}};
   if (is_sequential) {
@@ -63,9 +73,7 @@ int run_scenario_jobs(const CommandOptions& options, const auto& prepare_output,
     const auto execute = [&](const SubmissionSteps& steps) -> Json {
       Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
-      for (const std::string& warning : scenario.warnings) {
-        batch.print_warning(scenario.name, warning);
-      }
+      print_warnings(batch, scenario.name, scenario.warnings);
       steps.wait_to_upload();
       return run_scenario(batch, scenario, steps.on_submitted);
     };
@@ -117,6 +125,7 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
       client, program.id,
       [&](std::string_view description) -> const Scenario& { return scenario = decode_description(description); },
       [] {});
+  print_warnings(batch, scenario.name, scenario.warnings);
   write_result_files(output.get_staging_path(), scenario, run.result);
   output.publish_files();
   if (options.removes_programs) {
@@ -159,7 +168,7 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const f
     const std::string program_id =
         client.submit_program(make_submission(module_path, std::string(kDetachedPrefix) + scenario.name, scenario));
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
-    return Json{{"program_id", program_id}};
+    return Json{{"program_id", program_id}, {"warnings", scenario.warnings}};
   };
   const auto skip_output = [](const std::string&) {};
   return run_scenario_jobs(options, skip_output, submit_scenario);

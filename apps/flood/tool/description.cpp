@@ -4,25 +4,16 @@
 
 #include "model/packing.h"
 #include "tool/error.h"
+#include "tool/stored_format_3.h"
 
 namespace flood {
 namespace {
 
-/// Change the number with the encoding of Description, MemberTotals or PartOutput.
-constexpr std::string_view kFormatTag = "flood results 3\n";
+constexpr int kFormatVersion = 4;
+constexpr int kOldestFormatVersion = 3;
 constexpr size_t kWordBits = 32;
 
-struct Description {
-  std::string name;
-  Forecast forecast;
-  Tiling tiling;
-  Georeference georeference;
-  std::vector<std::byte> packed_nodata_bits;
-  bool has_roughness_raster = false;
-  std::vector<Gauge> gauges;
-  std::string start_time;
-  std::vector<uint8_t> shading;
-};
+std::string make_format_tag(int version) { return fmt::format("flood results {}\n", version); }
 
 std::vector<std::byte> pack_nodata_bits(std::span<const float> bed_m) {
   std::vector<uint32_t> words(bed_m.size() / kWordBits + 1);
@@ -58,17 +49,30 @@ std::string encode_description(const Scenario& scenario) {
                           scenario.has_roughness_raster,
                           scenario.gauges,
                           scenario.start_time ? format_timestamp(*scenario.start_time) : "",
-                          scenario.shading};
+                          scenario.shading,
+                          scenario.warnings};
   description.forecast.boundaries.clear();
-  return std::string(kFormatTag) + neap::encode_value(description);
+  return make_format_tag(kFormatVersion) + neap::encode_value(description);
+}
+
+int get_format_version(std::string_view description) {
+  for (int version = kOldestFormatVersion; version <= kFormatVersion; ++version) {
+    if (description.starts_with(make_format_tag(version))) {
+      return version;
+    }
+  }
+  throw_error(
+      "the results have another format; collect them with the version of neap-flood that submitted the forecast");
+}
+
+MemberTotals decode_member_totals(int format_version, std::string_view bytes) {
+  return format_version == 3 ? format_3::decode_member_totals(bytes) : neap::decode_value<MemberTotals>(bytes);
 }
 
 Scenario decode_description(std::string_view bytes) {
-  if (!bytes.starts_with(kFormatTag)) {
-    throw_error(
-        "the results have another format; collect them with the version of neap-flood that submitted the forecast");
-  }
-  const auto description = neap::decode_value<Description>(bytes.substr(kFormatTag.size()));
+  const int version = get_format_version(bytes);
+  bytes.remove_prefix(make_format_tag(version).size());
+  const auto description = version == 3 ? format_3::decode_description(bytes) : neap::decode_value<Description>(bytes);
   const Grid& grid = description.forecast.grid;
   return {.name = description.name,
           .forecast = description.forecast,
@@ -78,7 +82,8 @@ Scenario decode_description(std::string_view bytes) {
           .gauges = description.gauges,
           .start_time = parse_timestamp(description.start_time),
           .shading = description.shading,
-          .tiling = description.tiling};
+          .tiling = description.tiling,
+          .warnings = description.warnings};
 }
 
 }  // namespace flood

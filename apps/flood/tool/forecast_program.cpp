@@ -56,11 +56,12 @@ class ResultReceiver {
         pending_bands_.at({cells.rows.begin, layer}).parts.push_back({cells.columns, std::move(packed_layers[layer])});
       }
     } else if (key == kDescriptionKey) {
+      format_version_ = get_format_version(value);
       const Scenario& scenario = get_scenario_(value);
       member_count_ = scenario.forecast.member_count;
       create_layers(scenario);
     } else if (member_count_ > 0 && key.starts_with(kMemberOutputPrefix)) {
-      result_.members.push_back(neap::decode_value<MemberTotals>(value));
+      result_.members.push_back(decode_member_totals(format_version_, value));
       if (std::ssize(result_.members) == member_count_) {
         promise_.set_value(std::move(result_));
         has_all_members_ = true;
@@ -91,6 +92,7 @@ class ResultReceiver {
 
   std::string program_id_;
   ScenarioProvider get_scenario_;
+  int format_version_ = 0;
   int member_count_ = 0;
   bool has_all_members_ = false;
   ForecastResult result_;

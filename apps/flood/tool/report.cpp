@@ -6,6 +6,7 @@
 
 #include "tool/ensemble_plot.h"
 #include "tool/map_image.h"
+#include "tool/result_files.h"
 
 namespace flood {
 namespace {
@@ -33,6 +34,7 @@ figcaption { font-weight: 600; margin-bottom: 6px }
   text-align: center; background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
 .legend { display: flex; flex-wrap: wrap; gap: 0 14px; font-size: 13px; margin-top: 8px }
 .legend i { display: inline-block; width: 12px; height: 12px; margin-right: 4px; vertical-align: -1px }
+.quality { background: #fff4d6; border-left: 4px solid #d98e04; padding: 8px 8px 8px 28px }
 .plot { font-size: 12px; fill: #4a5866 }
 .grid { stroke: #e3e8ec }
 .range { fill: #6baed6; opacity: .3 }
@@ -51,6 +53,14 @@ std::string format_time(const Scenario& scenario, double time_s) {
   const std::string elapsed = fmt::format("{} h {:02} min", minutes / 60, minutes % 60);
   return scenario.start_time ? fmt::format("{} ({})", elapsed, format_timestamp(*scenario.start_time, time_s))
                              : elapsed;
+}
+
+std::string format_quality_warnings(std::span<const std::string> warnings) {
+  std::string items;
+  for (const std::string& warning : warnings) {
+    items += fmt::format("<li>{}\n", escape_html(warning));
+  }
+  return items.empty() ? "" : "<h2>Check before use</h2>\n<ul class=\"quality\">\n" + items + "</ul>\n";
 }
 
 std::string format_warnings(const Scenario& scenario, std::span<const FloodWarning> warnings) {
@@ -166,6 +176,7 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
       grid.column_count * grid.cell_width_m / 1000, grid.row_count * grid.cell_height_m / 1000, grid.cell_width_m,
       grid.cell_height_m);
   const std::string maps = format_maps(scenario, result);
+  html += format_quality_warnings(list_quality_warnings(scenario, result));
   html += "<h2>Warnings</h2>\n" + format_warnings(scenario, warnings.get());
   html += "<h2>Maps</h2>\n<section>\n" + maps + "</section>\n";
   html +=

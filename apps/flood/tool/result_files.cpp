@@ -49,6 +49,7 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
       {"column_count", grid.column_count},         {"row_count", grid.row_count},
       {"cell_width_m", grid.cell_width_m},         {"cell_height_m", grid.cell_height_m},
       {"rasters", list_layer_file_names(forecast)}};
+  summary["warnings"] = list_quality_warnings(scenario, result);
   if (scenario.start_time) {
     summary["start_time"] = format_timestamp(*scenario.start_time);
   }
@@ -73,7 +74,8 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
                                   {"step_count", totals.step_count},
                                   {"restart_count", totals.restart_count}});
   }
-  return summary.dump(2) + "\n";
+  // Warnings quote file names and input, which need not be UTF-8.
+  return summary.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
 void write_text(const std::filesystem::path& path, const std::string& text) {
@@ -93,6 +95,10 @@ double get_max_depth_m(const ForecastResult& result) {
 
 double get_volume_error(const ForecastResult& result) {
   return compute_volume_error(*std::ranges::max_element(result.members, {}, compute_volume_error));
+}
+
+std::vector<std::string> list_quality_warnings(const Scenario& scenario, const ForecastResult& /*result*/) {
+  return scenario.warnings;
 }
 
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,

@@ -13,6 +13,9 @@ double get_max_depth_m(const ForecastResult& result);
 /// Returns the largest |rain + inflow - stored - outflow| / (rain + inflow) of any member.
 double get_volume_error(const ForecastResult& result);
 
+/// Returns the reasons to doubt the result: `scenario.warnings`, followed by those that the result itself gives.
+std::vector<std::string> list_quality_warnings(const Scenario& scenario, const ForecastResult& result);
+
 /// Writes the rasters, the CSV files, the report and summary.json (docs/flood.md).
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario, const ForecastResult& result);
 
