@@ -1,2 +1,2 @@
-neap_add_layer(client USES neap_dataflow PRIVATE_USES neap_module_inspection)
+neap_add_layer(client USES neap_catalog PRIVATE_USES neap_module_inspection)
 add_subdirectory(library)

@@ -14,7 +14,7 @@
 
 #include <map>
 
-#include "dataflow/catalog/catalog_protocol.h"
+#include "catalog/catalog_protocol.h"
 #include "platform/network.h"
 
 namespace neap::client_protocol {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "dataflow/catalog/chunk_manifest.h"
+#include "catalog/chunk_manifest.h"
 
 namespace neap {
 namespace {

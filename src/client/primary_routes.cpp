@@ -1,6 +1,6 @@
 #include "client/primary_routes.h"
 
-#include "dataflow/catalog/request_routing.h"
+#include "catalog/request_routing.h"
 
 namespace neap {
 namespace {

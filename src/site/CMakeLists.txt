@@ -1,3 +1,3 @@
-neap_add_layer(site USES neap_client neap_dataflow neap_membership neap_replication)
+neap_add_layer(site USES neap_client neap_scheduler neap_membership neap_replication)
 add_subdirectory(daemon)
 add_subdirectory(supervisor)

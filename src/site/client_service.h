@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/client_protocol.h"
-#include "dataflow/engine.h"
+#include "scheduler/engine.h"
 #include "site/recovery_service.h"
 #include "site/status_service.h"
 

@@ -7,7 +7,7 @@
 
 #include <set>
 
-#include "dataflow/engine_counters.h"
+#include "execution/engine_counters.h"
 #include "membership/messenger.h"
 #include "platform/event_loop.h"
 #include "platform/memory_usage.h"

@@ -4,7 +4,7 @@
 
 #include "base/assert.h"
 #include "client/library/tracing_executor.h"
-#include "dataflow/checking/race_checking_executor.h"
+#include "execution/checking/race_checking_executor.h"
 #include "membership/local_membership.h"
 #include "replication/local_shard_host.h"
 #include "site/client_service.h"

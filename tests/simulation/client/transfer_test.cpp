@@ -1,6 +1,6 @@
 // The speed of client requests on office links, and the shortcuts that it depends on.
+#include "catalog/part_table.h"
 #include "cluster_fixture.h"
-#include "dataflow/catalog/part_table.h"
 
 namespace neap {
 namespace {

@@ -1,4 +1,4 @@
-#include "dataflow/frames/token_batcher.h"
+#include "execution/frames/token_batcher.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "dataflow/catalog/catalog_protocol.h"
+#include "catalog/catalog_protocol.h"
 #include "history/history.h"
 #include "platform/event_loop.h"
 #include "task/executor.h"

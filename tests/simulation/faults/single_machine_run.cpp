@@ -1,10 +1,10 @@
 #include "faults/single_machine_run.h"
 
 #include "base/assert.h"
-#include "dataflow/engine.h"
 #include "membership/local_membership.h"
 #include "platform/simulation/simulator.h"
 #include "replication/local_shard_host.h"
+#include "scheduler/engine.h"
 #include "worker/in_process_executor.h"
 
 namespace neap::faults {

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
-#include "dataflow/shard_messages.h"
 #include "memory/item_table.h"
 #include "memory/record_key.h"
+#include "program/shard_messages.h"
 #include "replication/record_key.h"
 
 namespace neap::faults {

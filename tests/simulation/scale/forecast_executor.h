@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "dataflow/lineage/lineage_records.h"
+#include "execution/lineage/lineage_records.h"
 #include "platform/event_loop.h"
 #include "task/forwarding_executor.h"
 

@@ -1,6 +1,6 @@
-#include "dataflow/frames/ready_queue.h"
-#include "dataflow/scheduling/anchor_selection.h"
+#include "execution/frames/ready_queue.h"
 #include "scale_fixture.h"
+#include "scheduler/anchor_selection.h"
 
 namespace neap {
 namespace {

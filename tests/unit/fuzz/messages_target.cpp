@@ -1,16 +1,16 @@
 // The decoders of the protocols. The first byte of an input selects the message type.
 #include "base/assert.h"
+#include "catalog/gateway.h"
 #include "client/client_protocol.h"
-#include "dataflow/catalog/gateway.h"
-#include "dataflow/scheduling/steal_messages.h"
-#include "dataflow/shard_messages.h"
 #include "fuzz/random_value.h"
 #include "membership/overlay_router.h"
 #include "membership/site_transport.h"
 #include "membership/view_delta.h"
 #include "memory/body_messages.h"
 #include "platform/real/frame.h"
+#include "program/shard_messages.h"
 #include "replication/protocol.h"
+#include "scheduler/steal_messages.h"
 #include "site/site_messages.h"
 
 namespace neap::fuzz {

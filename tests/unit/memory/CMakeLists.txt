@@ -1,1 +1,1 @@
-neap_add_test(memory_test USES neap_dataflow)
+neap_add_test(memory_test USES neap_execution)

@@ -1,7 +1,7 @@
 // A shard with no backup cuts no batch for as long as its programs run, so its tables may keep only net changes.
 #include <malloc.h>
 
-#include "dataflow/frames/anchor_table.h"
+#include "execution/frames/anchor_table.h"
 #include "recording_shard.h"
 
 namespace neap {

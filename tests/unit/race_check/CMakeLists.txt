@@ -1,1 +1,1 @@
-neap_add_test(race_detector_test USES neap_dataflow)
+neap_add_test(race_detector_test USES neap_execution)

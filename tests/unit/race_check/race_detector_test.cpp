@@ -1,4 +1,4 @@
-#include "dataflow/checking/race_detector.h"
+#include "execution/checking/race_detector.h"
 
 #include <gmock/gmock.h>
 

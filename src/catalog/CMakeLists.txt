@@ -1,0 +1,1 @@
+neap_add_layer(catalog USES neap_program)

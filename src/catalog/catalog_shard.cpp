@@ -1,0 +1,271 @@
+#include "catalog/catalog_shard.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+#include "base/injected_defect.h"
+#include "base/overloaded.h"
+#include "memory/record_key.h"
+#include "replication/shard_reset.h"
+
+namespace neap {
+namespace {
+
+using catalog::Failure;
+
+constexpr uint32_t kMaxWaitMs = 10'000;
+/// Ages advance in steps of this fraction of the shorter of the two limits. A failover loses at most one step.
+constexpr int kExpiryIntervalDivisor = 100;
+
+}  // namespace
+
+CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records)
+    : journal_(shard),
+      context_{services.platform, membership, shard, journal_},
+      ended_programs_(journal_, records),
+      parts_(services.platform, shard, records),
+      shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
+      uploads_(shard, journal_, records),
+      names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
+      salvage_barrier_(journal_, records) {
+  for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
+    programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
+                          records);
+  }
+  if (records.contains(kResetMarkerKey)) {
+    begin_salvage();
+  }
+  handle_view_change();
+  schedule_expiry();
+}
+
+void CatalogShard::schedule_expiry() {
+  const SiteLimits& limits = *context_.platform.limits;
+  const Duration interval = std::min(limits.result_retention, limits.upload_timeout) / kExpiryIntervalDivisor;
+  expiry_timer_.start(interval, [this, interval] {
+    expire_programs(interval);
+    uploads_.expire_uploads(interval, context_.platform.limits->upload_timeout);
+    schedule_expiry();
+  });
+}
+
+void CatalogShard::expire_programs(Duration elapsed) {
+  const SiteLimits& limits = *context_.platform.limits;
+  for (auto next = programs_.begin(); next != programs_.end();) {
+    ProgramCoordinator& coordinator = next++->second;
+    const catalog::ProgramStatus status = coordinator.get_status();
+    if (coordinator.has_ended() && coordinator.advance_age(elapsed) >= limits.result_retention) {
+      remove_program(status.program);
+    } else if (status.phase == catalog::ProgramPhase::kUploading &&
+               coordinator.advance_age(elapsed) >= limits.upload_timeout) {
+      coordinator.cancel_program();
+    }
+  }
+}
+
+void CatalogShard::begin_salvage() {
+  journal_.erase_record(kResetMarkerKey);
+  get_shared_items().reset_coherence();
+  for (auto& [program, coordinator] : programs_) {
+    if (!coordinator.has_ended()) {
+      coordinator.fail_program("a recovery lost durable shards before the program ended");
+    }
+  }
+  salvage_barrier_.await_shards(context_.membership.get_view());
+  if (salvage_barrier_.is_complete()) {
+    get_shared_items().handle_message(kNoShard, SalvageEnd{});
+  }
+}
+
+void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
+  journal_.collect_changes(mutations);
+  get_shared_items().collect_changes(mutations);
+  parts_.collect_changes(mutations);
+}
+
+void CatalogShard::handle_view_change() {
+  for (auto& [program, coordinator] : programs_) {
+    coordinator.handle_view_change();
+  }
+}
+
+ProgramCoordinator* CatalogShard::find_coordinator(const AttemptId& attempt) {
+  const auto found = programs_.find(attempt.program);
+  return found != programs_.end() && found->second.is_current(attempt) ? &found->second : nullptr;
+}
+
+void CatalogShard::handle_message(ShardId sender, const Message& message) {
+  ShardMessage decoded = decode_shard_message(message);
+  std::visit(
+      Overloaded{[&](ItemMessage& content) { handle_item_message(sender, content); },
+                 [&](AttemptReport& report) { handle_report(sender, report); },
+                 [&](AttemptOutput& output) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(output.attempt)) {
+                     coordinator->handle_output(std::move(output));
+                   }
+                 },
+                 [&](AttemptFailure& failure) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(failure.attempt)) {
+                     coordinator->handle_log(failure.log);
+                     coordinator->handle_failure(std::move(failure.error));
+                   }
+                 },
+                 [&](AttemptLoss& loss) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(loss.attempt)) {
+                     coordinator->restart_program("could not recompute its items after a failover");
+                   }
+                 },
+                 [&](AttemptStopped& stopped) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(stopped.attempt)) {
+                     coordinator->handle_stopped(sender, stopped.peers);
+                   }
+                 },
+                 [&](NameRegistration& registration) {
+                   names_.register_name(registration.name);
+                   const AttemptEnvelope answer{registration.attempt, std::nullopt, std::vector<ReadyFrame>()};
+                   context_.shard.send_message(sender, encode_shard_message(answer));
+                 },
+                 [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
+                 [&](ProgramEnd& end) {
+                   ended_programs_.insert({end.program});
+                   get_shared_items().forget_program(end.program);
+                   // The owner of a named item may hold the program's depth marks without having taken part in it.
+                   for (const ShardId owner : get_shared_items().list_registered_owners()) {
+                     context_.shard.send_message(owner, message);
+                   }
+                 },
+                 [](auto& /*content*/) { fail_assertion("message is for a catalog shard", __FILE__, __LINE__); }},
+      decoded);
+}
+
+void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {
+  if (std::holds_alternative<SalvageEnd>(message)) {
+    salvage_barrier_.remove_shard(sender);
+    if (!salvage_barrier_.is_complete()) {
+      return;
+    }
+  }
+  // A straggler of a cancelled program must not conclude that an input is absent, and act on that.
+  const auto* request = std::get_if<OwnerMessage>(&message);
+  if (request == nullptr || request->item.kind != ItemKind::kInput ||
+      !has_program_ended({request->item.high, request->item.low})) {
+    get_shared_items().handle_message(sender, std::move(message));
+  }
+}
+
+void CatalogShard::handle_report(ShardId sender, AttemptReport& report) {
+  if (ProgramCoordinator* coordinator = find_coordinator(report.attempt)) {
+    coordinator->handle_report(sender, std::move(report));
+  } else {
+    // The sender was not yet known as a participant when the attempt ended.
+    context_.shard.send_message(sender, encode_shard_message(AttemptEnd{report.attempt}));
+  }
+}
+
+template <class Request>
+void CatalogShard::handle_program_request(const Request& request, Responder responder) {
+  const auto found = programs_.find(request.program);
+  if (found == programs_.end() && std::is_same_v<Request, catalog::RemoveProgram> &&
+      has_program_ended(request.program)) {
+    responder(catalog::Done{});  // The request is repeated because its reply was lost.
+    return;
+  }
+  if (found == programs_.end() && !has_program_ended(request.program) &&
+      context_.membership.get_view().recovery.emptied_catalog_shards.contains(context_.shard.get_id())) {
+    responder(Failure{Failure::Code::kLost,
+                      fmt::format("program {} was lost in a recovery, if it existed", format_uid(request.program))});
+    return;
+  }
+  if (found == programs_.end()) {
+    responder(Failure{Failure::Code::kNotFound, fmt::format("no program has the id {}", format_uid(request.program))});
+    return;
+  }
+  ProgramCoordinator& coordinator = found->second;
+  Overloaded{[&](const catalog::StartProgram& /*start*/) {
+               coordinator.start_program();
+               responder(coordinator.get_status());
+             },
+             [&](const catalog::CancelProgram& /*cancel*/) {
+               coordinator.cancel_program();
+               coordinator.wait_for_end(std::nullopt, std::move(responder));
+             },
+             [&](const catalog::GetProgram& get) {
+               coordinator.wait_for_end(std::chrono::milliseconds(std::min(get.wait_ms, kMaxWaitMs)),
+                                        std::move(responder));
+             },
+             [&](const catalog::ExplainProgram& /*explain*/) { coordinator.explain_program(std::move(responder)); },
+             [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },
+             [&](const catalog::RemoveProgram& remove) { responder(remove_program(remove.program)); }}(request);
+}
+
+void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply) {
+  if (const auto* get = std::get_if<catalog::GetItem>(&request);
+      NEAP_HAS_DEFECT("unconfirmed_read") && get != nullptr) {
+    return names_.read_item(*get, std::move(send_reply));
+  }
+  Responder responder = [this, send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
+    context_.shard.call_when_saved(
+        [send_reply = std::move(send_reply), reply = std::move(reply)]() mutable { send_reply(std::move(reply)); });
+    context_.platform.reach_fault_point("request.applied");
+  };
+  std::visit(Overloaded{[&](catalog::PutItem& put) { names_.put_item(put, std::move(responder)); },
+                        [&](catalog::PutPart& put) {
+                          parts_.add_part(std::move(put.part));
+                          responder(catalog::Done{});
+                        },
+                        [&](catalog::DeleteItem& deletion) { names_.delete_item(deletion, std::move(responder)); },
+                        [&](catalog::OpenUpload& open) { responder(names_.open_upload(open)); },
+                        [&](catalog::GetItem& get) { names_.read_item(get, std::move(responder)); },
+                        [&](catalog::ListItems& list) { responder(names_.list_items(list.start_after)); },
+                        [&](catalog::CreateProgram& create) { responder(create_program(create)); },
+                        [&](catalog::PutInput& put) { responder(put_input(put)); },
+                        [&](catalog::ListPrograms& /*list*/) {
+                          catalog::ProgramList list;
+                          for (const auto& [program, coordinator] : programs_) {
+                            list.programs.push_back(coordinator.get_status());
+                          }
+                          responder(std::move(list));
+                        },
+                        [&](auto& other) { handle_program_request(other, std::move(responder)); }},
+             request);
+}
+
+catalog::Reply CatalogShard::create_program(const catalog::CreateProgram& request) {
+  if (!programs_.contains(request.program) && has_program_ended(request.program)) {
+    return Failure{Failure::Code::kNotFound, fmt::format("program {} has been removed", format_uid(request.program))};
+  }
+  return programs_.try_emplace(request.program, context_, request).first->second.get_status();
+}
+
+catalog::Reply CatalogShard::put_input(catalog::PutInput& request) {
+  ItemSpace& items = get_shared_items();
+  Item& item = items.get_item(make_input_item_id(request.program, request.key));
+  if (item.state.value.exists || has_program_ended(request.program)) {
+    return catalog::Done{};
+  }
+  const std::optional<Buffer> body =
+      request.parted_value ? parts_.find_unlinked_value(*request.parted_value) : request.value;
+  if (!body) {
+    return Failure{Failure::Code::kNotFound, fmt::format("a part of input '{}' is missing", request.key)};
+  }
+  items.set_value(item, body);
+  items.seal_item(item);
+  if (request.parted_value) {
+    parts_.link_value(*request.parted_value, *body, item.id);
+  }
+  return catalog::Done{};
+}
+
+catalog::Reply CatalogShard::remove_program(const ProgramUid& program) {
+  ProgramCoordinator& coordinator = programs_.at(program);
+  if (!coordinator.has_ended()) {
+    return Failure{Failure::Code::kInvalidRequest,
+                   fmt::format("program {} has not ended: cancel it first", format_uid(program))};
+  }
+  coordinator.erase_records();
+  ended_programs_.insert({program});
+  programs_.erase(program);
+  return catalog::Done{};
+}
+
+}  // namespace neap

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+
+#include "catalog/name_table.h"
+#include "catalog/program_coordinator.h"
+#include "program/salvage.h"
+#include "program/shared_items.h"
+#include "program/tombstone_set.h"
+
+namespace neap {
+
+/// The contents of a catalog shard: the names, program records and inputs that hash to it. It runs no frames.
+class CatalogShard : public StateMachine {
+ public:
+  CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records);
+
+  void collect_changes(std::vector<Mutation>& mutations) override;
+  void handle_message(ShardId sender, const Message& message) override;
+
+  /// `request` is valid and belongs to this shard. `send_reply` is called once the reply's basis is saved.
+  void handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply);
+  void handle_view_change();
+  ItemSpace& get_shared_items() { return shared_items_.get_space(); }
+
+ private:
+  bool has_program_ended(const ProgramUid& program) const { return ended_programs_.contains({program}); }
+  void begin_salvage();
+  ProgramCoordinator* find_coordinator(const AttemptId& attempt);
+  void handle_item_message(ShardId sender, ItemMessage& message);
+  void handle_report(ShardId sender, AttemptReport& report);
+  catalog::Reply create_program(const catalog::CreateProgram& request);
+  catalog::Reply put_input(catalog::PutInput& request);
+  catalog::Reply remove_program(const ProgramUid& program);
+  /// Periodically applies SiteLimits::result_retention and upload_timeout. Ages are sums of timer intervals, so a
+  /// site with a wrong date deletes nothing early.
+  void schedule_expiry();
+  void expire_programs(Duration elapsed);
+  template <class Request>
+  void handle_program_request(const Request& request, Responder responder);
+
+  RecordJournal journal_;
+  ProgramCoordinator::Context context_;
+  TombstoneSet ended_programs_;
+  PartTable parts_;
+  SharedItems shared_items_;
+  UploadTable uploads_;
+  NameTable names_;
+  SalvageBarrier salvage_barrier_;
+  std::map<ProgramUid, ProgramCoordinator> programs_;
+  Timer expiry_timer_{context_.platform.loop};
+};
+
+}  // namespace neap

@@ -1,0 +1,160 @@
+#include "catalog/gateway.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "catalog/catalog_shard.h"
+#include "catalog/explanation.h"
+#include "catalog/request_routing.h"
+#include "replication/shard_health.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxControlBytes = 16384;
+constexpr Duration kRetryDelay = 5ms;
+constexpr uint32_t kMaxRetryDoublingCount = 6;
+/// No interruption announces a loss at a relay, or on the path of the reply.
+constexpr Duration kPollInterval = 1s;
+/// An unanswered poll also makes the messenger look for a relay.
+constexpr Duration kFirstPollDelay = 250ms;
+
+}  // namespace
+
+Gateway::Gateway(Platform& platform, const Membership& membership, Messenger& messenger, ShardFinder find_shard)
+    : platform_(platform), membership_(membership), messenger_(messenger), find_shard_(std::move(find_shard)) {
+  messenger.set_message_handler(Service::kGateway, [this](const ProcessId& sender, const Message& message) {
+    auto decoded = decode<GatewayMessage>(message);
+    std::visit(Overloaded{[&](ForwardedRequest& request) { handle_request(sender.site, request); },
+                          [&](RequestPoll& poll) { handle_poll(sender.site, poll); },
+                          [&](ForwardedReply& reply) { handle_reply(reply); }},
+               decoded);
+  });
+}
+
+Gateway::RequestId Gateway::submit_request(catalog::Request request, ReplyHandler on_reply) {
+  const RequestId id = ++last_request_id_;
+  OutgoingRequest& outgoing = outgoing_requests_.try_emplace(id, platform_.loop).first->second;
+  outgoing.id = id;
+  outgoing.on_reply = std::move(on_reply);
+  if (auto failure = validate_request(request)) {
+    outgoing.timer.start({}, [this, id, failure = *std::move(failure)] { complete_request(id, failure); });
+    return id;
+  }
+  outgoing.shard = get_request_shard(request);
+  outgoing.message =
+      encode(GatewayMessage(ForwardedRequest{membership_.get_local_process().incarnation, id, std::move(request)}));
+  send_request(outgoing);
+  return id;
+}
+
+void Gateway::send_request(OutgoingRequest& request) {
+  const auto& shards = membership_.get_view().shards;
+  const auto config = shards.find(request.shard);
+  if (config == shards.end()) {
+    return;
+  }
+  request.receiver = config->second.primary;
+  request.epoch = config->second.epoch;
+  send_message(request.receiver.site, request.message);
+  schedule_poll(request, kFirstPollDelay);
+}
+
+void Gateway::schedule_poll(OutgoingRequest& request, Duration delay) {
+  request.timer.start(delay, [this, &request, delay] {
+    const RequestPoll poll{membership_.get_local_process().incarnation, request.id};
+    messenger_.send_message(request.receiver.site, Service::kGateway, Priority::kBackground,
+                            encode(GatewayMessage(poll)));
+    schedule_poll(request, std::min(2 * delay, kPollInterval));
+  });
+}
+
+void Gateway::handle_poll(SiteId sender, const RequestPoll& poll) {
+  if (!incoming_requests_.contains({poll.incarnation, poll.id})) {
+    messenger_.send_message(sender, Service::kGateway, Priority::kBackground,
+                            encode(GatewayMessage(ForwardedReply{poll.incarnation, poll.id})));
+  }
+}
+
+void Gateway::schedule_retry(OutgoingRequest& request) {
+  request.timer.start(kRetryDelay * (1U << std::min(request.retry_count++, kMaxRetryDoublingCount)),
+                      [this, &request] { send_request(request); });
+  request.receiver = {};
+}
+
+void Gateway::handle_view_change() {
+  const auto& shards = membership_.get_view().shards;
+  for (auto& [id, request] : outgoing_requests_) {
+    const auto config = shards.find(request.shard);
+    if (config != shards.end() &&
+        (config->second.epoch != request.epoch || config->second.primary != request.receiver)) {
+      request.retry_count = 0;
+      send_request(request);
+    }
+  }
+}
+
+void Gateway::handle_interruption(SiteId peer) {
+  for (auto& [id, request] : outgoing_requests_) {
+    if (request.receiver.site == peer) {
+      schedule_retry(request);
+    }
+  }
+}
+
+std::string Gateway::explain_request(RequestId id) const {
+  const auto found = outgoing_requests_.find(id);
+  if (found == outgoing_requests_.end()) {
+    return "";
+  }
+  const View& view = membership_.get_view();
+  if (std::string reason = explain_shard(view, found->second.shard); !reason.empty()) {
+    return reason;
+  }
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind != ShardKind::kCatalog && get_shard_health(view, config).is_unavailable) {
+      return "the request may need an item or a task in a work shard, and " + explain_shard(view, shard);
+    }
+  }
+  return "";
+}
+
+void Gateway::handle_request(SiteId sender, ForwardedRequest& request) {
+  const std::pair key(request.incarnation, request.id);
+  CatalogShard* shard = find_shard_(get_request_shard(request.request));
+  if (shard == nullptr) {
+    send_message(sender, encode(GatewayMessage(ForwardedReply{key.first, key.second})));
+  } else if (incoming_requests_.insert(key).second) {
+    absl::Cleanup registration = [this, key] { incoming_requests_.erase(key); };
+    shard->handle_request(
+        std::move(request.request), [this, sender, key, registration = std::move(registration)](catalog::Reply reply) {
+          send_message(sender, encode(GatewayMessage(ForwardedReply{key.first, key.second, std::move(reply)})));
+        });
+  }
+}
+
+void Gateway::handle_reply(ForwardedReply& reply) {
+  const auto found = outgoing_requests_.find(reply.id);
+  if (found == outgoing_requests_.end() || reply.incarnation != membership_.get_local_process().incarnation) {
+    return;
+  }
+  if (reply.reply) {
+    complete_request(reply.id, *std::move(reply.reply));
+  } else {
+    schedule_retry(found->second);
+  }
+}
+
+void Gateway::complete_request(RequestId id, catalog::Reply reply) {
+  outgoing_requests_.extract(id).mapped().on_reply(std::move(reply));
+}
+
+void Gateway::send_message(SiteId receiver, Message message) {
+  const Priority priority = message.get_byte_count() <= kMaxControlBytes ? Priority::kControl : Priority::kBackground;
+  messenger_.send_message(receiver, Service::kGateway, priority, std::move(message));
+}
+
+}  // namespace neap

@@ -1,0 +1,373 @@
+#include "catalog/program_coordinator.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "base/injected_defect.h"
+#include "catalog/explanation.h"
+#include "membership/working_sites.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using catalog::ProgramPhase;
+
+constexpr const char* kProgressKeyPrefix = "g";
+constexpr FrameId kEntryFrameId{1, 1};
+constexpr uint32_t kMaxAttemptCount = 100;
+constexpr float kShareTolerance = 0.1F;
+constexpr Duration kExplanationTimeout = 1s;
+constexpr size_t kMaxDeadlockDetailCount = 4;
+
+ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind) {
+  std::vector<ShardId> shards = list_working_shards(view, kind);
+  if (shards.size() < platform.limits->min_directory_shard_count) {
+    return {};
+  }
+  // The oldest shards remain.
+  shards.resize(std::min(shards.size(), ElementDirectory::kMaxShardCount));
+  return {platform.limits->directory_block_size, std::move(shards)};
+}
+
+}  // namespace
+
+ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::CreateProgram& request)
+    : ProgramCoordinator(context,
+                         {request.spec,
+                          {.program = request.program,
+                           .name = request.spec.name,
+                           .deadline_unix_ms = request.spec.deadline_unix_ms,
+                           .submit_unix_ms = context.platform.loop.get_unix_time_ms()}},
+                         {}) {
+  save_record();
+}
+
+ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, const RecordMap& records)
+    : context_(context), record_(std::move(record)), output_(context.journal, record_.status.program, records) {
+  if (const auto saved = records.find(make_record_key(kProgressKeyPrefix, record_.status.program));
+      saved != records.end()) {
+    progress_ = decode<AttemptTotals>(saved->second);
+  }
+  for (const ShardId shard : record_.participants) {
+    detector_.add_participant(shard);
+  }
+  probe_participants();  // The reports were soft state.
+  if (record_.pending_outcome && !NEAP_HAS_DEFECT("forgotten_outcome")) {
+    confirm_outcome();
+  }
+}
+
+catalog::ProgramStatus ProgramCoordinator::get_status() const {
+  catalog::ProgramStatus status = record_.status;
+  if (!has_ended() && !record_.pending_outcome && !record_.stop) {
+    status.task_count = progress_.task_count;
+    status.run_time_ns = progress_.run_time_ns;
+    // The shard that added units to the total may report later than those that completed them.
+    status.completed_units = std::min(progress_.completed_units, progress_.total_units);
+    status.total_units = progress_.total_units;
+    status.shard_count = record_.participants.size();
+  }
+  return status;
+}
+
+catalog::ProgramStatus ProgramCoordinator::get_status_with_log() const {
+  catalog::ProgramStatus status = get_status();
+  status.log = record_.log;
+  return status;
+}
+
+Duration ProgramCoordinator::advance_age(Duration elapsed) {
+  const Duration age(std::exchange(record_.age_ns, record_.age_ns + elapsed.count()));
+  save_record();
+  return age;
+}
+
+void ProgramCoordinator::start_program() {
+  if (record_.status.phase == ProgramPhase::kUploading) {
+    record_.status.phase = ProgramPhase::kRunning;
+    record_.status.attempt_number = 1;
+    save_record();
+    send_entry_frame();
+  }
+}
+
+void ProgramCoordinator::send_entry_frame() {
+  const catalog::ProgramSpec& spec = record_.spec;
+  const View& view = context_.membership.get_view();
+  const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
+  const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random());
+  if (shard == kNoShard) {
+    return;
+  }
+  std::string arguments;
+  for (const std::string& argument : spec.arguments) {
+    arguments.append(argument).push_back('\0');
+  }
+  const ReadyFrame entry{{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
+  const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
+                         choose_directory(context_.platform, view, kind)};
+  context_.shard.send_message(shard, encode_shard_message(AttemptEnvelope{get_attempt(), info, std::vector{entry}}));
+  record_.participants.insert(shard);
+  detector_.add_participant(shard);
+  save_record();
+  context_.platform.reach_fault_point("attempt.started");
+}
+
+void ProgramCoordinator::end_attempt() {
+  for (const ShardId shard : std::exchange(record_.participants, {})) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptEnd{get_attempt()}));
+  }
+  detector_ = {};
+  progress_ = {};
+  context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
+  record_.pending_outcome.reset();
+  record_.stop.reset();
+  confirmation_token_.reset();
+}
+
+void ProgramCoordinator::handle_view_change() {
+  const View& view = context_.membership.get_view();
+  if (std::ranges::any_of(record_.participants, [&view](ShardId shard) { return view.is_shard_lost(shard); })) {
+    restart_program("is lost");
+  } else if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
+    send_entry_frame();
+  }
+}
+
+void ProgramCoordinator::restart_program(std::string_view shard_state) {
+  const std::string reason = fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state);
+  if (record_.spec.is_durable || record_.status.attempt_number >= kMaxAttemptCount) {
+    // A durable program may have written named items, so running it again could apply its effects twice.
+    publish_outcome(ProgramPhase::kFailed, reason);
+    return;
+  }
+  context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
+  end_attempt();
+  if (!NEAP_HAS_DEFECT("mixed_attempts")) {
+    output_.clear();
+  }
+  ++record_.status.attempt_number;
+  save_record();
+  context_.platform.reach_fault_point("attempt.restarted");
+  send_entry_frame();
+}
+
+void ProgramCoordinator::handle_log(const LogTail& log) {
+  // Later lines would displace those of the task that failed.
+  if (!log.lines.empty() && !record_.pending_outcome && !record_.stop) {
+    record_.log.add_tail(log);
+    save_record();
+  }
+}
+
+void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
+  handle_log(std::exchange(report.log, {}));
+  if (record_.stop) {
+    return;
+  }
+  const size_t participant_count = record_.participants.size();
+  report.new_peers.push_back(sender);
+  for (const ShardId shard : std::exchange(report.new_peers, {})) {
+    record_.participants.insert(shard);
+    detector_.add_participant(shard);
+  }
+  const auto request = std::ranges::find(pending_requests_, report.probe_id, &PendingRequest::probe_id);
+  if (report.probe_id != 0 && request != pending_requests_.end()) {
+    request->details[sender] = report.details;
+    if (request->details.size() == record_.participants.size()) {
+      answer_request(request);
+    }
+  }
+  const float estimated_share = report.frame_count == 0 ? 0 : report.core_share;
+  detector_.add_report(sender, std::move(report));
+  advance_progress();
+  const auto core_share = static_cast<float>(std::max(detector_.get_core_share(), 1.0));
+  if (estimated_share > 0 && std::abs(core_share - estimated_share) > kShareTolerance * core_share) {
+    context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), core_share}));
+  }
+  if (record_.participants.size() > participant_count) {
+    save_record();
+    handle_view_change();
+  }
+  if (detector_.is_terminated()) {
+    progress_ = detector_.get_totals();  // Earlier totals may count tasks that a failover has undone.
+    propose_outcome(describe_deadlock());
+  } else if (detector_.is_probe_due()) {
+    detector_.start_probe(probe_participants());
+    context_.platform.reach_fault_point("attempt.probed");
+  }
+}
+
+void ProgramCoordinator::advance_progress() {
+  for (const auto count : kAttemptCounts) {
+    progress_.*count = std::max(progress_.*count, detector_.get_totals().*count);
+  }
+  context_.journal.put_record(make_record_key(kProgressKeyPrefix, record_.status.program), encode(progress_));
+}
+
+uint64_t ProgramCoordinator::probe_participants() {
+  const uint64_t probe_id = context_.platform.loop.generate_random() | 1U;
+  for (const ShardId shard : record_.participants) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptProbe{get_attempt(), probe_id}));
+  }
+  return probe_id;
+}
+
+/// Returns an empty string if the terminated attempt left no frames.
+std::string ProgramCoordinator::describe_deadlock() const {
+  uint64_t frame_count = 0;
+  std::vector<std::string> details;
+  for (const auto& [shard, report] : detector_.get_reports()) {
+    frame_count += report.frame_count;
+    details.insert(details.end(), report.details.begin(), report.details.end());
+  }
+  details.resize(std::min(details.size(), kMaxDeadlockDetailCount));
+  return frame_count == 0
+             ? ""
+             : fmt::format("deadlock: {} frames can never fire: {}", frame_count, fmt::join(details, "; "));
+}
+
+void ProgramCoordinator::propose_outcome(std::string error) {
+  if (record_.pending_outcome || record_.stop) {
+    return;
+  }
+  if (error.empty() && !detector_.get_totals().has_read_named_item) {
+    publish_outcome(ProgramPhase::kSucceeded, "");
+    return;
+  }
+  record_.status = get_status();
+  record_.pending_outcome = std::move(error);
+  save_record();
+  confirm_outcome();
+}
+
+void ProgramCoordinator::confirm_outcome() {
+  confirmation_token_ = std::make_shared<bool>();
+  context_.membership.synchronize_view([this, token = std::weak_ptr(confirmation_token_)] {
+    if (token.expired()) {
+      return;
+    }
+    handle_view_change();
+    if (const auto error = record_.pending_outcome) {
+      decide_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
+    }
+  });
+}
+
+void ProgramCoordinator::cancel_program() {
+  if (!has_ended() && !record_.stop) {
+    decide_outcome(ProgramPhase::kCancelled, "");
+  }
+}
+
+void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
+  if (phase == ProgramPhase::kSucceeded || !record_.spec.is_durable || record_.participants.empty()) {
+    publish_outcome(phase, std::move(error));
+    return;
+  }
+  record_.status = get_status();
+  record_.stop = {phase, std::move(error)};
+  record_.pending_outcome.reset();
+  save_record();
+  for (const ShardId shard : record_.participants) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptStop{get_attempt()}));
+  }
+}
+
+void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>& peers) {
+  NEAP_ASSERT(record_.stop.has_value());
+  ProgramStop& stop = *record_.stop;
+  stop.stopped_shards.insert(sender);
+  record_.participants.erase(sender);
+  for (const ShardId peer : peers) {
+    if (!stop.stopped_shards.contains(peer) && record_.participants.insert(peer).second) {
+      context_.shard.send_message(peer, encode_shard_message(AttemptStop{get_attempt()}));
+    }
+  }
+  if (record_.participants.empty()) {
+    publish_outcome(stop.phase, stop.error);
+  } else {
+    save_record();
+    handle_view_change();  // A new participant may be lost.
+  }
+}
+
+void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
+  record_.status = get_status();
+  record_.status.phase = phase;
+  record_.age_ns = 0;
+  record_.status.error = std::move(error);
+  record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
+  end_attempt();
+  if (phase != ProgramPhase::kSucceeded) {
+    output_.clear();
+  }
+  save_record();
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+    context_.shard.send_message(shard, encode_shard_message(ProgramEnd{record_.status.program}));
+  }
+  while (!pending_requests_.empty()) {
+    answer_request(pending_requests_.begin());
+  }
+  context_.platform.reach_fault_point("program.published");
+}
+
+void ProgramCoordinator::erase_records() {
+  output_.clear();
+  context_.journal.erase_record(make_record_key(kKeyPrefix, record_.status.program));
+}
+
+catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
+  if (record_.status.phase != ProgramPhase::kSucceeded) {
+    return catalog::Failure{catalog::Failure::Code::kInvalidRequest,
+                            fmt::format("program {} has no output because it has not {}",
+                                        format_uid(record_.status.program), has_ended() ? "succeeded" : "ended")};
+  }
+  return output_.read_page(cursor);
+}
+
+void ProgramCoordinator::wait_for_end(std::optional<Duration> timeout, Responder responder) {
+  if (has_ended()) {
+    responder(get_status_with_log());
+  } else {
+    add_pending_request(timeout, std::move(responder));
+  }
+}
+
+void ProgramCoordinator::explain_program(Responder responder) {
+  const Duration timeout = record_.participants.empty() ? Duration() : kExplanationTimeout;
+  add_pending_request(timeout, std::move(responder))->probe_id = probe_participants();
+}
+
+ProgramCoordinator::PendingIterator ProgramCoordinator::add_pending_request(std::optional<Duration> timeout,
+                                                                            Responder responder) {
+  const auto request = pending_requests_.emplace(pending_requests_.end(), context_.platform.loop);
+  request->responder = std::move(responder);
+  if (timeout) {
+    request->timer.start(*timeout, [this, request] { answer_request(request); });
+  }
+  return request;
+}
+
+void ProgramCoordinator::answer_request(PendingIterator request) {
+  if (request->probe_id == 0) {
+    request->responder(get_status_with_log());
+  } else {
+    catalog::Explanation explanation =
+        build_explanation(context_.membership.get_view(), get_status(), record_.participants, request->details,
+                          record_.pending_outcome.has_value());
+    if (record_.stop) {
+      explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
+    }
+    request->responder(std::move(explanation));
+  }
+  pending_requests_.erase(request);
+}
+
+void ProgramCoordinator::save_record() {
+  context_.journal.put_record(make_record_key(kKeyPrefix, record_.status.program), encode(record_));
+}
+
+}  // namespace neap

@@ -1,0 +1,120 @@
+// The life cycle of one program, in its catalog shard: uploading, running, then succeeded, failed or cancelled.
+//
+// Starting an attempt sends the entry frame to some work shard. From then on the coordinator schedules nothing: it
+// collects output and reports, and ends the attempt on termination, failure or cancellation. If a participant is lost,
+// it discards the attempt and starts the next. A lost shard may still run behind a partition, with copies of named
+// items that are no longer invalidated. So an outcome that could depend on one is published only after a current view
+// has shown that no participant was lost.
+//
+// Tasks of a durable program write named items, so its failure or cancellation is published only once none can commit.
+// Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "catalog/program_output.h"
+#include "catalog/responder.h"
+#include "catalog/termination_detector.h"
+#include "membership/membership.h"
+#include "platform/platform.h"
+
+namespace neap {
+
+/// A failure or cancellation that waits for the remaining participants to stop.
+struct ProgramStop {
+  catalog::ProgramPhase phase = catalog::ProgramPhase::kFailed;
+  std::string error;
+  std::set<ShardId> stopped_shards;
+};
+
+class ProgramCoordinator {
+ public:
+  static constexpr const char* kKeyPrefix = "p";
+
+  struct Context {
+    Platform& platform;
+    Membership& membership;
+    Shard& shard;
+    RecordJournal& journal;
+  };
+
+  struct Record {
+    catalog::ProgramSpec spec;
+    catalog::ProgramStatus status;
+    std::set<ShardId> participants;  ///< Empty while a running program waits for a site with workers.
+    /// The attempt's error, or an empty string for success, until the view confirms it.
+    std::optional<std::string> pending_outcome;
+    int64_t age_ns = 0;  ///< Of the upload, and later of the result.
+    std::optional<ProgramStop> stop;
+    LogTail log;  ///< Of all attempts.
+  };
+
+  ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
+  ProgramCoordinator(const Context& context, Record record, const RecordMap& records);
+
+  catalog::ProgramStatus get_status() const;
+  bool has_ended() const { return record_.status.phase > catalog::ProgramPhase::kRunning; }
+  bool is_current(const AttemptId& attempt) const { return !has_ended() && attempt == get_attempt(); }
+
+  /// Adds `elapsed` to the age of the upload or of the result, and returns the age before that.
+  Duration advance_age(Duration elapsed);
+  void start_program();
+  void cancel_program();
+  /// For a shard reset, which has dropped all attempts. The program must not have ended.
+  void fail_program(std::string error) { publish_outcome(catalog::ProgramPhase::kFailed, std::move(error)); }
+  /// Erases the records of a program that has ended.
+  void erase_records();
+  catalog::Reply read_output(const std::string& cursor);
+  void wait_for_end(std::optional<Duration> timeout, Responder responder);
+  void explain_program(Responder responder);
+
+  // Messages of the current attempt.
+  void handle_report(ShardId sender, AttemptReport report);
+  void handle_output(AttemptOutput output) { output_.add_entry(std::move(output)); }
+  void handle_log(const LogTail& log);
+  void handle_failure(std::string error) { propose_outcome(std::move(error)); }
+  void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
+  void handle_view_change();
+  /// Starts a new attempt. `shard_state` completes the message "attempt N used a shard that ...".
+  void restart_program(std::string_view shard_state);
+
+ private:
+  /// A request that is answered by a timeout, or earlier when the program ends or all participants answer `probe_id`.
+  struct PendingRequest {
+    explicit PendingRequest(EventLoop& loop) : timer(loop) {}
+
+    Responder responder;
+    uint64_t probe_id = 0;  ///< 0 for wait_for_end().
+    std::map<ShardId, std::vector<std::string>> details;
+    Timer timer;
+  };
+  using PendingIterator = std::list<PendingRequest>::iterator;
+
+  AttemptId get_attempt() const { return {record_.status.program, record_.status.attempt_number}; }
+  catalog::ProgramStatus get_status_with_log() const;
+  void send_entry_frame();
+  void end_attempt();
+  void advance_progress();
+  uint64_t probe_participants();
+  std::string describe_deadlock() const;
+  void propose_outcome(std::string error);
+  void confirm_outcome();
+  void decide_outcome(catalog::ProgramPhase phase, std::string error);
+  void publish_outcome(catalog::ProgramPhase phase, std::string error);
+  PendingIterator add_pending_request(std::optional<Duration> timeout, Responder responder);
+  void answer_request(PendingIterator request);
+  void save_record();
+
+  Context context_;
+  Record record_;
+  ProgramOutput output_;
+  TerminationDetector detector_;
+  /// The largest totals of this attempt. They have a record of their own, since they change with almost every report.
+  AttemptTotals progress_;
+  std::list<PendingRequest> pending_requests_;
+  /// Expires with the coordinator or the attempt, which voids a view synchronization that is under way.
+  std::shared_ptr<bool> confirmation_token_;
+};
+
+}  // namespace neap

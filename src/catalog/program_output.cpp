@@ -1,0 +1,55 @@
+#include "catalog/program_output.h"
+
+#include <charconv>
+
+#include "base/codec.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kPageBytes = size_t{8} << 20U;
+
+}  // namespace
+
+ProgramOutput::ProgramOutput(RecordJournal& journal, const ProgramUid& program, const RecordMap& records)
+    : journal_(journal), key_prefix_(make_record_key("o", program)) {
+  for (const auto& [key, value] : select_records(records, key_prefix_)) {
+    entries_.push_back(decode<AttemptOutput>(value));
+  }
+}
+
+void ProgramOutput::add_entry(AttemptOutput entry) {
+  journal_.put_record(make_record_key(key_prefix_, entry.frame, entry.call_index), encode(entry));
+  entries_.push_back(std::move(entry));
+  is_sorted_ = false;
+}
+
+void ProgramOutput::clear() {
+  if (!std::exchange(entries_, {}).empty()) {
+    journal_.erase_prefix(key_prefix_);
+  }
+}
+
+catalog::Reply ProgramOutput::read_page(const std::string& cursor) {
+  size_t index = 0;
+  const char* cursor_end = cursor.data() + cursor.size();
+  if (std::from_chars(cursor.data(), cursor_end, index).ptr != cursor_end || index > entries_.size()) {
+    return catalog::Failure{catalog::Failure::Code::kInvalidRequest, "the output cursor is not valid"};
+  }
+  if (!std::exchange(is_sorted_, true)) {
+    std::ranges::sort(entries_, {}, [](const AttemptOutput& entry) {
+      return std::tie(entry.output.key, entry.depth, entry.frame, entry.call_index);
+    });
+  }
+  catalog::OutputPage page;
+  for (size_t byte_count = 0; index < entries_.size() && byte_count < kPageBytes; ++index) {
+    const TaskOutput& output = entries_[index].output;
+    page.entries.push_back({output.key, output.value});
+    byte_count += sizeof output + output.key.size() + output.value.size();
+  }
+  page.next_cursor = index < entries_.size() ? std::to_string(index) : "";
+  return page;
+}
+
+}  // namespace neap

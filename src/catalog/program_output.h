@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "catalog/catalog_protocol.h"
+#include "program/record_journal.h"
+#include "program/shard_messages.h"
+
+namespace neap {
+
+/// The output of a program's current attempt, stored in its catalog shard.
+class ProgramOutput {
+ public:
+  ProgramOutput(RecordJournal& journal, const ProgramUid& program, const RecordMap& records);
+
+  void add_entry(AttemptOutput entry);
+  void clear();
+  /// Returns an OutputPage, or a Failure for an invalid cursor. No entry may be added between two pages.
+  catalog::Reply read_page(const std::string& cursor);
+
+ private:
+  RecordJournal& journal_;
+  std::string key_prefix_;
+  std::vector<AttemptOutput> entries_;
+  bool is_sorted_ = false;
+};
+
+}  // namespace neap

@@ -1,0 +1,49 @@
+// Detects that an attempt has ended, from the reports of its shards (the four-counter method).
+//
+// A passive shard becomes active only by receiving a message. When the latest reports are all passive and count as many
+// messages received as sent, the attempt may have ended; but the reports are from different times. So every participant
+// is probed. If each answers with the counts that it had reported, all were passive with no message in flight at the
+// moment of the probe, and nothing can ever run again. Frames that are left then are a deadlock.
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+
+#include "program/shard_messages.h"
+
+namespace neap {
+
+inline constexpr std::array kAttemptCounts{&AttemptTotals::task_count, &AttemptTotals::run_time_ns,
+                                           &AttemptTotals::completed_units, &AttemptTotals::total_units};
+
+class TerminationDetector {
+ public:
+  /// Returns whether `shard` is new. It counts as active until it reports.
+  bool add_participant(ShardId shard);
+  /// `sender` and the peers in `report` have been added.
+  void add_report(ShardId sender, AttemptReport report);
+
+  /// Whether the caller should now call start_probe() and probe all participants.
+  bool is_probe_due() const;
+  void start_probe(uint64_t probe_id);
+  bool is_terminated() const;
+
+  const std::map<ShardId, AttemptReport>& get_reports() const { return reports_; }
+  const AttemptTotals& get_totals() const { return totals_; }
+  double get_core_share() const { return core_share_; }
+
+ private:
+  bool is_balanced() const { return active_count_ == 0 && in_flight_count_ == 0; }
+
+  std::map<ShardId, AttemptReport> reports_;
+  AttemptTotals totals_;  ///< Of `reports_`.
+  size_t active_count_ = 0;
+  double core_share_ = 0;
+  /// Sent minus received, modulo 2^64. The message with the entry frame is the one that no participant sent.
+  uint64_t in_flight_count_ = 1;
+  uint64_t probe_id_ = 0;
+  size_t answer_count_ = 0;
+};
+
+}  // namespace neap

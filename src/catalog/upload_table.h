@@ -1,0 +1,34 @@
+// Reclaims the chunks of large values, whatever happens to the client.
+//
+// A client opens an upload in the catalog shard of the name, puts the chunks, and then puts the manifest, which is
+// accepted only while the upload is open and closes it. When an upload expires or a manifest is replaced, that shard
+// tells all catalog shards to delete the chunks. So a stored manifest never lacks a chunk.
+#pragma once
+
+#include <map>
+
+#include "base/hash.h"
+#include "program/record_journal.h"
+
+namespace neap {
+
+class UploadTable {
+ public:
+  UploadTable(Shard& shard, RecordJournal& journal, const RecordMap& records);
+
+  void open_upload(const Uid& upload_id) { set_age(upload_id, {}); }
+  /// Returns whether the upload was open.
+  bool close_upload(const Uid& upload_id);
+  void delete_chunks(const Uid& upload_id);
+  /// Ends the uploads that are as old as `timeout`, and adds `elapsed` to the age of the others.
+  void expire_uploads(Duration elapsed, Duration timeout);
+
+ private:
+  void set_age(const Uid& upload_id, Duration age);
+
+  Shard& shard_;
+  RecordJournal& journal_;
+  std::map<Uid, Duration> ages_;
+};
+
+}  // namespace neap

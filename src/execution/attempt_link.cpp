@@ -1,0 +1,198 @@
+#include "execution/attempt_link.h"
+
+#include "base/codec.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The delay of a passive report adds to the program's run time, so it is a small fraction of the time so far.
+constexpr int kPassiveDelayDivisor = 64;
+constexpr Duration kMinPassiveDelay = 200us;
+constexpr Duration kMaxPassiveDelay = 100ms;
+constexpr Duration kFinalReportDelay = 1ms;
+constexpr Duration kMinProgressInterval = 250ms;
+constexpr Duration kProgressIntervalPerSite = 10ms;
+
+}  // namespace
+
+AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id,
+                         std::string key, const RecordMap& records, Inspector inspector)
+    : platform_(platform),
+      membership_(membership),
+      shard_(shard),
+      id_(id),
+      state_key_(std::move(key)),
+      counts_key_(state_key_ + 'c'),
+      inspector_(std::move(inspector)),
+      start_time_(loop_.get_time()),
+      passive_timer_(loop_),
+      progress_timer_(loop_) {
+  if (const auto record = records.find(state_key_); record != records.end()) {
+    state_ = decode<State>(record->second);
+    counts_ = decode<Counts>(records.at(counts_key_));
+    share_sample_ns_ = counts_.totals.run_time_ns;
+  }
+}
+
+std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
+  return neap::get_microthread_name(state_.info.microthread_names, microthread);
+}
+
+Urgency AttemptLink::get_urgency() const {
+  return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.core_share,
+          id_.program.low};
+}
+
+void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
+  AttemptEnvelope envelope{id_, std::nullopt, std::move(message)};
+  if (state_.peers.insert(receiver).second) {
+    envelope.info = state_.info;
+    state_.unreported_peers.push_back(receiver);
+    is_state_changed_ = true;
+  }
+  send_message(receiver, std::move(envelope));
+  ++counts_.sent_count;
+  is_exposed_ = true;
+  mark_counts_changed();
+}
+
+void AttemptLink::count_received(std::optional<AttemptInfo> info) {
+  if (info && state_.info.microthread_names.empty()) {
+    state_.info = std::move(*info);
+    is_state_changed_ = true;
+  }
+  ++counts_.received_count;
+  is_exposed_ = true;
+  mark_counts_changed();
+}
+
+void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
+  if (!result.microthread_names.empty()) {
+    state_.info.microthread_names = std::move(result.microthread_names);
+    is_state_changed_ = true;
+  }
+  for (size_t index = 0; index < result.outputs.size(); ++index) {
+    send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index])});
+  }
+  for (std::string& name : result.resolved_names) {
+    if (auto& names = state_.info.item_names;
+        names.size() < AttemptInfo::kMaxItemNameCount && std::ranges::count(names, name) == 0) {
+      names.push_back(name);
+      is_state_changed_ = true;
+    }
+    if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
+      send_message(catalog_shard, NameRegistration{id_, std::move(name)});
+      ++counts_.sent_count;
+    }
+  }
+  unreported_log_.add_tail(result.log);
+  AttemptTotals& totals = counts_.totals;
+  totals.task_count += std::max(result.fusion.call_count, 1U);
+  totals.run_time_ns += result.run_time_ns;
+  totals.completed_units += result.completed_units;
+  totals.total_units += result.total_units;
+  totals.has_read_named_item |= has_read_named_item;
+  mark_counts_changed();
+}
+
+std::string AttemptLink::get_item_description(const ItemId& item) const {
+  const auto name = std::ranges::find(state_.info.item_names, item, make_named_item_id);
+  return name == state_.info.item_names.end() ? describe_item(item) : "named item '" + *name + "'";
+}
+
+void AttemptLink::mark_counts_changed() {
+  if (!std::exchange(are_counts_changed_, true)) {
+    shard_.mark_changed();
+  }
+  schedule_progress_report();
+}
+
+void AttemptLink::schedule_progress_report() {
+  if (!progress_timer_.is_pending()) {
+    // A new shard reports sooner, unless the attempt is known to have many others.
+    const Duration early_interval =
+        std::max(get_age(), 2 * kProgressIntervalPerSite * static_cast<int64_t>(state_.info.core_share));
+    const Duration interval =
+        std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), early_interval);
+    progress_timer_.start(std::max(interval, kMinProgressInterval), [this] { send_report(0); });
+  }
+}
+
+void AttemptLink::fail_program(std::string error, const LogTail& task_log) {
+  if (!std::exchange(has_failed_, true)) {
+    unreported_log_.add_tail(task_log);
+    send_to_catalog(AttemptFailure{id_, std::move(error), std::exchange(unreported_log_, {})});
+  }
+}
+
+void AttemptLink::schedule_report(bool is_passive, size_t frame_count) {
+  if (!is_passive) {
+    passive_timer_.cancel();
+  } else if (const Duration run_time(counts_.totals.run_time_ns); frame_count == 0 && run_time >= final_run_time_) {
+    final_run_time_ = 4 * run_time;  // So the number of such reports is logarithmic.
+    passive_timer_.start(kFinalReportDelay, [this] { report_if_empty(); });
+  } else if (!passive_timer_.is_pending()) {
+    const Duration delay = (loop_.get_time() - start_time_) / kPassiveDelayDivisor;
+    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { report_if_empty(); });
+  }
+}
+
+void AttemptLink::report_if_empty() {
+  AttemptReport state;
+  inspector_(state);
+  // The attempt cannot end while a frame waits here, except in a deadlock.
+  if (state.frame_count == 0) {
+    send_report(0);
+  } else {
+    schedule_progress_report();
+  }
+}
+
+void AttemptLink::send_report(uint64_t probe_id) {
+  AttemptReport report{.attempt = id_, .probe_id = probe_id};
+  inspector_(report);
+  report.activity.sent_count = counts_.sent_count;
+  report.activity.received_count = counts_.received_count;
+  report.core_share = state_.info.core_share;
+  const TimePoint now = loop_.get_time();
+  const uint64_t run_time_ns = counts_.totals.run_time_ns;
+  if (now - share_sample_time_ >= kMinProgressInterval / 2) {
+    local_core_share_ = static_cast<float>(run_time_ns - std::exchange(share_sample_ns_, run_time_ns)) /
+                        static_cast<float>((now - std::exchange(share_sample_time_, now)).count());
+  }
+  report.local_core_share = report.activity.is_passive ? 0 : local_core_share_;
+  report.totals = counts_.totals;
+  report.log = std::exchange(unreported_log_, {});
+  report.new_peers = std::exchange(state_.unreported_peers, {});
+  is_state_changed_ |= !report.new_peers.empty();
+  passive_timer_.cancel();
+  progress_timer_.cancel();
+  send_to_catalog(std::move(report));
+}
+
+void AttemptLink::send_to_catalog(const ShardMessage& message) {
+  // An active report only carries progress, which may be lost again.
+  const auto* report = std::get_if<AttemptReport>(&message);
+  is_exposed_ |= report == nullptr || report->activity.is_passive;
+  send_message(get_catalog_shard(id_.program), message);
+}
+
+void AttemptLink::send_message(ShardId receiver, const ShardMessage& message) {
+  throttle_.send_message(receiver, encode_shard_message(message));
+  ++uncollected_message_count_;
+}
+
+void AttemptLink::collect_changes(std::vector<Mutation>& mutations) {
+  is_exposed_ = false;
+  uncollected_message_count_ = 0;
+  if (std::exchange(is_state_changed_, false)) {
+    mutations.push_back({Mutation::Kind::kPut, state_key_, encode(state_)});
+  }
+  if (std::exchange(are_counts_changed_, false)) {
+    mutations.push_back({Mutation::Kind::kPut, counts_key_, encode(counts_)});
+  }
+}
+
+}  // namespace neap

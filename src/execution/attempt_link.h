@@ -1,0 +1,113 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "execution/frames/backlog_throttle.h"
+#include "execution/frames/channel_throttle.h"
+#include "membership/membership.h"
+#include "platform/platform.h"
+#include "program/shard_messages.h"
+#include "replication/shard.h"
+
+namespace neap {
+
+/// One shard's communication for one attempt: it counts the messages to and from peers, and reports to the program's
+/// catalog shard (see termination_detector.h).
+///
+/// A report goes out when the shard has had no frames for a short delay, and otherwise at a slow interval, so
+/// the catalog shard's load does not grow with the number of tasks. Reports name the peers that the shard has sent to.
+/// Every participant is thus known to the catalog shard or to a known participant, which is how a lost one is noticed.
+class AttemptLink {
+ public:
+  /// Sets `activity.is_passive`, `frame_count` and, for a probe, `details`.
+  using Inspector = std::function<void(AttemptReport& report)>;
+
+  /// Follows the attempt's key prefix.
+  static constexpr char kKeyByte = 'l';
+
+  AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id, std::string key,
+              const RecordMap& records, Inspector inspector);
+
+  const AttemptId& get_id() const { return id_; }
+  const AttemptInfo& get_info() const { return state_.info; }
+  const std::set<ShardId>& get_peers() const { return state_.peers; }
+  Platform& get_platform() { return platform_; }
+  Shard& get_shard() { return shard_; }
+  std::string get_microthread_name(uint32_t microthread) const;
+  /// As describe_item(), but with the name of a named item if it is known here.
+  std::string get_item_description(const ItemId& item) const;
+
+  Urgency get_urgency() const;
+  void set_core_share(float core_share) { state_.info.core_share = core_share; }
+
+  void send_to_peer(ShardId receiver, AttemptMessage message);
+  void count_received(std::optional<AttemptInfo> info);
+  /// Adds a committed task to the totals, and sends its output and its names to the catalog.
+  void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
+
+  /// Fails the program. The shard runs no more of its frames.
+  void fail_program(std::string error, const LogTail& task_log = {});
+  bool has_failed() const { return has_failed_; }
+  bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
+  BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
+
+  /// To be called after every change of the attempt's frames or counts.
+  void schedule_report(bool is_passive, size_t frame_count);
+  void send_report(uint64_t probe_id);
+
+  /// Returns whether another shard depends on changes that have not been collected: a message was sent or consumed.
+  bool is_exposed() const { return is_exposed_; }
+  Duration get_age() const { return loop_.get_time() - start_time_; }
+  /// Returns the number of messages sent since collect_changes().
+  uint64_t get_uncollected_message_count() const { return uncollected_message_count_; }
+  void collect_changes(std::vector<Mutation>& mutations);
+
+ private:
+  struct State {
+    AttemptInfo info;
+    std::set<ShardId> peers;
+    std::vector<ShardId> unreported_peers;
+  };
+
+  struct Counts {
+    uint64_t sent_count = 0;
+    uint64_t received_count = 0;
+    AttemptTotals totals;
+  };
+
+  void send_to_catalog(const ShardMessage& message);
+  void send_message(ShardId receiver, const ShardMessage& message);
+  void mark_counts_changed();
+  void schedule_progress_report();
+  void report_if_empty();
+
+  Platform& platform_;
+  EventLoop& loop_ = platform_.loop;
+  const Membership& membership_;
+  Shard& shard_;
+  ChannelThrottle throttle_{shard_};
+  BacklogThrottle backlog_throttle_{loop_};
+  AttemptId id_;
+  std::string state_key_;
+  std::string counts_key_;
+  Inspector inspector_;
+  State state_;
+  Counts counts_;
+  LogTail unreported_log_;  ///< Not replicated.
+  bool is_state_changed_ = false;
+  bool are_counts_changed_ = false;
+  uint64_t uncollected_message_count_ = 0;
+  bool is_exposed_ = false;
+  bool has_failed_ = false;
+  TimePoint start_time_;
+  TimePoint share_sample_time_ = start_time_;
+  uint64_t share_sample_ns_ = 0;
+  float local_core_share_ = 0;
+  /// The run time in this shard at which running out of frames is next taken for the end of the attempt.
+  Duration final_run_time_ = std::chrono::milliseconds(250);
+  Timer passive_timer_;
+  Timer progress_timer_;
+};
+
+}  // namespace neap

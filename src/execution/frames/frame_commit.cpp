@@ -1,0 +1,128 @@
+// The part of FrameRunner that turns a task's result into a commit.
+#include "base/assert.h"
+#include "execution/frames/frame_runner.h"
+#include "execution/task_dispatcher.h"
+
+namespace neap {
+
+void FrameRunner::handle_task_result(TaskResult result) {
+  Run& run = runs_.at(result.id);
+  run.stage = Stage::kCommitting;
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
+  fan_out_budget_.record_fan_out(run.frame.header.spec.microthread, result.frames.size());
+  if (!result.error.empty() || link_.has_failed()) {
+    if (run.is_fused) {
+      fusion_.record_failure();
+      link_.get_platform().reach_fault_point("fusion.failed");
+    } else if (run.followers.empty()) {
+      link_.fail_program(std::move(result.error), result.log);
+    }
+    batch_sizer_.record_failure(run.frame.header.spec.microthread);
+    cancel_run(run);
+    return;
+  }
+  run.result = std::move(result);
+  record_run_time(run);
+  log_lineage(run);
+  defer_remote_frees(run);
+  advance_run(run, run.transaction.commit_result(run.result));
+}
+
+void FrameRunner::record_run_time(const Run& run) {
+  const TaskResult& result = run.result;
+  const Duration frame_time(result.run_time_ns / result.get_call_count());
+  mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (run.frame.header.kind == FrameKind::kUpdate) {
+    graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
+  }
+  fusion_.record_result(run.frame, result, run.has_requested_access, link_.get_platform().loop.get_time());
+  if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&
+      result.deltas.empty() && !(run.has_requested_access && is_batchable(run.frame.header))) {
+    const uint32_t microthread = run.frame.header.spec.microthread;
+    const bool was_cheap = batch_sizer_.is_cheap_to_repeat(microthread);
+    batch_sizer_.record_success(microthread, 1 + run.followers.size(), Duration(result.run_time_ns));
+    if (!was_cheap && batch_sizer_.is_cheap_to_repeat(microthread)) {
+      move_suspended_runs();  // Each of them would otherwise fetch the item once more.
+    }
+  }
+}
+
+void FrameRunner::log_lineage(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  const std::vector<Buffer*> outputs = list_output_bodies(run.result);
+  const Duration run_time(run.result.run_time_ns);
+  if (run.followers.empty() && !run.is_fused && lineage_.is_worth_logging(outputs, run_time)) {
+    lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
+                       std::move(run.declared_items), std::move(run.requested_items)},
+                      outputs, run_time, dispatcher_.get_executor());
+  }
+}
+
+void FrameRunner::defer_remote_frees(Run& run) {
+  // An invalid free then fails the program after the commit, by when a durable program may have written named items.
+  if (memory_.is_durable) {
+    return;
+  }
+  std::erase_if(run.result.writes, [&](const ItemWrite& write) {
+    const bool is_deferred = write.is_freed && !write.is_created && write.item.kind == ItemKind::kSingle &&
+                             !graph_.get_items().is_owned(write.item) &&
+                             !run.transaction.has_acquired_for_write(write.item);
+    if (is_deferred) {
+      run.remote_frees.push_back(write.item);
+    }
+    return is_deferred;
+  });
+}
+
+void FrameRunner::commit_run(Run& run) {
+  if (auto error = dispatcher_.get_executor().check_commit(run.result)) {
+    link_.fail_program(std::move(*error));
+  }
+  if (is_batchable(run.frame.header)) {
+    graph_.get_ready_queue().get_updates().unblock_group(run.frame);
+  }
+  for (const ItemId& item : run.remote_frees) {
+    graph_.send_free(run.frame, item);
+  }
+  if (run.is_fused) {
+    return_followers(run, run.result.fusion.sibling_count);
+    for (Frame* sibling : std::exchange(run.followers, {})) {
+      graph_.erase_frame(*sibling);
+    }
+    link_.get_platform().reach_fault_point("fusion.committed");
+  }
+  commit_frame(run.frame, run.result, run.transaction.has_read_named_item());
+  for (size_t index = 0; index < run.followers.size(); ++index) {
+    commit_follower(*run.followers[index], std::move(run.result.followers.at(index)));
+  }
+  runs_.erase(runs_.find(run.id));
+  on_frame_removed_();
+}
+
+void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
+  TaskResult result{.frames = std::move(effects.frames),
+                    .tokens = std::move(effects.tokens),
+                    .keyed_tokens = std::move(effects.keyed_tokens),
+                    .outputs = std::move(effects.outputs)};
+  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
+  result.writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}};
+  Transaction transaction(memory_, get_accessor(frame), nullptr);
+  const Transaction::Status status = transaction.commit_result(result);
+  NEAP_ASSERT(status == Transaction::Status::kDone || status == Transaction::Status::kFailed);
+  if (status == Transaction::Status::kDone) {
+    commit_frame(frame, result, false);
+  } else {
+    link_.fail_program(transaction.get_error());
+    graph_.get_ready_queue().push_frame(frame);
+  }
+}
+
+void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {
+  if (frame.header.kind != FrameKind::kFree) {
+    link_.record_result(frame, result, has_read_named_item);
+    dispatcher_.count_commits(std::max(result.fusion.call_count, 1U));
+  }
+  graph_.complete_frame(frame, result);
+}
+
+}  // namespace neap

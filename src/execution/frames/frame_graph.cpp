@@ -1,0 +1,428 @@
+#include "execution/frames/frame_graph.h"
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace neap {
+namespace {
+
+constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
+/// The fired keys of an anchor must fit in one message together with its body.
+constexpr size_t kMaxKeyRangeCount = size_t{2} << 20U;
+constexpr size_t kMaxDescribedFrameCount = 3;
+
+size_t estimate_message_bytes(const Frame& frame) {
+  return sizeof frame + frame.byte_count + frame.slots.size() * sizeof(SlotValue) +
+         frame.header.spec.accesses.size() * sizeof(abi::Access);
+}
+
+/// Returns the item at whose owner a new frame runs, if there is one.
+std::optional<ItemId> select_anchor(const FrameSpec& spec, bool is_update, const TradeOffs& trade_offs) {
+  // Catalog shards run no frames, so a named item comes to its update like to any other writer.
+  if (is_update && !is_shared_item(spec.accesses.front().item)) {
+    return spec.accesses.front().item;
+  }
+  if (!trade_offs.moves_frames_to_items) {
+    return find_commutative_target(spec);
+  }
+  const auto write = std::ranges::find_if(
+      spec.accesses, [](const abi::Access& access) { return is_write(access.mode) && !is_shared_item(access.item); });
+  return write == spec.accesses.end() ? std::nullopt : std::optional(write->item);
+}
+
+}  // namespace
+
+FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key) {
+  const std::array<uint64_t, 5> words{anchor.high, anchor.low, anchor.index, microthread, key};
+  return hash_bytes(std::as_bytes(std::span(words)));
+}
+
+FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix,
+                       const RecordMap& records, std::function<void()> on_ready)
+    : platform_(services.platform),
+      link_(link),
+      on_ready_(std::move(on_ready)),
+      frames_(link.get_shard(), key_prefix + 'f', records),
+      anchors_(link.get_shard(), key_prefix + 'a', records),
+      items_(services, link.get_shard(), *this, key_prefix + 'i', records),
+      reclaimer_(platform_, items_, anchors_, ElementRanges(link.get_shard(), key_prefix + 'r', records)) {
+  for (Frame* frame : frames_.list_frames()) {
+    if (frame->header.kind == FrameKind::kKeyed) {
+      anchors_.add_live_frame(frame->header.anchor);
+    }
+    if (frame->empty_slot_count == 0) {
+      ready_queue_.push_frame(*frame);
+      count_ready_frame(*frame, 1);
+    } else if (frame->header.kind == FrameKind::kKeyed) {
+      anchors_.add_waiting_frame(frame->header.anchor, frame->header.id);
+    }
+  }
+}
+
+void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
+  std::visit(
+      Overloaded{[&](ItemMessage& content) { handle_item_message(sender, std::move(content)); },
+                 [&](ProducerPause& pause) { link_.get_backlog_throttle().start_pause(Duration(pause.duration_ns)); },
+                 [&](SlotToken& token) { accept_token(std::move(token)); },
+                 [&](std::vector<ReadyFrame>& frames) {
+                   for (ReadyFrame& frame : frames) {
+                     add_frame(std::move(frame.header), std::move(frame.slots));
+                   }
+                 }},
+      message);
+}
+
+void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
+  const auto limit = static_cast<int64_t>(platform_.limits->max_backlog_frame_count);
+  const auto* payload = std::get_if<OwnerMessage>(&message);
+  // With no ready frame here, the backlog may be waiting for the producer.
+  if (std::ssize(frames_) > limit && ready_frame_count_ > 0 && payload != nullptr &&
+      std::holds_alternative<Message>(payload->content) && payload->origin != link_.get_shard().get_id()) {
+    const int64_t excess_count =
+        std::max<int64_t>(ready_update_count_, anchors_.get_frame_count(payload->item)) - limit;
+    if (const auto pause =
+            excess_count > 0 ? link_.get_backlog_throttle().plan_pause(payload->origin, excess_count) : std::nullopt) {
+      link_.send_to_peer(payload->origin, ProducerPause{pause->count()});
+      platform_.reach_fault_point("attempt.producer_paused");
+    }
+  }
+  items_.handle_message(sender, std::move(message));
+}
+
+Frame* FrameGraph::insert_frame(FrameHeader header) {
+  Frame* frame = frames_.insert_frame(std::move(header));
+  if (frame != nullptr && frame->header.kind == FrameKind::kKeyed) {
+    anchors_.add_live_frame(frame->header.anchor);
+  }
+  return frame;
+}
+
+void FrameGraph::erase_frame(Frame& frame) {
+  if (frame.header.kind == FrameKind::kKeyed) {
+    anchors_.remove_live_frame(frame.header.anchor);
+    reclaimer_.add_candidate(frame.header.anchor);
+  }
+  if (frame.empty_slot_count == 0) {
+    count_ready_frame(frame, -1);
+  }
+  frames_.erase_frame(frame);
+}
+
+void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
+  ready_frame_count_ += sign;
+  token_batcher_.count_ready_frame(frame, sign);
+  items_.set_idle(ready_frame_count_ == 0);
+  ready_update_count_ += frame.header.kind == FrameKind::kUpdate ? sign : 0;
+}
+
+void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
+  std::optional<uint64_t> resident_collection;
+  if (frame.header.kind == FrameKind::kKeyed) {
+    ++frames_since_remote_token_;
+    placement_.record_sent_tokens(frame.header.anchor, result.keyed_tokens);
+    if (placement_.is_resident(frame.header.anchor)) {
+      resident_collection = frame.header.anchor.low;
+    }
+    anchors_.record_run_time(
+        frame.header.anchor,
+        congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()),
+        result.anchor_progress);
+  }
+  if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
+      !result.frames.empty()) {
+    last_round_ = {last_round_.end_time, platform_.loop.get_time(), std::exchange(fused_time_, {})};
+  }
+  fused_time_ += Duration(result.is_fused() ? result.run_time_ns : 0);
+  const uint64_t depth = frame.depth + 1;
+  const uint32_t microthread = frame.header.spec.microthread;
+  ready_queue_.record_task(microthread, result);
+  link_.get_backlog_throttle().record_run_time(Duration(result.run_time_ns));
+  IntervalDivider intervals(frame.header.pool_interval, result.frames);
+  erase_frame(frame);
+  // Spawned frames run newest first, so reversing them makes one site run them in program order.
+  for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
+    FrameHeader header{created->id, std::move(created->spec), depth + created->origin.depth_offset};
+    header.pool_interval = header.spec.slot_count == 0 ? intervals.take_last_interval() : PoolInterval();
+    const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
+    if (anchor) {
+      header.kind = FrameKind::kUpdate;
+      header.anchor = *anchor;
+    }
+    if (anchor && header.spec.slot_count == 0) {
+      send_to_anchor(*anchor, ReadyFrame{std::move(header)});
+    } else {
+      add_frame(std::move(header), {});
+    }
+  }
+  for (Token& token : result.tokens) {
+    const SlotId& slot = token.slot;
+    SlotToken message{{slot.frame_high, slot.frame_low},
+                      slot.index,
+                      {depth + token.origin.depth_offset, std::move(token.value)},
+                      result.is_fused() ? token.origin.microthread : microthread};
+    if (slot.shard == link_.get_shard().get_id() || slot.shard <= kCatalogShardCount) {
+      accept_token(std::move(message));
+    } else {
+      link_.send_to_peer(slot.shard, std::move(message));
+    }
+  }
+  for (KeyedToken& token : result.keyed_tokens) {
+    const ShardId neighbour_shard = token.anchor.low == resident_collection ? link_.get_shard().get_id() : kNoShard;
+    const uint64_t message_count = link_.get_uncollected_message_count();
+    send_to_anchor(
+        token.anchor,
+        KeyedSlotToken{
+            token.key, std::move(token.spec), token.slot_index, {depth, std::move(token.value)}, neighbour_shard});
+    if (link_.get_uncollected_message_count() > message_count) {
+      token_batcher_.add_token(depth - 1, platform_.loop.get_time());
+    }
+  }
+}
+
+Duration FrameGraph::compute_token_delay(Duration frame_time) const {
+  return link_.get_uncollected_message_count() == token_batcher_.get_token_count()
+             ? token_batcher_.compute_delay(platform_.loop.get_time(), ready_frame_count_, frame_time)
+             : Duration();
+}
+
+void FrameGraph::send_to_anchor(const ItemId& anchor, AnchorPayload payload) {
+  if (anchor.directory_shard <= kCatalogShardCount) {
+    handle_undeliverable_payload(anchor, encode(payload));
+  } else if (items_.is_owned(anchor)) {
+    accept_payload(anchor, std::move(payload));
+  } else {
+    frames_since_remote_token_ = 0;
+    items_.send_to_owner(anchor, encode(payload));
+  }
+}
+
+void FrameGraph::handle_payload(const ItemId& item, const Message& payload) {
+  accept_payload(item, decode<AnchorPayload>(payload));
+}
+
+void FrameGraph::accept_payload(const ItemId& anchor, AnchorPayload payload) {
+  std::visit(Overloaded{[&](KeyedSlotToken& token) { accept_keyed_token(anchor, std::move(token)); },
+                        [&](ReadyFrame& frame) { add_frame(std::move(frame.header), std::move(frame.slots)); }},
+             payload);
+}
+
+void FrameGraph::handle_undeliverable_payload(const ItemId& item, const Message& payload) {
+  const auto content = decode<AnchorPayload>(payload);
+  const auto* frame = std::get_if<ReadyFrame>(&content);
+  const FrameSpec& spec = frame != nullptr ? frame->header.spec : std::get<KeyedSlotToken>(content).spec;
+  link_.fail_program(fmt::format(
+      "a frame of {} {} {}, which has been freed or was never created", link_.get_microthread_name(spec.microthread),
+      frame != nullptr && frame->header.kind == FrameKind::kFree ? "frees" : "is anchored on", describe_item(item)));
+}
+
+void FrameGraph::add_frame(FrameHeader header, std::vector<SlotValue> slots) {
+  Frame* frame = insert_frame(std::move(header));
+  if (frame == nullptr) {
+    link_.fail_program("two frames have the same id: a microthread has overwritten its worker's memory");
+    return;
+  }
+  for (uint32_t index = 0; index < slots.size(); ++index) {
+    frames_.fill_slot(*frame, index, std::move(slots[index]));
+  }
+  if (frame->empty_slot_count == 0) {
+    mark_ready(*frame);
+  }
+}
+
+void FrameGraph::accept_token(SlotToken token) {
+  Frame* frame = frames_.find_frame(token.frame);
+  if (frame == nullptr || token.slot_index >= frame->slots.size()) {
+    link_.fail_program(fmt::format("{} sends to a slot that is already filled or does not exist",
+                                   link_.get_microthread_name(token.sender_microthread)));
+  } else {
+    fill_slot(*frame, token.slot_index, std::move(token.slot));
+  }
+}
+
+void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) {
+  const FrameId id = make_keyed_frame_id(anchor, token.spec.microthread, token.key);
+  Frame* frame = frames_.find_frame(id);
+  if (frame == nullptr) {
+    if (reclaimer_.is_reclaimed(anchor)) {
+      items_.get_item(anchor);  // Restores the fired keys.
+    }
+    FrameHeader header{id, std::move(token.spec), 0, FrameKind::kKeyed, anchor, token.key};
+    if (anchors_.has_fired(anchor, header.spec.microthread, token.key)) {
+      link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
+      return;
+    }
+    if (anchors_.count_key_ranges(anchor) >= kMaxKeyRangeCount) {
+      link_.fail_program(fmt::format("{} exceeds the limit of {} runs of consecutive keys on one anchor",
+                                     describe_frame(header), kMaxKeyRangeCount));
+      return;
+    }
+    frame = insert_frame(std::move(header));
+    anchors_.add_waiting_frame(anchor, id);
+  } else if (frame->header.spec != token.spec) {
+    link_.fail_program(fmt::format("the tokens for {} disagree on its slot count, arguments or accesses",
+                                   describe_frame(frame->header)));
+    return;
+  }
+  AnchorPlacement::record_received_token(*frame, token);
+  fill_slot(*frame, token.slot_index, std::move(token.slot));
+}
+
+void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
+  const FrameHeader& header = frame.header;
+  if (frame.slots[slot_index].depth > 0) {
+    link_.fail_program(fmt::format("slot {} of {} is already filled", slot_index, describe_frame(header)));
+    return;
+  }
+  if (frame.byte_count + slot.value.size() > abi::kMaxValueBytes) {
+    link_.fail_program(fmt::format("the arguments and tokens of {} exceed {} bytes: pass items instead",
+                                   describe_frame(header), abi::kMaxValueBytes));
+    return;
+  }
+  frames_.fill_slot(frame, slot_index, std::move(slot));
+  if (frame.empty_slot_count == 0) {
+    if (header.kind == FrameKind::kKeyed) {
+      anchors_.mark_fired(header.anchor, header.id, header.spec.microthread, header.key);
+      placement_.place_frame(frame, link_.get_shard().get_id());
+    }
+    mark_ready(frame);
+  }
+}
+
+void FrameGraph::mark_ready(Frame& frame) {
+  frame.ready_time = last_ready_time_ = platform_.loop.get_time();
+  ready_queue_.push_frame(frame);
+  count_ready_frame(frame, 1);
+  on_ready_();
+}
+
+void FrameGraph::send_free(const Frame& frame, const ItemId& item) {
+  const FrameHeader& parent = frame.header;
+  // The depth rule identifies a frame by the low word of its id, and `frame` may have read the item.
+  const FrameId id{make_keyed_frame_id(item, 0, parent.id.high).high, parent.id.low};
+  send_to_anchor(item, ReadyFrame{{id, {.microthread = parent.spec.microthread}, frame.depth, FrameKind::kFree, item}});
+  platform_.reach_fault_point("free.sent");
+}
+
+bool FrameGraph::forward_update(Frame& frame) {
+  const ItemId anchor = frame.header.anchor;
+  if (frame.header.kind != FrameKind::kUpdate || items_.is_owned(anchor)) {
+    return false;
+  }
+  ReadyFrame update{frame.header, std::move(frame.slots)};
+  erase_frame(frame);
+  send_to_anchor(anchor, std::move(update));
+  return true;
+}
+
+void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
+  ReadyFrame update{frame.header, std::move(frame.slots)};
+  erase_frame(frame);
+  update.header.kind = FrameKind::kUpdate;
+  update.header.anchor = write.item;
+  update.header.spec.accesses.push_back(write);
+  send_to_anchor(write.item, std::move(update));
+  platform_.reach_fault_point("update.converted");
+}
+
+std::vector<Frame*> FrameGraph::take_update_share() {
+  return ready_queue_.get_updates().take_share([this](const ItemId& id) {
+    const Item* item = items_.find_item(id);
+    return items_.is_owned(id) && (item == nullptr || (!item->is_write_pinned && item->waits.empty()));
+  });
+}
+
+void FrameGraph::send_frames(ShardId receiver, std::span<Frame* const> frames) {
+  std::vector<ReadyFrame> batch;
+  size_t byte_count = 0;
+  for (Frame* frame : frames) {
+    if (byte_count >= kFrameMessageBytes) {
+      link_.send_to_peer(receiver, std::exchange(batch, {}));
+      byte_count = 0;
+    }
+    byte_count += estimate_message_bytes(*frame);
+    FrameHeader& header = batch.emplace_back(ReadyFrame{frame->header, std::move(frame->slots)}).header;
+    erase_frame(*frame);
+    for (const abi::Access& access : header.spec.accesses) {
+      if (is_write(access.mode) && !is_shared_item(access.item)) {
+        items_.offer_ownership(access.item, receiver);
+      }
+    }
+    if (header.kind == FrameKind::kUpdate && items_.is_owned(header.anchor)) {
+      header.kind = FrameKind::kContinuation;  // Its item cannot move yet, so an update would come straight back.
+    }
+  }
+  link_.send_to_peer(receiver, std::move(batch));
+  platform_.reach_fault_point("steal.sent");
+}
+
+void FrameGraph::send_anchors(ShardId receiver, std::span<const ItemId> anchors) {
+  // Each ready frame follows its own anchor, so the thief starts while the other anchors are still in transit.
+  for (Frame* frame : ready_queue_.take_keyed_frames(anchors)) {
+    items_.offer_ownership(frame->header.anchor, receiver);
+    send_frames(receiver, std::span(&frame, 1));
+  }
+  for (const ItemId& anchor : anchors) {
+    items_.offer_ownership(anchor, receiver);
+  }
+}
+
+void FrameGraph::send_item_message(ShardId receiver, ItemMessage message) {
+  link_.send_to_peer(receiver, std::move(message));
+}
+
+Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& payloads) {
+  AnchorTable::Anchor anchor = anchors_.take_anchor(item);
+  for (const FrameId& id : anchor.waiting_frames) {
+    Frame& frame = *frames_.find_frame(id);
+    for (uint32_t index = 0; index < frame.slots.size(); ++index) {
+      if (frame.slots[index].depth > 0) {
+        payloads.push_back(
+            encode(AnchorPayload(KeyedSlotToken{frame.header.key, frame.header.spec, index, frame.slots[index]})));
+      }
+    }
+    erase_frame(frame);
+  }
+  return encode(placement_.export_anchor(item, std::move(anchor.attachment)));
+}
+
+void FrameGraph::import_attachment(const ItemId& item, const Message& attachment) {
+  placement_.import_anchor(item, decode<MovedAnchor>(attachment));
+}
+
+void FrameGraph::handle_race(const ItemId& item, const Race& race) {
+  link_.fail_program(describe_race(race, item, link_.get_info().microthread_names));
+}
+
+void FrameGraph::handle_delta_overflow(const ItemId& item) {
+  link_.fail_program(describe_item(item) + " has too many separate range writes since its last read");
+}
+
+std::string FrameGraph::describe_frame(const FrameHeader& header) const {
+  const std::string name = link_.get_microthread_name(header.spec.microthread);
+  return header.kind == FrameKind::kKeyed
+             ? fmt::format("the frame of {} with key {} on {}", name, header.key, describe_item(header.anchor))
+             : fmt::format("a frame of {}", name);
+}
+
+void FrameGraph::describe_waiting_frames(std::vector<std::string>& lines) {
+  size_t described_count = 0;
+  for (const Frame* frame : frames_.list_frames()) {
+    if (frame->empty_slot_count > 0 && described_count++ < kMaxDescribedFrameCount) {
+      const auto first_empty = std::ranges::find(frame->slots, 0U, &SlotValue::depth) - frame->slots.begin();
+      lines.push_back(fmt::format("{} waits for slot {} ({} of {} slots are empty)", describe_frame(frame->header),
+                                  first_empty, frame->empty_slot_count, frame->slots.size()));
+    }
+  }
+}
+
+void FrameGraph::collect_changes(std::vector<Mutation>& mutations) {
+  token_batcher_.clear_tokens();
+  frames_.collect_changes(mutations);
+  anchors_.collect_changes(mutations);
+  items_.collect_changes(mutations);
+  reclaimer_.collect_changes(mutations);
+}
+
+}  // namespace neap

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <functional>
+
+#include "execution/attempt_link.h"
+#include "execution/frames/anchor_placement.h"
+#include "execution/frames/anchor_table.h"
+#include "execution/frames/congestion_meter.h"
+#include "execution/frames/element_reclaimer.h"
+#include "execution/frames/frame_table.h"
+#include "execution/frames/ready_queue.h"
+#include "execution/frames/token_batcher.h"
+#include "memory/item_space.h"
+
+namespace neap {
+
+/// Returns the id of the frame that keyed tokens with these values address.
+FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t key);
+
+/// The replicated state of one attempt in one shard: frames, the tokens that fill them, and private items.
+///
+/// A token for a continuation frame goes straight to the shard in its slot id, since such a frame moves only once it is
+/// ready. A token for a keyed frame goes to the owner of the anchor. When an anchor moves, its fired keys go with it,
+/// and its waiting frames follow as tokens.
+class FrameGraph : private ItemSpaceHost {
+ public:
+  /// The time between two barriers: joins that run as the only ready frame here, and create frames.
+  struct Round {
+    TimePoint begin_time = TimePoint::min();
+    TimePoint end_time = TimePoint::min();
+    Duration fused_time{};  ///< The run time of the fused tasks here.
+  };
+
+  /// `on_ready` is called whenever a frame enters the ready queue, except during construction.
+  FrameGraph(MemoryServices& services, AttemptLink& link, const std::string& key_prefix, const RecordMap& records,
+             std::function<void()> on_ready);
+
+  void handle_message(ShardId sender, AttemptMessage message);
+  /// Replaces `frame`, which has run, by the frames and tokens of its result.
+  void complete_frame(Frame& frame, TaskResult& result);
+  /// Removes `frame` with no effects.
+  void erase_frame(Frame& frame);
+  /// Has the owner of `item` free it as an access of `frame`. A deeper access that comes first fails the depth rule.
+  void send_free(const Frame& frame, const ItemId& item);
+  /// Sends an update on if its item has moved away, and returns whether it did.
+  bool forward_update(Frame& frame);
+  /// Turns a continuation frame into an update that declares `write`, and sends it to the owner of that item.
+  void convert_to_update(Frame& frame, const abi::Access& write);
+  /// Takes from the ready queue the updates of up to half of the items that have any, for send_frames().
+  std::vector<Frame*> take_update_share();
+  /// Moves frames that were taken from the ready queue to `receiver`, after the items that they write.
+  void send_frames(ShardId receiver, std::span<Frame* const> frames);
+  /// Moves anchors to `receiver`, with their waiting and their ready frames.
+  void send_anchors(ShardId receiver, std::span<const ItemId> anchors);
+
+  ItemSpace& get_items() { return items_; }
+  ReadyQueue& get_ready_queue() { return ready_queue_; }
+  AnchorTable& get_anchors() { return anchors_; }
+  const AnchorTable& get_anchors() const { return anchors_; }
+  CongestionMeter& get_congestion_meter() { return congestion_; }
+  AnchorPlacement& get_placement() { return placement_; }
+  /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
+  bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
+  /// Returns how much longer the attempt's messages should wait for a batch: 0 unless all are keyed tokens.
+  Duration compute_token_delay(Duration frame_time) const;
+  TimePoint get_last_ready_time() const { return last_ready_time_; }
+  const Round& get_last_round() const { return last_round_; }
+  size_t get_frame_count() const { return frames_.size(); }
+  /// Appends a line for each of the shallowest frames with an empty slot.
+  void describe_waiting_frames(std::vector<std::string>& lines);
+
+  void collect_changes(std::vector<Mutation>& mutations);
+
+ private:
+  void send_item_message(ShardId receiver, ItemMessage message) override;
+  ShardId find_directory(const ItemId& item) const override { return link_.get_info().directory.find_shard(item); }
+  void handle_payload(const ItemId& item, const Message& payload) override;
+  void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
+  Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;
+  void import_attachment(const ItemId& item, const Message& attachment) override;
+  bool has_frames(const ItemId& item) const override { return anchors_.get_frame_count(item) > 0; }
+  void handle_absent_element(const ItemId& element) override { reclaimer_.add_candidate(element); }
+  std::optional<AbsentElement> restore_element(const ItemId& element) override {
+    return reclaimer_.restore_element(element);
+  }
+  void handle_service_end() override { reclaimer_.reclaim_candidates(); }
+  void handle_race(const ItemId& item, const Race& race) override;
+  void handle_delta_overflow(const ItemId& item) override;
+
+  Frame* insert_frame(FrameHeader header);
+  void send_to_anchor(const ItemId& anchor, AnchorPayload payload);
+  void accept_payload(const ItemId& anchor, AnchorPayload payload);
+  void add_frame(FrameHeader header, std::vector<SlotValue> slots);
+  void accept_token(SlotToken token);
+  void accept_keyed_token(const ItemId& anchor, KeyedSlotToken token);
+  void fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot);
+  void mark_ready(Frame& frame);
+  void count_ready_frame(const Frame& frame, int64_t sign);
+  void handle_item_message(ShardId sender, ItemMessage message);
+  std::string describe_frame(const FrameHeader& header) const;
+
+  Platform& platform_;
+  AttemptLink& link_;
+  std::function<void()> on_ready_;
+  FrameTable frames_;
+  AnchorTable anchors_;
+  ReadyQueue ready_queue_{platform_.limits->max_backlog_frame_count};
+  ItemSpace items_;
+  ElementReclaimer reclaimer_;
+  AnchorPlacement placement_{anchors_, items_};
+  CongestionMeter congestion_;
+  TokenBatcher token_batcher_;
+  int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
+  int64_t ready_update_count_ = 0;
+  TimePoint last_ready_time_ = platform_.loop.get_time();
+  Round last_round_;
+  Duration fused_time_{};  ///< Since `last_round_`.
+  uint64_t frames_since_remote_token_ = UINT32_MAX;
+};
+
+}  // namespace neap

@@ -1,0 +1,328 @@
+#include "execution/frames/frame_runner.h"
+
+#include <fmt/core.h>
+
+#include "execution/task_dispatcher.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using Status = Transaction::Status;
+
+/// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
+/// cannot be stolen.
+constexpr Duration kFetchHorizon = 120ms;
+constexpr size_t kMinFetchCountPerWorker = 2;
+constexpr size_t kMaxFetchCountPerWorker = 512;
+constexpr size_t kMaxDescribedRunCount = 3;
+
+}  // namespace
+
+Accessor FrameRunner::get_accessor(const Frame& frame) {
+  return {frame.depth, frame.header.id.low | 1U, frame.header.spec.microthread};
+}
+
+std::vector<Buffer> FrameRunner::list_slot_values(const Frame& frame) {
+  std::vector<Buffer> values;
+  values.reserve(frame.slots.size());
+  for (const SlotValue& slot : frame.slots) {
+    values.push_back(slot.value);
+  }
+  return values;
+}
+
+FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
+    : frame(ready_frame), id(task_id), transaction(runner.memory_, get_accessor(frame), [this, &runner](Status status) {
+        runner.dispatcher_.request_dispatch();
+        runner.advance_run(*this, status);
+      }) {}
+
+FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
+                         ItemSpace& shared_items, std::function<void()> on_frame_removed)
+    : dispatcher_(dispatcher),
+      link_(link),
+      graph_(graph),
+      lineage_(lineage),
+      on_frame_removed_(std::move(on_frame_removed)),
+      memory_{graph.get_items(), shared_items, link.get_id().program,
+              link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names} {
+  dispatcher_.add_runner(*this);
+}
+
+FrameRunner::~FrameRunner() {
+  cancel_runs();
+  dispatcher_.remove_runner(*this);
+}
+
+size_t FrameRunner::get_backlog_count() const {
+  return link_.has_failed() ? 0 : graph_.get_ready_queue().size() + runnable_runs_.size();
+}
+
+size_t FrameRunner::get_fetch_limit() const {
+  const size_t count = mean_run_time_ ? kFetchHorizon / (*mean_run_time_ + 1ns) : 0;
+  return std::clamp(count, kMinFetchCountPerWorker, kMaxFetchCountPerWorker) *
+         dispatcher_.get_executor().get_worker_count();
+}
+
+bool FrameRunner::is_fan_out_exhausted() const { return fan_out_budget_.is_exhausted(dispatcher_.get_worker_count()); }
+
+bool FrameRunner::submit_next_task() {
+  if (get_backlog_count() == 0 || is_fan_out_exhausted() || !opener_.open_program()) {
+    return false;
+  }
+  ReadyQueue& ready_queue = graph_.get_ready_queue();
+  while (runnable_runs_.empty()) {
+    if (ready_queue.empty() || link_.has_failed() || (fetching_count_ > 0 && fetching_count_ >= get_fetch_limit())) {
+      return false;
+    }
+    Frame& frame = ready_queue.pop_frame();
+    if (graph_.forward_update(frame)) {
+      on_frame_removed_();
+      continue;
+    }
+    // A fused split would lack the awaited item, and return most of its subtree as frames and tokens.
+    if (split_blocker_count_ > 0 && frame.slots.empty() && frame.header.spec.accesses.empty() &&
+        fusion_.is_fusible(frame)) {
+      ready_queue.push_frame(frame);
+      return false;
+    }
+    if (is_batchable(frame.header)) {
+      ready_queue.get_updates().block_group(frame);
+    }
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
+    fusion_.record_reads(frame);
+    advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
+  }
+  Run& run = *runnable_runs_.front();
+  runnable_runs_.pop_front();
+  submit_task(run);
+  return true;
+}
+
+void FrameRunner::start_frees() {
+  std::deque<Frame*>& frees = graph_.get_ready_queue().get_frees();
+  while (!frees.empty() && !link_.has_failed()) {
+    const TaskId id = dispatcher_.allocate_task_id();
+    Run& run = runs_.try_emplace(id, *this, *frees.front(), id).first->second;
+    frees.pop_front();
+    run.stage = Stage::kCommitting;
+    run.result.writes = {{.item = run.frame.header.anchor, .is_freed = true}};
+    advance_run(run, run.transaction.commit_result(run.result));
+  }
+}
+
+void FrameRunner::submit_task(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  Task task{
+      run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
+  task.slots = list_slot_values(run.frame);
+  task.is_recomputable = !memory_.is_durable;
+  task.items = run.declared_items = run.transaction.take_snapshots();
+  if (is_batchable(header)) {
+    run.followers = graph_.get_ready_queue().get_updates().take_followers(
+        run.frame, batch_sizer_.get_frame_limit(task.microthread) - 1);
+    task.followers.reserve(run.followers.size());
+    for (const Frame* follower : run.followers) {
+      task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
+    }
+  } else if (fusion_.is_fusible(run.frame) && dispatcher_.get_executor().can_fuse_tasks()) {
+    plan_fusion(run, task);
+  }
+  run.stage = Stage::kRunning;
+  run.expected_fan_out = fan_out_budget_.start_task(task.microthread);
+  dispatcher_.submit_task(*this, std::move(task));
+}
+
+void FrameRunner::plan_fusion(Run& run, Task& task) {
+  // Frames that have waited for the same items become siblings.
+  while (!runnable_runs_.empty() && fusion_.is_fusible(runnable_runs_.back()->frame)) {
+    cancel_run(*runnable_runs_.back());
+    runnable_runs_.pop_back();
+  }
+  run.followers = fusion_.plan_task(run.frame, dispatcher_.get_executor().get_worker_count(), graph_.get_ready_queue(),
+                                    run.transaction, task);
+  run.is_fused = task.is_fused();
+}
+
+void FrameRunner::return_followers(Run& run, size_t kept_count) {
+  const auto returned = std::span(run.followers).subspan(kept_count);
+  if (run.is_fused) {
+    std::ranges::reverse(returned);  // They came from a stack.
+  }
+  for (Frame* follower : returned) {
+    graph_.get_ready_queue().push_frame(*follower);
+  }
+  run.followers.resize(kept_count);
+}
+
+void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kSuspended;
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
+  run.has_requested_access = true;
+  if (should_move_to_owner(run, access)) {
+    move_to_owner(run, access);
+  } else {
+    advance_run(run, run.transaction.acquire_undeclared(access));
+  }
+}
+
+bool FrameRunner::should_move_to_owner(const Run& run, const abi::Access& access) const {
+  const FrameHeader& header = run.frame.header;
+  // After reading a named item, another run of the frame might write a different item.
+  if (access.mode != AccessMode::kCommutativeWrite || is_shared_item(access.item) ||
+      header.kind != FrameKind::kContinuation || run.transaction.has_read_named_item() ||
+      std::ranges::any_of(header.spec.accesses, abi::is_write, &abi::Access::mode) ||
+      !batch_sizer_.is_cheap_to_repeat(header.spec.microthread)) {
+    return false;
+  }
+  const Item* item = graph_.get_items().find_item(access.item);
+  return !graph_.get_items().is_owned(access.item) || (item != nullptr && item->is_write_pinned);
+}
+
+void FrameRunner::move_to_owner(Run& run, abi::Access access) {
+  Frame& frame = run.frame;
+  discard_run(run);
+  graph_.convert_to_update(frame, access);
+  on_frame_removed_();
+}
+
+void FrameRunner::move_suspended_runs() {
+  for (const TaskId id : list_run_ids()) {
+    Run& run = runs_.at(id);
+    const abi::Access* access = run.stage == Stage::kSuspended ? run.transaction.get_awaited_access() : nullptr;
+    if (access != nullptr && should_move_to_owner(run, *access)) {
+      move_to_owner(run, *access);
+    }
+  }
+}
+
+void FrameRunner::take_back_task(TaskId task) {
+  Run& run = runs_.at(task);
+  run.stage = Stage::kAcquiring;
+  cancel_run(run);
+}
+
+void FrameRunner::advance_run(Run& run, Status status) {
+  fetching_count_ -= std::exchange(run.is_fetching, false) ? 1 : 0;
+  split_blocker_count_ -= std::exchange(run.blocks_splits, false) ? 1 : 0;
+  if (status == Status::kWaiting) {
+    run.blocks_splits =
+        run.stage == Stage::kAcquiring && run.transaction.is_wait_shared() && fusion_.is_fusible(run.frame);
+    split_blocker_count_ += run.blocks_splits ? 1 : 0;
+    // A frame that awaits a named item may wait for any length of time, so it must not hold back the others.
+    run.is_fetching = run.stage == Stage::kAcquiring ? std::ranges::count(run.frame.header.spec.accesses,
+                                                                          AccessMode::kAwait, &abi::Access::mode) == 0
+                                                     : run.frame.header.kind != FrameKind::kFree;
+    fetching_count_ += run.is_fetching ? 1 : 0;
+  } else if (status != Status::kDone) {
+    if (status == Status::kFailed && run.is_fused) {
+      fusion_.record_failure();
+    } else if (status == Status::kFailed) {
+      link_.fail_program(run.transaction.get_error());
+    }
+    cancel_run(run);
+  } else if (run.stage == Stage::kAcquiring) {
+    run.stage = Stage::kRunnable;
+    // A frame that waited for many items must not also wait for all the deeper ones that were fetched meanwhile.
+    const Run* first = runnable_runs_.empty() ? &run : runnable_runs_.front();
+    const bool is_overtaken = run.id < first->id && run.frame.depth < first->frame.depth;
+    is_overtaken ? runnable_runs_.push_front(&run) : runnable_runs_.push_back(&run);
+  } else if (run.stage == Stage::kSuspended) {
+    run.stage = Stage::kRunning;
+    dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
+  } else {
+    commit_run(run);
+  }
+}
+
+void FrameRunner::cancel_run(Run& run) {
+  graph_.get_ready_queue().push_frame(run.frame);
+  discard_run(run);
+}
+
+void FrameRunner::discard_run(Run& run) {
+  fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
+  if (run.stage == Stage::kRunning || run.stage == Stage::kSuspended) {
+    dispatcher_.cancel_task(run.id);
+  }
+  fetching_count_ -= run.is_fetching ? 1 : 0;
+  split_blocker_count_ -= run.blocks_splits ? 1 : 0;
+  return_followers(run, 0);
+  if (is_batchable(run.frame.header)) {
+    graph_.get_ready_queue().get_updates().unblock_group(run.frame);
+  }
+  runs_.erase(runs_.find(run.id));
+}
+
+void FrameRunner::cancel_runnable_runs() {
+  for (; !runnable_runs_.empty(); runnable_runs_.pop_back()) {
+    cancel_run(*runnable_runs_.back());
+  }
+}
+
+void FrameRunner::cancel_runs() {
+  cancel_runnable_runs();
+  for (const TaskId id : list_run_ids()) {
+    cancel_run(runs_.at(id));
+  }
+  opener_.close_program();
+}
+
+void FrameRunner::give_frames(ShardId receiver, std::span<Frame* const> frames) {
+  graph_.send_frames(receiver, frames);
+  on_frame_removed_();
+}
+
+void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors) {
+  graph_.send_anchors(receiver, anchors);
+  on_frame_removed_();
+}
+
+size_t FrameRunner::give_cold_items(ShardId receiver, size_t max_bytes) {
+  const size_t byte_count = graph_.get_items().offload_cold_items(receiver, max_bytes);
+  on_frame_removed_();
+  return byte_count;
+}
+
+absl::flat_hash_set<ItemId> FrameRunner::list_running_anchors() const {
+  absl::flat_hash_set<ItemId> anchors;
+  for (const auto& [id, run] : runs_) {
+    if (run.frame.header.kind == FrameKind::kKeyed && run.stage != Stage::kRunnable) {
+      anchors.insert(run.frame.header.anchor);
+    }
+  }
+  return anchors;
+}
+
+std::vector<TaskId> FrameRunner::list_run_ids() const {
+  std::vector<TaskId> ids;
+  ids.reserve(runs_.size());
+  for (const auto& [id, run] : runs_) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
+  if (const size_t count = get_backlog_count(); count > 0) {
+    lines.push_back(
+        fmt::format("{} ready frames wait for {}", count, opener_.is_fetching_module() ? "the module" : "a worker"));
+  }
+  const std::vector<TaskId> ids = list_run_ids();
+  for (const TaskId id : std::span(ids).first(std::min(ids.size(), kMaxDescribedRunCount))) {
+    const Run& run = runs_.at(id);
+    const std::string name = link_.get_microthread_name(run.frame.header.spec.microthread);
+    if (const abi::Access* access = run.transaction.get_awaited_access()) {
+      lines.push_back(fmt::format("{} waits for {}{}", name, link_.get_item_description(access->item),
+                                  access->mode == AccessMode::kAwait ? " to exist" : ""));
+    } else if (run.stage == Stage::kRunning) {
+      lines.push_back(fmt::format("{} is running", name));
+    }
+  }
+}
+
+}  // namespace neap

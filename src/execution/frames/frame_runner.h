@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "execution/frames/fan_out_budget.h"
+#include "execution/frames/frame_graph.h"
+#include "execution/frames/fusion_planner.h"
+#include "execution/frames/program_opener.h"
+#include "execution/lineage/lineage_log.h"
+
+namespace neap {
+
+class TaskDispatcher;
+
+/// Runs the ready frames of one attempt in one shard. A run acquires the frame's declared accesses, executes as a task,
+/// acquires what the task asks for on the way, and commits. Runs are soft state: the frame stays in the graph until it
+/// commits, so after a failover it simply runs again.
+class FrameRunner {
+ public:
+  /// `on_frame_removed` is called when a frame has committed or left the shard.
+  FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
+              ItemSpace& shared_items, std::function<void()> on_frame_removed);
+  FrameRunner(const FrameRunner&) = delete;
+  FrameRunner& operator=(const FrameRunner&) = delete;
+  ~FrameRunner();
+
+  /// Submits one task, starting to fetch for the frames before it that cannot run yet. Returns false if there is none.
+  bool submit_next_task();
+  /// Returns whether submit_next_task() waits for tasks that keep all workers busy; see FanOutBudget.
+  bool is_fan_out_exhausted() const;
+  /// Starts the ready frames of kind kFree.
+  void start_frees();
+  void handle_task_result(TaskResult result);
+  void handle_access_request(TaskId task, const abi::Access& access);
+  /// Returns to the ready queue the frame of a task that the executor has dropped.
+  void take_back_task(TaskId task);
+
+  /// Returns all runs to the ready queue.
+  void cancel_runs();
+  /// Returns to the ready queue the runs that have their items but no worker, so that they can be stolen.
+  void cancel_runnable_runs();
+  /// Moves frames that were taken from the ready queue to `receiver`.
+  void give_frames(ShardId receiver, std::span<Frame* const> frames);
+  void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
+  /// See ItemSpace::offload_cold_items().
+  size_t give_cold_items(ShardId receiver, size_t max_bytes);
+  /// Returns the anchors that cannot move now, because a frame of theirs is fetching or running.
+  absl::flat_hash_set<ItemId> list_running_anchors() const;
+
+  AttemptLink& get_link() const { return link_; }
+  FrameGraph& get_graph() const { return graph_; }
+  const LineageLog& get_lineage() const { return lineage_; }
+  size_t get_run_count() const { return runs_.size(); }
+  /// Returns the number of runs that wait for other shards.
+  size_t get_fetching_count() const { return fetching_count_; }
+  /// Returns the number of runs that have their items and wait for a worker.
+  size_t get_runnable_count() const { return runnable_runs_.size(); }
+  /// Returns the number of frames that wait for a worker.
+  size_t get_backlog_count() const;
+  /// Returns a moving average, or nullopt before the first task has ended.
+  std::optional<Duration> get_mean_run_time() const { return mean_run_time_; }
+  /// Returns the backlog time below which the ready frames finish sooner here than if some moved to other sites.
+  Duration get_sharing_cost(TimePoint now) const { return fusion_.get_sharing_cost(now); }
+  void describe_runs(std::vector<std::string>& lines) const;
+
+ private:
+  enum class Stage : uint8_t { kAcquiring, kRunnable, kRunning, kSuspended, kCommitting };
+
+  struct Run {
+    Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id);
+
+    Frame& frame;
+    TaskId id;
+    Stage stage = Stage::kAcquiring;
+    bool is_fetching = false;
+    bool has_requested_access = false;
+    bool is_fused = false;
+    bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
+    uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
+    std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
+    std::vector<ItemId> remote_frees;
+    std::vector<ItemSnapshot> declared_items;
+    std::vector<ItemSnapshot> requested_items;
+    TaskResult result;
+    Transaction transaction;
+  };
+
+  static Accessor get_accessor(const Frame& frame);
+  static std::vector<Buffer> list_slot_values(const Frame& frame);
+  size_t get_fetch_limit() const;
+  void submit_task(Run& run);
+  void plan_fusion(Run& run, Task& task);
+  /// Returns the followers of `run` after the first `kept_count` to the ready queue.
+  void return_followers(Run& run, size_t kept_count);
+  void advance_run(Run& run, Transaction::Status status);
+  bool should_move_to_owner(const Run& run, const abi::Access& access) const;
+  void move_to_owner(Run& run, abi::Access access);
+  void move_suspended_runs();
+  /// Ends `run` with no effect, and returns its followers to the ready queue, but not its frame.
+  void discard_run(Run& run);
+  void cancel_run(Run& run);
+  std::vector<TaskId> list_run_ids() const;
+
+  // frame_commit.cpp
+  /// Takes out of the result the frees that would fetch an item only to discard it.
+  void defer_remote_frees(Run& run);
+  void record_run_time(const Run& run);
+  void commit_run(Run& run);
+  void log_lineage(Run& run);
+  void commit_follower(Frame& frame, FollowerResult effects);
+  void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
+
+  TaskDispatcher& dispatcher_;
+  AttemptLink& link_;
+  FrameGraph& graph_;
+  LineageLog& lineage_;
+  std::function<void()> on_frame_removed_;
+  ProgramMemory memory_;
+  ProgramOpener opener_{dispatcher_, link_, memory_};
+  absl::node_hash_map<TaskId, Run> runs_;
+  std::deque<Run*> runnable_runs_;
+  size_t fetching_count_ = 0;
+  size_t split_blocker_count_ = 0;
+  std::optional<Duration> mean_run_time_;
+  BatchSizer batch_sizer_;
+  FanOutBudget fan_out_budget_;
+  FusionPlanner fusion_{link_.get_platform().limits->max_fused_call_time};
+};
+
+}  // namespace neap

@@ -1,0 +1,61 @@
+// Decides how long the keyed tokens for other shards wait for further ones, so that they share a batch and its packets.
+//
+// A stencil's border frames run first in each step. So the tokens wait until the last ready border frame of their depth
+// has run, and travel while the interior frames run. They leave earlier if the backlog is about to end.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "program/frame.h"
+
+namespace neap {
+
+/// The soft state of one attempt in one shard.
+class TokenBatcher {
+ public:
+  /// `sign` is 1 when `frame` becomes ready, and -1 when it commits or leaves.
+  void count_ready_frame(const Frame& frame, int64_t sign) {
+    if (frame.header.kind == FrameKind::kKeyed && !frame.is_interior) {
+      int64_t& count = border_counts_[frame.depth];
+      count += sign;
+      if (count == 0) {
+        border_counts_.erase(frame.depth);
+      }
+    }
+  }
+
+  /// Notes a token for another shard, from a frame of `sender_depth`.
+  void add_token(uint64_t sender_depth, TimePoint now) {
+    if (token_count_++ == 0) {
+      first_token_time_ = now;
+      min_sender_depth_ = sender_depth;
+    }
+    min_sender_depth_ = std::min(min_sender_depth_, sender_depth);
+  }
+
+  void clear_tokens() { token_count_ = 0; }
+  uint64_t get_token_count() const { return token_count_; }
+
+  /// Returns how much longer the tokens should wait, beside `ready_count` ready or running frames of `frame_time` each.
+  Duration compute_delay(TimePoint now, int64_t ready_count, Duration frame_time) const {
+    if (border_counts_.empty() || border_counts_.begin()->first > min_sender_depth_) {
+      return {};
+    }
+    const Duration delay = first_token_time_ + std::min(frame_time * ready_count * kMaxBacklogRatio, kMaxDelay) - now;
+    return delay > frame_time / 2 ? delay : Duration();
+  }
+
+ private:
+  /// Of a token's delay to the run time of the frames that remain (journal/stencil-cost.md).
+  static constexpr int kMaxBacklogRatio = 3;
+  /// A batch and its packets then cost a few percent of a core.
+  static constexpr Duration kMaxDelay = std::chrono::milliseconds(12);
+
+  /// The ready or running keyed frames that feed other shards, by depth.
+  absl::btree_map<uint64_t, int64_t> border_counts_;
+  uint64_t token_count_ = 0;
+  uint64_t min_sender_depth_ = 0;
+  TimePoint first_token_time_;
+};
+
+}  // namespace neap

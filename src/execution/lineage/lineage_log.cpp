@@ -1,0 +1,274 @@
+#include "execution/lineage/lineage_log.h"
+
+#include "base/injected_defect.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using State = BodyTable::State;
+
+/// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
+constexpr Duration kMaxRunTimePerWorker = 8s;
+/// The checkpoints of a state of this size fill the link for long enough to delay tokens, and come half as often.
+constexpr double kLargeStateBytes = 16e6;
+/// The factor by which TradeOffs::checkpoints_frequently raises the configured rate.
+constexpr double kFrequentRateFactor = 3;
+constexpr Duration kMaxGenerationAge = 10s;
+/// A generation's records stay within this multiple of the bodies that they stand for.
+constexpr uint64_t kMaxLogRatio = 4;
+constexpr uint64_t kMaxInputBudget = 2 * uint64_t{abi::kMaxItemBytes};
+constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
+/// Tasks run on while a shard has no backup and cuts no batch. Past this size they are not logged until the next one.
+constexpr uint64_t kMaxUncollectedInputBytes = uint64_t{64} << 20U;
+
+bool is_rewritten(const ItemSnapshot& item) { return item.exists && is_write(item.access.mode); }
+
+}  // namespace
+
+LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records,
+                       std::span<const Message> sent_messages)
+    : platform_(platform),
+      shard_(shard),
+      task_key_prefix_(key_prefix + kLoggedTaskKeyByte),
+      bodies_(key_prefix + kBodyKeyByte),
+      next_id_(platform.loop.generate_random() / 2 + 1),
+      age_timer_(platform.loop),
+      staging_timer_(platform.loop) {
+  std::optional<uint64_t> oldest_number;
+  for (const auto& [key, value] : select_records(records, key_prefix)) {
+    const char table = key.at(key_prefix.size());
+    if (table == kBodyKeyByte) {
+      const auto body = decode<Buffer>(value);
+      bodies_.retain_body(body.get_tag(), body, State::kCollected);
+      generation_.input_ids.push_back(body.get_tag());
+    } else if (table == kLoggedTaskKeyByte) {
+      const uint64_t number = read_key_part<LogKey>(key, task_key_prefix_.size()).generation;
+      oldest_number = std::min(oldest_number.value_or(number), number);
+      generation_.number = std::max(generation_.number, number + 1);
+    }
+  }
+  for (const auto& [key, value] : select_records(records, key_prefix)) {
+    for (const Buffer& body : value.attachments) {
+      if (body.get_tag() != 0 && key.at(key_prefix.size()) != kBodyKeyByte) {
+        bodies_.retain_body(body.get_tag(), body, State::kDerived);
+        body_ids_by_key_[key].push_back(body.get_tag());
+      }
+    }
+  }
+  for (const Message& message : sent_messages) {
+    for (const Buffer& body : message.attachments) {
+      if (body.get_tag() != 0) {
+        bodies_.retain_body(body.get_tag(), body, State::kDerived);
+        sent_bytes_ += body.size();
+      }
+    }
+  }
+  oldest_generation_number_ = oldest_number.value_or(0);
+  generation_.is_overdue = oldest_number || !generation_.input_ids.empty();
+  if (generation_.is_overdue) {
+    shard_.mark_changed();
+  }
+}
+
+bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const {
+  const uint64_t output_bytes = count_body_bytes(outputs);
+  return mode_ == Mode::kLogging && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
+         output_bytes >= platform_.limits->min_lineage_bytes &&
+         run_time < platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(output_bytes);
+}
+
+void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time,
+                          const Executor& executor) {
+  // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
+  if (platform_.is_under_memory_pressure() && std::ranges::none_of(task.declared_items, is_rewritten) &&
+      std::ranges::none_of(task.requested_items, is_rewritten)) {
+    return;
+  }
+  Message record = encode(task);
+
+  uint64_t new_bytes = record.header.size();
+  uint64_t record_bytes = record.header.size();
+  for (const Buffer& input : record.attachments) {
+    new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
+    record_bytes += std::min(input.size(), platform_.limits->min_lineage_bytes);
+  }
+  input_budget_ = std::min(input_budget_ + count_body_bytes(outputs) / 2, kMaxInputBudget);
+  if (new_bytes > input_budget_ || record_bytes > kMaxLoggedTaskBytes) {
+    return;
+  }
+  input_budget_ -= new_bytes;
+
+  const LogKey key{generation_.number, next_id_, outputs.size(), executor.compute_checksum(outputs)};
+  for (Buffer* output : outputs) {
+    output->set_tag(next_id_++);
+  }
+  for (Buffer& input : record.attachments) {
+    if (is_derivable(input)) {
+      input = make_body_reference(input.get_tag());
+    } else if (const auto id = retain_attachment(input)) {
+      generation_.input_ids.push_back(*id);
+      input = make_body_reference(*id);
+    }
+  }
+  for (const auto* items : {&task.declared_items, &task.requested_items}) {
+    for (const ItemSnapshot& item : *items) {
+      if (const auto id =
+              is_write(item.access.mode) || is_derivable(item.body) ? std::nullopt : bodies_.find_body(item.body)) {
+        bodies_.retain_body(*id, item.body, State::kUncollected);
+        generation_.read_ids.push_back(*id);
+      }
+    }
+  }
+
+  if (generation_.task_count++ == 0) {
+    age_timer_.start(kMaxGenerationAge, [this] {
+      generation_.is_overdue = true;
+      shard_.mark_changed();
+    });
+  }
+  generation_.byte_count += new_bytes;
+  generation_.run_time += run_time;
+  uncollected_input_bytes_ += new_bytes;
+  uncollected_task_bytes_ += record.get_byte_count();
+  uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
+  platform_.reach_fault_point("lineage.task_logged");
+}
+
+std::optional<BodyId> LineageLog::retain_known_body(const Buffer& attachment) {
+  const std::optional<BodyId> id = is_derivable(attachment) ? attachment.get_tag() : bodies_.find_body(attachment);
+  if (id) {
+    bodies_.retain_body(*id, attachment, State::kDerived);
+  }
+  return id;
+}
+
+std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
+  std::optional<BodyId> id = retain_known_body(attachment);
+  if (!id && mode_ != Mode::kSaving && attachment.size() >= platform_.limits->min_lineage_bytes) {
+    id = next_id_++;
+    bodies_.retain_body(*id, attachment, State::kUncollected);
+  }
+  return id;
+}
+
+bool LineageLog::insert_references(Message& message) {
+  bool has_reference = false;
+  for (Buffer& attachment : message.attachments) {
+    if (const auto id = retain_known_body(attachment)) {
+      sent_bytes_ += attachment.size();
+      attachment = make_body_reference(*id);
+      has_reference = true;
+    }
+  }
+  return has_reference;
+}
+
+Message LineageLog::resolve_references(Message message) const {
+  for (Buffer& attachment : message.attachments) {
+    if (const auto id = parse_body_reference(attachment)) {
+      attachment = bodies_.get_body(*id);
+    }
+  }
+  return message;
+}
+
+void LineageLog::release_references(const Message& message) {
+  for (const Buffer& attachment : message.attachments) {
+    if (const auto id = parse_body_reference(attachment)) {
+      sent_bytes_ -= bodies_.get_body(*id).size();
+      bodies_.release_bodies(std::span(&*id, 1));
+    }
+  }
+}
+
+void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
+  std::vector<BodyId> released_ids;
+  for (Mutation& mutation : mutations) {
+    for (auto entry = body_ids_by_key_.lower_bound(mutation.key);
+         entry != body_ids_by_key_.end() && mutation.affects_key(entry->first); entry = body_ids_by_key_.erase(entry)) {
+      released_ids.insert(released_ids.end(), entry->second.begin(), entry->second.end());
+    }
+    for (Buffer& attachment : mutation.value.attachments) {
+      if (const auto id = retain_attachment(attachment)) {
+        body_ids_by_key_[mutation.key].push_back(*id);
+        attachment = make_body_reference(*id);
+      }
+    }
+  }
+  // Only now, since a body may have moved from one record to a later one.
+  bodies_.release_bodies(released_ids);
+}
+
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count) {
+  rewrite_mutations(std::span(mutations).subspan(first_index));
+  const bool must_finish =
+      mode_ == Mode::kSaving ||
+      (mode_ == Mode::kMoving && bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
+  if (checkpoint_ && (checkpoint_->is_staged || must_finish)) {
+    staging_timer_.cancel();
+    finish_checkpoint(std::move(*checkpoint_), mutations);
+    checkpoint_.reset();
+  }
+  if (!checkpoint_ && (generation_.task_count > 0 || generation_.is_overdue)) {
+    if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
+      uncollected_tasks_.clear();
+      finish_checkpoint(close_generation(), mutations);
+    } else if (mode_ != Mode::kLogging || is_checkpoint_due(worker_count)) {
+      staging_timer_.start(
+          {}, [this, &checkpoint = checkpoint_.emplace(close_generation())] { stage_checkpoint(checkpoint); });
+    }
+  }
+  std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
+  uncollected_tasks_.clear();
+  uncollected_task_bytes_ = 0;
+  uncollected_input_bytes_ = 0;
+  bodies_.collect_changes(mutations);
+}
+
+bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
+  const uint64_t byte_count = bodies_.get_derived_bytes();
+  using Seconds = std::chrono::duration<double>;
+  const Seconds base_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
+  const Seconds interval =
+      platform_.trade_offs.checkpoints_frequently
+          ? base_interval / kFrequentRateFactor
+          : std::min<Seconds>(base_interval * (1 + static_cast<double>(byte_count) / kLargeStateBytes),
+                              kMaxRunTimePerWorker * worker_count);
+  return generation_.is_overdue || generation_.run_time >= interval ||
+         generation_.byte_count >= kMaxLogRatio * byte_count;
+}
+
+LineageLog::Checkpoint LineageLog::close_generation() {
+  first_output_id_ = next_id_;
+  age_timer_.cancel();
+  return {std::exchange(generation_, {.number = generation_.number + 1}), bodies_.retain_derived_bodies()};
+}
+
+void LineageLog::stage_checkpoint(Checkpoint& checkpoint) {
+  std::vector<Mutation> mutations;
+  mutations.reserve(checkpoint.body_ids.size());
+  for (const BodyId id : checkpoint.body_ids) {
+    mutations.push_back(bodies_.make_mutation(id));
+  }
+  checkpoint.staged_changes = shard_.stage_changes(mutations, [this, &checkpoint] {
+    checkpoint.is_staged = true;
+    shard_.mark_changed();
+  });
+  platform_.reach_fault_point("lineage.checkpoint_started");
+}
+
+void LineageLog::finish_checkpoint(Checkpoint checkpoint, std::vector<Mutation>& mutations) {
+  for (; oldest_generation_number_ <= checkpoint.generation.number; ++oldest_generation_number_) {
+    mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(task_key_prefix_, oldest_generation_number_)});
+  }
+  bodies_.release_bodies(checkpoint.generation.input_ids);
+  bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(checkpoint.generation.read_ids)));
+  bodies_.release_bodies(checkpoint.body_ids);
+  if (!NEAP_HAS_DEFECT("truncated_lineage")) {
+    bodies_.save_bodies(checkpoint.body_ids);
+  }
+  platform_.reach_fault_point("lineage.checkpoint_finished");
+}
+
+}  // namespace neap

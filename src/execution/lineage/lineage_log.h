@@ -1,0 +1,114 @@
+// Replication of task outputs by lineage, for one attempt in one recomputable shard.
+//
+// A core rewrites tiles several times faster than a link carries them, and a token leaves only when the state that
+// produced it is saved. So a batch omits the large outputs of tasks, and carries the tasks' inputs instead:
+//   - In the attempt's records, each large attachment is replaced by a reference to a body.
+//   - A body has a record of its own, or it is derived: an output of a logged task.
+//   - A logged task refers to its large inputs in the same way, so each input is replicated once at most.
+//   - So does the stub of a sent message (see shard.h): a token or a moved item does not travel to the backup.
+// Everything else is replicated in each batch. After a failover, attempt_replay.h recomputes the derived bodies.
+//
+// A checkpoint bounds that work. It closes the log's generation, streams the derived bodies that records refer to in
+// the background, and then gives them records in the batch that erases the generation.
+//
+// Invariant: after every batch, each reference is to a body with a record or to an output of a task in the log.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "execution/lineage/body_table.h"
+#include "platform/platform.h"
+#include "task/executor.h"
+
+namespace neap {
+
+class LineageLog {
+ public:
+  enum class Mode : uint8_t {
+    kLogging,
+    kMoving,  ///< Logs nothing. Saves the derived bodies in the next batch, or stages them if they are many.
+    kSaving,  ///< Logs nothing. Saves the derived bodies in the next batch.
+  };
+
+  /// `records` and `sent_messages` were resolved by a ReplayPlan, or are empty.
+  LineageLog(Platform& platform, Shard& shard, const std::string& key_prefix, const RecordMap& records,
+             std::span<const Message> sent_messages);
+
+  /// Returns whether `outputs`, from list_output_bodies(), are cheaper to recompute than to replicate.
+  bool is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const;
+  /// Logs a task and tags its outputs, unless its inputs would cost too much to replicate. Call it before the task
+  /// commits. If it never does, no record refers to its outputs, and no replay runs it.
+  void log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, const Executor& executor);
+
+  /// Replaces the attachments of `message` that the backup holds or can recompute by references, and retains their
+  /// bodies until release_references(). Returns whether there is one.
+  bool insert_references(Message& message);
+  Message resolve_references(Message message) const;
+  void release_references(const Message& message);
+
+  void set_mode(Mode mode) { mode_ = mode; }
+  /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own.
+  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count);
+  /// Returns the size of the bodies that unacknowledged messages refer to.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
+  bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
+
+ private:
+  struct Generation {
+    uint64_t number = 0;
+    uint64_t task_count = 0;
+    uint64_t byte_count = 0;  ///< Replicated for its tasks.
+    Duration run_time{};
+    bool is_overdue = false;
+    std::vector<BodyId> input_ids;
+    /// Retained for a further generation, so that an item that every round reads is replicated once.
+    std::vector<BodyId> read_ids;
+  };
+
+  struct Checkpoint {
+    Generation generation;
+    std::vector<BodyId> body_ids;
+    std::unique_ptr<StagedChanges> staged_changes;
+    bool is_staged = false;
+  };
+
+  /// Returns whether `body` is an output of a task in the open generation.
+  bool is_derivable(const Buffer& body) const {
+    return first_output_id_ <= body.get_tag() && body.get_tag() < next_id_;
+  }
+  /// Adds a reference to the body of `attachment` and returns its id, unless it would need a new record.
+  std::optional<BodyId> retain_known_body(const Buffer& attachment);
+  /// As retain_known_body(), but gives a record to a large new body.
+  std::optional<BodyId> retain_attachment(const Buffer& attachment);
+  void rewrite_mutations(std::span<Mutation> mutations);
+  bool is_checkpoint_due(uint32_t worker_count) const;
+  Checkpoint close_generation();
+  void stage_checkpoint(Checkpoint& checkpoint);
+  void finish_checkpoint(Checkpoint checkpoint, std::vector<Mutation>& mutations);
+
+  Platform& platform_;
+  Shard& shard_;
+  std::string task_key_prefix_;
+  BodyTable bodies_;
+  /// For each record that has references.
+  absl::btree_map<std::string, std::vector<BodyId>> body_ids_by_key_;
+  /// Starts at a random value, so that no two primaries assign the same id.
+  BodyId next_id_;
+  BodyId first_output_id_ = next_id_;
+  Mode mode_ = Mode::kSaving;
+  /// The bytes that new inputs may still cost: a share of the bytes that logging could have saved.
+  uint64_t input_budget_ = 0;
+  uint64_t sent_bytes_ = 0;
+  Generation generation_;
+  uint64_t oldest_generation_number_ = 0;
+  std::vector<Mutation> uncollected_tasks_;
+  uint64_t uncollected_task_bytes_ = 0;
+  uint64_t uncollected_input_bytes_ = 0;  ///< Those records, and the new bodies that they refer to.
+  std::vector<BodyId> previous_read_ids_;
+  std::optional<Checkpoint> checkpoint_;
+  Timer age_timer_;
+  Timer staging_timer_;
+};
+
+}  // namespace neap

@@ -1,0 +1,129 @@
+#include "execution/shard_attempt.h"
+
+#include "execution/task_dispatcher.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
+/// Other sites wait for the grants and releases of a shard that accumulates (journal/hot-item-rounds.md).
+constexpr Duration kMaxAccumulationDelay = std::chrono::milliseconds(2);
+
+}  // namespace
+
+ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records,
+                                   std::span<const Message> sent_messages)
+    : graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
+            [&owner] { owner.context_.dispatcher.request_dispatch(); }),
+      lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
+      runner(owner.context_.dispatcher, owner.link_, graph, lineage, owner.context_.shared_items,
+             [this, &owner] { owner.link_.schedule_report(is_passive(), graph.get_frame_count()); }),
+      checkpoint_timer(owner.link_.get_platform().loop, owner.context_.shard) {
+  lineage.set_mode(owner.context_.policy.lineage_mode);
+}
+
+bool ShardAttempt::Execution::is_passive() {
+  return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() && runner.get_run_count() == 0;
+}
+
+bool ShardAttempt::Execution::has_short_task_backlog() {
+  return graph.get_ready_queue().get_continuation_count() > 0 && !graph.is_coupled() &&
+         runner.get_mean_run_time().value_or(kShortTaskTime) < kShortTaskTime;
+}
+
+ShardAttempt::ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix,
+                           const RecordMap& records)
+    : context_(context),
+      key_prefix_(std::move(key_prefix)),
+      link_(context.services.platform, context.services.membership, context.shard, id,
+            key_prefix_ + AttemptLink::kKeyByte, records, [this](AttemptReport& report) { inspect_state(report); }) {
+  if (records.empty()) {
+    execution_ = std::make_unique<Execution>(*this, records, std::span<const Message>());
+    return;
+  }
+  if (ReplayPlan plan(key_prefix_, records, list_sent_messages()); plan.get_remaining_count() == 0) {
+    resume_execution(plan);
+  } else {
+    replay_ = std::make_unique<AttemptReplay>(context.dispatcher, link_, context.shared_items, std::move(plan),
+                                              [this] { finish_replay(); });
+    link_.send_report(0);
+  }
+}
+
+std::vector<Message> ShardAttempt::list_sent_messages() const {
+  std::vector<Message> messages;
+  for (const Message& encoded : context_.shard.list_stubs()) {
+    if (auto stub = decode<EnvelopeStub>(encoded); stub.attempt == link_.get_id()) {
+      messages.push_back(std::move(stub.message));
+    }
+  }
+  return messages;
+}
+
+void ShardAttempt::resume_execution(ReplayPlan& plan) {
+  std::vector<Message> sent_messages = list_sent_messages();
+  for (Message& message : sent_messages) {
+    message = plan.resolve_references(std::move(message));
+  }
+  execution_ = std::make_unique<Execution>(*this, plan.take_records(), sent_messages);
+  link_.send_report(0);
+}
+
+void ShardAttempt::finish_replay() {
+  resume_execution(replay_->get_plan());
+  replay_.reset();
+  context_.shard.resume_channels();
+  link_.get_platform().reach_fault_point("lineage.replay_finished");
+}
+
+void ShardAttempt::inspect_state(AttemptReport& report) {
+  if (is_replaying()) {
+    replay_->inspect_state(report);
+    return;
+  }
+  FrameGraph& graph = execution_->graph;
+  // A passive shard must send nothing more unless it receives something.
+  graph.get_items().serve_scheduled_items();
+  report.activity.is_passive = execution_->is_passive();
+  report.frame_count = graph.get_frame_count();
+  if (report.probe_id != 0) {
+    execution_->runner.describe_runs(report.details);
+    graph.describe_waiting_frames(report.details);
+  }
+}
+
+void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
+  NEAP_ASSERT(!is_replaying());
+  link_.count_received(std::move(envelope.info));
+  execution_->graph.handle_message(sender, std::move(envelope.message));
+  link_.schedule_report(execution_->is_passive(), execution_->graph.get_frame_count());
+}
+
+Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
+  if (is_replaying() ||
+      (context_.policy.may_defer && !link_.is_exposed() && execution_->checkpoint_timer.defer_checkpoint())) {
+    return {};
+  }
+  auto& [graph, lineage, runner, checkpoint_timer] = *execution_;
+  const size_t first_index = mutations.size();
+  link_.collect_changes(mutations);
+  graph.collect_changes(mutations);
+  lineage.set_mode(context_.policy.lineage_mode);
+  lineage.collect_changes(mutations, first_index, context_.dispatcher.get_executor().get_worker_count());
+  const auto checkpoint = std::span(mutations).subspan(first_index);
+  checkpoint_timer.record_checkpoint(checkpoint);
+  if (!execution_->has_short_task_backlog()) {
+    return {};
+  }
+  const bool is_accumulating = runner.get_sharing_cost(link_.get_platform().loop.get_time()) > Duration();
+  return std::min(compute_checkpoint_delay(checkpoint), is_accumulating ? kMaxAccumulationDelay : Duration::max());
+}
+
+std::optional<Duration> ShardAttempt::compute_message_delay() const {
+  if (is_replaying() || link_.get_uncollected_message_count() == 0) {
+    return std::nullopt;
+  }
+  return execution_->graph.compute_token_delay(execution_->runner.get_mean_run_time().value_or(Duration()));
+}
+
+}  // namespace neap

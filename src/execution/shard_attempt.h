@@ -1,0 +1,73 @@
+#pragma once
+
+#include "execution/checkpoint_timer.h"
+#include "execution/frames/frame_runner.h"
+#include "execution/lineage/attempt_replay.h"
+
+namespace neap {
+
+/// What a batch may omit.
+struct BatchPolicy {
+  /// An attempt that no other shard depends on may be left out, and tokens may wait for further ones.
+  bool may_defer = false;
+  LineageLog::Mode lineage_mode = LineageLog::Mode::kSaving;
+};
+
+/// One attempt's part of a work shard. After a failover it first replays its lineage, if it has to, and changes no
+/// record until then.
+class ShardAttempt {
+ public:
+  struct Context {
+    MemoryServices& services;
+    TaskDispatcher& dispatcher;
+    Shard& shard;
+    ItemSpace& shared_items;
+    const BatchPolicy& policy;
+  };
+
+  /// Restores the attempt from those of `records` that are under `key_prefix`. A new attempt has empty `records`.
+  ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix, const RecordMap& records);
+
+  AttemptLink& get_link() { return link_; }
+  bool is_replaying() const { return !execution_; }
+  bool has_unfinished_checkpoint() const { return execution_ && execution_->lineage.has_unfinished_checkpoint(); }
+  uint64_t get_sent_bytes() const { return execution_ ? execution_->lineage.get_sent_bytes() : 0; }
+  /// Returns null during a replay.
+  LineageLog* find_lineage() { return execution_ ? &execution_->lineage : nullptr; }
+
+  /// Must not be called during a replay.
+  void handle_envelope(ShardId sender, AttemptEnvelope envelope);
+  /// Returns the time that should pass before the attempt's next batch.
+  Duration collect_changes(std::vector<Mutation>& mutations);
+  /// Returns how much longer the attempt's messages should wait for further ones, or nullopt if it has none.
+  std::optional<Duration> compute_message_delay() const;
+
+ private:
+  struct Execution {
+    Execution(ShardAttempt& owner, const RecordMap& records, std::span<const Message> sent_messages);
+
+    bool is_passive();
+    /// Returns whether there is a backlog of tasks so short that checkpoints would take most of the site's time.
+    bool has_short_task_backlog();
+
+    FrameGraph graph;
+    LineageLog lineage;
+    FrameRunner runner;
+    CheckpointTimer checkpoint_timer;
+  };
+
+  /// Returns the messages, with references, of the attempt's unreleased stubs.
+  std::vector<Message> list_sent_messages() const;
+  void resume_execution(ReplayPlan& plan);
+  void finish_replay();
+  void inspect_state(AttemptReport& report);
+
+  Context context_;
+  std::string key_prefix_;
+  AttemptLink link_;
+  /// Exactly one of them exists.
+  std::unique_ptr<AttemptReplay> replay_;
+  std::unique_ptr<Execution> execution_;
+};
+
+}  // namespace neap

@@ -1,0 +1,247 @@
+#include "execution/work_shard.h"
+
+#include "base/injected_defect.h"
+#include "base/overloaded.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+constexpr const char* kAttemptKeyPrefix = "a";
+/// The longest time for which a move waits for other shards to acknowledge large messages.
+constexpr Duration kMaxMoveDelay = std::chrono::seconds(3);
+
+}  // namespace
+
+WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters, Shard& shard,
+                     const RecordMap& records)
+    : services_(services),
+      dispatcher_(dispatcher),
+      counters_(counters),
+      shard_(shard),
+      journal_(shard),
+      ended_attempts_(journal_, records),
+      shared_items_(services, shard, ended_attempts_, records) {
+  policy_ = select_batch_policy();
+  for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
+    if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id)) {
+      add_attempt(id, records);
+    }
+  }
+  update_shared_items();
+}
+
+ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records) {
+  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items(), policy_};
+  return attempts_.try_emplace(id, context, id, make_record_key(kAttemptKeyPrefix, id), records).first->second;
+}
+
+ShardAttempt* WorkShard::find_attempt(const AttemptId& id) {
+  const auto found = attempts_.find(id);
+  return found == attempts_.end() ? nullptr : &found->second;
+}
+
+BatchPolicy WorkShard::select_batch_policy() const {
+  const View& view = services_.membership.get_view();
+  const auto found = view.shards.find(shard_.get_id());
+  // A durable attempt commits together with its named items.
+  if (found == view.shards.end() || shard_.get_kind() != ShardKind::kRecomputable ||
+      services_.platform.trade_offs.ships_each_write || is_closing_) {
+    return {};
+  }
+  const ShardConfig& config = found->second;
+  // A leaver stops its workers before the view shows the move.
+  const bool has_workers = dispatcher_.get_worker_count() > 0;
+  BatchPolicy policy{.may_defer = has_workers && config.target_primary == config.primary.site};
+  const SiteInfo* backup = view.find_site(config.backup.site);
+  if (backup != nullptr ? backup->worker_count > 0 : config.backup.site != kNoSite) {
+    // Until the move can begin, unlogged tasks would only fill the link.
+    const bool is_move_due =
+        config.target_primary == config.backup.site && !config.is_backup_incomplete() && !is_replaying();
+    policy.lineage_mode = has_workers && !is_move_due ? LineageLog::Mode::kLogging : LineageLog::Mode::kMoving;
+  }
+  return policy;
+}
+
+bool WorkShard::should_await_receipts() {
+  uint64_t sent_bytes = 0;
+  for (const auto& [id, attempt] : attempts_) {
+    sent_bytes += attempt.get_sent_bytes();
+  }
+  if (policy_.lineage_mode != LineageLog::Mode::kMoving) {
+    is_move_pending_ = false;
+    move_timer_.cancel();
+  } else if (!std::exchange(is_move_pending_, true)) {
+    move_timer_.start(kMaxMoveDelay, [this] { shard_.mark_changed(); });
+  }
+  if (sent_bytes < services_.platform.limits->min_staged_packet_bytes) {
+    move_timer_.cancel();
+  }
+  return move_timer_.is_pending();
+}
+
+void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
+  journal_.collect_changes(mutations);
+  get_shared_items().collect_changes(mutations);
+  policy_ = select_batch_policy();
+  is_awaiting_receipts_ = should_await_receipts();
+  if (is_awaiting_receipts_) {
+    policy_.lineage_mode = LineageLog::Mode::kLogging;
+    services_.platform.reach_fault_point("lineage.receipts_awaited");
+  }
+  earliest_batch_time_ = {};
+  for (auto& [id, attempt] : attempts_) {
+    const Duration delay = attempt.collect_changes(mutations);
+    // With a second attempt in the shard, the delay would also hold back the messages of that one.
+    if (policy_.may_defer && attempts_.size() == 1 && delay > Duration()) {
+      earliest_batch_time_ = services_.platform.loop.get_time() + delay;
+      services_.platform.reach_fault_point("checkpoint.delayed");
+    }
+  }
+}
+
+bool WorkShard::is_replaying() const {
+  return std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.is_replaying(); });
+}
+
+bool WorkShard::is_delaying_move() const {
+  // The next primary would repeat a replay from its start.
+  return is_awaiting_receipts_ || (is_replaying() && dispatcher_.get_worker_count() > 0) ||
+         (policy_.lineage_mode == LineageLog::Mode::kMoving &&
+          std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_checkpoint(); }));
+}
+
+Duration WorkShard::get_batch_delay() const {
+  const TimePoint now = services_.platform.loop.get_time();
+  if (now < earliest_batch_time_) {
+    return earliest_batch_time_ - now;
+  }
+  std::optional<Duration> delay;
+  for (const auto& [id, attempt] : attempts_) {
+    if (const auto message_delay = policy_.may_defer ? attempt.compute_message_delay() : std::nullopt) {
+      delay = std::min(delay.value_or(Duration::max()), *message_delay);
+    }
+  }
+  if (delay > Duration()) {
+    services_.platform.reach_fault_point("token.delayed");
+  }
+  return delay.value_or(Duration());
+}
+
+bool WorkShard::can_handle_message(const Message& message) {
+  const std::optional<AttemptId> id = peek_envelope_attempt(message);
+  const ShardAttempt* attempt = id ? find_attempt(*id) : nullptr;
+  return attempt == nullptr || !attempt->is_replaying();
+}
+
+std::optional<Message> WorkShard::make_stub(const Message& message) {
+  const std::optional<AttemptId> id = peek_envelope_attempt(message);
+  ShardAttempt* attempt = id ? find_attempt(*id) : nullptr;
+  if (attempt == nullptr) {
+    return std::nullopt;
+  }
+  EnvelopeStub stub{attempt->get_link().get_id(), message};
+  if (!attempt->find_lineage()->insert_references(stub.message)) {
+    return std::nullopt;
+  }
+  services_.platform.reach_fault_point("lineage.stub_created");
+  return encode(stub);
+}
+
+std::optional<Message> WorkShard::restore_message(const Message& stub) {
+  auto [id, message] = decode<EnvelopeStub>(stub);
+  ShardAttempt* attempt = find_attempt(id);
+  if (attempt == nullptr) {
+    // The bodies ended with the attempt. The receiver must not handle the later messages without this one.
+    services_.platform.reach_fault_point("lineage.stub_outlived_attempt");
+    return encode_shard_message(AttemptStop{id});
+  }
+  const LineageLog* lineage = attempt->find_lineage();
+  return lineage == nullptr ? std::nullopt : std::optional(lineage->resolve_references(std::move(message)));
+}
+
+void WorkShard::release_stub(const Message& stub) {
+  const auto [id, message] = decode<EnvelopeStub>(stub);
+  if (ShardAttempt* attempt = find_attempt(id); attempt != nullptr && !attempt->is_replaying()) {
+    attempt->find_lineage()->release_references(message);
+  }
+}
+
+void WorkShard::handle_message(ShardId sender, const Message& message) {
+  ShardMessage decoded = decode_shard_message(message);
+  std::visit(Overloaded{[&](AttemptEnvelope& envelope) { handle_envelope(sender, std::move(envelope)); },
+                        [&](ItemMessage& content) { get_shared_items().handle_message(sender, std::move(content)); },
+                        [&](AttemptProbe& probe) { handle_probe(sender, probe); },
+                        [&](AttemptShare& share) {
+                          if (ShardAttempt* attempt = find_attempt(share.attempt)) {
+                            attempt->get_link().set_core_share(share.core_share);
+                          }
+                        },
+                        [&](AttemptEnd& end) { end_attempt(end.attempt); },
+                        [&](AttemptStop& stop) { stop_attempt(stop.attempt); },
+                        [&](ProgramEnd& end) { forget_program(end.program); },
+                        [](auto& /*content*/) { fail_assertion("message is for a work shard", __FILE__, __LINE__); }},
+             decoded);
+}
+
+void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
+  ShardAttempt* attempt = find_attempt(envelope.attempt);
+  if (attempt == nullptr) {
+    if (!envelope.info || ended_attempts_.contains(envelope.attempt)) {
+      return;
+    }
+    attempt = &add_attempt(envelope.attempt, {});
+    update_shared_items();
+  }
+  if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
+      frames != nullptr && sender > kCatalogShardCount) {
+    counters_.stolen_frame_count += frames->size();
+    services_.platform.reach_fault_point("steal.received");
+  }
+  attempt->handle_envelope(sender, std::move(envelope));
+}
+
+void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty()); }
+
+void WorkShard::forget_program(const ProgramUid& program) {
+  // A participant forgets the program when its attempt ends.
+  if (const auto next = attempts_.lower_bound({program}); next == attempts_.end() || next->first.program != program) {
+    ended_attempts_.insert({program});
+    get_shared_items().forget_program(program);
+  }
+}
+
+void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
+  if (ShardAttempt* attempt = find_attempt(probe.attempt)) {
+    attempt->get_link().send_report(probe.probe_id);
+  } else {
+    // The first message of the attempt is still on its way here.
+    shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
+  }
+}
+
+void WorkShard::stop_attempt(const AttemptId& id) {
+  AttemptStopped stopped{id};
+  if (ShardAttempt* attempt = find_attempt(id)) {
+    stopped.peers = attempt->get_link().get_peers();
+  }
+  end_attempt(id);
+  shard_.send_message(get_catalog_shard(id.program), encode_shard_message(stopped));
+}
+
+void WorkShard::end_attempt(const AttemptId& id) {
+  ended_attempts_.insert(id);
+  if (const ShardAttempt* attempt = find_attempt(id); attempt != nullptr && attempt->is_replaying()) {
+    shard_.resume_channels();  // Messages of other programs may wait behind those of this attempt.
+  }
+  if (attempts_.erase(id) > 0) {
+    if (!NEAP_HAS_DEFECT("leaked_attempt")) {
+      journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
+    }
+    get_shared_items().forget_program(id.program);
+    update_shared_items();
+    services_.platform.reach_fault_point("attempt.ended");
+  }
+}
+
+}  // namespace neap

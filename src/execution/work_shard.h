@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "execution/shard_attempt.h"
+#include "execution/task_dispatcher.h"
+#include "program/shared_items.h"
+#include "program/tombstone_set.h"
+
+namespace neap {
+
+/// The contents of a durable or recomputable shard: its share of each running attempt, and its shared items.
+class WorkShard : public StateMachine {
+ public:
+  WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters, Shard& shard,
+            const RecordMap& records);
+
+  void collect_changes(std::vector<Mutation>& mutations) override;
+  Duration get_batch_delay() const override;
+  bool is_delaying_move() const override;
+  void prepare_close() override { is_closing_ = true; }
+  bool can_handle_message(const Message& message) override;
+  void handle_message(ShardId sender, const Message& message) override;
+  std::optional<Message> make_stub(const Message& message) override;
+  std::optional<Message> restore_message(const Message& stub) override;
+  void release_stub(const Message& stub) override;
+
+  ItemSpace& get_shared_items() { return shared_items_.get_space(); }
+
+ private:
+  ShardAttempt& add_attempt(const AttemptId& id, const RecordMap& records);
+  ShardAttempt* find_attempt(const AttemptId& id);
+  bool is_replaying() const;
+  BatchPolicy select_batch_policy() const;
+  /// Returns whether the checkpoint of a move should wait, because it would save bodies that are on their way to other
+  /// shards.
+  bool should_await_receipts();
+  void handle_envelope(ShardId sender, AttemptEnvelope envelope);
+  /// To be called when an attempt has started or ended here.
+  void update_shared_items();
+  void forget_program(const ProgramUid& program);
+  void handle_probe(ShardId sender, const AttemptProbe& probe);
+  void stop_attempt(const AttemptId& id);
+  void end_attempt(const AttemptId& id);
+
+  MemoryServices& services_;
+  TaskDispatcher& dispatcher_;
+  EngineCounters& counters_;
+  Shard& shard_;
+  RecordJournal journal_;
+  TombstoneSet ended_attempts_;
+  SharedItems shared_items_;
+  std::map<AttemptId, ShardAttempt> attempts_;
+  BatchPolicy policy_;  ///< Of the last batch.
+  TimePoint earliest_batch_time_;
+  Timer move_timer_{services_.platform.loop};
+  bool is_move_pending_ = false;
+  bool is_awaiting_receipts_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace neap

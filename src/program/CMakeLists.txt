@@ -1,0 +1,1 @@
+neap_add_layer(program USES neap_memory)

@@ -1,0 +1,197 @@
+// The messages on the channels between shards.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <set>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "memory/element_directory.h"
+#include "memory/item_messages.h"
+#include "program/frame.h"
+
+namespace neap {
+
+/// One run of a program. A new attempt starts from nothing when a shard of the previous one is lost.
+struct AttemptId {
+  ProgramUid program;
+  uint64_t number = 0;
+
+  auto operator<=>(const AttemptId&) const = default;
+};
+
+/// What a shard must know to take part in an attempt.
+struct AttemptInfo {
+  static constexpr size_t kMaxItemNameCount = 64;
+
+  Sha256Digest module_digest{};
+  int64_t deadline_unix_ms = 0;
+  bool is_durable = false;
+  ElementDirectory directory;
+  std::vector<std::string> microthread_names;
+  float core_share = 1;                 ///< An estimate; see AttemptShare.
+  std::vector<std::string> item_names;  ///< The first names that tasks resolved, for explanations.
+};
+
+/// A program's claim on the pool: an earlier deadline comes first, then a smaller share.
+struct Urgency {
+  int64_t deadline_unix_ms = INT64_MAX;
+  float core_share = std::numeric_limits<float>::infinity();
+  uint64_t program_tag = 0;
+
+  auto operator<=>(const Urgency&) const = default;
+};
+
+struct SlotToken {
+  FrameId frame;
+  uint32_t slot_index = 0;
+  SlotValue slot;
+  uint32_t sender_microthread = 0;
+};
+
+struct KeyedSlotToken {
+  uint64_t key = 0;
+  FrameSpec spec;
+  uint32_t slot_index = 0;
+  SlotValue slot;
+  ShardId neighbour_shard = kNoShard;  ///< Of the sender, if that is a resident anchor; see anchor_placement.h.
+};
+
+struct ReadyFrame {
+  FrameHeader header;
+  std::vector<SlotValue> slots;
+};
+
+/// What the memory layer carries to the owner of an anchor.
+using AnchorPayload = std::variant<KeyedSlotToken, ReadyFrame>;
+
+/// See BacklogThrottle.
+struct ProducerPause {
+  int64_t duration_ns = 0;
+};
+
+using AttemptMessage = std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>, ProducerPause>;
+
+/// The only message that can give a shard work, and so the only one that termination detection counts.
+struct AttemptEnvelope {
+  AttemptId attempt;
+  std::optional<AttemptInfo> info;  ///< In the first message from each sender.
+  AttemptMessage message;
+};
+
+/// The stub (see shard.h) of an encoded AttemptEnvelope.
+struct EnvelopeStub {
+  AttemptId attempt;
+  Message message;  ///< Some attachments are references to bodies of the attempt's lineage.
+};
+
+struct AttemptTotals {
+  uint64_t task_count = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t completed_units = 0;
+  uint64_t total_units = 0;
+  bool has_read_named_item = false;
+};
+
+/// The state that termination detection compares between two reports.
+struct Activity {
+  bool is_passive = false;  ///< No frame is ready or running.
+  uint64_t sent_count = 0;
+  uint64_t received_count = 0;
+
+  bool operator==(const Activity&) const = default;
+};
+
+// From a work shard to the program's catalog shard.
+
+struct AttemptReport {
+  AttemptId attempt;
+  uint64_t probe_id = 0;  ///< Not 0 in the answer to a probe.
+  Activity activity;
+  std::vector<ShardId> new_peers;  ///< Shards first sent to since the last report.
+  uint64_t frame_count = 0;
+  float core_share = 0;        ///< The sender's estimate.
+  float local_core_share = 0;  ///< The part of it in the sender's shard.
+  AttemptTotals totals;
+  std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
+  LogTail log;                       ///< The lines since the last report.
+};
+
+struct AttemptOutput {
+  AttemptId attempt;
+  FrameId frame;
+  uint64_t depth = 0;
+  uint64_t call_index = 0;
+  TaskOutput output;
+};
+
+struct AttemptFailure {
+  AttemptId attempt;
+  std::string error;
+  LogTail log;  ///< The lines since the last report.
+};
+
+/// The shard cannot restore its part of the attempt.
+struct AttemptLoss {
+  AttemptId attempt;
+};
+
+/// Answers AttemptStop: the shard commits no more tasks of the attempt.
+struct AttemptStopped {
+  AttemptId attempt;
+  std::set<ShardId> peers;  ///< All shards that it has sent to, which may still run tasks.
+};
+
+/// To the catalog shard of a name that a durable program may write, so that it can be listed. Termination detection
+/// counts it as in flight until its answer arrives, an AttemptEnvelope with no frames.
+struct NameRegistration {
+  AttemptId attempt;
+  std::string name;
+};
+
+// From the program's catalog shard.
+
+struct AttemptProbe {
+  AttemptId attempt;
+  uint64_t probe_id = 0;
+};
+
+/// The number of cores that the attempt has recently kept busy. It answers a report whose estimate is far off.
+struct AttemptShare {
+  AttemptId attempt;
+  float core_share = 0;
+};
+
+struct AttemptEnd {
+  AttemptId attempt;
+};
+
+/// As AttemptEnd, but answered with AttemptStopped. A work shard sends it in place of a message that ended with its
+/// attempt.
+struct AttemptStop {
+  AttemptId attempt;
+};
+
+/// To every catalog shard, which drops the program's inputs, and from there to the owners of its named items.
+struct ProgramEnd {
+  ProgramUid program;
+};
+
+/// From the catalog shard of a name to every catalog shard; see upload_table.h.
+struct ChunkDeletion {
+  Uid upload_id;
+};
+
+/// A bare ItemMessage concerns a shared item.
+using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
+                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
+                                  ProgramEnd, ChunkDeletion, AttemptLoss>;
+
+Message encode_shard_message(const ShardMessage& message);
+ShardMessage decode_shard_message(const Message& message);
+/// Returns the attempt of an encoded AttemptEnvelope without decoding the rest, or nullopt for any other message.
+std::optional<AttemptId> peek_envelope_attempt(const Message& message);
+
+}  // namespace neap

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "memory/item_space.h"
+#include "program/shard_messages.h"
+#include "program/tombstone_set.h"
+
+namespace neap {
+
+/// A shard's space of named items and inputs. Its messages belong to no attempt.
+class SharedItems : private ItemSpaceHost {
+ public:
+  static constexpr const char* kKeyPrefix = "s";
+
+  SharedItems(MemoryServices& services, Shard& shard, const TombstoneSet& tombstones, const RecordMap& records)
+      : shard_(shard), tombstones_(tombstones), space_(services, shard, *this, kKeyPrefix, records) {}
+
+  ItemSpace& get_space() { return space_; }
+
+ private:
+  void send_item_message(ShardId receiver, ItemMessage message) override {
+    shard_.send_message(receiver, encode_shard_message(std::move(message)));
+  }
+
+  /// Only durable programs mark shared items, and they have one attempt.
+  bool has_program_ended(uint64_t program_tag) const override { return tombstones_.contains_program_tag(program_tag); }
+
+  Shard& shard_;
+  const TombstoneSet& tombstones_;
+  ItemSpace space_;
+};
+
+}  // namespace neap

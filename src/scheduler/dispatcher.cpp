@@ -1,0 +1,203 @@
+#include "scheduler/dispatcher.h"
+
+#include "execution/frames/frame_runner.h"
+#include "execution/lineage/attempt_replay.h"
+#include "scheduler/time_sharing.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Shorter than the time that a 10 Gbit/s link needs to empty a full channel.
+constexpr Duration kThrottlePollInterval = 5ms;
+/// A program keeps the workers for this long, since a switch changes the worker process and cools the caches.
+constexpr Duration kTimeSlice = 50ms;
+/// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
+constexpr Duration kTaskOverhead = 2us;
+
+}  // namespace
+
+Dispatcher::Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched)
+    : platform_(platform),
+      executor_(executor),
+      on_dispatching_(std::move(on_dispatching)),
+      on_dispatched_(std::move(on_dispatched)),
+      dispatch_timer_(platform.loop) {
+  executor.set_listener(this);
+}
+
+void Dispatcher::add_runner(FrameRunner& runner) {
+  runners_.push_back(&runner);
+  retain_program(runner.get_link().get_id().program);
+}
+
+void Dispatcher::remove_runner(FrameRunner& runner) {
+  std::erase(runners_, &runner);
+  release_program(runner.get_link().get_id().program);
+}
+
+void Dispatcher::add_replay(AttemptReplay& replay) {
+  replays_.push_back(&replay);
+  retain_program(replay.get_link().get_id().program);
+}
+
+void Dispatcher::remove_replay(AttemptReplay& replay) {
+  std::erase(replays_, &replay);
+  release_program(replay.get_link().get_id().program);
+}
+
+void Dispatcher::retain_program(const ProgramUid& program) {
+  ++programs_[program].reference_count;
+  request_dispatch();
+}
+
+void Dispatcher::release_program(const ProgramUid& program) {
+  if (--programs_.at(program).reference_count == 0) {
+    programs_.erase(program);
+  }
+  request_dispatch();
+}
+
+std::vector<FrameRunner*> Dispatcher::list_backlogged_runners() const {
+  std::vector<FrameRunner*> backlogged;
+  std::ranges::copy_if(runners_, std::back_inserter(backlogged),
+                       [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
+  std::ranges::stable_sort(backlogged, {}, [this](const FrameRunner* runner) {
+    const AttemptLink& link = runner->get_link();
+    return std::pair(link.get_urgency().deadline_unix_ms, programs_.at(link.get_id().program).run_time / kTimeSlice);
+  });
+  return backlogged;
+}
+
+void Dispatcher::request_dispatch() {
+  if (!dispatch_timer_.is_pending()) {
+    dispatch_timer_.start({}, [this] { dispatch_tasks(); });
+  }
+}
+
+void Dispatcher::dispatch_tasks() {
+  on_dispatching_();
+  for (FrameRunner* runner : runners_) {
+    runner->start_frees();
+  }
+  if (!is_stopped_ && executor_.has_capacity()) {
+    for (AttemptReplay* replay : replays_) {
+      while (executor_.has_capacity() && replay->submit_next_task()) {
+      }
+    }
+    for (FrameRunner* runner : list_backlogged_runners()) {
+      if (runner->get_link().is_throttled()) {
+        throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
+        platform_.reach_fault_point("attempt.throttled");
+        continue;
+      }
+      while (executor_.has_capacity() && runner->submit_next_task()) {
+      }
+      if (runner->is_fan_out_exhausted()) {
+        break;  // A less urgent program's task would delay the next ones of this program.
+      }
+    }
+  }
+  on_dispatched_();
+}
+
+void Dispatcher::stop_workers() {
+  is_stopped_ = true;
+  for (FrameRunner* runner : runners_) {
+    runner->cancel_runs();
+  }
+  for (AttemptReplay* replay : replays_) {
+    replay->cancel_runs();
+  }
+  request_dispatch();
+}
+
+void Dispatcher::fill_counters(EngineCounters& counters) const {
+  counters.committed_frame_count = committed_frame_count_;
+  counters.run_time_ns = total_run_time_.count();
+  counters.program_count = programs_.size();
+  counters.running_task_count = running_tasks_.size() + replayed_tasks_.size();
+  for (const FrameRunner* runner : runners_) {
+    counters.frame_count += runner->get_graph().get_frame_count();
+    counters.derived_bytes += runner->get_lineage().get_derived_bytes();
+    counters.private_item_count += runner->get_graph().get_items().get_item_count();
+  }
+}
+
+bool Dispatcher::open_program(const ProgramUid& program, const Sha256Digest& module_digest) {
+  uint32_t& open_count = programs_.at(program).open_count;
+  if (open_count == 0 && !executor_.open_program(program, module_digest)) {
+    return false;
+  }
+  ++open_count;
+  return true;
+}
+
+void Dispatcher::close_program(const ProgramUid& program) {
+  if (--programs_.at(program).open_count == 0) {
+    executor_.close_program(program);
+  }
+}
+
+void Dispatcher::submit_task(FrameRunner& runner, Task task) {
+  running_tasks_[task.id] = &runner;
+  executor_.submit_task(std::move(task));
+}
+
+void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
+  replayed_tasks_[task.id] = &replay;
+  task.is_recomputable = true;
+  executor_.submit_task(std::move(task));
+}
+
+void Dispatcher::resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) {
+  running_tasks_[task] = &runner;
+  executor_.resume_task(task, std::move(snapshot));
+}
+
+void Dispatcher::cancel_task(TaskId task) {
+  running_tasks_.erase(task);
+  replayed_tasks_.erase(task);
+  executor_.cancel_task(task);
+}
+
+void Dispatcher::count_commits(uint64_t frame_count) {
+  committed_frame_count_ += frame_count;
+  platform_.reach_fault_point("frame.committed");
+}
+
+void Dispatcher::handle_task_result(TaskResult result) {
+  if (const auto replay = replayed_tasks_.extract(result.id)) {
+    replay.mapped()->handle_task_result(std::move(result));
+    return;
+  }
+  FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
+  const Duration task_time(result.run_time_ns);
+  Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
+  const TimeShare share = compute_time_share(runner, runners_);
+  run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice - share.credit);
+  run_time_floor_ = std::max(run_time_floor_, run_time);
+  run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * share.charge_rate);
+  total_run_time_ += task_time;
+  runner.handle_task_result(std::move(result));
+}
+
+bool Dispatcher::take_back_task(TaskId task) {
+  if (const auto replay = replayed_tasks_.extract(task)) {
+    replay.mapped()->take_back_task(task);
+  } else {
+    running_tasks_.extract(task).mapped()->take_back_task(task);
+  }
+  return true;
+}
+
+void Dispatcher::handle_access_request(TaskId task, const abi::Access& access) {
+  if (const auto replay = replayed_tasks_.find(task); replay != replayed_tasks_.end()) {
+    replay->second->handle_access_request(task, access);
+  } else {
+    running_tasks_.extract(task).mapped()->handle_access_request(task, access);
+  }
+}
+
+}  // namespace neap

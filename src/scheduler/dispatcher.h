@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "execution/task_dispatcher.h"
+#include "platform/platform.h"
+#include "task/executor.h"
+
+namespace neap {
+
+/// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
+class Dispatcher final : public TaskDispatcher, private ExecutorListener {
+ public:
+  /// The callbacks run before and after the executor is given all that it can take.
+  Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched);
+
+  void add_runner(FrameRunner& runner) override;
+  void remove_runner(FrameRunner& runner) override;
+  void add_replay(AttemptReplay& replay) override;
+  void remove_replay(AttemptReplay& replay) override;
+  const std::vector<FrameRunner*>& get_runners() const { return runners_; }
+  /// Returns the runners with frames that wait for a worker, most urgent first.
+  std::vector<FrameRunner*> list_backlogged_runners() const;
+
+  void request_dispatch() override;
+  void stop_workers();
+  uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
+  bool has_idle_worker() const { return running_tasks_.size() + replayed_tasks_.size() < get_worker_count(); }
+  void fill_counters(EngineCounters& counters) const;
+
+  Executor& get_executor() override { return executor_; }
+  bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override;
+  void close_program(const ProgramUid& program) override;
+  TaskId allocate_task_id() override { return ++last_task_id_; }
+  void submit_task(FrameRunner& runner, Task task) override;
+  void submit_replayed_task(AttemptReplay& replay, Task task) override;
+  void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) override;
+  void cancel_task(TaskId task) override;
+  void count_commits(uint64_t frame_count) override;
+
+ private:
+  struct Program {
+    uint32_t reference_count = 0;
+    uint32_t open_count = 0;
+    Duration run_time{};
+  };
+
+  void handle_task_result(TaskResult result) override;
+  void handle_access_request(TaskId task, const abi::Access& access) override;
+  bool take_back_task(TaskId task) override;
+  void handle_capacity_change() override { dispatch_tasks(); }
+  void dispatch_tasks();
+  void retain_program(const ProgramUid& program);
+  void release_program(const ProgramUid& program);
+
+  Platform& platform_;
+  Executor& executor_;
+  Callback on_dispatching_;
+  Callback on_dispatched_;
+  std::vector<FrameRunner*> runners_;
+  absl::flat_hash_map<ProgramUid, Program> programs_;
+  absl::flat_hash_map<TaskId, FrameRunner*> running_tasks_;
+  std::vector<AttemptReplay*> replays_;
+  absl::flat_hash_map<TaskId, AttemptReplay*> replayed_tasks_;
+  /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
+  Duration run_time_floor_{};
+  TaskId last_task_id_ = 0;
+  bool is_stopped_ = false;
+  uint64_t committed_frame_count_ = 0;
+  Duration total_run_time_{};
+  Timer dispatch_timer_;
+  Timer throttle_timer_{platform_.loop};
+};
+
+}  // namespace neap

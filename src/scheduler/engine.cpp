@@ -1,0 +1,195 @@
+#include "scheduler/engine.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "catalog/catalog_shard.h"
+#include "catalog/gateway.h"
+#include "execution/checking/shard_checking_executor.h"
+#include "execution/work_shard.h"
+#include "program/salvage.h"
+#include "replication/shard_reset.h"
+#include "scheduler/blocked_write_monitor.h"
+#include "scheduler/item_offloader.h"
+#include "scheduler/thief.h"
+#include "scheduler/victim.h"
+
+namespace neap {
+namespace {
+
+/// A state machine that tells the engine when replication destroys it.
+template <class Machine>
+class HostedMachine final : public Machine {
+ public:
+  using Machine::Machine;
+  ~HostedMachine() override { on_destroyed(); }
+
+  void collect_changes(std::vector<Mutation>& mutations) override {
+    std::ranges::move(std::exchange(initial_mutations, {}), std::back_inserter(mutations));
+    Machine::collect_changes(mutations);
+  }
+
+  Callback on_destroyed;
+  /// They turn the shard's records into those from which the machine was restored.
+  std::vector<Mutation> initial_mutations;
+};
+
+class SiteEngine final : public Engine {
+ public:
+  SiteEngine(Platform& platform, Membership& membership, Messenger& messenger, Executor& executor)
+      : membership_(membership),
+        memory_{platform, membership, {platform, membership, messenger}},
+        executor_(executor, membership),
+        dispatcher_(
+            platform, executor_, [this] { victim_.place_frames(); },
+            [this] {
+              thief_.update_search();
+              victim_.schedule_push();
+              offloader_.schedule_check();
+            }),
+        gossip_(platform.loop),
+        thief_(platform, membership, messenger, dispatcher_, gossip_,
+               [this](ShardKind kind) { return select_shard(kind); }),
+        victim_(platform, membership, messenger, dispatcher_, gossip_, thief_),
+        offloader_(platform, membership, messenger, dispatcher_),
+        gateway_(platform, membership, messenger, [this](ShardId id) {
+          const auto found = catalog_shards_.find(id);
+          return found == catalog_shards_.end() ? nullptr : found->second;
+        }) {
+    membership.add_view_handler([this](const ViewChange& change) { handle_view_change(change); });
+    messenger.set_message_handler(Service::kScheduler, [this](const ProcessId& sender, const Message& message) {
+      std::visit(
+          Overloaded{[&](const StealRequest& request) { victim_.handle_request(sender.site, request); },
+                     [&](const StealReply& reply) { thief_.handle_reply(sender.site, reply); },
+                     [&](const MigrationProgress& progress) {
+                       thief_.handle_progress(sender.site, progress);
+                       dispatcher_.request_dispatch();
+                     },
+                     [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); }},
+          decode<StealMessage>(message));
+    });
+    messenger.add_interruption_handler([this](SiteId peer) {
+      thief_.handle_interruption(peer);
+      gateway_.handle_interruption(peer);
+    });
+  }
+
+  std::unique_ptr<StateMachine> restore_state_machine(Shard& shard, const RecordMap& records) override {
+    if (shard.get_kind() == ShardKind::kCatalog) {
+      return host_machine(catalog_shards_, shard.get_id(), memory_, membership_, shard, records);
+    }
+    if (records.contains(kResetMarkerKey)) {
+      const RecordMap no_records;
+      auto machine = host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, no_records);
+      machine->initial_mutations = salvage_work_shard(memory_, shard, records);
+      return machine;
+    }
+    return host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, records);
+  }
+
+  RequestId submit_request(catalog::Request request, ReplyHandler on_reply) override {
+    return gateway_.submit_request(std::move(request), std::move(on_reply));
+  }
+  void cancel_request(RequestId request) override { gateway_.cancel_request(request); }
+  std::string explain_request(RequestId request) const override { return gateway_.explain_request(request); }
+  void stop_workers() override {
+    dispatcher_.stop_workers();
+    victim_.begin_leave();
+  }
+
+  EngineCounters get_counters() const override {
+    EngineCounters counters = counters_;
+    dispatcher_.fill_counters(counters);
+    counters.migrated_item_count = memory_.counters.migrated_item_count;
+    counters.copied_item_count = memory_.counters.copied_item_count;
+    counters.invalidation_count = memory_.counters.invalidation_count;
+    counters.hot_items = memory_.counters.hot_items.list_hot_items(memory_.platform.loop.get_time());
+    return counters;
+  }
+
+ private:
+  template <class Machine, class... Arguments>
+  std::unique_ptr<HostedMachine<Machine>> host_machine(std::map<ShardId, Machine*>& machines, ShardId id,
+                                                       Arguments&... arguments) {
+    auto machine = std::make_unique<HostedMachine<Machine>>(arguments...);
+    machine->get_shared_items().forget_lost_shards();
+    machine->on_destroyed = [this, &machines, id] {
+      machines.erase(id);
+      thief_.refresh_lifelines();
+    };
+    machines[id] = machine.get();
+    victim_.schedule_merge();
+    thief_.refresh_lifelines();
+    dispatcher_.request_dispatch();
+    return machine;
+  }
+
+  /// Returns a shard of `kind` that is meant to stay on this site.
+  ShardId select_shard(ShardKind kind) const {
+    const auto& configs = membership_.get_view().shards;
+    for (const auto& [id, shard] : work_shards_) {
+      const auto config = configs.find(id);
+      if (config != configs.end() && config->second.kind == kind &&
+          config->second.target_primary == membership_.get_local_process().site) {
+        return id;
+      }
+    }
+    return kNoShard;
+  }
+
+  bool is_write_blocked_by(ShardId holder) const {
+    const auto is_blocked = [holder](const auto& entry) {
+      return entry.second->get_shared_items().is_blocked_by(holder);
+    };
+    return std::ranges::any_of(catalog_shards_, is_blocked) || std::ranges::any_of(work_shards_, is_blocked);
+  }
+
+  void handle_view_change(const ViewChange& change) {
+    const View& view = membership_.get_view();
+    // A shard that came and went between two views is in no ViewChange, so losses are counted instead.
+    const size_t lost_shard_count = view.next_shard_id - 1 - view.shards.size();
+    if (std::exchange(lost_shard_count_, lost_shard_count) != lost_shard_count) {
+      for (const auto& [id, shard] : catalog_shards_) {
+        shard->get_shared_items().forget_lost_shards();
+      }
+      for (const auto& [id, shard] : work_shards_) {
+        shard->get_shared_items().forget_lost_shards();
+      }
+    }
+    for (const auto& [id, shard] : catalog_shards_) {
+      shard->handle_view_change();
+    }
+    for (const SiteId site : change.sites) {
+      if (!view.sites.contains(site)) {
+        victim_.cancel_lifeline(site);
+      }
+    }
+    gateway_.handle_view_change();
+    thief_.refresh_lifelines();
+    dispatcher_.request_dispatch();
+  }
+
+  Membership& membership_;
+  MemoryServices memory_;
+  EngineCounters counters_;
+  std::map<ShardId, CatalogShard*> catalog_shards_;
+  std::map<ShardId, WorkShard*> work_shards_;
+  size_t lost_shard_count_ = 0;
+  ShardCheckingExecutor executor_;
+  Dispatcher dispatcher_;
+  LoadGossip gossip_;
+  Thief thief_;
+  Victim victim_;
+  ItemOffloader offloader_;
+  Gateway gateway_;
+  BlockedWriteMonitor blocked_write_monitor_{memory_.platform, membership_,
+                                             [this](ShardId holder) { return is_write_blocked_by(holder); }};
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> create_engine(Platform& platform, Membership& membership, Messenger& messenger,
+                                      Executor& executor) {
+  return std::make_unique<SiteEngine>(platform, membership, messenger, executor);
+}
+
+}  // namespace neap

@@ -1,0 +1,137 @@
+#include "scheduler/steal_policy.h"
+
+#include "scheduler/anchor_sharing.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = StealRequest::Kind;
+
+/// A program takes over busy sites from one that has this many times as many cores.
+constexpr float kUnfairShareRatio = 1.25F;
+/// Cutting a collection costs throughput, so that needs a larger ratio.
+constexpr float kStarvedShareRatio = 16;
+/// A moved leaf is saved, sent and has its items fetched, and its token comes back.
+constexpr int kLeafMoveRoundTripCount = 4;
+
+/// Returns whether the program of `runner` should displace the one that a busy thief runs.
+bool has_precedence(const FrameRunner& runner, const StealRequest& request, float share_ratio) {
+  const Urgency urgency = runner.get_link().get_urgency();
+  // Among stencils, equal loads are fair enough: moving tiles for an equal number of cores would scatter them all.
+  if (!request.parts.empty() && runner.get_graph().get_anchors().get_live_count() > 0 &&
+      runner.get_graph().get_ready_queue().get_continuation_count() == 0) {
+    return request.kind == Kind::kBusy && urgency.deadline_unix_ms < request.urgency.deadline_unix_ms;
+  }
+  return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
+         Urgency{urgency.deadline_unix_ms, urgency.core_share * share_ratio, UINT64_MAX} < request.urgency;
+}
+
+bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
+  ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  if (queue.size() <= runner.get_runnable_count()) {
+    runner.cancel_runnable_runs();
+  }
+  if (!has_continuation_surplus(runner, now, worker_count) ||
+      (request.follows_burst && is_oldest_frame_a_writer(runner))) {
+    return false;
+  }
+  runner.give_frames(get_receiver(runner, request), queue.take_continuation_share());
+  return true;
+}
+
+/// Gives as many leaves as make both sites run out at the same time.
+bool share_leaves(FrameRunner& runner, const StealRequest& request, const SiteLoad& load) {
+  const Duration thief_leaf_time(request.leaf_ns);
+  const Duration running_time = request.kind == Kind::kBusy ? thief_leaf_time / 2 : Duration();
+  const Duration thief_end =
+      std::max(Duration(request.load_ns) + running_time, kLeafMoveRoundTripCount * Duration(request.round_trip_ns));
+  // The last leaf that moves must end on the thief before it would have ended here.
+  const int64_t count = (load.time + load.leaf_time * 5 / 4 - thief_end) / (load.leaf_time + thief_leaf_time);
+  if (count <= 0) {
+    return false;
+  }
+  ReadyQueue& queue = runner.get_graph().get_ready_queue();
+  if (std::cmp_less(queue.size(), count)) {
+    runner.cancel_runnable_runs();
+  }
+  const std::vector<Frame*> leaves = queue.take_leaves(count);
+  if (!leaves.empty()) {
+    runner.give_frames(get_receiver(runner, request), leaves);
+    runner.get_link().get_platform().reach_fault_point("steal.leaves_balanced");
+  }
+  return !leaves.empty();
+}
+
+/// Gives items away together with the updates that wait for them.
+bool share_updates(FrameRunner& runner, const StealRequest& request, uint32_t worker_count) {
+  FrameGraph& graph = runner.get_graph();
+  if (estimate_run_time(runner, graph.get_ready_queue().get_updates().size()) < kMinBacklogTime * worker_count) {
+    return false;
+  }
+  const std::vector<Frame*> share = graph.take_update_share();
+  if (!share.empty()) {
+    runner.give_frames(get_receiver(runner, request), share);
+  }
+  return !share.empty();
+}
+
+}  // namespace
+
+ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
+  const Shard& shard = runner.get_link().get_shard();
+  const ShardId receiver = shard.get_kind() == ShardKind::kDurable ? request.durable_shard : request.recomputable_shard;
+  return receiver == shard.get_id() || runner.get_link().has_failed() ? kNoShard : receiver;
+}
+
+Duration get_min_victim_load(const StealRequest& request) {
+  // A busy thief gains nothing at once, so it only relieves a site that would otherwise finish long after the rest.
+  return request.kind == Kind::kBusy && !request.is_running_low() ? 4 * Duration(request.load_ns) + 100ms
+                                                                  : Duration(request.load_ns);
+}
+
+bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief, const StealRequest& request,
+                  const EventLoop& loop) {
+  const TimePoint now = loop.get_time();
+  std::vector<FrameRunner*> candidates;
+  std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
+    return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
+           !is_dormant(*runner, now) &&
+           (request.kind != Kind::kBusy ||
+            runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
+  });
+  std::ranges::stable_sort(candidates, {}, [](const FrameRunner* runner) { return runner->get_link().get_urgency(); });
+  const uint32_t worker_count = std::max(dispatcher.get_worker_count(), 1U);
+  const SiteLoad load = measure_load(dispatcher, now);
+  if (load.leaf_time > Duration() && request.leaf_ns > 0 && !candidates.empty() &&
+      (request.kind != Kind::kBusy ||
+       candidates.front()->get_link().get_urgency().program_tag == request.urgency.program_tag)) {
+    return share_leaves(*candidates.front(), request, load);
+  }
+  const bool is_overloaded = load.surplus_time > get_min_victim_load(request);
+  // An idle thief whose frames wait for items is about to be as busy as its load says.
+  const bool needs_frames =
+      request.kind == Kind::kBusy ? is_overloaded : 2 * Duration(request.load_ns - request.round_ns) <= load.time;
+  AnchorSharing anchors(loop, migrator, thief, request, load, worker_count);
+  for (FrameRunner* runner : candidates) {
+    const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);
+    if ((needs_frames || is_entitled) &&
+        (share_continuations(*runner, request, now, worker_count) || share_updates(*runner, request, worker_count))) {
+      return true;
+    }
+    if (is_entitled && request.accepts_anchors &&
+        anchors.share_half(*runner, has_precedence(*runner, request, kStarvedShareRatio))) {
+      return true;
+    }
+  }
+  // A site that is busy with other frames has no round time, but must not attract every stencil for that. It takes
+  // tiles of its own program, which would otherwise be left on few sites when the other frames have ended.
+  if (request.kind == Kind::kBusy && !is_overloaded && request.parts.empty()) {
+    std::erase_if(candidates, [&](const FrameRunner* runner) {
+      return runner->get_link().get_urgency().program_tag != request.urgency.program_tag;
+    });
+  }
+  return request.accepts_anchors && anchors.balance_loads(candidates);
+}
+
+}  // namespace neap

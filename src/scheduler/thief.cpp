@@ -1,0 +1,371 @@
+#include "scheduler/thief.h"
+
+#include "scheduler/steal_policy.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = StealRequest::Kind;
+
+constexpr uint32_t kImmediateProbeCount = 3;
+/// Further probes back off from kFirstBackoff, doubling each time, and then stop: an idle pool is silent.
+constexpr uint32_t kBackoffProbeCount = 8;
+constexpr Duration kFirstBackoff = 10ms;
+constexpr Duration kBusyProbeInterval = 200ms;
+/// A site with anchors is idle for a moment in most rounds, so its backoff outlasts each wait, and ends here.
+constexpr Duration kMaxStencilBackoff = 80ms;
+/// About this many sites of the pool follow the hint of a site with twice their load.
+constexpr double kHintFollowerCount = 32;
+/// A thief that is still idle this long into a migration looks for a collection to run meanwhile.
+constexpr Duration kMigrationProbeDelay = 2s;
+constexpr Duration kProbeTimeout = 50ms;
+constexpr Duration kDeliveryTimeout = 250ms;
+/// A site that waits for tokens or items usually gets them within a few round trips.
+constexpr int kTransientIdleRoundTripCount = 2;
+constexpr Duration kMinTransientIdleTime = 1ms;
+constexpr Duration kLifelineRefreshDelay = 20ms;
+/// A site with a backlog of leaves probes each time that this fraction of it has run.
+constexpr int kLeafProbeDivisor = 8;
+constexpr Duration kMinLeafProbeInterval = 8ms;
+
+Duration get_leaf_probe_delay(const SiteLoad& load) {
+  return std::clamp(load.time / kLeafProbeDivisor, kMinLeafProbeInterval, kBusyProbeInterval);
+}
+
+}  // namespace
+
+Thief::Thief(Platform& platform, const Membership& membership, Messenger& messenger, const Dispatcher& dispatcher,
+             LoadGossip& gossip, ShardSelector select_shard)
+    : platform_(platform),
+      membership_(membership),
+      messenger_(messenger),
+      dispatcher_(dispatcher),
+      gossip_(gossip),
+      select_shard_(std::move(select_shard)),
+      probe_timer_(platform.loop),
+      lifeline_timer_(platform.loop) {}
+
+void Thief::update_search() {
+  update_idle_state();
+  schedule_leaf_probe();
+  if (const bool is_low = is_running_low(); !std::exchange(was_running_low_, is_low) && is_low) {
+    refusal_count_ = 0;
+    if (probed_site_ == kNoSite) {
+      schedule_probe({});
+    }
+  }
+}
+
+void Thief::schedule_leaf_probe() {
+  const auto& runners = dispatcher_.get_runners();
+  if (runners.size() != 1 || runners.front()->get_graph().get_ready_queue().get_leaf_time() == Duration()) {
+    return;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  if (load.leaf_time > Duration() && load.time > Duration()) {
+    cancel_lifelines();  // They state a load of 0.
+    if (!idle_start_time_ && probed_site_ == kNoSite) {
+      schedule_probe(std::max(probe_time_ + get_leaf_probe_delay(load) - now, Duration()));
+    }
+  }
+}
+
+bool Thief::is_running_low() const {
+  const auto has_long_tasks = [](const FrameRunner* runner) {
+    return runner->get_run_count() > 0 && estimate_run_time(*runner, 1) > kMinBacklogTime;
+  };
+  if (idle_start_time_ || std::ranges::none_of(dispatcher_.get_runners(), has_long_tasks)) {
+    return false;
+  }
+  const SiteLoad load = measure_load(dispatcher_, platform_.loop.get_time());
+  return load.round_time == Duration() && load.leaf_time == Duration() &&
+         load.time <= kStealRoundTripCount * round_trip_;
+}
+
+void Thief::update_idle_state() {
+  // A site that falls back to a less urgent program looks for more of the one that it ran.
+  const Urgency previous_urgency = std::exchange(urgency_, find_highest_urgency(dispatcher_.get_runners()));
+  if (dispatcher_.has_idle_worker() == idle_start_time_.has_value()) {
+    if (!idle_start_time_ && previous_urgency < urgency_ && previous_urgency.program_tag != urgency_.program_tag) {
+      refusal_count_ = 0;
+      schedule_probe(kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_);
+    }
+    return;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  const Duration transient_idle_time = kMinTransientIdleTime + kTransientIdleRoundTripCount * round_trip_;
+  idle_start_time_ = idle_start_time_ ? std::nullopt : std::optional(now);
+  if (!idle_start_time_) {
+    cancel_lifelines();
+  }
+  if (load.round_time > Duration()) {
+    if (probed_site_ == kNoSite) {
+      const Duration delay = get_probe_delay() - (now - probe_time_);
+      schedule_probe(std::max(delay, idle_start_time_ ? transient_idle_time : Duration()));
+    }
+  } else if (idle_start_time_) {
+    refusal_count_ = 0;
+    schedule_probe(load.time > Duration() ? transient_idle_time : Duration());
+  } else {
+    refusal_count_ = kImmediateProbeCount;
+    schedule_probe(kBusyProbeInterval);
+  }
+}
+
+bool Thief::knows_loaded_site() const { return Duration(gossip_.list_hints({}).front().period_ns) > kFirstBackoff; }
+
+Duration Thief::get_probe_delay() const {
+  if (refusal_count_ < kImmediateProbeCount) {
+    return {};
+  }
+  const TimePoint now = platform_.loop.get_time();
+  const Duration backoff = kFirstBackoff * (1U << std::min(refusal_count_ - kImmediateProbeCount, kBackoffProbeCount));
+  const SiteLoad load = measure_load(dispatcher_, now);
+  if (load.leaf_time > Duration() && !idle_start_time_) {
+    return get_leaf_probe_delay(load);
+  }
+  if (load.round_time == Duration()) {
+    return !idle_start_time_     ? kBusyProbeInterval
+           : knows_loaded_site() ? std::min(backoff, kBusyProbeInterval)
+                                 : backoff;
+  }
+  // In a long stall, the probes become rarer.
+  return std::min(backoff,
+                  idle_start_time_ ? std::max(kMaxStencilBackoff, (now - *idle_start_time_) / 2) : kBusyProbeInterval);
+}
+
+void Thief::schedule_probe(Duration delay) {
+  probed_site_ = kNoSite;
+  probe_timer_.start(delay, [this] { send_probe(); });
+}
+
+StealRequest Thief::make_request(Kind kind) const {
+  StealRequest request{kind, select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable)};
+  const TimePoint now = platform_.loop.get_time();
+  const SiteLoad load = measure_load(dispatcher_, now);
+  request.worker_count = std::max(dispatcher_.get_worker_count(), 1U);
+  request.load_ns = load.time.count();
+  request.round_ns = load.round_time.count();
+  request.coupled_round_ns = load.coupled_round_time.count();
+  request.leaf_ns = load.leaf_time.count();
+  request.round_trip_ns = round_trip_.count();
+  request.urgency = urgency_;
+  request.is_selective = kind == Kind::kBusy || refusal_count_ + 1 < kImmediateProbeCount;
+  request.is_coupled = load.is_coupled;
+  request.is_congested = load.is_congested;
+  request.is_receiving = is_receiving_anchors();
+  request.parts = list_parts(dispatcher_.get_runners());
+  request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
+  request.accepts_anchors =
+      !was_running_low_ && (kind != Kind::kBusy || request.leaf_ns == 0) && !platform_.is_under_memory_pressure();
+  return request;
+}
+
+/// The successors of id + 2^k on the ring of site ids: a connected graph of logarithmic diameter, which a join barely
+/// changes.
+const std::vector<ProcessId>& Thief::get_neighbours() {
+  if (neighbours_) {
+    return *neighbours_;
+  }
+  std::vector<ProcessId>& neighbours = neighbours_.emplace();
+  const auto& sites = membership_.get_view().sites;
+  const SiteId local_site = membership_.get_local_process().site;
+  for (uint64_t offset = 1; offset != 0; offset *= 2) {
+    auto site = sites.lower_bound(local_site + offset);
+    for (size_t step = 0; step < sites.size(); ++step, ++site) {
+      site = site == sites.end() ? sites.begin() : site;
+      if (is_working_site(site->second) && site->first != local_site) {
+        if (std::ranges::count(neighbours, site->second.process) == 0) {
+          neighbours.push_back(site->second.process);
+        }
+        break;
+      }
+    }
+  }
+  return neighbours;
+}
+
+/// Returns a random site with neighbours of the anchors here, or kNoSite.
+SiteId Thief::choose_peer() const {
+  const auto& shards = membership_.get_view().shards;
+  std::vector<SiteId> sites;
+  for (const FrameRunner* runner : dispatcher_.get_runners()) {
+    for (const ShardId shard : runner->get_graph().get_placement().list_peer_shards()) {
+      if (const auto config = shards.find(shard);
+          config != shards.end() && config->second.primary != membership_.get_local_process()) {
+        sites.push_back(config->second.primary.site);
+      }
+    }
+  }
+  return sites.empty() ? kNoSite : sites[platform_.loop.generate_random() % sites.size()];
+}
+
+SiteId Thief::choose_hinted_site(const StealRequest& request) const {
+  std::vector<LoadHint> hints(request.hints.begin(), request.hints.end() - 1);
+  std::erase_if(hints, [this](const LoadHint& hint) {
+    return refusal_count_ > 0 && std::ranges::count(refused_sites_, hint.site) > 0;
+  });
+  if (hints.empty()) {
+    return kNoSite;
+  }
+  const auto site_rank =
+      static_cast<double>(platform_.loop.generate_random() % std::max<size_t>(membership_.get_view().sites.size(), 1));
+  if (const auto spare = std::ranges::find(hints, true, &LoadHint::has_spare_stencil);
+      spare != hints.end() && request.kind == Kind::kIdle && request.is_coupled && site_rank < kHintFollowerCount) {
+    return spare->site;
+  }
+  // Thieves that know the same hints spread over those that are about as good as the best.
+  std::erase_if(hints, [best = hints.front()](const LoadHint& hint) {
+    return hint.deadline_unix_ms > best.deadline_unix_ms || hint.load_ns < best.load_ns * 3 / 4;
+  });
+  const LoadHint& hint = hints[platform_.loop.generate_random() % hints.size()];
+  if (hint.deadline_unix_ms < urgency_.deadline_unix_ms) {
+    return hint.site;
+  }
+  if (request.parts.empty()) {
+    return Duration(hint.load_ns) > get_min_victim_load(request) ? hint.site : kNoSite;
+  }
+  const double excess_ratio =
+      static_cast<double>(hint.load_ns - request.load_ns) / static_cast<double>(request.load_ns + 1);
+  return site_rank < excess_ratio * kHintFollowerCount ? hint.site : kNoSite;
+}
+
+SiteId Thief::choose_victim(const StealRequest& request) {
+  if (const SiteId site = choose_hinted_site(request); site != kNoSite) {
+    return site;
+  }
+  if (const SiteId site = refusal_count_ % 2 == 0 ? choose_peer() : kNoSite; site != kNoSite) {
+    return site;
+  }
+  const std::vector<ProcessId>& neighbours = get_neighbours();
+  return neighbours.empty() ? kNoSite : neighbours[platform_.loop.generate_random() % neighbours.size()].site;
+}
+
+void Thief::send_probe() {
+  if (dispatcher_.get_worker_count() == 0) {
+    return;
+  }
+  if (const Duration delay = migration_start_time_ + kMigrationProbeDelay - platform_.loop.get_time();
+      is_receiving_anchors() && delay > Duration()) {
+    schedule_probe(delay);
+    return;
+  }
+  if (idle_start_time_ && refusal_count_ == 0 && !dispatcher_.list_backlogged_runners().empty()) {
+    // The worker is idle only because the frames here wait for a module or for items; more frames would wait too.
+    ++refusal_count_;
+    schedule_probe(kDeliveryTimeout);
+    return;
+  }
+  const StealRequest request = make_request(idle_start_time_ ? Kind::kIdle : Kind::kBusy);
+  probed_site_ = choose_victim(request);
+  probe_time_ = platform_.loop.get_time();
+  if (probed_site_ != kNoSite) {
+    send_steal_message(messenger_, probed_site_, request);
+    platform_.reach_fault_point("steal.requested");
+  }
+  probe_timer_.start(probed_site_ != kNoSite ? kProbeTimeout + 4 * round_trip_ : Duration(),
+                     [this] { handle_refusal(); });
+}
+
+void Thief::handle_reply(SiteId victim, const StealReply& reply) {
+  gossip_.merge_hints(reply.hints);
+  empty_victim_count_ = reply.is_victim_empty && !reply.is_work_sent ? empty_victim_count_ + 1 : 0;
+  if (victim == probed_site_) {
+    // A slow sample says more about the victim's queue or a new connection than about the link.
+    const Duration sample = platform_.loop.get_time() - probe_time_;
+    round_trip_ = round_trip_ == Duration() ? sample : std::min(sample, round_trip_ + round_trip_ / 8);
+  }
+  if (reply.is_migration_started) {
+    cancel_lifelines();
+    migration_start_time_ = platform_.loop.get_time();
+    await_anchors(victim, kMigrationTimeout);
+    schedule_probe(kMigrationProbeDelay);
+  } else if (reply.is_work_sent && idle_start_time_) {
+    platform_.reach_fault_point("steal.announced");
+    idle_start_time_ = platform_.loop.get_time();
+    refusal_count_ = 0;
+    cancel_lifelines();
+    schedule_probe(kDeliveryTimeout);
+  } else if (reply.is_work_sent && was_running_low_) {
+    platform_.reach_fault_point("steal.announced_early");
+    refusal_count_ = 0;
+    schedule_probe((1 + kTransientIdleRoundTripCount) * round_trip_);
+  } else if (victim == probed_site_) {
+    refusal_count_ += reply.is_work_sent ? kImmediateProbeCount : 0;
+    handle_refusal();
+  }
+}
+
+void Thief::handle_progress(SiteId victim, const MigrationProgress& progress) {
+  is_migration_bulk_ = progress.is_bulk;
+  await_anchors(victim, progress.is_complete ? Duration(progress.save_time_ns) * 3 / 2 + kMinTransientIdleTime
+                                             : kMigrationTimeout);
+}
+
+void Thief::await_anchors(SiteId victim, Duration timeout) {
+  migration_timers_.try_emplace(victim, platform_.loop).first->second.start(timeout, [this, victim] {
+    migration_timers_.erase(victim);
+    refusal_count_ = 0;
+    schedule_probe({});
+  });
+}
+
+void Thief::handle_refusal() {
+  refused_sites_.at(++refusal_count_ % refused_sites_.size()) = probed_site_;
+  schedule_probe(get_probe_delay());
+  // Several lifelines could each fill the small gap of a loaded site, and overload it.
+  if (refusal_count_ >= kImmediateProbeCount && idle_start_time_ && !is_receiving_anchors() &&
+      measure_load(dispatcher_, platform_.loop.get_time()).time == Duration()) {
+    needs_lifelines_ = true;
+    register_lifelines();
+    if (refusal_count_ >= kImmediateProbeCount + kBackoffProbeCount && !knows_loaded_site()) {
+      probe_timer_.cancel();
+    }
+  }
+}
+
+void Thief::register_lifelines() {
+  const std::vector<ProcessId>& neighbours = get_neighbours();
+  for (const ProcessId& lifeline : lifelines_) {
+    if (std::ranges::count(neighbours, lifeline) == 0) {
+      send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
+    }
+  }
+  const StealRequest request = make_request(Kind::kLifeline);
+  const auto get_terms = [](const StealRequest& terms) {
+    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns, terms.accepts_anchors);
+  };
+  for (const ProcessId& neighbour : neighbours) {
+    if (!lifelines_.contains(neighbour) || get_terms(request) != get_terms(lifeline_request_)) {
+      send_steal_message(messenger_, neighbour.site, request);
+    }
+  }
+  lifelines_ = {neighbours.begin(), neighbours.end()};
+  lifeline_request_ = request;
+}
+
+void Thief::cancel_lifelines() {
+  needs_lifelines_ = false;
+  lifeline_timer_.cancel();
+  for (const ProcessId& lifeline : std::exchange(lifelines_, {})) {
+    send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
+  }
+}
+
+void Thief::refresh_lifelines() {
+  neighbours_.reset();
+  if (needs_lifelines_ && !lifeline_timer_.is_pending()) {
+    lifeline_timer_.start(kLifelineRefreshDelay, [this] { register_lifelines(); });
+  }
+}
+
+void Thief::handle_interruption(SiteId peer) {
+  if (std::erase_if(lifelines_, [peer](const ProcessId& lifeline) { return lifeline.site == peer; }) > 0) {
+    refresh_lifelines();
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,40 @@
+#include "scheduler/time_sharing.h"
+
+namespace neap {
+namespace {
+
+constexpr float kMaxChargeRate = 16;
+/// A delay of a stencil that spans sites idles all of them, so it gets this many times the share of other work.
+constexpr float kCoupledShareRatio = 8;
+
+/// Stencils advance by equal numbers of rounds: a part that got less would hold back the other parts of its collection.
+TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, std::span<FrameRunner* const> runners) {
+  Duration total_time{};
+  int64_t stencil_count = 0;
+  for (const FrameRunner* other : runners) {
+    const Duration time = other->get_graph().get_anchors().get_total_run_time();
+    total_time += time;
+    stencil_count += time > Duration() ? 1 : 0;
+  }
+  const Duration mean_time = total_time / stencil_count;
+  const float ratio = static_cast<float>(mean_time.count()) / static_cast<float>(round_time.count());
+  return {std::min(ratio, kMaxChargeRate) / (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1), mean_time};
+}
+
+}  // namespace
+
+TimeShare compute_time_share(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
+  if (const Duration round_time = runner.get_graph().get_anchors().get_total_run_time(); round_time > Duration()) {
+    return compute_stencil_share(runner, round_time, runners);
+  }
+  // A program that has more cores in the pool gets less of this site.
+  float ratio = 1;
+  for (const FrameRunner* other : runners) {
+    if (other != &runner && other->get_backlog_count() > 0) {
+      ratio = std::max(ratio, runner.get_link().get_info().core_share / other->get_link().get_info().core_share);
+    }
+  }
+  return {std::min(ratio * ratio, kMaxChargeRate)};
+}
+
+}  // namespace neap

@@ -1,0 +1,203 @@
+#include "scheduler/victim.h"
+
+#include "scheduler/steal_policy.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPushDelay = 1ms;
+constexpr Duration kSaturationMemory = 1s;
+/// Each site of a burst may have to connect, load the module and fetch the elements that it creates.
+constexpr Duration kCreationDuration = 200ms;
+constexpr Duration kBurstDuration = 20ms;
+/// At each level of a program's first burst, a site fetches the module and starts a worker.
+constexpr Duration kFirstBurstDuration = 60ms;
+
+}  // namespace
+
+Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
+               LoadGossip& gossip, Thief& local_thief)
+    : platform_(platform),
+      membership_(membership),
+      messenger_(messenger),
+      dispatcher_(dispatcher),
+      gossip_(gossip),
+      local_thief_(local_thief),
+      push_timer_(platform.loop) {}
+
+void Victim::handle_request(SiteId thief, const StealRequest& request) {
+  gossip_.merge_hints(request.hints);
+  if (request.kind == StealRequest::Kind::kLifeline) {
+    cancel_lifeline(thief);
+  }
+  if (serve_request(thief, request)) {
+    return;
+  }
+  if (request.kind == StealRequest::Kind::kLifeline) {
+    lifeline_requests_.emplace_back(thief, request);
+    platform_.reach_fault_point("steal.lifeline_registered");
+    schedule_push();
+  } else {
+    send_reply(thief, false);
+  }
+}
+
+void Victim::cancel_lifeline(SiteId thief) {
+  std::erase_if(lifeline_requests_, [thief](const auto& entry) { return entry.first == thief; });
+}
+
+bool Victim::serve_request(SiteId thief, StealRequest request) {
+  if (!is_working_site(membership_.get_view(), thief) || burst_timer_.is_pending() ||
+      is_first_burst(kFirstBurstDuration)) {
+    return false;
+  }
+  const std::vector<FrameRunner*> runners = dispatcher_.list_backlogged_runners();
+  // A lone frame that an idle worker has not started waits for its module, as it would on the thief.
+  const bool is_needed_here =
+      dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
+  request.hints = list_hints();
+  request.follows_burst = creation_timer_.is_pending();
+  request.accepts_anchors &= !is_first_burst(kCreationDuration) && !migrator_.has_migration(thief) &&
+                             admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
+  if (is_needed_here || !share_frames(dispatcher_, migrator_, thief, request, platform_.loop)) {
+    return false;
+  }
+  send_reply(thief, true);
+  place_frames();
+  return true;
+}
+
+bool Victim::admit_thief(Duration thief_load) {
+  const bool is_lightest = !saturation_timer_.is_pending() || thief_load <= lightest_refused_load_;
+  if (migrator_.is_saturated() && is_lightest) {
+    lightest_refused_load_ = thief_load;
+    saturation_timer_.start(kSaturationMemory, [] {});
+  }
+  return is_lightest && !migrator_.is_saturated();
+}
+
+std::vector<LoadHint> Victim::list_hints() const {
+  return gossip_.list_hints(
+      make_load_hint(membership_.get_local_process().site, dispatcher_, platform_.loop.get_time()));
+}
+
+void Victim::send_reply(SiteId thief, bool is_work_sent) {
+  const bool is_empty =
+      dispatcher_.has_idle_worker() && measure_load(dispatcher_, platform_.loop.get_time()).time == Duration();
+  send_steal_message(messenger_, thief,
+                     StealReply{is_work_sent, migrator_.has_migration(thief), is_empty, list_hints()});
+}
+
+bool Victim::is_first_burst(Duration max_age) const {
+  return std::ranges::any_of(dispatcher_.get_runners(), [&](const FrameRunner* runner) {
+    return runner->get_link().get_id() == burst_attempt_ && runner->get_link().get_age() < max_age;
+  });
+}
+
+bool Victim::was_round_worth_spreading(const FrameRunner& runner) const {
+  const FrameGraph::Round& round = runner.get_graph().get_last_round();
+  const int64_t site_count = last_burst_time_ >= round.begin_time ? std::ssize(membership_.get_view().sites) : 1;
+  return round.fused_time * site_count >
+         std::max(runner.get_sharing_cost(platform_.loop.get_time()), kBurstDuration) * dispatcher_.get_worker_count();
+}
+
+void Victim::record_burst(const FrameRunner& runner) {
+  last_burst_time_ = platform_.loop.get_time();
+  burst_attempt_ = runner.get_link().get_id();
+  if (const Duration delay = kFirstBurstDuration - runner.get_link().get_age(); delay > Duration()) {
+    first_burst_timer_.start(delay, [this] { schedule_push(); });
+  }
+  local_thief_.record_pool_activity();
+  creation_timer_.start(kCreationDuration, [this] { schedule_push(); });
+  burst_timer_.start(kBurstDuration, [this] { schedule_push(); });
+}
+
+void Victim::place_frames() {
+  for (FrameRunner* runner : dispatcher_.get_runners()) {
+    if (migrator_.count_bulk_migrations() > 0 || local_thief_.is_receiving_bulk()) {
+      runner->get_graph().get_congestion_meter().skip_sample();  // Or each migration would cause the next.
+    }
+    // Probes are too slow to notice that the only program's round has ended everywhere.
+    const bool is_round_start =
+        dispatcher_.get_runners().size() == 1 && !burst_timer_.is_pending() &&
+        platform_.loop.get_time() < runner->get_graph().get_last_round().end_time + kBurstDuration;
+    // These are the end of a round, and not worth a connection for each.
+    const ReadyQueue& queue = runner->get_graph().get_ready_queue();
+    const bool has_few_leaves =
+        queue.size() < membership_.get_view().sites.size() && queue.get_leaf_time() > Duration();
+    const bool may_start_burst =
+        !(creation_timer_.is_pending() && is_oldest_frame_a_writer(*runner)) &&
+        ((local_thief_.is_pool_idle() && !is_first_burst(kCreationDuration) && !has_few_leaves) || is_round_start) &&
+        (runner->get_graph().get_ready_queue().is_splitting_entry() ||
+         (is_round_start && was_round_worth_spreading(*runner)) ||
+         has_continuation_surplus(*runner, platform_.loop.get_time(), dispatcher_.get_worker_count()));
+    if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
+      record_burst(*runner);
+    }
+    for (const AnchorPlacement::Move& move : runner->get_graph().get_placement().take_moves()) {
+      runner->give_anchors(move.receiver, std::span(&move.anchor, 1));
+      platform_.reach_fault_point("anchor.placed");
+    }
+    place_new_collections(*runner);
+  }
+  migrator_.send_chunks();
+}
+
+void Victim::place_new_collections(FrameRunner& runner) {
+  const Shard& shard = runner.get_link().get_shard();
+  for (const std::vector<ItemId>& anchors :
+       runner.get_graph().get_placement().take_surplus_collections(shard.get_id())) {
+    const ShardId receiver =
+        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random());
+    if (receiver != kNoShard && receiver != shard.get_id()) {
+      runner.give_anchors(receiver, anchors);
+      platform_.reach_fault_point("collection.placed");
+    }
+  }
+}
+
+void Victim::schedule_push() {
+  const bool has_receiver =
+      !lifeline_requests_.empty() || local_thief_.is_pool_idle() || dispatcher_.get_executor().get_worker_count() == 0;
+  if (push_timer_.is_pending()) {
+    is_push_repeated_ = true;  // The newest frames will still be too young to move when the timer fires.
+  } else if (has_receiver && !dispatcher_.list_backlogged_runners().empty()) {
+    push_timer_.start(kPushDelay, [this] {
+      push_surplus();
+      if (std::exchange(is_push_repeated_, false)) {
+        schedule_push();
+      }
+    });
+  }
+}
+
+void Victim::push_surplus() {
+  // This excludes a leaving site, whose shards are about to move whole: see evacuator.h.
+  if (dispatcher_.get_executor().get_worker_count() == 0) {
+    evacuate_frames();
+  } else {
+    place_frames();
+    std::erase_if(lifeline_requests_, [this](const auto& entry) { return serve_request(entry.first, entry.second); });
+  }
+}
+
+void Victim::evacuate_frames() {
+  for (FrameRunner* runner : dispatcher_.list_backlogged_runners()) {
+    const Shard& shard = runner->get_link().get_shard();
+    const ShardId receiver =
+        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random());
+    if (receiver == kNoShard || receiver == shard.get_id()) {
+      continue;
+    }
+    std::vector<Frame*> frames;
+    for (ReadyQueue& queue = runner->get_graph().get_ready_queue(); !queue.empty();) {
+      frames.push_back(&queue.pop_frame());
+    }
+    runner->give_frames(receiver, frames);
+    platform_.reach_fault_point("steal.evacuated");
+  }
+}
+
+}  // namespace neap
