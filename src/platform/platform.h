@@ -10,6 +10,7 @@
 #include "platform/network.h"
 #include "platform/site_limits.h"
 #include "platform/storage.h"
+#include "platform/trace_counters.h"
 #include "platform/trade_offs.h"
 
 namespace neap {
@@ -28,6 +29,7 @@ struct Platform {
   std::function<bool()> is_under_memory_pressure = [] { return false; };
   const SiteLimits* limits = &kDefaultSiteLimits;
   TradeOffs trade_offs;
+  TraceCounters trace;
 
   /// Marks a protocol step, such as "steal.sent". The simulator counts it, and may crash, pause or disconnect the site
   /// when the current callback returns.

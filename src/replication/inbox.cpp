@@ -27,11 +27,20 @@ Inbox::Inbox(const ShardContext& context, const ReplicaStore& store, StagingTabl
   });
 }
 
+void Inbox::trace_transfer(SiteId source, const ChannelSegment& segment, Channel& channel) const {
+  Platform& platform = context_.get_platform();
+  const Duration offset = platform.loop.get_time().time_since_epoch() - Duration(segment.send_time_ns);
+  channel.min_clock_offset = source == channel.source ? std::min(channel.min_clock_offset, offset) : offset;
+  platform.trace.add_count("segment_count");
+  platform.trace.add_time("segment_queueing_ns", offset - channel.min_clock_offset);
+}
+
 void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine) {
   if (context_.get_view().is_shard_lost(segment.sender)) {
     return;
   }
   Channel& channel = channels_[segment.sender];
+  trace_transfer(source, segment, channel);
   channel.source = source;
   const auto packets = channel.window.accept_entries(segment.segment);
   if (packets.empty()) {

@@ -56,7 +56,12 @@ class Inbox {
     ReceiveWindow window;
     std::list<Packet> waiting_packets;
     size_t bytes_since_receipt = 0;
+    /// The least difference between a segment's arrival time and its send time, which is on the clock of `source`.
+    Duration min_clock_offset = Duration::max();
   };
+
+  /// Adds the time by which `segment` was slower than the fastest one of its channel to the trace counters.
+  void trace_transfer(SiteId source, const ChannelSegment& segment, Channel& channel) const;
 
   /// In both, an exception ends the process, since a packet that is half handled can be neither repeated nor skipped.
   void accept_packet(Channel& channel, const Message& contents) noexcept;

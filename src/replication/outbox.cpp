@@ -22,7 +22,8 @@ Outbox::Channel::Channel(const ShardContext& context, ShardId receiver, uint64_t
       window(context, first_index, [this, &context, receiver](Segment segment) {
         if (destination.site != kNoSite) {
           context.send_payload(destination.site, receiver, Priority::kBulk,
-                               ChannelSegment{context.get_id(), std::move(segment)});
+                               ChannelSegment{context.get_id(), std::move(segment),
+                                              context.get_platform().loop.get_time().time_since_epoch().count()});
         }
       }) {}
 

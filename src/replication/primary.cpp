@@ -41,6 +41,7 @@ void Primary::mark_changed() {
 
 void Primary::send_message(ShardId receiver, Message message) {
   ++context_.get_counters().sent_message_count;
+  message_send_times_.push_back(context_.get_platform().loop.get_time());
   outbox_.add_message(receiver, std::move(message));
   scheduler_.request_prompt_cut();
 }
@@ -96,6 +97,13 @@ void Primary::cut_batch() {
   }
   UnsavedBatch& batch = unsaved_batches_.emplace_back();
   batch.cut_time = context_.get_platform().loop.get_time();
+  batch.message_count = std::ssize(message_send_times_);
+  Duration batching_time{};
+  for (const TimePoint send_time : message_send_times_) {
+    batching_time += batch.cut_time - send_time;
+  }
+  message_send_times_.clear();
+  context_.get_platform().trace.add_time("message_batching_ns", batching_time);
   batch.packets = std::move(packets);
   outbox_.collect_changes(mutations);
   batch.received_counts = inbox_.collect_changes(mutations);
@@ -147,6 +155,7 @@ void Primary::release_saved_batches() {
     }
     ++context_.get_counters().saved_batch_count;
     const TimePoint now = context_.get_platform().loop.get_time();
+    context_.get_platform().trace.add_time("message_saving_ns", (now - batch.cut_time) * batch.message_count);
     scheduler_.record_save_duration(now - batch.cut_time);
     congested_time_ += now - std::clamp(batch.cut_time + kBatchDueTime, std::exchange(last_save_time_, now), now);
     outbox_.release_packets(std::move(batch.packets));

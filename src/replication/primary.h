@@ -56,6 +56,7 @@ class Primary final : public Shard {
     uint64_t write_count = 0;
     uint64_t generation = 0;
     TimePoint cut_time;
+    int64_t message_count = 0;
     std::vector<Outbox::Packet> packets;
     std::vector<Inbox::ReceivedCount> received_counts;
     std::vector<Callback> callbacks;
@@ -80,6 +81,7 @@ class Primary final : public Shard {
   uint64_t saved_batch_ = 0;
   TimePoint last_save_time_ = TimePoint::min();
   Duration congested_time_{};
+  std::vector<TimePoint> message_send_times_;  ///< Of the next batch.
   std::optional<LogPosition> saved_position_;
   std::vector<Callback> next_batch_callbacks_;
   std::deque<UnsavedBatch> unsaved_batches_;

@@ -103,6 +103,7 @@ struct PacketContents {
 struct ChannelSegment {
   ShardId sender = kNoShard;
   Segment segment;
+  int64_t send_time_ns = 0;  ///< By the monotonic clock of the sending site, for the trace counters.
 };
 
 struct ChannelReceipt {

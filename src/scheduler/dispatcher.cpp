@@ -99,6 +99,8 @@ void Dispatcher::dispatch_tasks() {
       }
     }
   }
+  idle_account_.record_state(get_worker_count(), running_tasks_.size() + replayed_tasks_.size(), runners_,
+                             !replays_.empty());
   on_dispatched_();
 }
 

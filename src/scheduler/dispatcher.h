@@ -8,6 +8,7 @@
 
 #include "execution/task_dispatcher.h"
 #include "platform/platform.h"
+#include "scheduler/idle_account.h"
 #include "task/executor.h"
 
 namespace neap {
@@ -72,6 +73,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   bool is_stopped_ = false;
   uint64_t committed_frame_count_ = 0;
   Duration total_run_time_{};
+  IdleAccount idle_account_{platform_};
   Timer dispatch_timer_;
   Timer throttle_timer_{platform_.loop};
 };

@@ -21,6 +21,7 @@ struct SiteReport {
   ReplicationCounters replication;
   MemoryUsage memory;
   uint64_t full_successor_count = 0;  ///< The full sites for which the leave of this site waits.
+  std::map<std::string, uint64_t> trace_totals;
 };
 
 using SiteReports = std::map<SiteId, SiteReport>;

@@ -60,8 +60,12 @@ void Site::close_replicas() {
 }
 
 SiteReport Site::get_report() {
-  return {membership_service_.get_membership().get_local_process(), engine_->get_counters(),
-          replica_manager_.get_counters(), platform_.get_memory_usage(), full_successors_.size()};
+  return {membership_service_.get_membership().get_local_process(),
+          engine_->get_counters(),
+          replica_manager_.get_counters(),
+          platform_.get_memory_usage(),
+          full_successors_.size(),
+          platform_.trace.list_totals()};
 }
 
 void Site::poll_leave() {

@@ -53,6 +53,7 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
       anchors_.add_live_frame(frame->header.anchor);
     }
     if (frame->empty_slot_count == 0) {
+      frame->ready_time = frame->header.kind == FrameKind::kKeyed ? last_ready_time_ : TimePoint();
       ready_queue_.push_frame(*frame);
       count_ready_frame(*frame, 1);
     } else if (frame->header.kind == FrameKind::kKeyed) {
@@ -120,6 +121,8 @@ void FrameGraph::count_ready_frame(const Frame& frame, int64_t sign) {
 void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   std::optional<uint64_t> resident_collection;
   if (frame.header.kind == FrameKind::kKeyed) {
+    platform_.trace.add_count("keyed_frame_count");
+    platform_.trace.add_time("keyed_frame_latency_ns", platform_.loop.get_time() - frame.ready_time);
     ++frames_since_remote_token_;
     placement_.record_sent_tokens(frame.header.anchor, result.keyed_tokens);
     if (placement_.is_resident(frame.header.anchor)) {

@@ -1,0 +1,48 @@
+#include "platform/trace_counters.h"
+
+#include <array>
+
+#include "base/assert.h"
+
+namespace neap {
+namespace {
+
+constexpr auto kNames = std::to_array<std::string_view>({
+    // Idle workers.
+    "idle_awaiting_items_ns",
+    "idle_awaiting_tokens_ns",
+    "idle_in_replay_ns",
+    "idle_stalled_ns",
+    "idle_throttled_ns",
+    "idle_too_few_tasks_ns",
+    "idle_without_frames_ns",
+    // The stages of a token.
+    "message_batching_ns",
+    "message_saving_ns",
+    "segment_count",
+    "segment_queueing_ns",
+    "keyed_frame_count",
+    "keyed_frame_latency_ns",
+    // Bytes by purpose.
+    "sent_background_bytes",
+    "sent_channel_bytes",
+    "sent_log_bytes",
+});
+
+}  // namespace
+
+TraceCounters::TraceCounters() {
+  for (const std::string_view name : kNames) {
+    totals_[name] = 0;
+  }
+}
+
+void TraceCounters::add_count(std::string_view name, uint64_t count) {
+  const auto total = totals_.find(name);
+  NEAP_ASSERT(total != totals_.end());
+  total->second += count;
+}
+
+std::map<std::string, uint64_t> TraceCounters::list_totals() const { return {totals_.begin(), totals_.end()}; }
+
+}  // namespace neap

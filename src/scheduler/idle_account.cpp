@@ -1,0 +1,43 @@
+#include "scheduler/idle_account.h"
+
+#include "execution/frames/frame_runner.h"
+
+namespace neap {
+namespace {
+
+/// A token takes a few round trips. A site that waits this long waits for a failover, a transfer or a slow site.
+constexpr Duration kMinStallTime = std::chrono::milliseconds(100);
+constexpr std::string_view kTokenCause = "idle_awaiting_tokens_ns";
+
+std::string_view find_idle_cause(size_t task_count, std::span<FrameRunner* const> runners) {
+  const auto has_runner = [runners](auto predicate) { return std::ranges::any_of(runners, predicate); };
+  if (has_runner([](const FrameRunner* runner) { return runner->get_fetching_count() > 0; })) {
+    return "idle_awaiting_items_ns";
+  }
+  if (has_runner([](const FrameRunner* runner) { return runner->get_backlog_count() > 0; })) {
+    return "idle_throttled_ns";
+  }
+  if (task_count > 0) {
+    return "idle_too_few_tasks_ns";
+  }
+  return has_runner([](const FrameRunner* runner) { return runner->get_graph().get_frame_count() > 0; })
+             ? kTokenCause
+             : "idle_without_frames_ns";
+}
+
+}  // namespace
+
+void IdleAccount::record_state(uint32_t worker_count, size_t task_count, std::span<FrameRunner* const> runners,
+                               bool is_replaying) {
+  const TimePoint now = platform_.loop.get_time();
+  if (const Duration time = now - std::exchange(last_time_, now); idle_count_ > 0) {
+    platform_.trace.add_time(cause_ == kTokenCause && time >= kMinStallTime ? "idle_stalled_ns" : cause_,
+                             time * idle_count_);
+  }
+  idle_count_ = worker_count - static_cast<int64_t>(task_count);
+  if (idle_count_ > 0) {
+    cause_ = is_replaying ? "idle_in_replay_ns" : find_idle_cause(task_count, runners);
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "platform/platform.h"
+
+namespace neap {
+
+class FrameRunner;
+
+/// Gives each second in which a worker has no task a cause, in the trace counters `idle_*_ns`.
+class IdleAccount {
+ public:
+  explicit IdleAccount(Platform& platform) : platform_(platform) {}
+
+  /// Charges the time since the last call to the cause found then, and finds the present one in `runners`.
+  void record_state(uint32_t worker_count, size_t task_count, std::span<FrameRunner* const> runners, bool is_replaying);
+
+ private:
+  Platform& platform_;
+  TimePoint last_time_;
+  int64_t idle_count_ = 0;
+  std::string_view cause_;
+};
+
+}  // namespace neap
