@@ -89,6 +89,9 @@ struct Submission {
   bool is_durable = false;
   /// Programs with earlier deadlines run first. Missing the deadline does not end the program.
   std::optional<std::chrono::system_clock::time_point> deadline = {};
+  /// Runs the program at least twice, and publishes its output only if two disjoint sets of sites agree on it. It needs
+  /// two sites with workers, and excludes `is_durable`.
+  bool is_verified = false;
 };
 
 struct ProgramInfo {
@@ -136,6 +139,8 @@ struct SiteStatus {
   /// Activity by counter name, such as "committed_frame_count" and "migrated_item_count" (see docs/client.md). Empty
   /// if the site did not report in time.
   std::map<std::string, uint64_t> counters;
+  uint64_t wrong_result_count = 0;  ///< The wrong task results that audits have found since the last readmission.
+  bool is_quarantined = false;      ///< It had too many, and runs no tasks until Client::readmit_site().
 };
 
 /// An item that clients or other shards have requested often in the last few seconds.
@@ -233,6 +238,8 @@ class NEAP_CLIENT_API Client {
   ClusterStatus get_status();
   /// Asks the site that advertises `address` to leave gracefully. Returns once it has begun to.
   void request_leave(std::string_view address);
+  /// Ends the quarantine of the site that advertises `address`, if it has one, and forgets its wrong results.
+  void readmit_site(std::string_view address);
   /// Changes nothing. The plan is empty if the cluster waits for no absent site.
   RecoveryPlan plan_recovery();
   /// Executes a result of plan_recovery(), which is irreversible. Throws kInvalid if another plan is needed by now.

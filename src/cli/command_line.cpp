@@ -312,10 +312,13 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
     recover_cluster(client, invocation.operand);
   }).add_option("--confirm", invocation.operand, "Execute the plan with this code; without it, only print the plan");
-  add_client_command(app, client, "leave", "Ask a site to leave gracefully",
-                     [&] { request_leave(client, invocation.operand); })
-      .add_option("ADDRESS", invocation.operand, "The site's address, as `neap status` shows it")
-      ->required();
+  CLI::App& leave = add_client_command(app, client, "leave", "Ask a site to leave gracefully",
+                                       [&] { request_leave(client, invocation.operand); });
+  CLI::App& readmit = add_client_command(app, client, "readmit", "Let a quarantined site run tasks again",
+                                         [&] { readmit_site(client, invocation.operand); });
+  for (CLI::App* command : {&leave, &readmit}) {
+    command->add_option("ADDRESS", invocation.operand, "The site's address, as `neap status` shows it")->required();
+  }
 }
 
 /// Replaces this process with neap-bench, which parses `arguments` itself.

@@ -31,6 +31,13 @@ std::string format_summary(const ClusterStatus& status) {
     summary += escape_text(fmt::format("Waiting for: {}", fmt::join(status.awaited_addresses, ", "))) + '\n';
   }
   for (const SiteStatus& site : status.sites) {
+    if (site.is_quarantined) {
+      summary +=
+          fmt::format("{0} is quarantined after {1} wrong results, and runs no tasks until `neap readmit {0}`.\n",
+                      escape_text(site.address), site.wrong_result_count);
+    } else if (site.wrong_result_count > 0) {
+      summary += fmt::format("Wrong results of {}: {}\n", escape_text(site.address), site.wrong_result_count);
+    }
     if (const auto count = site.counters.find("full_successor_count");
         count != site.counters.end() && count->second > 0) {
       summary += fmt::format("The leave of {} waits for free memory or disk space on {} of its successors.\n",
@@ -62,11 +69,11 @@ std::string format_sites(std::vector<SiteStatus> sites, bool shows_all_sites) {
   std::vector<TableRow> rows = {
       {"ADDRESS", "STATE", "VOTER", "WORKERS", "BUSY", "PRIMARY", "BACKUP", "DATA", "FRAMES", "ZONE"}};
   for (const SiteStatus& site : sites) {
-    rows.push_back({site.address, std::string(get_state_name(site.state)), site.is_voter ? "yes" : "no",
-                    std::to_string(site.worker_count), std::to_string(count_busy_cores(site)),
-                    std::to_string(site.primary_shard_count), std::to_string(site.backup_shard_count),
-                    format_held_bytes(site), format_counter(site, "committed_frame_count"),
-                    site.zone.empty() ? "-" : site.zone});
+    rows.push_back({site.address, std::string(get_state_name(site.state)) + (site.is_quarantined ? ",quarantined" : ""),
+                    site.is_voter ? "yes" : "no", std::to_string(site.worker_count),
+                    std::to_string(count_busy_cores(site)), std::to_string(site.primary_shard_count),
+                    std::to_string(site.backup_shard_count), format_held_bytes(site),
+                    format_counter(site, "committed_frame_count"), site.zone.empty() ? "-" : site.zone});
   }
   return format_table(std::move(rows)) + note;
 }
@@ -90,6 +97,12 @@ std::string format_hot_items(const std::vector<HotItem>& items) {
   return items.empty() ? "" : '\n' + format_table(std::move(rows));
 }
 
+void print_address(const ClientOptions& options, const std::string& address) {
+  if (options.is_json) {
+    print_json({{"address", address}});
+  }
+}
+
 }  // namespace
 
 std::string format_status(const StatusReport& report, bool shows_all_sites) {
@@ -108,9 +121,12 @@ void print_status(const ClientOptions& options, bool shows_all_sites) {
 
 void request_leave(const ClientOptions& options, const std::string& address) {
   Client::connect(options.connection).request_leave(address);
-  if (options.is_json) {
-    print_json({{"address", address}});
-  }
+  print_address(options, address);
+}
+
+void readmit_site(const ClientOptions& options, const std::string& address) {
+  Client::connect(options.connection).readmit_site(address);
+  print_address(options, address);
 }
 
 }  // namespace neap::cli

@@ -1,4 +1,4 @@
-// `neap status` and `leave`.
+// `neap status`, `leave` and `readmit`.
 #pragma once
 
 #include "cli/client_options.h"
@@ -11,5 +11,6 @@ std::string format_status(const StatusReport& report, bool shows_all_sites);
 void print_status(const ClientOptions& options, bool shows_all_sites);
 /// Returns once the site at `address` has begun to leave.
 void request_leave(const ClientOptions& options, const std::string& address);
+void readmit_site(const ClientOptions& options, const std::string& address);
 
 }  // namespace neap::cli

@@ -38,12 +38,16 @@ struct RecoverCluster {  // -> RecoveryPlan
   RecoveryPlan confirmed_plan;
 };
 
+struct ReadmitSite {  // -> catalog::Done
+  Address address;
+};
+
 struct Error {
   ClientError::Code code = ClientError::Code::kInvalid;
   std::string message;
 };
 
-using Request = std::variant<catalog::Request, GetStatus, LeaveCluster, RecoverCluster>;
+using Request = std::variant<catalog::Request, GetStatus, LeaveCluster, RecoverCluster, ReadmitSite>;
 /// A catalog::Failure travels as an Error.
 using Reply = std::variant<catalog::Reply, ClusterStatus, Error, RecoveryPlan>;
 

@@ -22,7 +22,7 @@ LocalMembership::LocalMembership(EventLoop& loop, uint32_t worker_count) : callb
   add_shard(ShardKind::kRecomputable);
 }
 
-void LocalMembership::propose_change(ShardProposal /*proposal*/) {
+void LocalMembership::propose_change(ViewProposal /*proposal*/) {
   fail_assertion("a local shard is never reconfigured", __FILE__, __LINE__);
 }
 

@@ -23,7 +23,7 @@ class LocalMembership final : public Membership {
   const View& get_view() const override { return view_; }
   void add_view_handler(ViewHandler /*handler*/) override {}
   /// Aborts: with one site, no other configuration of a shard exists.
-  void propose_change(ShardProposal proposal) override;
+  void propose_change(ViewProposal proposal) override;
   void synchronize_view(Callback on_current) override;
 
  private:

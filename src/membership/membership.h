@@ -51,7 +51,15 @@ struct ReportShardSize {
   bool operator==(const ReportShardSize&) const = default;
 };
 
-using ShardProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize>;
+/// Compare-and-swap of a site's record: it is applied if the version of `record` follows the current one.
+struct ReplaceAuditRecord {
+  SiteId site = kNoSite;
+  AuditRecord record;
+
+  bool operator==(const ReplaceAuditRecord&) const = default;
+};
+
+using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {
@@ -72,8 +80,8 @@ class Membership {
   virtual const View& get_view() const = 0;
   /// Handlers run in the order in which they were added.
   virtual void add_view_handler(ViewHandler handler) = 0;
-  /// Resends `proposal` until it is applied or the shard's epoch has passed. The outcome shows in a later view.
-  virtual void propose_change(ShardProposal proposal) = 0;
+  /// Resends `proposal` until it is applied or its epoch or version has passed. The outcome shows in a later view.
+  virtual void propose_change(ViewProposal proposal) = 0;
   /// Calls `on_current` once get_view() includes every view that was committed before this call.
   virtual void synchronize_view(Callback on_current) = 0;
 };

@@ -81,7 +81,7 @@ class MembershipService::Components final : public Membership {
   ProcessId get_local_process() const override { return replica_.get_process(); }
   const View& get_view() const override { return is_view_published_ ? view_ : empty_view_; }
   void add_view_handler(ViewHandler handler) override { view_handlers_.push_back(std::move(handler)); }
-  void propose_change(ShardProposal proposal) override { sender_.propose_change(proposal); }
+  void propose_change(ViewProposal proposal) override { sender_.propose_change(proposal); }
   void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
 
   const View& get_last_known_view() const { return view_; }

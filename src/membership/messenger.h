@@ -16,7 +16,8 @@ enum class Service : uint8_t {
   kBody,
   kRecovery,
   kOffload,
-  kOverlay
+  kOverlay,
+  kAudit
 };
 
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.

@@ -56,7 +56,7 @@ struct FailureReport {
 
 /// Asks the leader for changes. There is no reply: the sender repeats each part until a view shows the outcome.
 struct ChangeRequest {
-  std::vector<ShardProposal> proposals;
+  std::vector<ViewProposal> proposals;
   std::vector<FailureReport> failures;
   std::optional<SiteInfo> announcement;  ///< The entry that the sender should have: this joins, refutes and leaves.
 };

@@ -50,7 +50,7 @@ void RequestSender::announce_state(SiteState state) {
   schedule_send();
 }
 
-void RequestSender::propose_change(const ShardProposal& proposal) {
+void RequestSender::propose_change(const ViewProposal& proposal) {
   if (is_proposal_pending(view_, proposal) && !absl::c_linear_search(unsent_proposals_, proposal) &&
       !absl::c_linear_search(sent_proposals_, proposal)) {
     unsent_proposals_.push_back(proposal);
@@ -70,7 +70,7 @@ void RequestSender::schedule_send() {
 }
 
 void RequestSender::handle_view(const ViewChange& change) {
-  const auto is_decided = [this](const ShardProposal& proposal) { return !is_proposal_pending(view_, proposal); };
+  const auto is_decided = [this](const ViewProposal& proposal) { return !is_proposal_pending(view_, proposal); };
   std::erase_if(unsent_proposals_, is_decided);
   std::erase_if(sent_proposals_, is_decided);
   const bool is_new_term = std::exchange(term_, view_.term) != view_.term;

@@ -26,7 +26,7 @@ class RequestSender {
   void announce_state(SiteState state);
   /// Sends no further announcement. One that is under way may still take effect.
   void stop_announcements() { is_announcing_ = false; }
-  void propose_change(const ShardProposal& proposal);
+  void propose_change(const ViewProposal& proposal);
   void synchronize_view(Callback on_current);
   /// Sends the unsent requests and the detector's reports after the pending events.
   void schedule_send();
@@ -64,8 +64,8 @@ class RequestSender {
 
   bool is_announcing_ = true;
   bool is_announcement_sent_ = false;
-  std::vector<ShardProposal> unsent_proposals_;
-  std::vector<ShardProposal> sent_proposals_;
+  std::vector<ViewProposal> unsent_proposals_;
+  std::vector<ViewProposal> sent_proposals_;
   std::optional<Read> read_;
   std::vector<Callback> next_read_callbacks_;  ///< Their calls came after `read_` was first sent.
 

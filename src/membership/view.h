@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/appended_field.h"
 #include "base/hash.h"
 #include "base/shard_id.h"
 #include "platform/network.h"
@@ -90,6 +91,16 @@ struct RecoveryHistory {
   bool operator==(const RecoveryHistory&) const = default;
 };
 
+/// The wrong results that audits have attributed to one site: see quarantine.h.
+struct AuditRecord {
+  uint64_t version = 0;  ///< Increases with every change, which happens only by compare-and-swap on it.
+  Address address;       ///< Names the site while it is not a member.
+  std::map<Sha256Digest, uint32_t> wrong_result_counts;  ///< By module.
+  bool is_quarantined = false;
+
+  bool operator==(const AuditRecord&) const = default;
+};
+
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
 struct View {
   Uid cluster_id;
@@ -105,6 +116,7 @@ struct View {
   SiteId leader = kNoSite;  ///< The voter that proposed this view.
   uint64_t term = 0;        ///< The Raft term in which it did.
   RecoveryHistory recovery;
+  AppendedField<std::map<SiteId, AuditRecord>> audit_records;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

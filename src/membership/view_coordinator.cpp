@@ -23,7 +23,7 @@ constexpr Duration kTransferRetryInterval = std::chrono::seconds(1);
 constexpr Duration kExpiryCheckInterval = std::chrono::seconds(10);
 
 /// A shard commits nothing between such a proposal and its view.
-bool changes_primary(const View& view, const ShardProposal& proposal) {
+bool changes_primary(const View& view, const ViewProposal& proposal) {
   const auto* reconfiguration = std::get_if<ReconfigureShard>(&proposal);
   return reconfiguration != nullptr && is_proposal_pending(view, proposal) &&
          reconfiguration->primary != view.shards.at(reconfiguration->shard).primary;
@@ -70,7 +70,7 @@ void ViewCoordinator::handle_change_request(uint64_t sender_view_number, ChangeR
   if ((request.announcement || !request.proposals.empty()) && requests_.size() < kMaxQueuedRequests) {
     // The workers of a leaving site have stopped already.
     const bool is_urgent = (request.announcement && request.announcement->state != SiteState::kActive) ||
-                           std::ranges::any_of(request.proposals, [this](const ShardProposal& proposal) {
+                           std::ranges::any_of(request.proposals, [this](const ViewProposal& proposal) {
                              return changes_primary(replica_.get_view(), proposal);
                            });
     requests_.push_back(
@@ -253,7 +253,7 @@ void ViewCoordinator::apply_requests(View& draft) {
     } else if (request.announcement) {
       apply_announcement(draft, *request.announcement, sender_view_number);
     }
-    for (const ShardProposal& proposal : request.proposals) {
+    for (const ViewProposal& proposal : request.proposals) {
       apply_proposal(draft, proposal, sender_view_number);
     }
   }

@@ -50,12 +50,15 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .shards = compute_edits(previous.shards, next.shards),
           .next_shard_id = next.next_shard_id,
           .history_id = next.history_id,
-          .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery)};
+          .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery),
+          .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(delta.sites, view.sites, change.sites);
   apply_edits(delta.shards, view.shards, change.shards);
+  std::vector<SiteId> audited_sites;
+  apply_edits(*delta.audit_records, *view.audit_records, audited_sites);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
   if (delta.recovery) {

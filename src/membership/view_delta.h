@@ -14,8 +14,9 @@ struct ViewDelta {
   ShardId next_shard_id = 1;
   uint64_t history_id = 0;
   std::optional<RecoveryHistory> recovery;  ///< Set if it changed.
+  AppendedField<std::map<SiteId, std::optional<AuditRecord>>> audit_records;
 
-  bool is_empty() const { return sites.empty() && shards.empty() && !recovery; }
+  bool is_empty() const { return sites.empty() && shards.empty() && !recovery && audit_records->empty(); }
 };
 
 ViewDelta compute_delta(const View& previous, const View& next);

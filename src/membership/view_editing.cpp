@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/injected_defect.h"
+#include "base/overloaded.h"
 
 namespace neap {
 namespace {
@@ -117,9 +118,16 @@ bool is_shard_suspect(const View& view, const ShardConfig& config) {
   });
 }
 
-bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
+bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
+  if (const auto* replacement = std::get_if<ReplaceAuditRecord>(&proposal)) {
+    const auto current = view.audit_records->find(replacement->site);
+    return current == view.audit_records->end() ? view.audit_records->size() < kMaxSiteCount
+                                                : replacement->record.version == current->second.version + 1;
+  }
   const auto [shard, epoch] =
-      std::visit([](const auto& change) { return std::pair(change.shard, change.expected_epoch); }, proposal);
+      std::visit(Overloaded{[](const ReplaceAuditRecord& /*replacement*/) { return std::pair<ShardId, uint64_t>(); },
+                            [](const auto& change) { return std::pair(change.shard, change.expected_epoch); }},
+                 proposal);
   const auto entry = view.shards.find(shard);
   if (entry == view.shards.end() || entry->second.epoch != epoch) {
     return false;
@@ -141,7 +149,7 @@ bool is_proposal_pending(const View& view, const ShardProposal& proposal) {
           (replica == config.backup && !config.is_backup_abandoned));
 }
 
-void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_view_number) {
+void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_view_number) {
   if (!is_proposal_pending(draft, proposal)) {
     if (const auto* stale = std::get_if<ReconfigureShard>(&proposal);
         NEAP_HAS_DEFECT("ignored_epoch") && stale != nullptr && draft.shards.contains(stale->shard)) {
@@ -152,6 +160,8 @@ void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_
   if (const auto* abandonment = std::get_if<AbandonReplica>(&proposal)) {
     ShardConfig& config = draft.shards.at(abandonment->shard);
     (abandonment->replica == config.primary ? config.is_primary_abandoned : config.is_backup_abandoned) = true;
+  } else if (const auto* replacement = std::get_if<ReplaceAuditRecord>(&proposal)) {
+    draft.audit_records->insert_or_assign(replacement->site, replacement->record);
   } else if (const auto* loss = std::get_if<AbandonShard>(&proposal)) {
     draft.shards.erase(loss->shard);
   } else if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {

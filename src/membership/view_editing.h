@@ -18,8 +18,8 @@ void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t send
 void apply_failure(View& draft, const ProcessId& process);
 
 /// Returns whether `proposal` can still change `view`.
-bool is_proposal_pending(const View& view, const ShardProposal& proposal);
-void apply_proposal(View& draft, const ShardProposal& proposal, uint64_t sender_view_number);
+bool is_proposal_pending(const View& view, const ViewProposal& proposal);
+void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_view_number);
 
 /// Removes the recomputable shards of which each replica is abandoned, replaced, or on one of `expired_sites`.
 void remove_lost_shards(View& draft, const std::set<SiteId>& expired_sites);

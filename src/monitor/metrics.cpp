@@ -20,6 +20,10 @@ constexpr auto kSiteMetrics = std::to_array<SiteMetric>({
     {"migrated_item_count", "site_migrated_items_total", "Items whose ownership arrived"},
     {"sent_batch_bytes", "site_replicated_bytes_total", "Bytes of changes sent to backups"},
     {"sent_catch_up_bytes", "site_catch_up_bytes_total", "Bytes of shard copies sent"},
+    {"audited_task_count", "site_audited_tasks_total", "Tasks of other sites that were repeated and compared"},
+    {"audit_run_time_ns", "site_audit_seconds_total", "Run time of audits", 1e-9},
+    {"audit_sent_bytes", "site_audit_bytes_total", "Bytes sent for audits"},
+    {"audit_mismatch_count", "site_audit_mismatches_total", "Audits that gave another result"},
     {"frame_count", "site_frames", "Frames in the shards of which the site is the primary"},
     {"held_bytes", "site_held_bytes", "Bytes of replicas and recent task outputs, which a leave must move"},
 });
@@ -88,6 +92,10 @@ std::string format_metrics(const StatusReport& report) {
   }
   for (const SiteStatus& site : status.sites) {
     const std::string label = format_label("site", site.address);
+    metrics.add_sample("site_quarantined", "1 if the site runs no tasks because of wrong results", site.is_quarantined,
+                       label);
+    metrics.add_sample("site_wrong_results", "Wrong results that audits have found since the last readmission",
+                       site.wrong_result_count, label);
     for (const SiteMetric& metric : kSiteMetrics) {
       if (const auto counter = site.counters.find(metric.counter_name); counter != site.counters.end()) {
         metrics.add_sample(metric.metric_name, metric.description, counter->second * metric.scale, label);

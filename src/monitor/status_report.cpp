@@ -14,7 +14,7 @@ constexpr size_t kMaxEndedProgramCount = 5;
 constexpr double kMaxRemainingMs = 1e12;
 
 uint64_t count_site_cores(const SiteStatus& site) {
-  return site.state == SiteStatus::State::kActive ? site.worker_count : 0;
+  return site.state == SiteStatus::State::kActive && !site.is_quarantined ? site.worker_count : 0;
 }
 
 std::optional<double> estimate_remaining_run_time_ms(const ProgramInfo& program) {
@@ -143,6 +143,8 @@ Json describe_cluster(const ClusterStatus& status) {
                      {"zone", site.zone},
                      {"is_always_on", site.is_always_on},
                      {"is_voter", site.is_voter},
+                     {"is_quarantined", site.is_quarantined},
+                     {"wrong_result_count", site.wrong_result_count},
                      {"worker_count", site.worker_count},
                      {"primary_shard_count", site.primary_shard_count},
                      {"backup_shard_count", site.backup_shard_count},

@@ -37,6 +37,8 @@ struct SiteLimits {
   size_t min_large_shard_bytes = size_t{32} << 20U;
   /// A recomputable shard whose replicas have been suspect for this long is lost if a write waits for its copy.
   Duration blocked_write_timeout = std::chrono::seconds(10);
+  /// The share of a site's task time that another site repeats, to find wrong results.
+  double audit_fraction = 0.01;
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

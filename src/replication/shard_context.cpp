@@ -38,7 +38,7 @@ void ShardContext::report_size(uint64_t byte_count) {
   }
 }
 
-void ShardContext::propose_once(ShardProposal proposal, std::string_view fault_point) {
+void ShardContext::propose_once(ViewProposal proposal, std::string_view fault_point) {
   if (config_.epoch > 0 && proposal_epoch_ == config_.epoch) {
     return;
   }

@@ -48,7 +48,7 @@ class ShardContext {
   void report_size(uint64_t byte_count);
 
  private:
-  void propose_once(ShardProposal proposal, std::string_view fault_point);
+  void propose_once(ViewProposal proposal, std::string_view fault_point);
 
   SiteContext& site_;
   ShardId id_;

@@ -129,6 +129,18 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
   const auto request_leave = [&](const client_protocol::LeaveCluster& request) {
     answer_call(client, id, leave_cluster(request));
   };
+  const auto answer_if_open = [this, client, id](Reply reply) {
+    if (find_call(client, id) != nullptr) {
+      answer_call(client, id, std::move(reply));
+    }
+  };
+  const auto request_readmission = [&](const client_protocol::ReadmitSite& request) {
+    if (ReadmissionService* service = life_cycle_.get_readmission_service()) {
+      service->handle_request(request, answer_if_open);
+    } else {
+      answer_if_open(client_protocol::Error{ClientError::Code::kInvalid, "the local runtime has no site to readmit"});
+    }
+  };
   const auto request_recovery = [&](const client_protocol::RecoverCluster& request) {
     if (RecoveryService* service = life_cycle_.get_recovery_service(); service == nullptr) {
       answer_call(client, id, RecoveryPlan{});
@@ -136,14 +148,11 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
       answer_call(client, id,
                   client_protocol::Error{ClientError::Code::kUnavailable, "another recovery is being planned"});
     } else {
-      service->handle_request(request, [this, client, id](Reply reply) {
-        if (find_call(client, id) != nullptr) {
-          answer_call(client, id, std::move(reply));
-        }
-      });
+      service->handle_request(request, answer_if_open);
     }
   };
-  std::visit(Overloaded{submit_to_engine, request_status, request_leave, request_recovery}, call.request);
+  std::visit(Overloaded{submit_to_engine, request_status, request_leave, request_recovery, request_readmission},
+             call.request);
 }
 
 void ClientService::handle_release(const Address& client, CallId id) {

@@ -3,6 +3,7 @@
 
 #include "client/client_protocol.h"
 #include "scheduler/engine.h"
+#include "site/readmission_service.h"
 #include "site/recovery_service.h"
 #include "site/status_service.h"
 
@@ -19,7 +20,8 @@ class SiteLifeCycle {
   virtual std::string describe_wait() const = 0;
   /// Starts a graceful leave, unless one has begun.
   virtual void begin_leave() = 0;
-  /// Returns null if the site belongs to no cluster.
+  /// Both return null if the site belongs to no cluster.
+  virtual ReadmissionService* get_readmission_service() { return nullptr; }
   virtual RecoveryService* get_recovery_service() { return nullptr; }
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/quarantine.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -64,11 +65,22 @@ std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evide
                      .is_voter = std::ranges::count(view.voters, id) > 0,
                      .worker_count = site->worker_count,
                      .primary_shard_count = primary_counts[id],
-                     .backup_shard_count = backup_counts[id]});
+                     .backup_shard_count = backup_counts[id],
+                     .wrong_result_count = count_wrong_results(view, id),
+                     .is_quarantined = is_quarantined(view, id)});
     if (has_process_reported(site->process, evidence.reports)) {
       sites.back().counters = name_counters(evidence.reports.at(id));
     }
   }
+  for (const auto& [id, record] : *view.audit_records) {
+    if (record.is_quarantined && !view.sites.contains(id) && newest_sites.emplace(record.address, nullptr).second) {
+      sites.push_back({.address = record.address,
+                       .state = SiteStatus::State::kOffline,
+                       .wrong_result_count = count_wrong_results(view, id),
+                       .is_quarantined = true});
+    }
+  }
+  std::ranges::sort(sites, {}, &SiteStatus::address);
   return sites;
 }
 

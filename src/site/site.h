@@ -21,6 +21,7 @@ class Site final : public SiteLifeCycle {
   bool is_leaving() const override { return phase_ != Phase::kRunning; }
   std::string describe_wait() const override;
   void begin_leave() override;
+  ReadmissionService* get_readmission_service() override { return &readmission_service_; }
   RecoveryService* get_recovery_service() override { return &recovery_service_; }
   /// Returns whether a recovery has excluded this site. `on_exit` then runs without a leave.
   bool is_excluded() const { return membership_service_.is_excluded(); }
@@ -50,6 +51,7 @@ class Site final : public SiteLifeCycle {
   ReplicaManager replica_manager_;
   StatusService status_service_;
   RecoveryService recovery_service_;
+  ReadmissionService readmission_service_{membership_service_.get_membership()};
   ClientService client_service_;
   Phase phase_ = Phase::kRunning;
   std::vector<Address> full_successors_;  ///< Refreshed while a leave is slow.

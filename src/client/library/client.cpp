@@ -181,6 +181,10 @@ void Client::recover_cluster(const RecoveryPlan& confirmed_plan) {
   neap::recover_cluster(implementation_->channel, confirmed_plan);
 }
 
+void Client::readmit_site(std::string_view address) {
+  await_success(implementation_->channel.start_request(client_protocol::ReadmitSite{Address(address)}));
+}
+
 void Client::request_leave(std::string_view address) {
   if (implementation_->is_local) {
     throw ClientError(Code::kInvalid, "the local runtime has no site that can leave");

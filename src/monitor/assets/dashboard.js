@@ -77,7 +77,7 @@ function renderTotals(status) {
 function renderSiteDetail() {
   const site = sites.find((candidate) => candidate.address === selectedAddress);
   const parts = site
-    ? [site.address, site.zone, site.state, site.is_voter && "voter",
+    ? [site.address, site.zone, site.state, site.is_quarantined && "quarantined", site.is_voter && "voter",
        `${site.busy_core_count} of ${site.worker_count} cores busy`, `data: ${formatBytes(site.held_bytes)}`]
     : ["Point at a site for details."];
   getElement("site-detail").textContent = parts.filter(Boolean).join(" · ");

@@ -30,7 +30,7 @@ class MockSite final : public Membership, public Messenger {
   ProcessId get_local_process() const override { return {id_, 1}; }
   const View& get_view() const override { return view_; }
   void add_view_handler(ViewHandler /*handler*/) override {}
-  void propose_change(ShardProposal /*proposal*/) override {}
+  void propose_change(ViewProposal /*proposal*/) override {}
   void synchronize_view(Callback /*on_current*/) override {}
   void add_interruption_handler(InterruptionHandler /*handler*/) override {}
 
