@@ -11,7 +11,7 @@
 
 namespace neap {
 
-inline constexpr uint32_t kDiskFormatVersion = 1;
+inline constexpr uint32_t kDiskFormatVersion = 2;
 inline constexpr size_t kMaxKeyBytes = 400;
 inline constexpr size_t kMaxValueBytes = size_t{192} << 20;
 

@@ -1,5 +1,6 @@
 #include "platform/real/lmdb_store.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
@@ -273,17 +274,21 @@ void LmdbStore::verify_records() {
 }
 
 void LmdbStore::check_format_version() {
-  const std::string expected = std::to_string(kDiskFormatVersion);
   Transaction transaction(*this, 0);
-  if (!transaction.move_cursor(MDB_FIRST)) {
-    std::ranges::copy(std::as_bytes(std::span(expected)),
-                      transaction.reserve_value(kVersionKey, expected.size()).begin());
+  uint32_t version = 0;
+  if (transaction.move_cursor(MDB_FIRST)) {
+    if (!transaction.seek_prefix(kVersionKey) || !absl::SimpleAtoi(std::string(transaction.get_value()), &version)) {
+      throw StorageError(fmt::format("{} is corrupt: it has no disk format version", path_.string()));
+    }
+    if (version < kOldestDiskFormatVersion || version > kDiskFormatVersion) {
+      throw StorageError(fmt::format("{} has disk format version {}, but this build reads versions {} to {}",
+                                     path_.string(), version, kOldestDiskFormatVersion, kDiskFormatVersion));
+    }
+  }
+  if (version != kDiskFormatVersion) {
+    const std::string text = std::to_string(kDiskFormatVersion);
+    std::ranges::copy(std::as_bytes(std::span(text)), transaction.reserve_value(kVersionKey, text.size()).begin());
     transaction.commit_changes();
-  } else if (!transaction.seek_prefix(kVersionKey)) {
-    throw StorageError(fmt::format("{} is corrupt: it has no disk format version", path_.string()));
-  } else if (transaction.get_value() != expected) {
-    throw StorageError(fmt::format("{} has disk format version {}, but this build has version {}", path_.string(),
-                                   transaction.get_value(), expected));
   }
 }
 

@@ -12,6 +12,9 @@
 
 namespace neap {
 
+/// A store of this or a later version can be opened. It then has kDiskFormatVersion, so an older build refuses it.
+inline constexpr uint32_t kOldestDiskFormatVersion = 1;
+
 /// A blocking, thread-safe key-value store in one LMDB file. Every failure throws StorageError.
 ///
 /// The record "version" holds kDiskFormatVersion in decimal. The record "d<key>" holds a message stream of one message,
