@@ -31,6 +31,12 @@ struct MemberTotals {
   bool operator==(const MemberTotals&) const = default;
 };
 
+/// The size of a computation on tiles. Unlike the results, it depends slightly on the tiling.
+struct Measurement {
+  UpdateCounts update_counts;
+  uint64_t state_bytes = 0;  ///< Of all tiles after the last round, without replicas.
+};
+
 /// One value for each cell. A forecast has these layers: the maximum of peak depth over the members, each of its
 /// `percentiles`, the fraction of members that exceed each of its `warning_depths_m`, and the earliest arrival time in
 /// seconds, which is 0 where there is none.

@@ -65,12 +65,13 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
 
 void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
-                      neap::Tokens<RoundReport> reports) {
+                      neap::Tokens<TileReport> reports) {
   const Forecast forecast = neap::decode_value<ForecastInput>(forecast_input).forecast;
   MemberProgress& progress = state.job.progress;
   RoundReport total;
   std::vector<Box> sources;
-  for (const RoundReport report : reports) {
+  for (const auto [report, update_counts] : reports) {
+    state.job.update_counts.add_counts(update_counts);
     total.max_depth = std::max(total.max_depth, report.max_depth);
     total.rain_volume += report.rain_volume;
     total.inflow_volume += report.inflow_volume;

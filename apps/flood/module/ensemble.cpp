@@ -12,6 +12,7 @@ namespace {
 struct TileTotals {
   Depth max_depth = 0;
   uint64_t stored_volume = 0;
+  uint64_t state_bytes = 0;
 };
 
 /// Once its member has finished, a tile's item holds one for each band. Both arrays are from pack_raster.
@@ -36,6 +37,7 @@ void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input,
                           forecast.duration_s};
   job.progress = MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors);
   job.existing_tiles.clear();
+  job.update_counts = {};
   if (tiling.get_tile_count() == 1) {
     job.existing_tiles.push_back(0);
     context.send(get_member_slot(context, items, 0), job);
@@ -55,7 +57,7 @@ TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
   Layer arrival_times_s(cells.get_cell_count());
   merge_arrivals(state.get_arrivals(), arrival_times_s);
   std::vector<BandPeaks> bands;
-  TileTotals totals;
+  TileTotals totals{.state_bytes = item.get_old_elements().size() * sizeof(Word)};
   for (const Interval rows : list_bands(cells.rows)) {
     std::vector<Depth> depths = state.copy_plane(Plane::kDepth, {cells.columns, rows});
     totals.stored_volume = std::accumulate(depths.begin(), depths.end(), totals.stored_volume);
@@ -72,13 +74,16 @@ TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
 }
 
 MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberTotals totals, MemberPeaks peaks,
-                               uint32_t interval_count, neap::Write<int64_t> series, neap::Tokens<TileTotals> tiles) {
+                               Measurement measurement, uint32_t interval_count, neap::Write<int64_t> series,
+                               neap::Tokens<TileTotals> tiles) {
   for (const TileTotals tile : tiles) {
     totals.max_depth = std::max(totals.max_depth, tile.max_depth);
     totals.stored_volume += tile.stored_volume;
+    measurement.state_bytes += tile.state_bytes;
   }
   assign_series(series, interval_count, totals);
   context.free(series.get_item());
+  context.emit_value({kMeasurementOutputPrefix, member_index}, measurement);
   context.emit_value({kMemberOutputPrefix, member_index}, totals);
   return peaks;
 }
@@ -161,7 +166,7 @@ void end_attempt(neap::Context& context, const MemberItems& items, const MemberJ
   }
   const auto tile_slots = context.create_frame<emit_member_totals>(
       job.result, job.member_index, job.progress.totals, MemberPeaks{items.tiles, job.existing_tiles},
-      items.interval_count, items.series, neap::SlotCount(job.existing_tiles.size()));
+      Measurement{job.update_counts}, items.interval_count, items.series, neap::SlotCount(job.existing_tiles.size()));
   for (size_t index = 0; index < tile_slots.size(); ++index) {
     const TileIndex tile = job.existing_tiles[index];
     context.update<finish_tile>(tile_slots[index], items.tiles[tile], items.tiling.get_cells(tile));

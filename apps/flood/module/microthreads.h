@@ -2,7 +2,7 @@
 //
 //   coordinate_round(r) --TileOrder--> advance_tile(t, r) --PackedHalo--> advance_tile(neighbours of t, r + 1)
 //            |                                  |
-//            +--> coordinate_round(r + 1)       +--RoundReport--> coordinate_round(r + kPlanLag)
+//            +--> coordinate_round(r + 1)       +--TileReport---> coordinate_round(r + kPlanLag)
 //
 // There is no barrier between rounds: round r is ordered while the three before it run. A member of one tile needs no
 // coordinator, and is a chain of advance_member frames. After the last round, finish_tile reduces each tile to its peak
@@ -13,7 +13,7 @@
 //   it during round r or r + 1. So the halo of a tile that was inactive in round r cannot affect round r + 1, and
 //   coordinate_round fills its slots with empty tokens.
 // - Tokens order all accesses to a tile: consecutive rounds by the HaloHistory that the tile sends to itself, and
-//   others through its RoundReport and the chain. So a tile whose last round was r is not active again before
+//   others through its TileReport and the chain. So a tile whose last round was r is not active again before
 //   r + kPlanLag.
 // - Until a member ends, its frames only exchange tokens, write their anchors, read inputs and accumulate. The runtime
 //   can then log the tokens instead of replicating the tiles in each round.
@@ -54,6 +54,11 @@ struct TileOrder {
   uint32_t report_count = 0;
 };
 
+struct TileReport {
+  RoundReport round;
+  UpdateCounts update_counts;
+};
+
 /// The peak depths of a finished member.
 struct MemberPeaks {
   neap::Collection<Word> tiles;
@@ -68,6 +73,7 @@ struct MemberJob {
   MemberProgress progress;
   uint64_t completed_units = 0;           ///< By the attempt that got furthest.
   std::vector<TileIndex> existing_tiles;  ///< Sorted.
+  UpdateCounts update_counts;             ///< Of the current attempt.
 };
 
 /// A round that has been ordered. The rounds before the first and after the last have no steps.
@@ -87,7 +93,7 @@ struct CoordinatorState {
 // coordinator.cpp
 void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
-                      neap::Tokens<RoundReport> reports);
+                      neap::Tokens<TileReport> reports);
 
 // tile.cpp
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,

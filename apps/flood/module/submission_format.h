@@ -25,6 +25,8 @@ inline std::string get_tile_input_key(TileIndex tile) { return "tile/" + std::to
 /// the same key, which sorts first.
 inline constexpr std::string_view kDescriptionKey = "description";
 
+/// Starts the key of each member's Measurement. The keys sort between the description and the members' totals.
+inline constexpr std::string_view kMeasurementOutputPrefix = "measurement";
 /// Starts the key of each member's MemberTotals. The keys sort by member.
 inline constexpr std::string_view kMemberOutputPrefix = "member";
 /// Starts the key of a PartOutput. The keys sort after those of the members, and by band. Tiles that were never active

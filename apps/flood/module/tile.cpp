@@ -28,7 +28,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
                   const TileOrder& order, HaloHistory history, neap::Tokens<PackedHalo> packed_halos) {
   const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + kPlanLag, order.report_count);
   if (!order.plan) {
-    return context.send(report_slots[order.report_index], RoundReport{});
+    return context.send(report_slots[order.report_index], TileReport{});
   }
   const Tiling& tiling = items.tiling;
   const auto input = neap::decode_value<PatchInput>(tile_input);
@@ -67,7 +67,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
         get_tile_slots(context, items, tile, round + 1, packed_halos.size());
     context.send(history_slot, history);
   }
-  context.send(report_slots[order.report_index], result.report);
+  context.send(report_slots[order.report_index], TileReport{result.report, result.update_counts});
 }
 
 void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,
@@ -96,6 +96,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
         run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
     words = new_state.get_words();
     is_stable = progress.record_round(forecast, plan.window, result.report);
+    job.update_counts.add_counts(result.update_counts);
     round_cost = static_cast<double>(result.update_counts.computed) + kRowCost * input.cells.rows.get_length();
     cost += round_cost;
   } while (is_stable && progress.has_more_rounds(forecast) && cost + round_cost / 2 < items.tiling.task_update_count);

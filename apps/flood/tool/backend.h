@@ -14,10 +14,11 @@ namespace flood {
 
 struct ForecastRun {
   ForecastResult result;
-  double cpu_s = 0;            ///< Of the sequential driver, or of the program's tasks. It excludes file I/O.
-  uint64_t task_count = 0;     ///< 0 for the sequential driver.
-  UpdateCounts update_counts;  ///< Counted by the sequential driver only.
-  double useful_cpu_s = 0;     ///< Likewise. See MemberRun.
+  double cpu_s = 0;                     ///< Of the sequential driver, or of the program's tasks. It excludes file I/O.
+  uint64_t task_count = 0;              ///< 0 for the sequential driver.
+  UpdateCounts update_counts;           ///< Counted by the sequential driver only.
+  double useful_cpu_s = 0;              ///< Likewise. See MemberRun.
+  std::optional<Deadline> finish_time;  ///< When the command learned that its program had ended.
 };
 
 class Backend {

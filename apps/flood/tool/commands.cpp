@@ -24,6 +24,8 @@ fs::path get_output_path(const CommandOptions& options, const std::string& name)
   return options.arguments.size() == 1 ? options.output_directory : options.output_directory / name;
 }
 
+int64_t get_unix_time_ms(Deadline time = Deadline::clock::now()) { return absl::ToUnixMillis(absl::FromChrono(time)); }
+
 void print_warnings(Batch& batch, const std::string& name, std::span<const std::string> warnings) {
   for (const std::string& warning : warnings) {
     batch.print_warning(name, warning);
@@ -54,6 +56,10 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   if (is_sequential) {
     report["owned_update_count"] = run.update_counts.owned;
     report["useful_cpu_s"] = run.useful_cpu_s;
+  } else if (const Measurement& measurement = run.result.measurement; measurement.state_bytes > 0) {
+    report["cell_update_count"] = measurement.update_counts.wet;
+    report["owned_update_count"] = measurement.update_counts.owned;
+    report["state_bytes"] = measurement.state_bytes;
   }
   if (scenario.deadline) {
     const double lateness_s = std::chrono::duration<double>(end_time - *scenario.deadline).count();
@@ -154,11 +160,21 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
   const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const fs::path output_path = get_output_path(options, scenario.name);
     const OutputDirectory& output = *outputs.at(scenario.name);
+    Json times = {{"upload", get_unix_time_ms()}};
+    const auto record_submission = [&] {
+      times["submit"] = get_unix_time_ms();
+      on_submitted();
+    };
     const ForecastRun run =
-        backend.run_forecast(scenario, on_submitted, [&](double fraction) { batch.add_progress(fraction); });
+        backend.run_forecast(scenario, record_submission, [&](double fraction) { batch.add_progress(fraction); });
     write_result_files(output.get_staging_path(), scenario, run.result);
     output.publish_files();
-    return report_run(batch, scenario, run, output_path, Deadline::clock::now());
+    Json report = report_run(batch, scenario, run, output_path, Deadline::clock::now());
+    if (run.finish_time) {
+      times.update(Json{{"finish", get_unix_time_ms(*run.finish_time)}, {"collect", get_unix_time_ms()}});
+      report["times_unix_ms"] = times;
+    }
+    return report;
   };
   return run_scenario_jobs(options, open_output, run_scenario);
 }

@@ -60,6 +60,10 @@ class ResultReceiver {
       const Scenario& scenario = get_scenario_(value);
       member_count_ = scenario.forecast.member_count;
       create_layers(scenario);
+    } else if (member_count_ > 0 && key.starts_with(kMeasurementOutputPrefix)) {
+      const auto measurement = neap::decode_value<Measurement>(value);
+      result_.measurement.update_counts.add_counts(measurement.update_counts);
+      result_.measurement.state_bytes += measurement.state_bytes;
     } else if (member_count_ > 0 && key.starts_with(kMemberOutputPrefix)) {
       result_.members.push_back(decode_member_totals(format_version_, value));
       if (std::ssize(result_.members) == member_count_) {

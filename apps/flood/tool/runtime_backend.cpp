@@ -18,6 +18,7 @@ class RuntimeBackend : public Backend {
     try {
       ForecastRun run;
       const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
+      run.finish_time = Deadline::clock::now();
       run.result = read_result(
           client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; },
           [this, program_id] { discard_program(client_, program_id); });

@@ -43,6 +43,7 @@ struct ForecastResult {
   std::vector<ResultRaster> layers;  ///< See Layer.
   std::vector<MemberTotals> members;
   std::future<void> download;  ///< Of the layers, if they come from a program. Its destructor waits for it.
+  Measurement measurement;     ///< Summed over the members, if they come from a program.
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the

@@ -39,6 +39,28 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
 }
 
+TEST_F(ForecastProgramTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
+  write_file("rain.csv", "time_s,rain_mm_per_h\n0,100\n");
+  for (const std::string tiling : {"tile_size = 32", "tile_size = 128"}) {
+    const Scenario scenario = load_scenario(write_file("rain.toml", tiling + R"(
+        terrain = {columns = 63, rows = 60, cell_size_m = 5}
+        rainfall = "rain.csv"
+        duration_s = 300
+        members = 2)"));
+    const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
+      const ForecastRun run = backend->run_forecast(
+          scenario, [] {}, [](double) {});
+      return std::pair(run.update_counts, run.result.measurement);
+    };
+    const UpdateCounts expected = run_forecast(make_sequential_backend(kDefaultKernels, 1)).first;
+    const Measurement actual =
+        run_forecast(make_runtime_backend(neap::Client::start_local({.is_in_process = true}), FLOOD_MODULE)).second;
+    EXPECT_EQ(actual.update_counts.wet, expected.wet) << tiling;
+    EXPECT_EQ(actual.update_counts.owned, expected.owned) << tiling;
+    EXPECT_GT(actual.state_bytes, 2 * 63 * 60 * sizeof(Depth)) << tiling;
+  }
+}
+
 TEST_F(ForecastProgramTest, DownloadThatFailsAfterTheFirstBandLeavesNoSummary) {
   write_file("rain.csv", "time_s,rain_mm_per_h\n0,100\n");
   Scenario scenario = load_scenario(write_file("rain.toml", R"(
