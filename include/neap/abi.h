@@ -11,6 +11,8 @@
 namespace neap::abi {
 
 inline constexpr uint32_t kVersion = 1;
+/// From this version on, a module zeroes the padding bytes of the item elements that it writes.
+inline constexpr uint32_t kFirstVersionWithZeroPadding = 2;
 
 inline constexpr uint32_t kMaxItemBytes = 64U << 20;
 /// The limit of one output value, and of a frame's arguments and tokens together.

@@ -43,6 +43,9 @@ class ItemAccess {
     const size_t begin = std::min(access.begin / sizeof(T), end);
     elements_ = {static_cast<Element*>(view.data) + begin, end - begin};
     exists_ = view.exists;
+    if constexpr (kIsWrite) {
+      host_.record_element_type<T>(access.item);
+    }
   }
 
   /// Replaces the item with `count` zeroed elements, without fetching its old value.
@@ -76,6 +79,7 @@ class ItemAccess {
     host_.call<&abi::Host::replace_item>(&item_.get_id(), internal::to_item_bytes<T>("element count", count), &view);
     elements_ = {static_cast<T*>(view.data), count};
     exists_ = true;
+    host_.record_element_type<T>(item_.get_id());
   }
 
   /// Replaces the item with a copy of `values`, which may be a part of it.
@@ -149,12 +153,13 @@ class Rewrite {
     return elements;
   }
 
-  /// As allocate_elements, but the bytes are left from this program's earlier tasks. Unless each is written or
+  /// As allocate_elements, but the bytes are left from this program's earlier tasks. Unless each field is written or
   /// truncated, the output depends on the schedule.
   std::span<T> allocate_uninitialized_elements(size_t count) {
     abi::ItemView view;
     host_.call<&abi::Host::allocate_item>(&get_item().get_id(), internal::to_item_bytes<T>("element count", count),
                                           &view);
+    host_.record_element_type<T>(get_item().get_id());
     return {static_cast<T*>(view.data), count};
   }
 

@@ -21,7 +21,7 @@ class Context {
   using Layout = internal::FrameLayout<internal::Signature<std::decay_t<decltype(kFunction)>>, Bound...>;
 
  public:
-  explicit Context(const abi::Invocation& invocation) : host_{invocation.host, invocation.task} {}
+  explicit Context(const abi::Invocation& invocation) : host_{invocation.host, invocation.task, &padded_items_} {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -170,6 +170,7 @@ class Context {
   template <class T>
   void free(const Item<T>& item) {
     host_.call<&abi::Host::free_item>(&item.get_id());
+    padded_items_.erase(item.get_id());
   }
 
   /// Outputs encode_value(value). Output is ordered by key, then by the frame's depth and id, then by call order.
@@ -210,6 +211,8 @@ class Context {
   void set_anchor_progress(double fraction) { host_.call<&abi::Host::set_anchor_progress>(fraction); }
 
  private:
+  friend const internal::TaskHost& get_task_host(const Context& context) { return context.host_; }
+
   template <auto kFunction, class... Bound>
   static internal::FrameBuilder build_frame(const Bound&... arguments) {
     using Frame = Layout<kFunction, Bound...>;
@@ -253,6 +256,7 @@ class Context {
     return Item<T>(id);
   }
 
+  internal::PaddedItems padded_items_;
   internal::TaskHost host_;
 };
 

@@ -66,7 +66,13 @@ class DeltaAccess {
   void apply(size_t offset, const Values& values) const {
     constexpr bool kIsReal = std::is_same_v<T, RealSum>;
     if constexpr (internal::ContiguousRangeOf<Values, T>) {
-      const std::span<const T> elements(values);
+      std::span<const T> elements(values);
+      [[maybe_unused]] std::vector<T> copy;
+      if constexpr (internal::may_have_padding<T>()) {
+        copy = std::vector<T>(elements.begin(), elements.end());
+        internal::clear_padding(std::span(copy));
+        elements = copy;
+      }
       if (!elements.empty()) {
         host_.call<&abi::Host::apply_delta>(&item_.get_id(), kMode,
                                             internal::to_item_bytes<T>("element offset", offset),

@@ -15,8 +15,16 @@ if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
 endif()
 
 # The sandbox cannot trap these instructions, whose results depend on the time or on the CPU model.
-if(disassembly MATCHES "\t(rdtscp?|rdrand|rdseed|rdpid|cpuid|v?rcp[ps]s|v?rsqrt[ps]s)[ \n]")
+set(machine_state "rdtscp?|rdrand|rdseed|rdpid|rdpmc|rdpru|cpuid|xgetbv|lsl|sgdt|sidt")
+set(approximations "v?rcp[ps]s|v?rsqrt[ps]s|vrcp14..|vrsqrt14..|fsin|fcos|fsincos|fptan|fpatan|f2xm1|fyl2x|fyl2xp1")
+if(disassembly MATCHES "\t(${machine_state}|${approximations})[ \n]")
   message(FATAL_ERROR "The module contains ${CMAKE_MATCH_1}, whose result differs between runs or between machines.")
+endif()
+
+# These builtins execute cpuid in libgcc, which is linked later.
+execute_process(COMMAND nm --undefined-only ${OUTPUT}.partial OUTPUT_VARIABLE imports COMMAND_ERROR_IS_FATAL ANY)
+if(imports MATCHES " __cpu_(model|features2|indicator_init)\n")
+  message(FATAL_ERROR "The module uses __builtin_cpu_supports or __builtin_cpu_is, whose result differs between machines.")
 endif()
 
 # objcopy makes GNU unique symbols (inline variables, for example) local only if an earlier pass has weakened them.

@@ -35,6 +35,7 @@ void run_microthread(uint32_t microthread, const abi::Invocation* invocation) {
   try {
     Context context(*invocation);
     get_table().functions.at(microthread)(context, *invocation);
+    get_task_host(context).clear_item_padding();
   } catch (const TaskEnded&) {
     return;  // The host has recorded the reason.
   } catch (const std::exception& error) {

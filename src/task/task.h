@@ -80,6 +80,17 @@ struct OutputBlock {
   Buffer storage;
 };
 
+/// Varies what a task's effects must not depend on: its addresses, and the bytes of its uninitialized stack, heap and
+/// items. Only worker processes apply it.
+enum class Perturbation : uint8_t {
+  kNone,
+  /// Also keeps each static local that the task initializes for the worker's later tasks, so it suits only workers
+  /// whose every result is compared with another worker's.
+  kZerosAndKeptStatics,
+  kLargeNumbers,
+  kNans,
+};
+
 struct Task {
   TaskId id = 0;
   ProgramUid program;
@@ -100,6 +111,7 @@ struct Task {
   /// Whether the task runs in a recomputable shard.
   bool is_recomputable = false;
   std::vector<OutputBlock> output_blocks;  ///< Only an Executor sets them, for declared writes.
+  Perturbation perturbation = Perturbation::kNone;
 
   bool is_fused() const { return fusion.microthreads != 0; }
 };

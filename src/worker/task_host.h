@@ -1,5 +1,6 @@
 #pragma once
 
+#include "worker/running_call.h"
 #include "worker/task_items.h"
 
 namespace neap {
@@ -15,6 +16,7 @@ void reset_floating_point_state();
 /// Calls a function of `Host` for the module. No exception may cross into a module, which has its own C++ runtime.
 template <class Host, auto kFunction, class... Arguments>
 bool call_host(abi::Task* task, Arguments... arguments) {
+  const ModuleCodeScope host_code(false);
   Host& host = *reinterpret_cast<Host*>(task);
   if (!host.has_failed()) {
     try {
@@ -23,6 +25,7 @@ bool call_host(abi::Task* task, Arguments... arguments) {
       host.record_error(error.what());
     }
   }
+  running_call.has_called_host = true;
   return !host.has_failed();
 }
 

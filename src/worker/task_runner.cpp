@@ -12,11 +12,11 @@ struct TaskRunner::Execution {
   ~Execution() { unwind_fiber(); }
 
   /// Runs on the fiber.
-  ItemSnapshot request_snapshot(const abi::Access& access) {
+  ItemSnapshot request_snapshot(const abi::Access& access, SuspensionWrapper wrap_suspension) {
     if (used_answer_count == answers.size() || answers[used_answer_count].request != access) {
-      answers.resize(used_answer_count);  // A module with mutable globals can diverge from its earlier run.
+      answers.resize(used_answer_count);  // An impure module can diverge from its earlier run.
       pending_request = access;
-      fiber->suspend();
+      wrap_suspension([this] { fiber->suspend(); });
       if (used_answer_count == answers.size()) {
         throw TaskError("the task was cancelled");
       }
@@ -42,8 +42,8 @@ struct TaskRunner::Execution {
   std::optional<Fiber> fiber;
 };
 
-TaskRunner::TaskRunner(const abi::Module& module, CallTimer measure_call)
-    : module_(module), measure_call_(std::move(measure_call)) {}
+TaskRunner::TaskRunner(const abi::Module& module, CallTimer measure_call, SuspensionWrapper wrap_suspension)
+    : module_(module), measure_call_(std::move(measure_call)), wrap_suspension_(wrap_suspension) {}
 TaskRunner::~TaskRunner() = default;
 
 RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
@@ -73,11 +73,12 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
     execution->fiber.emplace([this, &running = *execution] {
       running.result = running.task.is_fused()
                            ? run_fused_task(module_, running.task, measure_call_)
-                           : run_microthread(module_, running.task, [&running](const abi::Access& access) {
-                               return running.request_snapshot(access);
+                           : run_microthread(module_, running.task, [this, &running](const abi::Access& access) {
+                               return running.request_snapshot(access, wrap_suspension_);
                              });
     });
   }
+  running_call.perturbation = execution->task.perturbation;
   execution->fiber->resume();
   if (execution->fiber->is_finished()) {
     execution->result->run_time_ns = execution->run_time_ns;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <variant>
 
@@ -29,9 +30,14 @@ struct AccessAnswer {
 
 using RunOutcome = std::variant<TaskResult, AccessRequest>;
 
+/// Runs on the fiber of a task, and calls `suspend`, which returns once the task is resumed or cancelled.
+using SuspensionWrapper = void (*)(absl::FunctionRef<void()> suspend);
+
 class TaskRunner {
  public:
-  TaskRunner(const abi::Module& module, CallTimer measure_call);
+  TaskRunner(
+      const abi::Module& module, CallTimer measure_call,
+      SuspensionWrapper wrap_suspension = [](absl::FunctionRef<void()> suspend) { suspend(); });
   /// Cancels the suspended tasks.
   ~TaskRunner();
 
@@ -53,6 +59,7 @@ class TaskRunner {
 
   const abi::Module& module_;
   CallTimer measure_call_;
+  SuspensionWrapper wrap_suspension_;
   absl::btree_map<TaskId, std::unique_ptr<Execution>> suspended_executions_;
   size_t suspended_fiber_count_ = 0;
 };

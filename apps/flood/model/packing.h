@@ -5,12 +5,17 @@
 // the pairs that are all 0 are omitted. Each call starts a new chunk.
 #pragma once
 
+#include <boost/core/noinit_adaptor.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
 
 namespace flood {
+
+/// Resizing it leaves the new elements uninitialized.
+template <class T>
+using ScratchVector = std::vector<T, boost::noinit_adaptor<std::allocator<T>>>;
 
 using PackedBytes = std::span<const std::byte>;
 
@@ -28,7 +33,7 @@ class WordPacker {
   PackedBytes finish_sequence();
 
  private:
-  std::vector<std::byte> buffer_;
+  ScratchVector<std::byte> buffer_;
   size_t byte_count_ = 0;
   bool has_nonzero_word_ = false;
 };

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "model/packing.h"
 #include "model/round_plan.h"
 #include "model/row_kernels.h"
 
@@ -45,7 +46,7 @@ struct Halo {
 /// The flow, or its change, of a patch's cells that another patch or strip needs.
 struct SentHalo {
   Box box;
-  std::vector<Word> words;
+  ScratchVector<Word> words;
 
   Word* get_words(Plane plane, int column, int row) { return &words[get_halo_offset(box, plane, column, row)]; }
   /// Keeps the allocation. The words must then be written.

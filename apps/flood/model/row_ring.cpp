@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <cstdlib>
+
 #include "model/round_plan.h"
 
 namespace flood {
@@ -10,27 +12,20 @@ namespace {
 constexpr size_t get_buffer_count(int step_count) { return step_count + 2; }
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-/// One page of it is lost to the alignment.
-constexpr size_t kMappingBytes = 3 * kHugePageBytes;
-static_assert(get_buffer_count(kMaxStepsPerRound) * sizeof(RowBuffer) <= kMappingBytes - kHugePageBytes);
-
-void* map_huge_pages() {
-  void* address = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) {
-    throw std::bad_alloc();
-  }
-  madvise(address, kMappingBytes, MADV_HUGEPAGE);
-  return address;
-}
+constexpr size_t kStorageBytes = 2 * kHugePageBytes;
+static_assert(get_buffer_count(kMaxStepsPerRound) * sizeof(RowBuffer) <= kStorageBytes);
 
 }  // namespace
 
-RowRing::RowRing() : mapping_(map_huge_pages(), [](void* address) { munmap(address, kMappingBytes); }) {}
+RowRing::RowRing() : storage_(std::aligned_alloc(kHugePageBytes, kStorageBytes), std::free) {
+  if (storage_ == nullptr) {
+    throw std::bad_alloc();
+  }
+  madvise(storage_.get(), kStorageBytes, MADV_HUGEPAGE);
+}
 
 std::span<RowBuffer> RowRing::get_buffers(int step_count) const {
-  void* address = mapping_.get();
-  size_t byte_count = kMappingBytes;
-  return {static_cast<RowBuffer*>(std::align(kHugePageBytes, 1, address, byte_count)), get_buffer_count(step_count)};
+  return {static_cast<RowBuffer*>(storage_.get()), get_buffer_count(step_count)};
 }
 
 }  // namespace flood

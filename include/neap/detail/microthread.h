@@ -22,10 +22,8 @@ constexpr const char* describe_function() {
 /// Decodes the parameters of one task, in order. It owns the memory behind those that are spans.
 class ParameterReader {
  public:
-  explicit ParameterReader(const abi::Invocation& invocation)
-      : host_{invocation.host, invocation.task},
-        arguments_(invocation.arguments, &copies_),
-        tokens_(invocation.slots, invocation.slot_count) {}
+  ParameterReader(const TaskHost& host, const abi::Invocation& invocation)
+      : host_(host), arguments_(invocation.arguments, &copies_), tokens_(invocation.slots, invocation.slot_count) {}
 
   template <class Function, size_t kIndex, size_t kBoundCount>
   auto read_parameter() {
@@ -72,7 +70,7 @@ class ParameterReader {
 template <auto kFunction, size_t kBoundCount, class TaskContext>
 void invoke_microthread(TaskContext& context, const abi::Invocation& invocation) {
   using Function = Signature<decltype(kFunction)>;
-  ParameterReader reader(invocation);
+  ParameterReader reader(get_task_host(context), invocation);
   auto parameters = [&]<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
     // Braces evaluate from left to right.
     return typename Function::Parameters{reader.read_parameter<Function, kIndexes, kBoundCount>()...};

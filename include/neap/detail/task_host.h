@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "neap/abi.h"
+#include "neap/detail/padding.h"
 
 namespace neap {
 inline namespace sdk {
@@ -9,15 +12,41 @@ namespace internal {
 /// Unwinds a task that the host has ended. It is not a std::exception, so that programs' handlers let it pass.
 struct TaskEnded {};
 
+/// The items to which a task has written elements with padding, each with the function that zeroes it.
+using PaddedItems = std::map<abi::ItemId, void (*)(const abi::ItemView&)>;
+
 /// The host's functions, bound to one task.
 struct TaskHost {
   const abi::Host* functions = nullptr;
   abi::Task* task = nullptr;
+  PaddedItems* padded_items = nullptr;
 
   template <auto kFunction, class... Values>
   void call(Values... values) const {
     if (!(functions->*kFunction)(task, values...)) {
       throw TaskEnded();
+    }
+  }
+
+  /// Records that the task's new value of `item` has elements of type T.
+  template <class T>
+  void record_element_type(const abi::ItemId& item) const {
+    if constexpr (may_have_padding<T>()) {
+      (*padded_items)[item] = [](const abi::ItemView& view) {
+        clear_padding(std::span(static_cast<T*>(view.data), view.size / sizeof(T)));
+      };
+    } else if (!padded_items->empty()) {
+      padded_items->erase(item);
+    }
+  }
+
+  /// Called once the microthread has returned.
+  void clear_item_padding() const {
+    for (const auto& [item, clear_view] : *padded_items) {
+      const abi::Access access{item};
+      abi::ItemView view;
+      call<&abi::Host::access_item>(&access, &view);
+      clear_view(view);
     }
   }
 };

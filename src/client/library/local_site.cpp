@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/assert.h"
+#include "client/library/determinism_checking_executor.h"
 #include "client/library/tracing_executor.h"
 #include "execution/checking/race_checking_executor.h"
 #include "membership/local_membership.h"
@@ -26,9 +27,14 @@ std::unique_ptr<Executor> create_local_executor(RealEventLoop& loop, const Local
   if (options.is_in_process) {
     executor = create_in_process_executor(loop, {});
   } else {
-    executor = create_worker_pool(loop, {.worker_count = options.worker_count,
+    const WorkerPoolOptions pool_options{.worker_count = options.worker_count,
                                          .worker_executable = locate_worker_executable(),
-                                         .shows_module_output = true});
+                                         .shows_module_output = true};
+    executor = create_worker_pool(loop, pool_options);
+    if (options.checks_races) {
+      executor = create_determinism_checking_executor(
+          std::move(executor), create_worker_pool(loop, {pool_options.worker_count, pool_options.worker_executable}));
+    }
   }
   if (!options.trace_file.empty()) {
     executor = create_tracing_executor(std::move(executor), options.trace_file);

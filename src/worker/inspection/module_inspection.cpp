@@ -25,6 +25,14 @@ constexpr std::string_view kClockFunctions =
 constexpr std::string_view kRandomFunctions =
     " arc4random arc4random_buf arc4random_uniform drand48 getentropy getrandom lrand48 mrand48 rand random"
     " _ZNSt13random_device9_M_getvalEv ";
+/// They make no system call, so the sandbox cannot forbid them.
+constexpr std::string_view kMachineFunctions =
+    " __getauxval __rseq_offset __x86_get_cpu_features __x86_get_cpuid_feature_leaf getauxval getcpu"
+    " gnu_get_libc_version mallinfo mallinfo2 malloc_usable_size pthread_getcpuclockid sched_getcpu ";
+/// They keep state in a library's variables, which a worker does not restore after a task.
+constexpr std::string_view kStatefulFunctions =
+    " hcreate hsearch lcong48 pthread_setspecific putenv setenv tss_set _ZNSt6locale6globalERKS_"
+    " _ZNSt3pmr20set_default_resourceEPNS_15memory_resource_E ";
 
 bool contains_name(std::string_view list, std::string_view name) {
   return name.size() < list.size() && list.find(std::string(" ").append(name).append(" ")) != std::string_view::npos;
@@ -54,6 +62,10 @@ void check_import(std::string_view name) {
     reason = "which reads a clock; a program's output must depend only on its input";
   } else if (contains_name(kRandomFunctions, name)) {
     reason = "which is a random source; use a generator seeded from the task's arguments";
+  } else if (contains_name(kMachineFunctions, name)) {
+    reason = "whose result differs between processes or between machines";
+  } else if (contains_name(kStatefulFunctions, name)) {
+    reason = "which leaves state for other tasks; pass the state in arguments, tokens or items";
   } else {
     return;
   }

@@ -9,6 +9,8 @@
 #include <x86gprintrin.h>
 
 #include "base/codec.h"
+#include "worker/process/fault_handler.h"
+#include "worker/process/module_state.h"
 
 namespace neap {
 namespace {
@@ -99,11 +101,15 @@ void CommandLoop::send_report(const Message& report) {
 
 void CommandLoop::run_commands(const abi::Module& module) {
   wake_site();  // For the LoadReport, since the first command may wait at a gate.
-  TaskRunner runner(module, [this](uint32_t /*microthread*/) {
+  const auto measure_call = [this](uint32_t /*microthread*/) {
     const uint64_t begin_ticks = std::exchange(call_begin_ticks_, __rdtsc());
     return convert_to_ns(begin_ticks, call_begin_ticks_);
-  });
+  };
+  TaskRunner runner(module, measure_call, [](auto suspend) { ModuleState::get_instance()->suspend_call(suspend); });
   while (true) {
+    if (ModuleState::get_instance()->has_exceeded_leak_limit()) {
+      exit_with_fault(FaultKind::kLeakedMemory);
+    }
     if (run_next_command(runner)) {
       has_released_memory_ = false;
     } else {

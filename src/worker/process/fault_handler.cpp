@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -10,24 +11,48 @@
 #include <cstring>
 
 #include "worker/fiber.h"
+#include "worker/process/address_range.h"
+#include "worker/process/module_state.h"
 
 namespace neap {
 namespace {
 
 /// The bytes below the stack pointer that a function may use, rounded up.
 constexpr uintptr_t kRedZoneBytes = 256;
+constexpr pid_t kVirtualProcessId = 2;
+/// The bit of a page fault's error code.
+constexpr greg_t kWriteFaultFlag = 2;
 
 FaultContext fault_context;
+pid_t process_id = 0;
 std::span<const std::byte> loader_code;
 std::array<std::byte, 64U << 10U> signal_stack;
 
-bool contains_address(std::span<const std::byte> region, const void* address) {
-  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(region.data()) < region.size();
+/// Returns whether it has stored a result in `registers`.
+bool emulate_system_call(int number, greg_t* registers) {
+  if (number == SYS_getpid || number == SYS_gettid) {
+    registers[REG_RAX] = kVirtualProcessId;
+  } else if (number == SYS_tgkill && registers[REG_RDI] == kVirtualProcessId && registers[REG_RDX] == SIGABRT) {
+    registers[REG_RAX] = ::tgkill(process_id, process_id, SIGABRT);
+  } else if (number == SYS_sysinfo) {
+    // glibc's qsort chooses between a stable and an unstable algorithm by the size of memory.
+    auto* information = reinterpret_cast<struct sysinfo*>(registers[REG_RDI]);
+    std::memset(information, 0, sizeof *information);
+    information->totalram = information->freeram = uint64_t{16} << 30U;
+    information->mem_unit = 1;
+    registers[REG_RAX] = 0;
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void handle_forbidden_system_call(int /*signal_number*/, siginfo_t* info, void* context) {
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const int number = info->si_syscall;
+  if (emulate_system_call(number, registers)) {
+    return;
+  }
   if (!contains_address(loader_code, info->si_call_addr) || (number != SYS_openat && number != SYS_newfstatat)) {
     exit_with_fault(FaultKind::kForbiddenSystemCall, number);
   }
@@ -43,7 +68,12 @@ void handle_forbidden_system_call(int /*signal_number*/, siginfo_t* info, void* 
 
 void handle_invalid_address(int /*signal_number*/, siginfo_t* info, void* context) {
   const auto address = reinterpret_cast<uintptr_t>(info->si_addr);
-  const uintptr_t stack_pointer = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RSP];
+  const greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  if (ModuleState* state = ModuleState::get_instance();
+      state != nullptr && (registers[REG_ERR] & kWriteFaultFlag) != 0 && state->handle_write_fault(info->si_addr)) {
+    return;
+  }
+  const uintptr_t stack_pointer = registers[REG_RSP];
   if (contains_address(fault_context.clock_pages, info->si_addr)) {
     exit_with_fault(FaultKind::kClockRead);
   }
@@ -67,6 +97,7 @@ void install_handler(int signal_number, void (*handler)(int, siginfo_t*, void*))
 
 void install_fault_handlers(const FaultContext& context) {
   fault_context = context;
+  process_id = ::getpid();
   dl_find_object loader{};
   check_system_call(::_dl_find_object(reinterpret_cast<void*>(_r_debug.r_brk), &loader), "_dl_find_object");
   loader_code = {static_cast<std::byte*>(loader.dlfo_map_start), static_cast<std::byte*>(loader.dlfo_map_end)};

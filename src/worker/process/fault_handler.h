@@ -2,6 +2,7 @@
 //
 // A module's static initializers run inside dlopen(), so the worker is confined before it, and cannot open any file.
 // The SIGSYS handler therefore answers the dynamic loader's open of kVirtualModulePath with an inherited descriptor.
+// It also answers with constants the system calls that glibc needs and whose true results differ between runs.
 #pragma once
 
 #include "worker/ring/worker_protocol.h"

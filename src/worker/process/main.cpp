@@ -7,10 +7,10 @@
 #include <csignal>
 
 #include "base/codec.h"
-#include "worker/module_loader.h"
 #include "worker/process/arithmetic_check.h"
 #include "worker/process/command_loop.h"
 #include "worker/process/fault_handler.h"
+#include "worker/process/module_state.h"
 #include "worker/process/sandbox.h"
 #include "worker/task_host.h"
 
@@ -41,7 +41,7 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   try {
     lower_priority();
     enter_sandbox(shared_state.fault, site_arena.get_bytes());
-    module = &load_module(kVirtualModulePath);
+    module = &ModuleState::load_isolated_module(kVirtualModulePath);
   } catch (const std::exception& error) {
     command_loop.send_report(encode(LoadReport{.error = error.what()}));
     ::_exit(EXIT_FAILURE);

@@ -1,8 +1,10 @@
 #include "worker/process/sandbox.h"
 
+#include <linux/futex.h>
 #include <malloc.h>
 #include <sched.h>
 #include <seccomp.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -25,6 +27,9 @@ void configure_c_library() {
   std::setvbuf(stdout, output_buffer.data(), _IOLBF, output_buffer.size());
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGTTOU, SIG_IGN);
+  // The kernel's random bytes for the process, which glibc has already copied.
+  constexpr size_t kAuxiliaryRandomBytes = 16;
+  std::memset(reinterpret_cast<void*>(::getauxval(AT_RANDOM)), 0, kAuxiliaryRandomBytes);
 }
 
 /// The vDSO reads the time from the [vvar] pages with no system call. Makes them inaccessible and returns them.
@@ -63,16 +68,23 @@ void install_system_call_filter() {
     return scmp_arg_cmp{index, SCMP_CMP_EQ, value};
   };
 
-  // Memory. Advice from MADV_HWPOISON on is privileged. glibc's qsort calls sysinfo for the size of memory.
-  for (const int number :
-       {SCMP_SYS(brk), SCMP_SYS(mmap), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap), SCMP_SYS(sysinfo)}) {
+  // Memory. Advice from MADV_HWPOISON on is privileged. The standard streams may be files, so they cannot be mapped.
+  for (const int number : {SCMP_SYS(brk), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap)}) {
     allow_call(number, {});
   }
+  allow_call(SCMP_SYS(mmap), {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS, MAP_ANONYMOUS}});
+  allow_call(SCMP_SYS(mmap), {{4, SCMP_CMP_GT, STDERR_FILENO}});
   allow_call(SCMP_SYS(madvise), {{2, SCMP_CMP_LT, MADV_HWPOISON}});
+  // A wait with an absolute timeout would reveal the time, and a priority-inheriting lock the thread's id.
+  const auto match_futex_command = [](scmp_datum_t command) {
+    return scmp_arg_cmp{1, SCMP_CMP_MASKED_EQ, static_cast<uint32_t>(FUTEX_CMD_MASK), command};
+  };
+  allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAIT)});
+  allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAKE)});
+  allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAIT_BITSET), match_argument(3, 0)});
   // Waiting, signal handling, exit() and abort().
-  for (const int number : {SCMP_SYS(futex), SCMP_SYS(sched_yield), SCMP_SYS(restart_syscall), SCMP_SYS(rt_sigreturn),
-                           SCMP_SYS(rt_sigprocmask), SCMP_SYS(sigaltstack), SCMP_SYS(exit), SCMP_SYS(exit_group),
-                           SCMP_SYS(getpid), SCMP_SYS(gettid)}) {
+  for (const int number : {SCMP_SYS(sched_yield), SCMP_SYS(restart_syscall), SCMP_SYS(rt_sigreturn),
+                           SCMP_SYS(rt_sigprocmask), SCMP_SYS(sigaltstack), SCMP_SYS(exit), SCMP_SYS(exit_group)}) {
     allow_call(number, {});
   }
   allow_call(SCMP_SYS(tgkill), {match_argument(0, ::getpid()), match_argument(2, SIGABRT)});
@@ -109,6 +121,11 @@ void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_ar
 }
 
 }  // namespace neap
+
+/// Reports the properties of the CPU's caches as unknown. glibc finds them with no system call.
+extern "C" [[gnu::no_sanitize("address", "thread", "undefined")]] long sysconf(int name) noexcept {  // NOLINT
+  return name >= _SC_LEVEL1_ICACHE_SIZE && name <= _SC_LEVEL4_CACHE_LINESIZE ? 0 : ::__sysconf(name);
+}
 
 #ifdef __SANITIZE_ADDRESS__
 /// The leak check that follows a module's exit() needs system calls that the sandbox forbids.

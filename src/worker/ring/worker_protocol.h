@@ -96,6 +96,7 @@ enum class FaultKind : uint32_t {
   kReadOnlyWrite,
   kClockRead,
   kCorruptRing,
+  kLeakedMemory,  ///< Between two commands. The site replaces the worker.
 };
 
 /// What a worker records just before it exits because of a fault.

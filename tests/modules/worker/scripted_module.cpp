@@ -1,5 +1,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <pthread.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <unistd.h>
 #include <x86intrin.h>
@@ -17,7 +19,18 @@
 namespace neap::script {
 namespace {
 
-int live_task_count = 0;
+/// In a mapping of its own, because a worker undoes the changes to a global variable.
+int& live_task_count =
+    *static_cast<int*>(::mmap(nullptr, sizeof(int), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+
+/// getpid() returns a constant in a worker, but glibc stores the main thread's true id in a mutex that it holds.
+pid_t get_true_process_id() {
+  pthread_mutex_t mutex = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+  ::pthread_mutex_lock(&mutex);
+  const pid_t owner = mutex.__data.__owner;
+  ::pthread_mutex_unlock(&mutex);
+  return owner;
+}
 
 [[gnu::noinline]] int recurse_deeply(uint64_t depth) {
   volatile char frame[1024];
@@ -109,7 +122,7 @@ class Interpreter {
         break;
       }
       case Operation::kEmitProcessId:
-        emit_text(std::to_string(::getpid()));
+        emit_text(std::to_string(get_true_process_id()));
         break;
       case Operation::kEmitEnvironment:
         for (char** variable = environ; *variable != nullptr; ++variable) {

@@ -1,0 +1,112 @@
+#include <gtest/gtest.h>
+#include <neap/detail/padding.h>
+
+#include <complex>
+
+namespace neap::test {
+namespace {
+
+// NOLINTBEGIN(modernize-avoid-c-arrays)
+struct Cell {
+  double depth;
+  bool is_wet;
+};
+struct Derived : Cell {
+  std::optional<double> level;
+};
+struct WithArray {
+  Cell cells[3];
+  char name[3];
+};
+struct WithAnonymousUnion {
+  union {
+    Cell cell;
+    uint64_t words[2];
+  };
+  std::optional<char> flag;
+};
+struct WithAnonymousStruct {
+  std::optional<char> flag;
+  struct {
+    int first;
+    char second;
+  };
+};
+struct WithBitFields {
+  unsigned low : 8;
+  unsigned high : 8;
+  std::optional<int> count;
+};
+struct [[gnu::packed]] Packed {
+  char tag;
+  double value;
+};
+struct Nested {
+  std::array<std::optional<Cell>, 2> cells;
+  std::complex<double> amplitude;
+  std::variant<char, Cell> state;
+};
+struct Outer {
+  char tag;
+  Nested nested;
+};
+struct Point {
+  float x;
+  float y[2];
+};
+// NOLINTEND(modernize-avoid-c-arrays)
+
+class Encapsulated {
+ public:
+  explicit Encapsulated(double value) : value_(value) {}
+  double get_value() const { return is_set_ ? value_ : 0; }
+
+ private:
+  bool is_set_ = true;
+  double value_;
+};
+
+/// Returns the number of bytes that clear_padding zeroes in a T whose bytes are all 1 before `change` is applied to it.
+/// Its optionals then have values, and its variants their second alternative.
+template <class T>
+ptrdiff_t count_cleared_bytes(void (*change)(T&) = nullptr) {
+  alignas(T) std::array<unsigned char, sizeof(T)> bytes{};
+  std::memset(bytes.data(), 1, bytes.size());
+  T* element = std::launder(reinterpret_cast<T*>(bytes.data()));
+  if (change != nullptr) {
+    change(*element);
+  }
+  const ptrdiff_t zero_count = std::ranges::count(bytes, 0);
+  internal::clear_padding(std::span(element, 1));
+  return std::ranges::count(bytes, 0) - zero_count;
+}
+
+TEST(SdkPadding, TypesWithoutPaddingCostNothing) {
+  EXPECT_FALSE(internal::may_have_padding<double>());
+  EXPECT_FALSE(internal::may_have_padding<Point>());
+  EXPECT_FALSE((internal::may_have_padding<std::array<Point, 10'000>>()));
+}
+
+TEST(SdkPadding, ClearsExactlyThePadding) {
+  EXPECT_EQ(count_cleared_bytes<Cell>(), 7);
+  EXPECT_EQ(count_cleared_bytes<long double>(), 6);
+  EXPECT_EQ(count_cleared_bytes<Derived>(), 14);
+  EXPECT_EQ(count_cleared_bytes<WithArray>(), 3 * 7 + 5);
+  EXPECT_EQ(count_cleared_bytes<WithAnonymousUnion>(), 6);
+  EXPECT_EQ(count_cleared_bytes<WithAnonymousStruct>(), 5);
+  EXPECT_EQ(count_cleared_bytes<Packed>(), 0);
+  EXPECT_EQ(count_cleared_bytes<std::complex<float>>(), 0);
+  EXPECT_EQ(count_cleared_bytes<Encapsulated>(), 7);
+  EXPECT_EQ(count_cleared_bytes<Outer>(), 7 + 3 * 14);
+  EXPECT_EQ(count_cleared_bytes<WithBitFields>(), __has_builtin(__builtin_clear_padding) ? 5 : 0);
+}
+
+TEST(SdkPadding, ClearsTheUnusedStorageOfOptionalsAndVariants) {
+  EXPECT_EQ(count_cleared_bytes<std::optional<char>>([](std::optional<char>& value) { value.reset(); }), 1);
+  const ptrdiff_t padding_bytes = count_cleared_bytes<Outer>();
+  EXPECT_EQ(count_cleared_bytes<Outer>([](Outer& outer) { outer.nested.cells[1].reset(); }), padding_bytes + 9);
+  EXPECT_EQ(count_cleared_bytes<Outer>([](Outer& outer) { outer.nested.state = 'a'; }), padding_bytes + 8);
+}
+
+}  // namespace
+}  // namespace neap::test
