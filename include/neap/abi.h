@@ -10,7 +10,9 @@
 
 namespace neap::abi {
 
-inline constexpr uint32_t kVersion = 1;
+inline constexpr uint32_t kVersion = 2;
+/// A site runs the modules of every version from this one to its own.
+inline constexpr uint32_t kOldestVersion = 1;
 /// From this version on, a module zeroes the padding bytes of the item elements that it writes.
 inline constexpr uint32_t kFirstVersionWithZeroPadding = 2;
 

@@ -32,7 +32,7 @@ const abi::Module& load_module(const std::string& path) {
     const char* loader_error = ::dlerror();
     throw ModuleError(loader_error != nullptr ? loader_error : "neap_get_module returned null");
   }
-  if (module->abi_version != abi::kVersion) {
+  if (module->abi_version < abi::kOldestVersion || module->abi_version > abi::kVersion) {
     throw ModuleError(fmt::format("it has ABI version {} and this site has version {}; rebuild it with this site's SDK",
                                   module->abi_version, abi::kVersion));
   }
