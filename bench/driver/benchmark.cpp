@@ -8,6 +8,7 @@
 
 #include "cli/cluster_readiness.h"
 #include "cli/exit_code.h"
+#include "driver/control_cluster.h"
 #include "driver/process_table.h"
 #include "driver/report.h"
 #include "driver/timing.h"
@@ -15,7 +16,6 @@
 namespace neap::bench {
 namespace {
 
-constexpr auto kStatusTimeout = std::chrono::seconds(3);
 constexpr size_t kMaxSeedCount = 4;
 constexpr size_t kMaxWaitReasonLength = 300;
 /// Without --run-timeout, a run is abandoned at this efficiency, plus --timeout.
@@ -62,6 +62,7 @@ class Benchmark {
         schedule_(options),
         directory_(options),
         launcher_(options, directory_),
+        control_sites_(start_control_cluster(options, directory_)),
         workload_(create_workload({options, schedule_, directory_})),
         initial_costs_s_(workload_->measure_costs()),
         // Several hosts need the cluster even to plan, since they communicate through it.
@@ -121,7 +122,6 @@ class Benchmark {
 
   /// Returns the indexes of the voters.
   std::vector<uint32_t> wait_until_ready() {
-    Client client = Client::connect({connection_.addresses, connection_.key_file, kStatusTimeout});
     cli::ClusterReadiness readiness({addresses_.begin(), addresses_.begin() + schedule_.get_initial_site_count()});
     // Each status visits every site, so a large cluster is asked less often.
     const double interval_s = 0.05 + 5e-4 * schedule_.get_initial_site_count();
@@ -130,9 +130,9 @@ class Benchmark {
       ClusterStatus status;
       std::string wait_reason;
       try {
-        status = client.get_status();
+        status = launcher_.read_status(connection_);
         wait_reason = readiness.check_status(status);
-      } catch (const ClientError& error) {
+      } catch (const std::runtime_error& error) {
         wait_reason = error.what();
       }
       if (wait_reason.empty()) {
@@ -161,7 +161,9 @@ class Benchmark {
   void plan_run(const ClusterResources& resources) {
     if (hosts_.is_leader()) {
       const std::vector<uint32_t> voters = wait_until_ready();
-      client_.get_status();  // Opens the connection.
+      if (!options_.runs_forecasts()) {
+        client_.get_status();  // Opens the connection.
+      }
       const std::vector<uint32_t> holders = workload_->prepare_cluster(get_cluster());
       result_.initial_sequential_s = compute_sequential_s(resources.costs_s);
       result_.time_scale = schedule_.choose_time_scale(result_.initial_sequential_s, resources.core_count);
@@ -186,6 +188,7 @@ class Benchmark {
   }
 
   void run_workload(double start_s) {
+    const CpuStateTimes initial_times_s = read_cpu_state_times(get_host_cores(options_));
     if (hosts_.is_leader()) {
       record_failure([&] {
         workload_->run_workload(get_cluster(), start_s + run_timeout_s_);
@@ -197,6 +200,8 @@ class Benchmark {
     } else {
       result_.makespan_s = hosts_.broadcast_value(0.0);
     }
+    std::ranges::transform(read_cpu_state_times(get_host_cores(options_)), initial_times_s, cpu_times_s_.begin(),
+                           std::minus());
     supervisor_.stop_schedule();
     sleep_interruptibly(2e-3 * *options_.sample_ms);  // Each site writes a sample that follows the run.
     for (const double deadline_s = get_time_s() + options_.timeout_s / 2;
@@ -208,11 +213,13 @@ class Benchmark {
   std::optional<Json> collect_report(double start_s) {
     HostReport local =
         build_host_report(options_, supervisor_.get_histories(), result_.events, start_s, result_.makespan_s);
+    local.cpu_times_s = cpu_times_s_;
     local.final_costs_s = workload_->measure_costs();
     result_.hosts = hosts_.gather_values(local, options_.timeout_s, &result_.errors);
     std::optional<Json> report;
     if (hosts_.is_leader()) {
       record_failure([&] { result_.is_correct = result_.has_finished && workload_->verify_answers(get_cluster()); });
+      work_amounts_ = workload_->get_final_work().value_or(work_amounts_);
       result_.final_sequential_s = compute_sequential_s(average_costs(result_.hosts, &HostReport::final_costs_s));
       result_.is_initial_time_an_estimate = workload_->has_costs_that_depend_on_plan();
       report = build_report(options_, result_, *workload_);
@@ -225,6 +232,7 @@ class Benchmark {
   Schedule schedule_;
   RunDirectory directory_;
   SiteLauncher launcher_;
+  std::vector<std::unique_ptr<ChildProcess>> control_sites_;
   std::unique_ptr<Workload> workload_;
   std::vector<double> initial_costs_s_;
   SiteSupervisor supervisor_;
@@ -232,6 +240,7 @@ class Benchmark {
   Client client_;
   HostGroup hosts_;
   RunResult result_;
+  CpuStateTimes cpu_times_s_{};
   // Known only on host 0.
   std::vector<std::string> addresses_;
   std::vector<double> work_amounts_;
@@ -241,6 +250,10 @@ class Benchmark {
 }  // namespace
 
 std::optional<Json> run_benchmark(const Options& options, WorkloadFactory create_workload) {
+  if (options.plans_without_cluster()) {
+    compute_expected_forecasts(options);
+    return std::nullopt;
+  }
   print_progress(fmt::format("starting {} with {} of {} sites on this host", options.workload,
                              options.get_local_site_count(), options.site_count));
   return Benchmark(options, create_workload).run_phases();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -10,6 +11,7 @@
 #include <fstream>
 
 #include "base/system_call.h"
+#include "driver/timing.h"
 
 namespace neap::bench {
 namespace {
@@ -17,7 +19,13 @@ namespace {
 constexpr int kExecFailureCode = 127;
 
 /// posix_spawn cannot set the parent-death signal.
-pid_t start_process(char* const* argv, int output_descriptor, int log_descriptor) {
+pid_t start_process(char* const* argv, int output_descriptor, int log_descriptor, const CoreSet& cores) {
+  cpu_set_t core_mask;
+  CPU_ZERO(&core_mask);
+  for (const int core : cores) {
+    CPU_SET(core, &core_mask);
+  }
+  const bool is_confined = !cores.empty();
   const pid_t pid = vfork();
   if (pid == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -25,7 +33,9 @@ pid_t start_process(char* const* argv, int output_descriptor, int log_descriptor
     dup2(output_descriptor, STDOUT_FILENO);
     dup2(log_descriptor, STDERR_FILENO);
     close_range(STDERR_FILENO + 1, ~0U, 0);
-    execv(argv[0], argv);
+    if (!is_confined || sched_setaffinity(0, sizeof core_mask, &core_mask) == 0) {
+      execv(argv[0], argv);
+    }
     _exit(kExecFailureCode);
   }
   return pid;
@@ -36,7 +46,7 @@ double to_seconds(const timeval& time) { return time.tv_sec + time.tv_usec / 1e6
 }  // namespace
 
 ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path,
-                           std::filesystem::path log_path)
+                           std::filesystem::path log_path, const CoreSet& cores)
     : log_path_(std::move(log_path)) {
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
@@ -44,7 +54,7 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments, const std::filesy
   const FileDescriptor output(open(output_path.c_str(), kFlags, 0644));
   const FileDescriptor log(open(log_path_.c_str(), kFlags, 0644));
   const bool can_start = output.is_open() && log.is_open() && access(argv[0], X_OK) == 0;
-  pid_ = can_start ? start_process(argv.data(), output.get_number(), log.get_number()) : -1;
+  pid_ = can_start ? start_process(argv.data(), output.get_number(), log.get_number(), cores) : -1;
   if (pid_ < 0) {
     throw fmt::system_error(errno, "cannot start {} with log {}", arguments[0], log_path_.string());
   }
@@ -70,6 +80,13 @@ const std::optional<ChildProcess::Exit>& ChildProcess::poll_exit() {
     exit_ = {wait_status, to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime)};
   }
   return exit_;
+}
+
+bool ChildProcess::wait_for_exit(double deadline_s) {
+  while (!poll_exit() && get_time_s() < deadline_s) {
+    sleep_interruptibly(0.005);
+  }
+  return exit_.has_value();
 }
 
 std::string ChildProcess::describe_exit() const {

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "driver/core_set.h"
+
 namespace neap::bench {
 
 /// A process that cannot be left behind: it is killed by the destructor, and when the thread that started it ends.
@@ -18,9 +20,9 @@ class ChildProcess {
   };
 
   /// Starts `arguments` in a process group of its own, appending its stdout to `output_path` and its stderr to
-  /// `log_path`.
+  /// `log_path`. It and its descendants run only on `cores`.
   ChildProcess(std::vector<std::string> arguments, const std::filesystem::path& output_path,
-               std::filesystem::path log_path);
+               std::filesystem::path log_path, const CoreSet& cores = {});
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();
@@ -30,6 +32,8 @@ class ChildProcess {
   void send_signal(int signal_number) const;
   /// Does not block.
   const std::optional<Exit>& poll_exit();
+  /// Returns false if the process still runs at `deadline_s`, a time of get_time_s().
+  bool wait_for_exit(double deadline_s);
   /// Returns how the exited process ended, and the last line of its log.
   std::string describe_exit() const;
 

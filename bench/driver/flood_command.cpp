@@ -7,8 +7,6 @@
 #include "base/hash.h"
 #include "cli/files.h"
 #include "driver/child_process.h"
-#include "driver/options.h"
-#include "driver/timing.h"
 
 namespace neap::bench {
 namespace {
@@ -23,23 +21,21 @@ std::string hash_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-FloodResult run_flood(const std::filesystem::path& directory, std::span<const ForecastScenario> scenarios,
-                      std::vector<std::string> arguments, double deadline_s) {
+FloodResult FloodCommand::run_forecasts(std::span<const ForecastScenario> scenarios) const {
   std::filesystem::create_directories(directory);
-  arguments.insert(arguments.begin(),
-                   {get_installed_path("bin/neap-flood"), "run", "--json", "--output-dir", directory / "output"});
+  std::vector<std::string> command = {installation / "bin/neap-flood", "run", "--json", "--output-dir",
+                                      directory / "output"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
   for (const ForecastScenario& scenario : scenarios) {
     std::ofstream(directory / (scenario.name + ".csv")) << scenario.rainfall;
-    std::ofstream(arguments.emplace_back(directory / (scenario.name + ".toml")))
+    std::ofstream(command.emplace_back(directory / (scenario.name + ".toml")))
         << fmt::format("rainfall = \"{}.csv\"\ntask_ms = {}\n{}", scenario.name, scenario.task_ms, scenario.settings);
   }
   const std::filesystem::path report_path = directory / "report.json";
   std::filesystem::remove(report_path);
-  ChildProcess process(std::move(arguments), report_path, directory / "neap-flood.log");
-  for (; !process.poll_exit(); sleep_interruptibly(0.005)) {
-    if (get_time_s() > deadline_s) {
-      throw std::runtime_error("neap-flood timed out");
-    }
+  ChildProcess process(std::move(command), report_path, directory / "neap-flood.log", cores);
+  if (!process.wait_for_exit(deadline_s)) {
+    throw std::runtime_error("neap-flood timed out");
   }
   if (process.poll_exit()->wait_status != 0) {
     throw std::runtime_error("neap-flood ended with " + process.describe_exit());
@@ -47,23 +43,29 @@ FloodResult run_flood(const std::filesystem::path& directory, std::span<const Fo
   return {cli::Json::parse(cli::read_file(report_path)).at("forecasts"), process.poll_exit()->cpu_s};
 }
 
-cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario,
-                                 uint32_t job_count) {
-  return run_flood(directory, {&scenario, 1}, {"--sequential", fmt::format("--jobs={}", job_count)}, INFINITY)
-      .forecasts.at(0);
-}
-
-std::string hash_forecast_output(const cli::Json& forecast) {
+OutputDigests hash_forecast_output(const cli::Json& forecast) {
   const std::filesystem::directory_iterator entries(forecast.at("output_directory").get<std::string>());
-  std::string listing;
+  std::string result_listing;
+  std::string report_listing;
   for (const std::filesystem::path& path : std::set<std::filesystem::path>(begin(entries), end(entries))) {
-    listing += fmt::format("{} {}\n", hash_file(path), path.filename().string());
+    const bool is_result = path.extension() == ".tif" || path.filename() == "outflow.csv";
+    (is_result ? result_listing : report_listing) += fmt::format("{} {}\n", hash_file(path), path.filename().string());
   }
-  return hash_text(listing);
+  return {hash_text(result_listing), hash_text(report_listing)};
 }
 
-std::string get_reference_key(const ForecastScenario& scenario, const std::string& sample_digest) {
-  return hash_text(sample_digest + scenario.settings + scenario.rainfall);
+double get_update_count(const cli::Json& forecast, const char* name) {
+  if (!forecast.contains(name)) {
+    throw std::runtime_error(
+        fmt::format("the neap-flood of --installation reports {} only with --sequential; raise --max-sequential-s and "
+                    "omit --allow-unverified",
+                    name));
+  }
+  return forecast.at(name);
+}
+
+std::string get_reference_key(const ForecastScenario& scenario, const OutputDigests& sample_digests) {
+  return hash_text(sample_digests.results + scenario.settings + scenario.rainfall);
 }
 
 }  // namespace neap::bench

@@ -1,10 +1,12 @@
 // Runs the neap-flood executable, which keeps GDAL out of this one.
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <span>
 
 #include "cli/json_output.h"
+#include "driver/core_set.h"
 #include "driver/night_scenarios.h"
 
 namespace neap::bench {
@@ -14,20 +16,34 @@ struct FloodResult {
   double process_cpu_s = 0;
 };
 
-/// Writes `scenarios` to `directory` and runs them with the further `arguments`. The outputs go below `directory` too.
-/// Throws if a forecast fails or `deadline_s` passes.
-FloodResult run_flood(const std::filesystem::path& directory, std::span<const ForecastScenario> scenarios,
-                      std::vector<std::string> arguments, double deadline_s);
+struct FloodCommand {
+  std::filesystem::path installation;
+  std::filesystem::path directory;  ///< Receives the scenario files and the outputs.
+  std::vector<std::string> arguments;
+  CoreSet cores = {};
+  double deadline_s = INFINITY;
 
-/// Runs `scenario` with the sequential program, `job_count` members at once, and returns its report.
-cli::Json run_flood_sequentially(const std::filesystem::path& directory, const ForecastScenario& scenario,
-                                 uint32_t job_count);
+  /// Throws if a forecast fails or `deadline_s` passes.
+  FloodResult run_forecasts(std::span<const ForecastScenario> scenarios) const;
+  /// Returns neap-flood's report of `scenario`.
+  cli::Json run_forecast(const ForecastScenario& scenario) const {
+    return run_forecasts({&scenario, 1}).forecasts.at(0);
+  }
+};
 
-/// Hashes the names and contents of the output files of `forecast`, an element of FloodResult::forecasts.
-std::string hash_forecast_output(const cli::Json& forecast);
+/// Hashes of the names and contents of a forecast's output files.
+struct OutputDigests {
+  std::string results;  ///< The rasters and outflow.csv, which only a change of the model alters.
+  std::string reports;  ///< All other files, which present those results.
+};
 
-/// Identifies the expected output of `scenario`. `sample_digest`, the output of the sample forecast, identifies the
-/// model.
-std::string get_reference_key(const ForecastScenario& scenario, const std::string& sample_digest);
+/// `forecast` is an element of FloodResult::forecasts.
+OutputDigests hash_forecast_output(const cli::Json& forecast);
+
+/// Returns the field `name` of `forecast`. Throws if neap-flood is too old to report it.
+double get_update_count(const cli::Json& forecast, const char* name);
+
+/// Identifies the expected results of `scenario`. The results of the sample forecast identify the model.
+std::string get_reference_key(const ForecastScenario& scenario, const OutputDigests& sample_digests);
 
 }  // namespace neap::bench

@@ -28,7 +28,9 @@ std::string get_contribution_name(uint32_t gather_index, uint32_t host) {
 
 HostGroup::HostGroup(const Options& options, const ConnectOptions& connection, std::function<void()> check_sites)
     : options_(options),
-      client_(Client::connect({connection.addresses, connection.key_file, kRequestTimeout})),
+      client_(Client::connect(
+          {options.control_address.empty() ? connection.addresses : std::vector{options.control_address},
+           connection.key_file, kRequestTimeout})),
       check_sites_(std::move(check_sites)),
       last_heartbeat_s_(get_time_s()) {
   if (is_leader() && options.host_count > 1) {

@@ -1,4 +1,5 @@
-// The hosts of a run communicate through named items of the cluster under test. All make the same sequence of calls.
+// The hosts of a run communicate through named items of the cluster under test, or of that of --control. All make the
+// same sequence of calls.
 //
 // - Host 0 rewrites one control item at least every second. It holds host 0's clock, the number of broadcasts so far,
 //   and host 0's error if it has failed. The other hosts poll only this item, and give up if it stops changing.

@@ -105,8 +105,9 @@ HostReport build_host_report(const Options& options, const std::vector<ProcessHi
     }
     const CounterSeries series(history.counter_file, start_s);
     report.processes.push_back(summarize_process(history, series, start_s, makespan_s));
-    add_to_timeline(series, {history.start_s - start_s, history.exit_s - start_s}, options.worker_count, bin_s,
-                    report.timeline);
+    const Window lifetime{history.start_s - start_s, history.exit_s - start_s};
+    add_to_timeline(series, lifetime, options.worker_count, bin_s, report.timeline);
+    report.counters.add_series(series, lifetime, makespan_s);
     if (const double leave_s = history.leave_s - start_s; leave_s < makespan_s) {
       report.leaves.push_back({history.site, leave_s, history.last_worker_run_s - history.leave_s,
                                history.exit_s - history.leave_s,

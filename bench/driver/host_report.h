@@ -1,6 +1,7 @@
 // What each host measures of its own sites and sends to host 0. Times are seconds from the start of the timed run.
 #pragma once
 
+#include "driver/counter_totals.h"
 #include "driver/site_supervisor.h"
 
 namespace neap::bench {
@@ -52,6 +53,8 @@ struct HostReport {
   std::vector<LeaveReport> leaves;
   std::vector<FaultReport> faults;  ///< In the order of the schedule.
   std::vector<TimelineBin> timeline;
+  CounterTotals counters;
+  CpuStateTimes cpu_times_s{};  ///< Of the counted cores during the timed run, if it was confined.
   std::vector<std::string> errors;
 };
 

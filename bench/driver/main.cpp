@@ -11,6 +11,7 @@
 #include "cli/text_output.h"
 #include "daemon/core_count.h"
 #include "driver/benchmark.h"
+#include "driver/night_scenarios.h"
 #include "driver/report.h"
 #include "model/hot_items.h"
 
@@ -28,6 +29,7 @@ struct WorkloadEntry {
 
 const std::map<std::string, WorkloadEntry> kWorkloads = {
     {"night", {create_night_workload, 6}},
+    {"member", {create_night_workload}},
     {"fork-join", {create_program_workload}},
     {"stencil", {create_program_workload}},
     {"hot-items", {create_program_workload, 2, {"accumulate", "write-range", "update", "write"}}},
@@ -65,26 +67,33 @@ void add_options(CLI::App& app, Options& options) {
   add_number(app, "--data-mib", options.data_mib, 0.01, 1e6,
              "Size of the mesh, of a holder's items, of the largest item or of the night's state");
   add_number(app, "--time-scale", options.time_scale, 1e-3, 100, "Multiplies the times of the churn schedule");
+  app.add_flag("!--no-churn", options.has_churn, "All sites start before the run, and none leaves or crashes");
   app.add_flag("--all-at-once", options.is_all_at_once, "The sites of a storm or a drain move at the same moment");
   add_number(app, "--crash-interval", options.crash_interval_s, 0, 1e5, "Seconds between crashes; 0 means none");
   add_number(app, "--max-crashes", options.max_crash_count, 0, 1e5, "Crashes end after this many")
       ->capture_default_str();
   add_number(app, "--link-mbit", options.link_mbit, 0, 1e6, "Emulated bandwidth of each site in Mbit/s");
   add_number(app, "--link-rtt-ms", options.link_rtt_ms, 0, 1e4, "Emulated round trip");
+  app.add_flag("--confine,!--no-confine", options.is_confined,
+               "Run each site on as many cores as it has workers (the default of night and member)");
   app.add_option("--memory", options.memory_cap, "Memory cap of each site, such as 2G")->type_name("SIZE");
   app.add_option("--site-option", options.site_arguments, "An argument for every site: --site-option=--log-level=debug")
       ->allow_extra_args(false);
 
   add_number(app, "--host-index", options.host_index, 0, 4095, "This machine's index; host 0 prints the report");
   add_number(app, "--host-count", options.host_count, 1, 4096, "Number of machines that run this command");
-  app.add_option("--join", options.join_address, "Address at which host 0 starts site 0")->type_name("HOST:PORT");
+  app.add_flag("--client-host", options.has_client_host, "Host 0 runs only the client, and host 1 runs site 0");
+  app.add_option("--join", options.join_address, "Address at which site 0 starts")->type_name("HOST:PORT");
+  app.add_option("--control", options.control_address,
+                 "Host 0 starts two further sites here, through which the hosts communicate")
+      ->type_name("HOST:PORT");
   app.add_option("--key-file", options.key_file, "Cluster key that all hosts share")->envname("NEAP_KEY_FILE");
   app.add_option("--host", options.listen_host, "Where this host's sites listen (default: the route to --join)");
   add_number(app, "--base-port", options.base_port, 1, 65535, "Site I listens on this plus I (default: --join's port)");
   add_number(app, "--cores", options.core_count, 1, 1e4, "Cores that this host counts for (default: those available)");
 
   app.add_option("--dir", options.directory, "New or empty directory that keeps the sites' logs and counters");
-  app.add_option("--cache-file", options.cache_file, "night: keeps the expected outputs on host 0, for later runs");
+  app.add_option("--cache-file", options.cache_file, "Keeps the expected outputs of forecasts, for later runs");
   app.add_flag("--plan-only", options.is_plan_only, "Only compute the expected outputs, for --cache-file");
   app.add_option("--module", options.module_path, "Replaces the benchmark module")->check(CLI::ExistingFile);
   add_number(app, "--sample-ms", options.sample_ms, 1, 1e4, "Interval at which the sites record their counters");
@@ -92,6 +101,29 @@ void add_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   add_number(app, "--run-timeout", options.run_timeout_s, 0, 1e7, "Seconds after which the timed run is abandoned");
   app.add_flag("--json", options.is_json, "Print one JSON object");
+}
+
+/// Adds the options that only the workloads night and member accept, and returns their group.
+CLI::App& add_forecast_options(CLI::App& app, Options& options) {
+  CLI::App& group = *app.add_option_group("night and member");
+  add_number(group, "--length", options.simulated_s, 60, 1e6,
+             "Simulated seconds, or night (14700) or long (40000). The catchments then have their full size")
+      ->transform(
+          CLI::Transformer(std::map<std::string, int>{{"night", kNightSimulatedS}, {"long", kLongNightSimulatedS}})
+              .description(""));
+  group.add_flag("--eighth", options.is_eighth, "Catchments of full size with one member each");
+  group
+      .add_option("--scenario-setting", options.scenario_settings,
+                  "A TOML line that does not affect the output: tile_size=400")
+      ->allow_extra_args(false);
+  add_number(group, "--max-sequential-s", options.max_sequential_s, 1e-3, 1e9,
+             "neap-flood --local computes the expected output of members that would take longer")
+      ->capture_default_str();
+  group.add_flag("--allow-unverified", options.allows_unverified,
+                 "Compute no expected output; the run fails after its report if --cache-file lacks one");
+  group.add_option("--installation", options.installation, "Measure the bin/neap and bin/neap-flood of this directory")
+      ->check(CLI::ExistingDirectory);
+  return group;
 }
 
 void require_condition(bool condition, const std::string& message) {
@@ -113,22 +145,35 @@ void complete_options(const WorkloadEntry& workload, Options& options) {
   const uint64_t max_round_size = options.variant == "write-range" ? sizeof(HotArray) : UINT32_MAX;
   require_condition(uint64_t{options.site_count} * options.worker_count * options.round_task_count <= max_round_size,
                     fmt::format("--round-tasks: a round has at most {} updates over all writers", max_round_size));
-  require_condition(options.host_index < options.host_count && options.host_count <= options.site_count,
+  require_condition(!options.has_fixed_forecasts() || (!options.task_count && !options.duration_s),
+                    "--length sets the work of member and of --eighth; it excludes --tasks and --duration");
+  require_condition(options.get_site_host_count() > 0, "--client-host needs --host-count 2 or more");
+  require_condition(options.host_index < options.host_count && options.get_site_host_count() <= options.site_count,
                     "expected --host-index < --host-count <= --sites");
-  require_condition(options.host_count == 1 || (!options.join_address.empty() && !options.key_file.empty()),
+  require_condition(options.host_count == 1 || options.plans_without_cluster() ||
+                        (!options.join_address.empty() && !options.key_file.empty()),
                     "--host-count needs --join and --key-file, a file of 64 hexadecimal digits that all hosts share");
   // A host takes at most 4,000 samples a second.
-  const uint32_t min_sample_ms = options.workload == "idle" ? 1000 : 25;
+  uint32_t min_sample_ms = options.has_fixed_forecasts() ? 100 : 25;
+  min_sample_ms = options.workload == "idle" ? 1000 : min_sample_ms;
   options.sample_ms = options.sample_ms.value_or(std::max(min_sample_ms, options.site_count / options.host_count / 4));
 }
 
 ExitCode run_command(int argc, char** argv) {
-  Options options{.core_count = count_available_cores(), .module_path = get_installed_path(BENCH_MODULE_PATH)};
+  Options options{.installation = get_own_installation(),
+                  .core_count = count_available_cores(),
+                  .module_path = get_own_installation() / BENCH_MODULE_PATH};
   CLI::App app("Starts a cluster, runs a workload on it, verifies the answers and reports the measurements.",
                "neap bench");
   add_options(app, options);
+  const CLI::App& forecast_options = add_forecast_options(app, options);
   try {
     app.parse(argc, argv);
+    for (const CLI::Option* option : forecast_options.get_options()) {
+      require_condition(option->empty() || options.runs_forecasts(),
+                        option->get_name() + " applies only to the workloads night and member");
+    }
+    options.is_confined = app.count("--confine") > 0 ? options.is_confined : options.runs_forecasts();
     complete_options(kWorkloads.at(options.workload), options);
   } catch (const CLI::Success& request) {
     app.exit(request);

@@ -2,110 +2,148 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include <numeric>
+#include <semaphore>
 #include <sstream>
 
-#include "driver/flood_command.h"
 #include "driver/timing.h"
 
 namespace neap::bench {
 namespace {
 
-/// References by key, kept in a file with one on each line, unless the path is empty. Any thread may add one.
-class ReferenceCache {
+/// The ratio of the core time of `neap-flood --local` to that of the sequential program.
+constexpr double kLocalSlowdown = 1.3;
+
+/// Holds `core_count` units of a semaphore.
+class CoreReservation {
  public:
-  explicit ReferenceCache(const std::filesystem::path& path) {
-    std::ifstream input(path);
-    for (std::string line; std::getline(input, line);) {
-      ForecastReference entry;
-      if (!(std::istringstream(line) >> entry.key >> entry.output_digest >> entry.cell_update_count >>
-            entry.owned_update_count >> entry.useful_cpu_s)) {
-        throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", path.string()));
-      }
-      references_[entry.key] = entry;
-    }
-    file_.open(path, std::ios::app);
-    if (!path.empty() && !file_) {
-      throw fmt::system_error(errno, "cannot open --cache-file {}", path.string());
+  CoreReservation(std::counting_semaphore<>& free_cores, std::mutex& mutex, uint32_t core_count)
+      : free_cores_(free_cores), core_count_(core_count) {
+    // Two threads that each held a part of their units could block each other.
+    const std::lock_guard lock(mutex);
+    for (uint32_t index = 0; index < core_count; ++index) {
+      free_cores.acquire();
     }
   }
-
-  const std::map<std::string, ForecastReference>& get_references() const { return references_; }
-
-  void add_reference(const ForecastReference& entry) {
-    const std::lock_guard lock(mutex_);
-    if (references_.emplace(entry.key, entry).second) {
-      file_ << fmt::format("{} {} {:.0f} {:.0f} {}", entry.key, entry.output_digest, entry.cell_update_count,
-                           entry.owned_update_count, entry.useful_cpu_s)
-            << std::endl;
-    }
-  }
+  CoreReservation(const CoreReservation&) = delete;
+  CoreReservation& operator=(const CoreReservation&) = delete;
+  ~CoreReservation() { free_cores_.release(core_count_); }
 
  private:
-  std::mutex mutex_;
-  std::map<std::string, ForecastReference> references_;
-  std::ofstream file_;
+  std::counting_semaphore<>& free_cores_;
+  uint32_t core_count_;
 };
 
-/// Gives each of `missing_indexes` in turn to the host that has the fewest cells, and returns this host's.
-std::vector<uint32_t> select_local_share(const Options& options, const std::vector<ForecastScenario>& scenarios,
-                                         const std::vector<uint32_t>& missing_indexes) {
-  std::vector<double> cell_counts(options.host_count);
+}  // namespace
+
+ReferenceSet::ReferenceSet(const Options& options, const RunDirectory& directory,
+                           std::vector<ForecastScenario> scenarios, OutputDigests sample_digests,
+                           const std::filesystem::path& cache_file)
+    : options_(options),
+      directory_(directory),
+      scenarios_(std::move(scenarios)),
+      sample_digests_(std::move(sample_digests)) {
+  std::ifstream input(cache_file);
+  for (std::string line; std::getline(input, line);) {
+    ForecastReference entry;
+    std::istringstream fields(line);
+    if (!(fields >> entry.key >> entry.digests.results >> entry.cell_update_count >> entry.owned_update_count >>
+          entry.useful_cpu_s)) {
+      throw std::runtime_error(fmt::format("--cache-file {} is not a cache of expected outputs", cache_file.string()));
+    }
+    // A line without these fields is from an earlier version, whose keys differ.
+    if (fields >> entry.report_format >> entry.digests.reports) {
+      references_[entry.key] = entry;
+    }
+  }
+  file_.open(cache_file, std::ios::app);
+  if (!cache_file.empty() && !file_) {
+    throw fmt::system_error(errno, "cannot open --cache-file {}", cache_file.string());
+  }
+}
+
+const ForecastReference* ReferenceSet::find_reference(size_t index) const {
+  const auto entry = references_.find(get_reference_key(scenarios_.at(index), sample_digests_));
+  return entry == references_.end() ? nullptr : &entry->second;
+}
+
+void ReferenceSet::compute_on_all_hosts(HostGroup& hosts) {
+  const std::vector<uint32_t> missing_indexes = hosts.broadcast_value(select_missing(list_indexes()));
+  const double timeout_s = options_.timeout_s + 2 * sum_nominal_work_s(scenarios_);
+  for (const auto& references :
+       hosts.gather_values(compute_references(select_local_share(missing_indexes)), timeout_s)) {
+    std::ranges::for_each(references, std::bind_front(&ReferenceSet::add_reference, this));
+  }
+  if (hosts.is_leader() && !select_missing(missing_indexes).empty()) {
+    throw std::runtime_error("the hosts have different flood models or options");
+  }
+}
+
+void ReferenceSet::compute_local_share() { compute_references(select_missing(select_local_share(list_indexes()))); }
+
+/// Gives each of `indexes` in turn to the host that has the least work.
+std::vector<uint32_t> ReferenceSet::select_local_share(const std::vector<uint32_t>& indexes) const {
+  std::vector<double> host_work_s(options_.host_count);
   std::vector<uint32_t> local_indexes;
-  for (const uint32_t index : missing_indexes) {
-    const auto host = std::ranges::min_element(cell_counts);
-    *host += scenarios.at(index).cell_count;
-    if (host - cell_counts.begin() == options.host_index) {
+  for (const uint32_t index : indexes) {
+    const auto host = std::ranges::min_element(host_work_s);
+    *host += scenarios_.at(index).nominal_work_s;
+    if (host - host_work_s.begin() == options_.host_index) {
       local_indexes.push_back(index);
     }
   }
   return local_indexes;
 }
 
-}  // namespace
+std::vector<uint32_t> ReferenceSet::select_missing(std::vector<uint32_t> indexes) const {
+  std::erase_if(indexes, [this](uint32_t index) { return find_reference(index) != nullptr; });
+  return indexes;
+}
 
-std::vector<ForecastReference> obtain_references(const WorkloadContext& context, HostGroup& hosts,
-                                                 const std::vector<ForecastScenario>& scenarios,
-                                                 const std::string& sample_digest, double timeout_s) {
-  const Options& options = context.options;
-  ReferenceCache cache(hosts.is_leader() ? options.cache_file : "");
-  std::vector<uint32_t> missing_indexes;
-  for (uint32_t index = 0; index < scenarios.size(); ++index) {
-    if (!cache.get_references().contains(get_reference_key(scenarios[index], sample_digest))) {
-      missing_indexes.push_back(index);
-    }
-  }
-  missing_indexes = hosts.broadcast_value(missing_indexes);
-  const std::vector<uint32_t> local_indexes = select_local_share(options, scenarios, missing_indexes);
-  print_progress(fmt::format("computing {} expected outputs, {} of them on this host", missing_indexes.size(),
-                             local_indexes.size()));
+std::vector<uint32_t> ReferenceSet::list_indexes() const {
+  std::vector<uint32_t> indexes(scenarios_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
 
-  std::vector<ForecastReference> local_references(local_indexes.size());
-  // One process more than the cores hold fills them while another's last members run.
-  run_in_parallel(local_indexes.size(), options.core_count / kNightMemberCount + 1, [&](size_t job) {
-    const ForecastScenario& scenario = scenarios[local_indexes[job]];
-    const std::filesystem::path directory = context.directory.get_data_path() / scenario.name;
-    const Json forecast = run_flood_sequentially(directory, scenario, std::min(options.core_count, kNightMemberCount));
-    local_references[job] = {get_reference_key(scenario, sample_digest), hash_forecast_output(forecast),
-                             forecast.at("cell_update_count"), forecast.at("owned_update_count"),
-                             forecast.at("useful_cpu_s")};
-    cache.add_reference(local_references[job]);
-    std::filesystem::remove_all(directory);
+std::vector<ForecastReference> ReferenceSet::compute_references(const std::vector<uint32_t>& indexes) {
+  print_progress(fmt::format("computing {} expected outputs on this host", indexes.size()));
+  std::vector<ForecastReference> references(indexes.size());
+  std::counting_semaphore<> free_cores(options_.core_count);
+  std::mutex reservation_mutex;
+  run_in_parallel(indexes.size(), options_.core_count, [&](size_t job) {
+    const ForecastScenario& scenario = scenarios_[indexes[job]];
+    const bool is_sequential = scenario.nominal_work_s / scenario.member_count <= options_.max_sequential_s;
+    const auto core_count = static_cast<uint32_t>(std::min<double>(
+        options_.core_count, is_sequential
+                                 ? scenario.member_count
+                                 : std::ceil(kLocalSlowdown * scenario.nominal_work_s / options_.max_sequential_s)));
+    const CoreReservation reservation(free_cores, reservation_mutex, core_count);
+    const FloodCommand command{options_.installation,
+                               directory_.get_data_path() / scenario.name,
+                               {is_sequential ? "--sequential" : "--local",
+                                fmt::format("{}={}", is_sequential ? "--jobs" : "--workers", core_count)}};
+    const Json forecast = command.run_forecast(scenario);
+    references[job] = {get_reference_key(scenario, sample_digests_),
+                       hash_forecast_output(forecast),
+                       sample_digests_.reports,
+                       get_update_count(forecast, "cell_update_count"),
+                       get_update_count(forecast, "owned_update_count"),
+                       forecast.value("useful_cpu_s", 0.0)};
+    add_reference(references[job]);
+    std::filesystem::remove_all(command.directory);
   });
-  for (const std::vector<ForecastReference>& host_references : hosts.gather_values(local_references, timeout_s)) {
-    for (const ForecastReference& reference : host_references) {
-      cache.add_reference(reference);
-    }
-  }
-  std::vector<ForecastReference> references;
-  for (size_t index = 0; hosts.is_leader() && index < scenarios.size(); ++index) {
-    const auto entry = cache.get_references().find(get_reference_key(scenarios[index], sample_digest));
-    if (entry == cache.get_references().end()) {
-      throw std::runtime_error("the hosts have different flood models or options");
-    }
-    references.push_back(entry->second);
-  }
   return references;
+}
+
+void ReferenceSet::add_reference(const ForecastReference& reference) {
+  const std::lock_guard lock(mutex_);
+  if (references_.emplace(reference.key, reference).second) {
+    file_ << fmt::format("{} {} {:.0f} {:.0f} {} {} {}", reference.key, reference.digests.results,
+                         reference.cell_update_count, reference.owned_update_count, reference.useful_cpu_s,
+                         reference.report_format, reference.digests.reports)
+          << std::endl;
+  }
 }
 
 }  // namespace neap::bench

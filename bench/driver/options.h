@@ -21,10 +21,19 @@ struct Options {
   std::optional<double> time_scale;
   std::optional<double> data_mib;
   uint32_t round_task_count = 32;
+  bool has_churn = true;
   bool is_all_at_once = false;
   std::optional<double> crash_interval_s;
   uint32_t max_crash_count = 1000;
 
+  std::optional<int> simulated_s;
+  bool is_eighth = false;
+  std::vector<std::string> scenario_settings;
+  double max_sequential_s = 1200;
+  bool allows_unverified = false;
+
+  std::filesystem::path installation;  ///< Holds the bin/neap and bin/neap-flood that are measured.
+  bool is_confined = false;
   std::string memory_cap;  ///< The sites' --memory, or empty for their default.
   double link_mbit = 0;
   double link_rtt_ms = 0;
@@ -32,7 +41,9 @@ struct Options {
 
   uint32_t host_index = 0;
   uint32_t host_count = 1;
+  bool has_client_host = false;  ///< Host 0 runs no site.
   std::string join_address;
+  std::string control_address;
   std::string listen_host;
   uint16_t base_port = 0;  ///< 0 selects free ports.
   uint32_t core_count = 0;
@@ -47,17 +58,26 @@ struct Options {
   bool is_plan_only = false;
   bool is_json = false;
 
-  /// Sites are dealt to the hosts in turn, so site 0 is on host 0.
-  bool is_local_site(uint32_t site) const { return site % host_count == host_index; }
-  uint32_t get_local_site_count() const { return (site_count + host_count - 1 - host_index) / host_count; }
+  bool runs_forecasts() const { return workload == "night" || workload == "member"; }
+  /// Returns whether the forecasts are independent of the hosts' cores and memory.
+  bool has_fixed_forecasts() const { return workload == "member" || is_eighth || simulated_s; }
+  bool plans_without_cluster() const { return is_plan_only && has_fixed_forecasts() && join_address.empty(); }
+
+  uint32_t get_site_host_count() const { return host_count - (has_client_host ? 1 : 0); }
+  /// Sites are assigned in turn to the hosts that run any.
+  bool is_local_site(uint32_t site) const {
+    return site % get_site_host_count() + (has_client_host ? 1 : 0) == host_index;
+  }
+  uint32_t get_local_site_count() const {
+    return has_client_host && host_index == 0 ? 0 : (site_count + host_count - 1 - host_index) / get_site_host_count();
+  }
   /// A host counts for at most its cores.
   uint32_t get_local_core_count() const { return std::min(core_count, get_local_site_count() * worker_count); }
 };
 
-/// Returns the path of `relative_path` in the installation or build tree of this executable.
-inline std::filesystem::path get_installed_path(const std::filesystem::path& relative_path) {
-  static const auto root = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
-  return root / relative_path;
+/// Returns the root of the installation or build tree of this executable.
+inline std::filesystem::path get_own_installation() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }
 
 }  // namespace neap::bench

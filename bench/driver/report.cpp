@@ -29,6 +29,8 @@ HostReport merge_hosts(const std::vector<HostReport>& hosts) {
   merged.faults.resize(hosts[0].faults.size());
   for (const HostReport& host : hosts) {
     merged.core_count += host.core_count;
+    merged.counters.add_totals(host.counters);
+    std::ranges::transform(merged.cpu_times_s, host.cpu_times_s, merged.cpu_times_s.begin(), std::plus());
     merged.processes.insert(merged.processes.end(), host.processes.begin(), host.processes.end());
     merged.leaves.insert(merged.leaves.end(), host.leaves.begin(), host.leaves.end());
     merged.errors.insert(merged.errors.end(), host.errors.begin(), host.errors.end());
@@ -63,6 +65,7 @@ class ReportBuilder {
   Json build_report(const Workload& workload) {
     add_totals();
     report_["core_time"] = summarize_core_time(cluster_.timeline, bin_s_, result_.events, sequential_s_);
+    add_costs();
     add_site_spreads();
     add_storm();
     add_drain();
@@ -72,6 +75,8 @@ class ReportBuilder {
     report_["mean_task_ms"] = sequential_s_ * 1e3 / report_["task_count"].get<double>();
     cluster_.errors.insert(cluster_.errors.begin(), result_.errors.begin(), result_.errors.end());
     report_["errors"] = cluster_.errors;
+    add_coarse_timeline();
+    cluster_.counters.add_figures(report_);
     add_timeline();
     return report_;
   }
@@ -98,6 +103,8 @@ class ReportBuilder {
                  {"site_count", options_.site_count},
                  {"workers_per_site", options_.worker_count},
                  {"core_count", cluster_.core_count},
+                 {"confined", options_.is_confined},
+                 {"client_host", options_.has_client_host},
                  {"seed", options_.seed},
                  {"task_ms", options_.task_ms},
                  {"link_mbit", options_.link_mbit},
@@ -107,6 +114,27 @@ class ReportBuilder {
     if (!result_.events.empty()) {
       report_["sizes"].update(Json{{"time_scale", result_.time_scale}, {"all_at_once", options_.is_all_at_once}});
     }
+  }
+
+  void add_costs() {
+    const auto divide_by_work = [this](const char* name) { return report_[name].get<double>() / sequential_s_; };
+    report_.update(Json{{"task_time_ratio", divide_by_work("worker_busy_s")},
+                        {"daemon_cpu_ratio", divide_by_work("daemon_cpu_s")},
+                        {"sent_bytes_per_useful_s", divide_by_work("sent_bytes")}});
+    for (size_t state = 0; options_.is_confined && state < kCpuStateNames.size(); ++state) {
+      report_["counted_cores_s"][kCpuStateNames[state]] = round_figure(cluster_.cpu_times_s[state]);
+    }
+  }
+
+  /// Sums `field` over the bins of the timeline, each in proportion to its overlap with `window`.
+  double sum_window(double TimelineBin::*field, Window window) const {
+    double sum = 0;
+    for (size_t index = 0; index < cluster_.timeline.size(); ++index) {
+      const double overlap = std::max(
+          0.0, std::min(index + 1.0, window.end_s / bin_s_) - std::max<double>(index, window.begin_s / bin_s_));
+      sum += overlap * cluster_.timeline[index].*field;
+    }
+    return sum;
   }
 
   /// Returns `field` for each site, times `factor`. `combine` merges the processes of a site that was restarted.
@@ -148,15 +176,8 @@ class ReportBuilder {
     window.end_s = std::max(window.end_s, window.begin_s + kMinWindowS * std::min(result_.time_scale, 1.0));
     const auto progress = options_.site_count * options_.worker_count > cluster_.core_count ? &TimelineBin::task_count
                                                                                             : &TimelineBin::busy_s;
-    double window_progress = 0;
-    double online_core_s = 0;
-    for (size_t index = 0; index < cluster_.timeline.size(); ++index) {
-      const double overlap = std::max(
-          0.0, std::min(index + 1.0, window.end_s / bin_s_) - std::max<double>(index, window.begin_s / bin_s_));
-      window_progress += overlap * cluster_.timeline[index].*progress;
-      online_core_s += overlap * cluster_.timeline[index].online_core_s;
-    }
-    return sequential_s_ * window_progress / sum_field(cluster_.timeline, progress) / online_core_s;
+    return sequential_s_ * sum_window(progress, window) / sum_field(cluster_.timeline, progress) /
+           sum_window(&TimelineBin::online_core_s, window);
   }
 
   void add_storm() {
@@ -247,14 +268,24 @@ class ReportBuilder {
 
   bool has_event(Action action) const { return std::ranges::count(result_.events, action, &Event::action) > 0; }
 
+  void add_coarse_timeline() {
+    Json& timeline = report_["coarse_timeline"];
+    const double interval_s = result_.makespan_s / kCoarseIntervalCount;
+    for (size_t index = 0; index < kCoarseIntervalCount; ++index) {
+      const Window window{index * interval_s, (index + 1) * interval_s};
+      timeline["end_s"].push_back(round_figure(window.end_s));
+      timeline["online_cores"].push_back(round_figure(sum_window(&TimelineBin::online_core_s, window) / interval_s));
+      timeline["busy_workers"].push_back(round_figure(sum_window(&TimelineBin::busy_s, window) / interval_s));
+    }
+  }
+
   void add_timeline() {
     Json& timeline = report_["timeline"];
-    const auto round_value = [](double value) { return std::round(value * 1e3) / 1e3; };
     for (size_t index = 0; index < cluster_.timeline.size(); ++index) {
       const TimelineBin& bin = cluster_.timeline[index];
-      timeline["time_s"].push_back(round_value((index + 0.5) * bin_s_));
-      timeline["online_sites"].push_back(round_value(bin.online_site_s / bin_s_));
-      timeline["busy_sites"].push_back(round_value(bin.busy_s / options_.worker_count / bin_s_));
+      timeline["time_s"].push_back(round_figure((index + 0.5) * bin_s_));
+      timeline["online_sites"].push_back(round_figure(bin.online_site_s / bin_s_));
+      timeline["busy_sites"].push_back(round_figure(bin.busy_s / options_.worker_count / bin_s_));
       timeline["tasks_per_s"].push_back(std::llround(bin.task_count / bin_s_));
     }
   }
@@ -294,10 +325,11 @@ Json build_report(const Options& options, const RunResult& result, const Workloa
 std::string format_report(const Json& report) {
   std::vector<cli::TableRow> rows;
   for (const auto& figure : report.items()) {
-    if (figure.key() == "timeline" || figure.key() == "leaves") {
+    if (figure.key().ends_with("timeline") || figure.key() == "leaves" || figure.key() == "forecasts") {
       continue;
     }
-    if (figure.key() == "per_site" || figure.key() == "core_time" || figure.value().is_array()) {
+    if (figure.key() == "per_site" || figure.key() == "core_time" || figure.key() == "counters" ||
+        figure.key() == "gauges" || figure.value().is_array()) {
       for (const auto& part : figure.value().items()) {
         rows.push_back({figure.key() + "." + part.key(), format_value(part.value())});
       }

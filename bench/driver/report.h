@@ -22,7 +22,7 @@ struct RunResult {
 
 Json build_report(const Options& options, const RunResult& result, const Workload& workload);
 
-/// Returns `report` as a table, without the timeline and the list of leaves.
+/// Returns `report` as a table, without the timelines and the lists of leaves and forecasts.
 std::string format_report(const Json& report);
 
 }  // namespace neap::bench

@@ -29,7 +29,11 @@ ChurnProfile get_churn_profile(const std::string& workload) {
     return {.crash_interval_s = 10, .duration_s = 50};
   }
   if (workload == "night") {
-    return {.storm = Window{2, 92}, .drain = Window{130, 220}, .crash_interval_s = 30, .duration_s = 270};
+    return {.storm = Window{2, 92},
+            .drain = Window{130, 220},
+            .crash_interval_s = 30,
+            .duration_s = 270,
+            .max_time_scale = INFINITY};
   }
   return {.duration_s = workload == "idle" || workload == "sealed-input" ? 20.0 : 5.0};
 }
@@ -52,6 +56,9 @@ void add_transitions(Action action, Window window, const std::vector<uint32_t>& 
 
 Schedule::Schedule(const Options& options)
     : options_(options), profile_(get_churn_profile(options.workload)), initial_site_count_(options.site_count) {
+  if (!options.has_churn) {
+    profile_ = {.duration_s = profile_.duration_s};
+  }
   profile_.crash_interval_s = options.crash_interval_s.value_or(profile_.crash_interval_s);
   if (profile_.storm) {
     initial_site_count_ = std::max(kMinSiteCount, options.site_count * kFullInitialSiteCount / kFullSiteCount);
@@ -118,9 +125,8 @@ std::vector<Event> Schedule::generate_events(double time_scale, const std::vecto
     leavers.resize(leaver_count_);
     add_transitions(Action::kLeave, *profile_.drain, leavers, generator, events);
   }
-  // More work never makes a storm or a drain slower than its definition.
   for (Event& event : events) {
-    event.time_s *= options_.time_scale.value_or(std::min(time_scale, 1.0));
+    event.time_s *= options_.time_scale.value_or(std::min(time_scale, profile_.max_time_scale));
   }
   if (profile_.crash_interval_s > 0) {
     add_crashes(time_scale, voters, generator, events);
@@ -131,7 +137,8 @@ std::vector<Event> Schedule::generate_events(double time_scale, const std::vecto
 
 void Schedule::add_crashes(double time_scale, const std::vector<uint32_t>& voters, std::mt19937_64& generator,
                            std::vector<Event>& events) const {
-  const double interval_s = options_.crash_interval_s.value_or(profile_.crash_interval_s * std::min(time_scale, 1.0));
+  const double interval_s =
+      options_.crash_interval_s.value_or(profile_.crash_interval_s * std::min(time_scale, profile_.max_time_scale));
   std::vector<Window> lifetimes(options_.site_count, {-kMinRecoveryS, INFINITY});
   for (const Event& event : events) {
     (event.action == Action::kJoin ? lifetimes[event.site].begin_s : lifetimes[event.site].end_s) = event.time_s;

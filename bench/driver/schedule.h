@@ -28,6 +28,7 @@ struct ChurnProfile {
   std::optional<Window> drain;
   double crash_interval_s = 0;  ///< 0 means no crashes.
   double duration_s = 0;        ///< Of a run with an efficiency of 1.
+  double max_time_scale = 1;    ///< More work makes the churn at most this much slower.
 };
 
 /// The churn of one run. Of 420 sites, 400 join in a storm and 200 leave in a drain; other sizes are in proportion.

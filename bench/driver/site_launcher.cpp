@@ -5,12 +5,15 @@
 #include <asio/ip/udp.hpp>
 
 #include "cli/files.h"
-#include "daemon/daemon.h"
+#include "cli/json_output.h"
+#include "driver/timing.h"
 #include "platform/real/cluster_key.h"
 #include "platform/real/tcp_socket.h"
 
 namespace neap::bench {
 namespace {
+
+constexpr int kStatusTimeoutS = 3;
 
 /// Returns the local IPv4 address of the route to `destination`. Connecting a UDP socket sends nothing.
 std::string find_local_host(const HostPort& destination) {
@@ -52,22 +55,25 @@ SiteLauncher::SiteLauncher(const Options& options, const RunDirectory& directory
   const HostPort first_site = parse_address(join_address_.empty() ? "127.0.0.1:0" : join_address_);
   std::string host = options.listen_host;
   if (host.empty()) {
-    host = options.host_index == 0 ? first_site.host : find_local_host(first_site);
+    host = options.is_local_site(0) ? first_site.host : find_local_host(first_site);
   }
   const uint32_t base_port = options.base_port != 0 ? options.base_port : first_site.port;
   if (base_port + options.site_count > UINT16_MAX) {
     throw std::runtime_error(fmt::format("{} ports from {} exceed 65535", options.site_count, base_port));
   }
   std::string address_lines;
-  for (uint32_t site = options.host_index; site < options.site_count; site += options.host_count) {
+  for (uint32_t site = 0; site < options.site_count; ++site) {
+    if (!options.is_local_site(site)) {
+      continue;
+    }
     const uint32_t fixed_port = site == 0 && first_site.port != 0 ? first_site.port : base_port + site;
     addresses_[site] = fmt::format("{}:{}", host, base_port == 0 ? ports_.reserve_free_port() : fixed_port);
     address_lines += addresses_[site] + "\n";
   }
   cli::replace_file(directory.get_path() / "addresses", address_lines);
-  if (options.host_index == 0) {
+  if (options.is_local_site(0)) {
     join_address_ = addresses_.at(0);
-    initialize_cluster(directory.get_data_path() / "site-0", directory.get_key_file());
+    run_neap({"init", "--data-dir", directory.get_data_path() / "site-0", "--key-file", directory.get_key_file()});
   }
   if (!options.key_file.empty()) {
     load_key_file(options.key_file);  // Refuses a malformed key.
@@ -81,7 +87,7 @@ std::filesystem::path SiteLauncher::get_counter_file(uint32_t site, size_t proce
 
 std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t process_index) const {
   const std::string name = fmt::format("site-{}", site);
-  std::vector<std::string> arguments = {get_installed_path("bin/neap"),
+  std::vector<std::string> arguments = {options_.installation / "bin/neap",
                                         "site",
                                         "--data-dir=" + (directory_.get_data_path() / name).string(),
                                         "--listen=" + addresses_.at(site),
@@ -97,7 +103,40 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
   }
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
   const std::filesystem::path log_path = directory_.get_path() / (name + ".log");
-  return std::make_unique<ChildProcess>(std::move(arguments), log_path, log_path);
+  return std::make_unique<ChildProcess>(std::move(arguments), log_path, log_path, get_site_cores(options_, site));
+}
+
+ClusterStatus SiteLauncher::read_status(const ConnectOptions& connection) const {
+  const cli::Json report =
+      cli::Json::parse(run_neap({"status", "--json", fmt::format("--connect={}", fmt::join(connection.addresses, ",")),
+                                 "--key-file", connection.key_file, fmt::format("--timeout={}", kStatusTimeoutS)}));
+  ClusterStatus status;
+  status.has_quorum = report.at("has_quorum");
+  status.unavailable_shard_count = report.at("unavailable_shard_count");
+  status.under_replicated_shard_count = report.at("under_replicated_shard_count");
+  for (const cli::Json& site : report.at("sites")) {
+    SiteStatus& entry = status.sites.emplace_back();
+    site.at("address").get_to(entry.address);
+    site.at("is_voter").get_to(entry.is_voter);
+    site.at("counters").get_to(entry.counters);
+    entry.state = site.at("state") == "active" ? SiteStatus::State::kActive : SiteStatus::State::kOffline;
+  }
+  return status;
+}
+
+std::string SiteLauncher::run_neap(std::vector<std::string> arguments) const {
+  const std::string command_name = arguments.at(0);
+  const std::filesystem::path output_path = directory_.get_data_path() / "command-output";
+  std::filesystem::remove(output_path);
+  arguments.insert(arguments.begin(), options_.installation / "bin/neap");
+  ChildProcess process(std::move(arguments), output_path, directory_.get_data_path() / "command-errors");
+  if (!process.wait_for_exit(get_time_s() + options_.timeout_s)) {
+    throw std::runtime_error(fmt::format("neap {} timed out", command_name));
+  }
+  if (process.poll_exit()->wait_status != 0) {
+    throw std::runtime_error(fmt::format("neap {} ended with {}", command_name, process.describe_exit()));
+  }
+  return cli::read_file(output_path, std::filesystem::file_size(output_path));
 }
 
 }  // namespace neap::bench

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <neap/client.h>
+
 #include <map>
 #include <memory>
 
@@ -26,7 +28,7 @@ class RunDirectory {
   bool is_temporary_;
 };
 
-/// The addresses, files and command lines of this host's sites. On host 0, it creates the cluster.
+/// The addresses, files and command lines of this host's sites. On the host of site 0, it creates the cluster.
 class SiteLauncher {
  public:
   SiteLauncher(const Options& options, const RunDirectory& directory);
@@ -38,8 +40,14 @@ class SiteLauncher {
   /// Each start of a site has a `process_index` of its own.
   std::filesystem::path get_counter_file(uint32_t site, size_t process_index) const;
   std::unique_ptr<ChildProcess> start_site(uint32_t site, size_t process_index) const;
+  /// Runs `neap status`, since the sites of --installation may not speak this executable's protocol. It fills only the
+  /// fields that show whether the cluster is ready, and throws std::runtime_error if no site answers.
+  ClusterStatus read_status(const ConnectOptions& connection) const;
 
  private:
+  /// Returns the output of `neap` with `arguments`. Throws std::runtime_error if it fails.
+  std::string run_neap(std::vector<std::string> arguments) const;
+
   const Options& options_;
   const RunDirectory& directory_;
   cli::PortReservations ports_;

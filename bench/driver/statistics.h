@@ -17,6 +17,9 @@ inline double get_percentile(std::vector<double> values, double percent) {
   return values[std::max(1.0, std::ceil(values.size() * percent / 100)) - 1];
 }
 
+/// Rounds `value` to three decimals, to keep a report short.
+inline double round_figure(double value) { return std::round(value * 1e3) / 1e3; }
+
 inline cli::Json summarize_values(const std::vector<double>& values) {
   return {{"min", get_percentile(values, 0)},
           {"median", get_percentile(values, 50)},

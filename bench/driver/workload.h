@@ -41,6 +41,8 @@ class Workload {
   virtual std::vector<uint32_t> prepare_cluster(const ReadyCluster& /*cluster*/) { return {}; }
   /// The timed run, from the submission to the last output. Throws if it fails or passes `deadline_s`.
   virtual void run_workload(const ReadyCluster& cluster, double deadline_s) = 0;
+  /// Returns what replaces the result of plan_work(), if that can include estimates that the timed run corrects.
+  virtual std::optional<std::vector<double>> get_final_work() const { return std::nullopt; }
   /// Returns whether every answer equals the expected one. It is called only if run_workload() has returned.
   virtual bool verify_answers(const ReadyCluster& cluster) = 0;
   /// Adds the sizes and the workload's own figures to `report`, which has the common ones.
@@ -59,5 +61,9 @@ std::unique_ptr<Workload> create_drain_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_items_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_night_workload(const WorkloadContext& context);
 std::unique_ptr<Workload> create_idle_workload(const WorkloadContext& context);
+
+/// Adds this host's share of the expected outputs to --cache-file, with no cluster. Requires
+/// Options::has_fixed_forecasts().
+void compute_expected_forecasts(const Options& options);
 
 }  // namespace neap::bench

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import os
 import secrets
 import signal
 import sys
@@ -10,10 +11,21 @@ from xml.etree import ElementTree
 
 import pytest
 
-from commands import NEAP, SOURCE_DIRECTORY, finish_command, get_module_path, run_command, start_command, wait_until
+from commands import (
+    NEAP,
+    NEAP_FLOOD,
+    SOURCE_DIRECTORY,
+    finish_command,
+    get_module_path,
+    run_command,
+    start_command,
+    wait_until,
+)
 from ports import HOST
 
 ENDLESS_RUN = ("stencil", "--sites=3", "--task-ms=100", "--duration=500")
+SMALL_EIGHTH = ("night", "--sites=6", "--eighth", "--length=600", "--data-mib=30")
+SMALL_MEMBER = ("member", "--sites=2", "--length=600", "--data-mib=2")
 
 
 def run_bench(*arguments, expected_exit_code=0):
@@ -156,6 +168,82 @@ def test_night_compares_every_output_with_the_cached_reference(tmp_path):
     assert report["sizes"]["useful_cell_update_count"] == sum(int(entry[2]) for entry in entries)
 
 
+def test_eighth_uses_references_that_were_computed_in_parts(tmp_path):
+    def compute_part(index):
+        path = tmp_path / f"part-{index}"
+        options = ("--host-count=2", "--host-index", index, "--cache-file", path, "--max-sequential-s=0.008")
+        run_command(NEAP, "bench", *SMALL_EIGHTH, "--plan-only", *options)
+        return path.read_text().splitlines(keepends=True)
+
+    parts = [compute_part(0), compute_part(1)]
+    assert len(parts[0]) + len(parts[1]) == 60 and all(parts)
+    (tmp_path / "part-1").write_text("".join(parts[1][:-2]))
+    resumed = compute_part(1)
+    assert resumed[:-2] == parts[1][:-2] and len(resumed) == len(parts[1])
+
+    (tmp_path / "cache").write_text("".join(parts[0] + resumed))
+    report = run_bench(*SMALL_EIGHTH, "--no-churn", "--allow-unverified", "--cache-file", tmp_path / "cache")
+    assert (report["local_reference_count"], report["sizes"]["member_count"]) == (2, 1)
+    assert "newcomer_count" not in report and "fault_count" not in report and "leaver_count" not in report
+    assert report["live_state_bytes"] > 4 * report["sizes"]["cell_count"]
+    assert len(report["forecasts"]) == 60
+    for forecast in report["forecasts"]:
+        times_s = [forecast[f"{stage}_s"] for stage in ("upload", "submit", "finish", "collect")]
+        assert times_s == sorted(times_s) and 0 < times_s[0] and times_s[-1] <= report["makespan_s"]
+
+
+def test_reference_outlives_a_change_of_the_report_format(tmp_path):
+    cache_file = tmp_path / "cache"
+    arguments = (*SMALL_MEMBER, "--allow-unverified", "--scenario-setting=tile_size=100", "--cache-file", cache_file)
+    unverified = run_bench(*arguments, expected_exit_code=1)
+    assert unverified["unverified_forecast_count"] == 1 and unverified["efficiency"] > 0
+
+    run_command(NEAP, "bench", *SMALL_MEMBER, "--plan-only", "--cache-file", cache_file)
+    fields = cache_file.read_text().split()
+    assert fields[:2] == [unverified["forecasts"][0][name] for name in ("key", "digest")]
+    cache_file.write_text(" ".join([*fields[:6], "other-report"]) + "\n")
+    assert run_bench(*arguments, expected_exit_code=1)["wrong_forecast_count"] == 1
+    cache_file.write_text(" ".join([*fields[:5], "other-format", "other-report"]) + "\n")
+    assert run_bench(*arguments)["unchecked_report_count"] == 1
+
+
+def test_report_sums_every_site_counter(tmp_path):
+    report = run_bench(*SMALL_MEMBER, "--dir", tmp_path)
+    names = set((tmp_path / "site-0.0.csv").read_text().splitlines()[0].split(",")) - {"monotonic_time_ns"}
+    assert sorted([*report["counters"], *report["gauges"]]) == sorted(names)
+    assert report["counters"]["network_sent_bytes"] == pytest.approx(report["sent_bytes"], abs=1)
+    assert report["gauges"]["memory_cap_bytes"]["peak"] > 0
+    timeline = report["coarse_timeline"]
+    interval_s = report["makespan_s"] / 30
+    assert sum(timeline["network_sent_bytes_per_s"]) * interval_s == pytest.approx(report["sent_bytes"], rel=1e-3)
+    assert timeline["online_cores"] == [report["sizes"]["core_count"]] * 30
+
+
+def test_confined_sites_have_one_core_for_each_worker(tmp_path):
+    process = start_command(NEAP, "bench", "stencil", "--sites=2", "--duration=500", "--confine", "--dir", tmp_path)
+    try:
+        wait_until_tasks_run(tmp_path)
+        core_sets = [os.sched_getaffinity(pid) for pid in find_site_pids(tmp_path)]
+        assert sorted(map(sorted, core_sets)) == [[core] for core in sorted(os.sched_getaffinity(0))[-2:]]
+    finally:
+        process.kill()
+        process.communicate()
+
+
+def test_client_host_measures_another_installation(start_hosts, tmp_path):
+    (tmp_path / "other/bin").mkdir(parents=True)
+    for program in (NEAP, NEAP_FLOOD):
+        wrapper = tmp_path / "other/bin" / program.name
+        wrapper.write_text(f'#!/bin/sh\necho "$1" >> {tmp_path}/commands\nexec {program} "$@"\n')
+        wrapper.chmod(0o755)
+    hosts = start_hosts(*SMALL_MEMBER, "--client-host", f"--control={HOST}:9090", "--installation", tmp_path / "other")
+    report = json.loads([finish_command(host).stdout for host in hosts][0])
+    assert report["correct"] and report["sizes"]["core_count"] == 2
+    assert set((tmp_path / "commands").read_text().split()) == {"init", "site", "status", "run"}
+    site_logs = [str(path.relative_to(tmp_path)) for path in sorted(tmp_path.glob("*/site-*.log"))]
+    assert site_logs == ["host-1/site-0.log", "host-2/site-1.log"]
+
+
 @pytest.mark.parametrize("arguments", [("join-storm", "--tasks=600", "--data-mib=4"), ("night", "--tasks=100")])
 def test_hosts_merge_their_measurements(start_hosts, tmp_path, arguments):
     outputs = [finish_command(host).stdout for host in start_hosts(*arguments, "--sites=7", "--max-crashes=1")]
@@ -205,6 +293,10 @@ def test_run_that_times_out_still_reports_its_measurements():
         "stencil --sites=3 --variant=update",
         "stencil --sites=3 --host-index=1",
         "stencil --sites=3 --host-count=2",
+        "stencil --sites=3 --eighth",
+        "night --sites=6 --client-host",
+        "night --sites=6 --length=short",
+        "night --sites=6 --length=long --tasks=100",
         "hot-items --sites=3 --variant=write-range --round-tasks=20000",
     ],
 )
