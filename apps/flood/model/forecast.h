@@ -16,6 +16,10 @@ struct Grid {
   double cell_width_m = 0;
   double cell_height_m = 0;
 
+  /// Returns the distance that an undamped wave may travel in a stable step.
+  [[nodiscard]] double get_wave_spacing_m() const {
+    return 1 / std::sqrt(1 / (cell_width_m * cell_width_m) + 1 / (cell_height_m * cell_height_m));
+  }
   [[nodiscard]] Box get_raster_box() const { return {{0, column_count}, {0, row_count}}; }
   /// The raster, and one column and row of outside cells that store its east and south faces.
   [[nodiscard]] Box get_model_box() const { return {{0, column_count + 1}, {0, row_count + 1}}; }

@@ -105,7 +105,7 @@ RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
   for (const Strip& strip : strips) {
     const auto [columns, rows] = strip.owned;
     const bool is_needed = round.is_in_place() && &strip != &strips.back();
-    next_overwritten.assign_box(is_needed ? Box{{columns.end - step_count, columns.end}, rows} : Box{});
+    next_overwritten.assign_box(is_needed ? Box{{columns.end - get_halo_width(step_count), columns.end}, rows} : Box{});
     StripPass(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, ring, result)
         .advance_strip();
     std::swap(overwritten, next_overwritten);

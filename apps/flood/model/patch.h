@@ -13,7 +13,7 @@
 
 namespace flood {
 
-/// The width of the halo that a round needs: a cell for each step, and one that stores the last cell's far face.
+/// The width of the halo that a round needs: a cell for each step, and one for the last cell's far face.
 constexpr int get_halo_width(int step_count) { return step_count + 1; }
 
 /// Returns the box that the rasters of a PatchInput cover.

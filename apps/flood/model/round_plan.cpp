@@ -17,12 +17,11 @@ constexpr double kMaxStepGrowth = 1.25;
 constexpr double kMaxRoundS = 120;
 constexpr double kMaxStormTravelRadii = 0.25;
 
-/// Linear waves are stable if g * h * dt^2 * (1 / dx^2 + 1 / dy^2) <= theta. This keeps 10% below that depth.
+/// Linear waves of Courant number C are stable if C * (C + 2 * damping) <= 1. The kernel's damping is within 7%.
 double compute_stable_step_s(const Forecast& forecast, double depth_m) {
-  const Grid& grid = forecast.grid;
-  const double inverse_area =
-      1 / (grid.cell_width_m * grid.cell_width_m) + 1 / (grid.cell_height_m * grid.cell_height_m);
-  return std::sqrt(0.9 * kTheta / (kGravityMPerS2 * depth_m * inverse_area));
+  constexpr double kMaxCourantNumber = 0.9;
+  static_assert(kMaxCourantNumber * (kMaxCourantNumber + 2 * 1.07 * kDivergenceDamping) < 1);
+  return kMaxCourantNumber * forecast.grid.get_wave_spacing_m() / std::sqrt(kGravityMPerS2 * depth_m);
 }
 
 double get_cumulative_rain_m(RainSeries rain, double time_s) {

@@ -30,15 +30,24 @@ struct Prediction {
   Floats flow_depth;
 };
 
-/// Only differences of the bed appear, so altitude costs no precision.
-Prediction predict_face(float gravity, Floats before, Floats after, Floats rise, Floats discharge,
-                        Floats neighbour_sum) {
-  constexpr auto kOwnWeight = static_cast<float>(2 * kTheta);
-  constexpr auto kNeighbourWeight = static_cast<float>(1 - kTheta);
-  constexpr Floats kDry = Floats{} + kDryDepth;
-  const Floats flow_depth = max_positive(before - max_positive(rise), after + min_positive(rise));
-  const Floats accelerated = (kOwnWeight * discharge + kNeighbourWeight * neighbour_sum) -
-                             2 * gravity * (rise + (after - before)) * flow_depth;
+/// Returns sqrt(first * second) within 7%, from the mean of the exponents.
+Floats estimate_geometric_mean(Floats first, float second) {
+  return cast_bits<Floats>((cast_bits<Words>(first) + cast_bits<uint32_t>(second)) >> 1);
+}
+
+constexpr Floats kDry = Floats{} + kDryDepth;
+
+/// Returns the higher water level above the higher bed. Only differences of the bed appear, so altitude costs no
+/// precision.
+Floats compute_flow_depth(Floats before, Floats after, Floats rise) {
+  return max_positive(before - max_positive(rise), after + min_positive(rise));
+}
+
+Prediction predict_face(AxisCoefficients axis, Floats before, Floats after, Floats rise, Floats discharge,
+                        Floats divergence_rise) {
+  const Floats flow_depth = compute_flow_depth(before, after, rise);
+  const Floats damping = estimate_geometric_mean(flow_depth, 4 * axis.squared_damping) * divergence_rise;
+  const Floats accelerated = (2 * discharge + damping) - 2 * axis.gravity * (rise + (after - before)) * flow_depth;
   return {cast_bits<Integers>(flow_depth) > cast_bits<Integers>(kDry) ? accelerated : Floats{},
           max_positive(flow_depth, kDry)};
 }
@@ -57,7 +66,7 @@ Floats compute_allowance(const StepCoefficients& step, Floats depth, Floats west
 
 /// Solves q * (1 + friction * |q| / h^(7/3)) = predicted for the vector q. The usual semi-implicit form, with the old
 /// |q|, oscillates in the thin sheets that rain makes on slopes.
-Floats apply_friction(auto friction, Prediction face, Floats transverse_sum) {
+Floats apply_friction(Floats friction, Prediction face, Floats transverse_sum) {
   const auto [predicted, depth] = face;
   const Floats transverse = 0.25F * transverse_sum;
   const Floats root = compute_inverse_cube_root(depth);
@@ -74,11 +83,13 @@ Floats limit_discharge(float transfer, Floats corrected, Floats previous, Floats
 }
 
 template <bool kHasRoughness>
-auto get_friction(const StepCoefficients& step, const float* roughness_before, const float* roughness_after) {
-  const float friction = step.friction * (2 / kRootScale);
+Floats get_friction(const StepCoefficients& step, const RowBuffer& row_before, ptrdiff_t index_before,
+                    const RowBuffer& row, ptrdiff_t index) {
+  const Floats friction =
+      step.friction * (2 / kRootScale) * (load(row_before.bank_factor + index_before) * load(row.bank_factor + index));
   if constexpr (kHasRoughness) {
-    const Floats before = load(roughness_before);
-    const Floats after = load(roughness_after);
+    const Floats before = load(row_before.roughness + index_before);
+    const Floats after = load(row.roughness + index);
     return (before * before + after * after) * (min_positive(before, after) > 0 ? friction / 2 : friction);
   } else {
     return friction;
@@ -91,17 +102,24 @@ void prefetch_bytes(const char*& address) {
   address += kLaneCount;
 }
 
-void predict_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns) {
+void measure_cells(StepCoefficients step, RowBuffer& row, const RowBuffer& south, Interval columns) {
   for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
-    const Floats depth = load_depths(row.depth + i);
     const Floats west = load(row.discharge_x + i);
     const Floats east = load(row.discharge_x + i + 1);
-    const Prediction face = predict_face(step.x.gravity, load_depths(row.depth + i - 1), depth,
-                                         load(row.bed_rise_x + i), west, load(row.discharge_x + i - 1) + east);
+    const Floats north = load(row.discharge_y + i);
+    const Floats south_face = load(south.discharge_y + i);
+    store(row.allowance + i, compute_allowance(step, load_depths(row.depth + i), west, east, north, south_face));
+    store(row.divergence + i, (east - west) * step.x.transfer + (south_face - north) * step.y.transfer);
+  }
+}
+
+void predict_x_faces(StepCoefficients step, RowBuffer& row, Interval columns) {
+  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount) {
+    const Prediction face =
+        predict_face(step.x, load_depths(row.depth + i - 1), load_depths(row.depth + i), load(row.bed_rise_x + i),
+                     load(row.discharge_x + i), load(row.divergence + i) - load(row.divergence + i - 1));
     store(row.predicted_x + i, face.discharge);
     store(row.flow_depth_x + i, face.flow_depth);
-    store(row.allowance + i,
-          compute_allowance(step, depth, west, east, load(row.discharge_y + i), load(south.discharge_y + i)));
   }
 }
 
@@ -113,13 +131,12 @@ void advance_y_faces(StepCoefficients step, RowStep rows, const char*& prefetch_
     prefetch_bytes(prefetch_address);
     const Floats previous = load(row.discharge_y + i);
     const Prediction face =
-        predict_face(step.y.gravity, load_depths(north.depth + i), load_depths(row.depth + i), load(row.bed_rise_y + i),
-                     previous, load(north.previous_discharge_y + i) + load(rows.south->discharge_y + i));
+        predict_face(step.y, load_depths(north.depth + i), load_depths(row.depth + i), load(row.bed_rise_y + i),
+                     previous, load(row.divergence + i) - load(north.divergence + i));
     const Floats transverse_sum = (load(north.predicted_x + i) + load(north.predicted_x + i + 1)) +
                                   (load(row.predicted_x + i) + load(row.predicted_x + i + 1));
-    const auto friction = get_friction<kHasRoughness>(step, north.roughness + i, row.roughness + i);
+    const Floats friction = get_friction<kHasRoughness>(step, north, i, row, i);
     store(row.predicted_y + i, face.discharge);
-    store(row.previous_discharge_y + i, previous);
     store(row.discharge_y + i, limit_discharge(step.y.transfer, apply_friction(friction, face, transverse_sum),
                                                previous, load(north.allowance + i), load(row.allowance + i)));
   }
@@ -133,7 +150,7 @@ void correct_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& sou
     const Prediction face{load(row.predicted_x + i), load(row.flow_depth_x + i)};
     const Floats transverse_sum = (load(row.predicted_y + i - 1) + load(south.predicted_y + i - 1)) +
                                   (load(row.predicted_y + i) + load(south.predicted_y + i));
-    const auto friction = get_friction<kHasRoughness>(step, row.roughness + i - 1, row.roughness + i);
+    const Floats friction = get_friction<kHasRoughness>(step, row, i - 1, row, i);
     store(row.discharge_x + i,
           limit_discharge(step.x.transfer, apply_friction(friction, face, transverse_sum), load(row.discharge_x + i),
                           load(row.allowance + i - 1), load(row.allowance + i)));
@@ -160,7 +177,22 @@ void update_depths(StepCoefficients step, int step_index, RowBuffer& row, const 
 template <bool kHasRoughness>
 [[gnu::flatten]] void advance_rows(const StepCoefficients& step, const RowStep& rows) {
   const auto* prefetch_address = static_cast<const char*>(rows.prefetch_address);
-  predict_x_faces(step, *rows.centre, *rows.south, rows.centre_columns);
+  measure_cells(step, *rows.centre, *rows.south, rows.centre_columns);
+  // A boundary balances the divergence of its cells, so damping it would resist a steady flow.
+  for (size_t i = 0; i < rows.features->boundary_cell_count; ++i) {
+    rows.centre->divergence[rows.features->boundary_cells[i].cell.column - rows.features->first_column] = 0;
+  }
+  for (size_t i = 0; i < rows.features->outlet_count; ++i) {
+    if (const int index = rows.features->outlets[i].cell.column - rows.features->first_column;
+        rows.centre->rain[index] == kNoCell) {
+      rows.centre->divergence[index] = 0;
+    } else if (rows.features->outlets[i].axis == Axis::kX) {
+      rows.centre->divergence[index - 1] = 0;
+    } else {
+      rows.north->divergence[index] = 0;
+    }
+  }
+  predict_x_faces(step, *rows.centre, rows.centre_columns);
   advance_y_faces<kHasRoughness>(step, rows, prefetch_address);
   correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns, prefetch_address);
   update_depths(step, rows.step, *rows.north, *rows.centre, rows.north_columns);
@@ -178,6 +210,26 @@ void prepare_row(RowBuffer& row, Interval columns, const float* bed_m, ptrdiff_t
     store(row.rain + i, max_positive(level_m, -level_m) == kWallBed ? Integers{} + kNoCell : rain);
     store(rain_weights + i, Floats{});
     store(row.peak_depth + i, Words{});
+  }
+}
+
+/// A bank that is oblique to the grid is a staircase. A face has the depth of its shallower cell, so half of each
+/// step's cell would convey nothing. A cell that is obstructed along both axes therefore raises the conveyance of its
+/// faces, by 5/12 of the obstructed fraction of its depth (journal/flood-channels.md).
+void set_bank_factors(const RowBuffer& north, RowBuffer& row, const RowBuffer& south, Interval columns,
+                      const float* bed_m, ptrdiff_t bed_stride) {
+  for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, bed_m += kLaneCount) {
+    const Floats depth = max_positive(load_depths(row.depth + i), kDry);
+    const auto get_face_depth = [=](const Depth* neighbour, ptrdiff_t bed_offset) {
+      const Floats rise = (load(bed_m + bed_offset) - load(bed_m)) * static_cast<float>(kQuantaPerMetre);
+      return compute_flow_depth(depth, load_depths(neighbour), rise);
+    };
+    const Floats open_x = min_positive(get_face_depth(row.depth + i - 1, -1), get_face_depth(row.depth + i + 1, 1));
+    const Floats open_y =
+        min_positive(get_face_depth(north.depth + i, -bed_stride), get_face_depth(south.depth + i, bed_stride));
+    const Floats obstructed = max_positive(depth - max_positive(max_positive(open_x, open_y), kDry));
+    const Floats inverse_gain = depth / (depth + (5.0F / 12) * obstructed);
+    store(row.bank_factor + i, inverse_gain * inverse_gain);
   }
 }
 
@@ -250,7 +302,8 @@ Interval trim_dry_blocks(const RowBuffer& row, Interval columns) {
 
 }  // namespace
 
-const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, prepare_row,    add_storm, sum_rain,
+const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, prepare_row,
+                                  set_bank_factors,    add_storm,          sum_rain,
                                   load_flow,           store_cells,        trim_dry_blocks};
 
 }  // namespace flood

@@ -1,9 +1,11 @@
-// The vectorized loops of the local-inertial scheme (Bates et al. 2010, de Almeida et al. 2012), each over one row.
+// The vectorized loops of the local-inertial scheme (Bates et al. 2010), each over one row.
 //
 // The grid is staggered: a cell stores its depth and the discharges across its west (x) and north (y) faces. A step is
-//   1. predict: each face's discharge without friction, and each cell's outflow allowance;
-//   2. correct: implicit Manning friction, a Froude number of at most 1, and the allowance of the upstream cell;
-//   3. update: the transfers across the four faces, and rain.
+//   1. measure: each cell's divergence and outflow allowance;
+//   2. predict: each face's discharge without friction. The gradient of the divergence damps waves, and is 0 in any
+//      steady flow;
+//   3. correct: implicit Manning friction, a Froude number of at most 1, and the allowance of the upstream cell;
+//   4. update: the transfers across the four faces, and rain.
 // A step of a cell and its four faces depends only on the eight adjacent cells and their faces.
 //
 // Lengths in the vertical are in quanta (units.h), and discharges in quanta * m/s. The loops use only operations that
@@ -13,6 +15,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "model/features.h"
 #include "model/geometry.h"
 #include "model/units.h"
 
@@ -37,8 +40,9 @@ inline Interval align_to_blocks(Interval columns) {
 }
 
 struct AxisCoefficients {
-  float gravity = 0;   ///< Discharge gained in a step, per flow depth and per difference in water level.
-  float transfer = 0;  ///< Depth moved in a step, per discharge.
+  float gravity = 0;          ///< Discharge gained in a step, per flow depth and per difference in water level.
+  float transfer = 0;         ///< Depth moved in a step, per discharge.
+  float squared_damping = 0;  ///< (Discharge gained in a step, per difference in divergence)^2, per flow depth.
 };
 
 struct StepCoefficients {
@@ -62,12 +66,22 @@ struct alignas(kBlockWidth * sizeof(float)) RowBuffer {
   float predicted_x[kRowCapacity];  ///< Twice the discharge without friction.
   float predicted_y[kRowCapacity];
   float flow_depth_x[kRowCapacity];
-  float allowance[kRowCapacity];  ///< By how much each outward transfer may exceed that of the previous step.
-  float previous_discharge_y[kRowCapacity];
+  float allowance[kRowCapacity];   ///< By how much each outward transfer may exceed that of the previous step.
+  float divergence[kRowCapacity];  ///< The depth that the discharges of the previous step removed.
 
-  float roughness[kRowCapacity];  ///< Multiplies Manning's n. It is 0 outside the domain.
+  float bank_factor[kRowCapacity];  ///< Multiplies the friction of the cell's four faces in this round.
+  float roughness[kRowCapacity];    ///< Multiplies Manning's n. It is 0 outside the domain.
 };
 // NOLINTEND(modernize-avoid-c-arrays)
+
+/// The features of a row's active columns. The kernels cannot call std::span's functions.
+struct RowFeatures {
+  int first_column = 0;  ///< The column of index 0 in a buffer.
+  const BoundaryCell* boundary_cells = nullptr;
+  size_t boundary_cell_count = 0;
+  const Outlet* outlets = nullptr;
+  size_t outlet_count = 0;
+};
 
 /// The position of one step that moves over the rows. Columns are indexes into the buffers.
 struct RowStep {
@@ -76,6 +90,7 @@ struct RowStep {
   const RowBuffer* south;
   Interval north_columns;
   Interval centre_columns;
+  const RowFeatures* features;  ///< Of the centre row.
   int step;
   const void* prefetch_address;  ///< Of two bytes for each of `centre_columns`.
 };
@@ -102,6 +117,9 @@ struct RowKernels {
   /// rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.
   void (*prepare_row)(RowBuffer&, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
                       float peak_rain);
+  /// Sets the bank factors of `row` from the depths of the three rows. `bed_m` is as for prepare_row.
+  void (*set_bank_factors)(const RowBuffer& north, RowBuffer& row, const RowBuffer& south, Interval columns,
+                           const float* bed_m, ptrdiff_t bed_stride);
   /// Raises `weights` to a storm's profile. In storm radii, column c is `c * scale - centre` from the storm in x, and
   /// the row is `distance_y` from it.
   void (*add_storm)(int first_column, float scale, float centre, float distance_y, float* weights, int count);

@@ -71,12 +71,23 @@ void StripPass::load_terrain(int row) {
   }
   entry.outlets = select_features(input.outlets, columns, row);
   entry.boundary_cells = select_features(input.boundary_cells, columns, row);
+  entry.features = {first_column_, entry.boundary_cells.data(), entry.boundary_cells.size(), entry.outlets.data(),
+                    entry.outlets.size()};
   if (!entry.changed_columns.is_empty()) {
     // The terms of the other probes are 0: their cells are dry, and their peak depths do not rise.
     entry.probes = select_features(input.probes, entry.changed_columns, row);
   }
   for (const Outlet& outlet : entry.outlets) {
     (outlet.axis == Axis::kX ? buffer.bed_rise_x : buffer.bed_rise_y)[get_index(outlet.cell.column)] = outlet.bed_rise;
+  }
+}
+
+void StripPass::set_bank_factors(int row) {
+  if (const Interval columns = strip_.get_active_columns(row); !columns.is_empty()) {
+    round_.kernels.set_bank_factors(*get_row(row - 1).buffer, *get_row(row).buffer, *get_row(row + 1).buffer,
+                                    get_indexes(columns), &round_.input.bed_m[bed_box_.get_offset(columns.begin, row)],
+                                    bed_box_.columns.get_length());
+    get_row(row).buffer->bank_factor[get_index(columns.begin - 1)] = 1;
   }
 }
 

@@ -11,8 +11,10 @@ StepCoefficients compute_coefficients(const RoundPlan& plan) {
   constexpr double kQuantaPerMetreToFourThirds = 0x1p30 * 1.5874010519681994;
   const double step_s = plan.window.get_length_s() / plan.window.step_count;
   const auto compute_axis = [&](double cell_size_m) {
+    const double damping = kDivergenceDamping * plan.grid.get_wave_spacing_m() / cell_size_m;
     return AxisCoefficients{static_cast<float>(kGravityMPerS2 * step_s / (cell_size_m * kQuantaPerMetre)),
-                            static_cast<float>(step_s / cell_size_m)};
+                            static_cast<float>(step_s / cell_size_m),
+                            static_cast<float>(damping * damping * kGravityMPerS2 / kQuantaPerMetre)};
   };
   return {compute_axis(plan.grid.cell_width_m), compute_axis(plan.grid.cell_height_m),
           static_cast<float>(kGravityMPerS2 * step_s * plan.manning_n * plan.manning_n * kQuantaPerMetreToFourThirds),
@@ -92,6 +94,7 @@ void StripPass::load_row(int row, RowBuffer& buffer) {
   if (row < 0) {
     // The north edge's faces are wet, and read predictions of this row, which no step makes.
     std::memset(&buffer, 0, sizeof(buffer));
+    std::ranges::fill(buffer.bank_factor, 1);
   }
   load_flow(row, dilate(read_columns, kBlockWidth), buffer);
   if (!active_columns.is_empty()) {
@@ -146,8 +149,9 @@ StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, 
   }
   const RowKernels& kernels = round_.kernels;
   (round_.input.roughness.empty() ? kernels.advance_rows : kernels.advance_rows_with_roughness)(
-      coefficients_, {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns),
-                      get_indexes(columns), step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
+      coefficients_,
+      {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns), get_indexes(columns),
+       &centre.features, step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
   if (has_boundary) {
     apply_boundaries(step, north);
   }
@@ -271,6 +275,7 @@ void StripPass::advance_strip() {
   const int first_row = strip_.window.rows.begin - 1;
   for (int row = first_row; row <= strip_.owned.rows.end + step_count_; ++row) {
     load_row(row, buffers_[(row - first_row) % buffers_.size()]);
+    set_bank_factors(row - 1);
     save_sent_cells(row);
     save_overwritten_cells(row);
     const int stored_row = row - step_count_ - 1;

@@ -42,6 +42,7 @@ class StripPass {
     std::span<const Outlet> outlets;
     std::span<const BoundaryCell> boundary_cells;
     std::span<const Probe> probes;
+    RowFeatures features;
   };
 
   static constexpr unsigned kRowRingSize = 2 * kMaxStepsPerRound;
@@ -72,6 +73,8 @@ class StripPass {
   // In strip_features.cpp.
   /// Sets the bed rises, the rain and the roughness of the active columns.
   void load_terrain(int row);
+  /// Requires the rows on both sides, before any step has changed their depths.
+  void set_bank_factors(int row);
   void set_rain_weights(int row);
   /// The depth that a stage cell has before its level is imposed must not become its peak.
   void save_boundary_peaks(const Row& row);

@@ -63,11 +63,7 @@ Box Tiling::get_cells(TileIndex tile) const {
                                {rows.begin * tile_height, rows.end * tile_height}});
 }
 
-Box Tiling::get_cells_with_halo(TileIndex tile) const {
-  // A cell stores its west and north faces, so these sides need no cell for the far face.
-  const auto [columns, rows] = dilate(get_cells(tile), halo_width);
-  return {{columns.begin + 1, columns.end}, {rows.begin + 1, rows.end}};
-}
+Box Tiling::get_cells_with_halo(TileIndex tile) const { return dilate(get_cells(tile), halo_width); }
 
 TileIndex Tiling::find_tile(Cell position) const {
   const auto is_in_half = [&](const Box& half, TileIndex) {

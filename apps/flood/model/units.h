@@ -18,8 +18,8 @@ inline constexpr Depth kDryDepth = 8389;
 inline constexpr float kLayerResolutionM = 0x1p-16F;
 
 inline constexpr double kGravityMPerS2 = 9.80665;
-/// De Almeida's theta: the weight of a face's own discharge against that of its two neighbours.
-inline constexpr double kTheta = 0.9;
+/// The viscosity that acts on the divergence of the discharge, over wave speed times Grid::get_wave_spacing_m.
+inline constexpr double kDivergenceDamping = 0.09;
 
 // A bed level is in metres above the terrain's lowest cell, or is one of these two markers.
 inline constexpr float kOutsideBed = -1e6F;  ///< Water that enters the cell has left the domain.

@@ -1,48 +1,10 @@
 // Boundaries, roughness rasters, gauges and arrival times against analytic solutions, from scenario files.
-#include <fmt/format.h>
-
-#include <cmath>
-#include <functional>
-
-#include "fixtures.h"
-#include "tool/hydrographs.h"
-#include "tool/result_files.h"
-#include "tool/sequential.h"
+#include "model_fixture.h"
 
 namespace flood {
 namespace {
 
-class BoundaryTest : public FileTest {
- protected:
-  /// Cells are 10 m wide, and the south-west corner is the origin.
-  void write_raster(const std::string& name, int column_count, int row_count,
-                    const std::function<double(int column)>& get_value) {
-    std::string text =
-        fmt::format("ncols {}\nnrows {}\nxllcorner 0\nyllcorner 0\ncellsize 10\n", column_count, row_count);
-    for (int cell = 0; cell < column_count * row_count; ++cell) {
-      text += fmt::format("{:.4f} ", get_value(cell % column_count));
-    }
-    write_file(name, text);
-  }
-
-  void run_scenario(const std::string& settings) {
-    scenario = load_scenario(write_file("scenario.toml", "terrain = 'terrain.asc'\n" + settings));
-    const MemberRun run = run_member(scenario, 0, kDefaultKernels, [](double) {});
-    result = combine_members(scenario.forecast, {&run, 1});
-    max_depths_m = result.layers.front().unpack_values();
-    arrival_times_s = result.layers.back().unpack_values();
-    EXPECT_EQ(get_volume_error(result), 0);
-  }
-
-  std::vector<double> list_values(size_t gauge_index, GaugeQuantity quantity) {
-    return list_gauge_values(scenario.forecast, result, gauge_index, quantity).front();
-  }
-
-  Scenario scenario;
-  ForecastResult result;
-  Layer max_depths_m;
-  Layer arrival_times_s;
-};
+using BoundaryTest = ModelTest;
 
 /// A wave that advances over a level plane at a constant speed u has the depth (7/3 n^2 u^2 (u t - x))^(3/7).
 /// Without advection, such a wave is deeper by about 7/4 u^2 / g, which therefore bounds the scheme's own error.
@@ -73,7 +35,7 @@ TEST_F(BoundaryTest, FloodWaveOverAPlaneMatchesTheAnalyticSolution) {
       EXPECT_LT(std::sqrt(squared_error_sum / kFrontColumn),
                 0.02 + 1.75 * speed_m_per_s * speed_m_per_s / kGravityMPerS2);
       const auto wet_count = std::ranges::count_if(max_depths_m, [](float depth_m) { return depth_m > 0.01; });
-      EXPECT_NEAR(static_cast<double>(wet_count) / 3, kFrontColumn, 3);
+      EXPECT_NEAR(static_cast<double>(wet_count) / 3, kFrontColumn, 4);
       const double arrival_s = (1500 + std::pow(0.1, 7.0 / 3) / factor) / speed_m_per_s;
       EXPECT_NEAR(arrival_times_s[150], arrival_s, 120);  // The longest round.
       EXPECT_EQ(arrival_times_s[200], 0);
