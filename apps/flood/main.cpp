@@ -30,14 +30,18 @@ struct BackendOptions {
   std::string instruction_set;
 };
 
-void add_common_options(CLI::App& command, BackendOptions& options) {
-  command.add_flag("--json", command_options.prints_json, "Print one JSON object");
+void add_connection_options(CLI::App& command, BackendOptions& options) {
   command.add_option("--connect", options.connection.addresses, "HOST:PORT[,...] of any sites (or NEAP_CONNECT)")
       ->allow_extra_args(false);
   command.add_option("--key-file", options.connection.key_file, "The cluster key (or NEAP_KEY_FILE)");
   command.add_option("--timeout", options.timeout_s, "Seconds to retry each request; it does not limit the forecast")
       ->check(CLI::Range(0.001, 1e9))
       ->capture_default_str();
+}
+
+void add_common_options(CLI::App& command, BackendOptions& options) {
+  command.add_flag("--json", command_options.prints_json, "Print one JSON object");
+  add_connection_options(command, options);
 }
 
 void add_backend_options(CLI::App& command, BackendOptions& options) {
@@ -81,7 +85,20 @@ std::unique_ptr<flood::Backend> make_backend(const BackendOptions& options) {
                                           options.job_count);
   }
   return flood::make_runtime_backend(
-      options.is_local ? neap::Client::start_local(options.local) : connect_client(options), get_module_path());
+      options.is_local ? neap::Client::start_local(options.local) : connect_client(options), get_module_path(),
+      !options.is_local);
+}
+
+/// A `run --detach` with an invalid option is a failed attempt too.
+void record_usage_error(const BackendOptions& backend, const std::string& usage_error) {
+  try {
+    // The value of an unknown option is parsed as a scenario.
+    std::erase_if(command_options.arguments,
+                  [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
+    flood::record_invalid_command(command_options, connect_client(backend), usage_error);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what());
+  }
 }
 
 }  // namespace
@@ -94,11 +111,11 @@ int main(int argc, char** argv) {
   BackendOptions backend;
   run.add_option("scenarios", command_options.arguments, "TOML scenario files, which are submitted together")
       ->required();
+  add_common_options(run, backend);  // Options are assigned in this order, and record_usage_error needs these.
   CLI::Option* output = run.add_option("--output-dir", command_options.output_directory,
                                        "The results; with several scenarios, DIR/<scenario name>");
   run.add_option_function<std::string>("--deadline", set_deadline,
                                        "HH:MM or a timestamp, for scenarios that have no deadline");
-  add_common_options(run, backend);
   add_backend_options(run, backend);
   const CLI::Option* detach = run.add_flag("--detach")
                                   ->description("Submit and exit; `collect` writes the results later")
@@ -114,16 +131,36 @@ int main(int argc, char** argv) {
       ->required();
   collect.add_flag("--remove", command_options.removes_programs,
                    "Delete each forecast from the cluster once its files are written");
+  collect
+      .add_option("--max-age-hours", command_options.max_age_hours,
+                  "Refuse a name whose latest submission is older than this")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   add_common_options(collect, backend);
+
+  CLI::App& remove = *app.add_subcommand("remove", "Cancel and delete all detached forecasts of a name");
+  remove.add_option("names", command_options.arguments, "Scenario names")->required();
+  add_connection_options(remove, backend);
   run.callback([&] {
     if (output->empty() && detach->empty()) {
       throw CLI::RequiredError("--output-dir or --detach");
     }
   });
-  CLI11_PARSE(app, argc, argv);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    const int exit_code = app.exit(error);
+    if (exit_code != EXIT_SUCCESS && !detach->empty()) {
+      record_usage_error(backend, error.what());
+    }
+    return exit_code;
+  }
 
   install_signal_handlers();
   try {
+    if (remove) {
+      return flood::remove_forecasts(command_options, connect_client(backend));
+    }
     if (collect) {
       return flood::collect_forecasts(command_options, connect_client(backend));
     }

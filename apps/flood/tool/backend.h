@@ -19,6 +19,7 @@ struct ForecastRun {
   UpdateCounts update_counts;           ///< Counted by the sequential driver only.
   double useful_cpu_s = 0;              ///< Likewise. See MemberRun.
   std::optional<Deadline> finish_time;  ///< When the command learned that its program had ended.
+  std::string program_id;      ///< Empty for the sequential driver.
 };
 
 class Backend {
@@ -29,12 +30,15 @@ class Backend {
   /// throws, the forecast is cancelled and the exception propagates. The backend must outlive the result.
   virtual ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
                                    const ProgressCallback& on_progress) = 0;
+  /// Calls `write_files`, and only if that succeeds, deletes the backend's copy of the result.
+  virtual void save_result(const ForecastRun& /*run*/, const std::function<void()>& write_files) { write_files(); }
 };
 
 /// Runs each member with the sequential driver, `job_count` members at a time.
 std::unique_ptr<Backend> make_sequential_backend(const RowKernels& kernels, int job_count);
 
-/// Submits each forecast as a program, and removes the program once its output has been read.
-std::unique_ptr<Backend> make_runtime_backend(neap::Client client, std::filesystem::path module_path);
+/// Submits each forecast as a program. `is_persistent` says whether programs outlive `client`.
+std::unique_ptr<Backend> make_runtime_backend(neap::Client client, std::filesystem::path module_path,
+                                              bool is_persistent);
 
 }  // namespace flood

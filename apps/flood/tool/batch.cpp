@@ -16,7 +16,7 @@ constexpr int kOutcomeUnknownExitCode = 4;
 void check_job_names(const std::vector<BatchJob>& jobs) {
   std::set<std::string> names;
   for (const BatchJob& job : jobs) {
-    if (job.name.empty() || job.name == "." || job.name == ".." || job.name.find('/') != std::string::npos) {
+    if (!is_scenario_name(job.name)) {
       throw_error("\"{}\" is not the name of a scenario; expected a file such as river.toml", job.name);
     }
     if (!names.insert(job.name).second) {
@@ -26,6 +26,10 @@ void check_job_names(const std::vector<BatchJob>& jobs) {
 }
 
 }  // namespace
+
+bool is_scenario_name(const std::string& name) {
+  return !name.empty() && name != "." && name != ".." && name.find('/') == std::string::npos;
+}
 
 Batch::Batch(size_t forecast_count, bool prints_json, const std::atomic<bool>& is_interrupted)
     : prints_json_(prints_json), is_interrupted_(is_interrupted), display_(forecast_count) {
@@ -61,6 +65,13 @@ int Batch::run_jobs(const std::vector<BatchJob>& jobs) {
       reports[index]["error"] = error.what();
     }
     queue.remove_forecast(index);
+    try {
+      if (exit_codes[index] != EXIT_SUCCESS) {
+        jobs[index].on_failure(reports[index]["error"]);
+      }
+    } catch (const std::exception& error) {
+      print_warning(jobs[index].name, fmt::format("cannot record the cause of the failure: {}", error.what()));
+    }
   };
   std::vector<std::thread> threads(jobs.size());
   for (size_t index = 0; index < jobs.size(); ++index) {

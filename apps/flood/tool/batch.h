@@ -26,7 +26,12 @@ struct BatchJob {
   std::function<nlohmann::ordered_json(const SubmissionSteps&)> execute;
   /// Runs before `execute`, as soon as the batch starts.
   std::function<void()> prepare = [] {};
+  /// Receives the message of an exception from either.
+  std::function<void(const std::string& error)> on_failure = [](const std::string&) {};
 };
+
+/// Returns whether `name` can name a forecast's output directory.
+bool is_scenario_name(const std::string& name);
 
 class Batch {
  public:

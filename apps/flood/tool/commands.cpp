@@ -1,11 +1,16 @@
 #include "tool/commands.h"
 
+#include <absl/strings/str_replace.h>
+
+#include <deque>
 #include <map>
 
+#include "tool/attempt_record.h"
 #include "tool/batch.h"
 #include "tool/description.h"
 #include "tool/error.h"
 #include "tool/forecast_program.h"
+#include "tool/forecast_selection.h"
 #include "tool/output_directory.h"
 #include "tool/result_files.h"
 
@@ -17,14 +22,20 @@ using Json = nlohmann::ordered_json;
 
 /// From this many scenarios on, their members supply most of the parallelism.
 constexpr size_t kMinBatchScenarioCount = 16;
-/// Starts the program name of a detached forecast.
-constexpr std::string_view kDetachedPrefix = "flood/";
 
 fs::path get_output_path(const CommandOptions& options, const std::string& name) {
   return options.arguments.size() == 1 ? options.output_directory : options.output_directory / name;
 }
 
 int64_t get_unix_time_ms(Deadline time = Deadline::clock::now()) { return absl::ToUnixMillis(absl::FromChrono(time)); }
+
+/// Warnings go into the result files, whose bytes must not depend on the scenario's `directory`.
+void make_paths_relative(const fs::path& directory, std::vector<std::string>& warnings) {
+  for (std::string& warning : warnings) {
+    warning = absl::StrReplaceAll(fmt::format(" {}", warning), {{fmt::format(" {}", (directory / "").string()), " "}})
+                  .substr(1);
+  }
+}
 
 void print_warnings(Batch& batch, const std::string& name, std::span<const std::string> warnings) {
   for (const std::string& warning : warnings) {
@@ -71,66 +82,55 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   return report;
 }
 
-/// For each scenario, calls `prepare_output(name)`, loads it, and calls `run_scenario(batch, scenario, on_submitted)`.
-int run_scenario_jobs(const CommandOptions& options, const auto& prepare_output, const auto& run_scenario) {
+/// For each scenario, calls `configure_job(job)`, loads it, and calls `run_scenario(batch, scenario, on_submitted)`.
+int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, const auto& run_scenario) {
   Batch batch(options.arguments.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
     const auto execute = [&](const SubmissionSteps& steps) -> Json {
       Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
+      make_paths_relative(fs::path(path).parent_path(), scenario.warnings);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
       print_warnings(batch, scenario.name, scenario.warnings);
       steps.wait_to_upload();
       return run_scenario(batch, scenario, steps.on_submitted);
     };
-    const std::string name = fs::path(path).stem();
-    jobs.push_back({name, estimate_cell_count(path), execute, [&, name] { prepare_output(name); }});
+    jobs.push_back({fs::path(path).stem(), estimate_cell_count(path), execute});
+    configure_job(jobs.back());
   }
   return batch.run_jobs(jobs);
 }
 
-std::string get_scenario_name(const neap::ProgramInfo& program) {
-  return program.name.substr(program.name.starts_with(kDetachedPrefix) ? kDetachedPrefix.size() : 0);
-}
-
-std::vector<neap::ProgramInfo> select_programs(neap::Client& client, const std::vector<std::string>& arguments) {
-  const std::vector<neap::ProgramInfo> programs = client.list_programs();
-  std::map<std::string, neap::ProgramInfo> latest_by_name;
-  for (const neap::ProgramInfo& program : programs) {
-    if (program.name.starts_with(kDetachedPrefix)) {
-      latest_by_name[get_scenario_name(program)] = program;
+/// Records `attempt` for each of the command's scenarios, also if the command as a whole is invalid.
+void write_attempt_records(const CommandOptions& options, neap::Client& client, const AttemptRecord& attempt) {
+  constexpr size_t kConcurrentWriteCount = 32;
+  std::deque<std::future<void>> writes;
+  for (const std::string& path : options.arguments) {
+    if (const std::string name = fs::path(path).stem(); is_scenario_name(name)) {
+      writes.push_back(std::async(std::launch::async, write_attempt_record, std::ref(client), name, attempt));
+    }
+    if (writes.size() == kConcurrentWriteCount) {
+      writes.front().get();
+      writes.pop_front();
     }
   }
-  std::vector<neap::ProgramInfo> selected;
-  for (const std::string& argument : arguments) {
-    const auto program = std::ranges::find(programs, argument, &neap::ProgramInfo::id);
-    if (program == programs.end() && !latest_by_name.contains(argument)) {
-      throw_error("no detached forecast has the name or program id \"{}\"; `neap programs` lists them", argument);
-    }
-    selected.push_back(program == programs.end() ? latest_by_name[argument] : *program);
-  }
-  if (arguments.empty()) {
-    std::ranges::transform(latest_by_name, std::back_inserter(selected),
-                           [](const auto& entry) { return entry.second; });
-  }
-  if (selected.empty()) {
-    throw_error("the cluster has no detached forecast; submit some with `neap-flood run --detach`");
-  }
-  return selected;
+  std::ranges::for_each(writes, [](std::future<void>& write) { write.get(); });
 }
 
 Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch& batch,
-                      const neap::ProgramInfo& listed) {
-  const fs::path output_path = get_output_path(options, get_scenario_name(listed));
-  const OutputDirectory output(output_path);
+                      const SelectedForecast& selected) {
+  const fs::path output_path = get_output_path(options, selected.name);
+  const OutputDirectory output(output_path);  // A refused forecast must not leave an earlier one in its directory.
+  if (!selected.error.empty()) {
+    throw_error("{}", selected.error);
+  }
   const neap::ProgramInfo program =
-      wait_for_success(client, listed.id, [&](double fraction) { batch.add_progress(fraction); });
+      wait_for_success(client, selected.program_id, [&](double fraction) { batch.add_progress(fraction); });
   Scenario scenario;
   ForecastRun run{.cpu_s = static_cast<double>(program.run_time_ns) / 1e9, .task_count = program.task_count};
-  run.result = read_result(
-      client, program.id,
-      [&](std::string_view description) -> const Scenario& { return scenario = decode_description(description); },
-      [] {});
+  run.result = read_result(client, program.id, [&](std::string_view description) -> const Scenario& {
+    return scenario = decode_description(description);
+  });
   print_warnings(batch, scenario.name, scenario.warnings);
   write_result_files(output.get_staging_path(), scenario, run.result);
   output.publish_files();
@@ -140,7 +140,7 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   if (program.deadline_unix_ms != 0) {
     scenario.deadline = Deadline(std::chrono::milliseconds(program.deadline_unix_ms));
   }
-  const std::string submit_time = format_timestamp({absl::FromUnixSeconds(program.submit_unix_ms / 1000), true});
+  const std::string submit_time = format_submit_time(program);
   batch.print_result(stderr, scenario.name, fmt::format("program {}, submitted at {}", program.id, submit_time));
   Json report = {{"program_id", program.id}, {"submit_time", submit_time}};
   report.update(
@@ -156,7 +156,9 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
     outputs.try_emplace(fs::path(path).stem());
   }
   // An earlier result must not pass for this one, even if the scenario is invalid or the command ends before its turn.
-  const auto open_output = [&](const std::string& name) { outputs.at(name).emplace(get_output_path(options, name)); };
+  const auto open_output = [&](BatchJob& job) {
+    job.prepare = [&, name = job.name] { outputs.at(name).emplace(get_output_path(options, name)); };
+  };
   const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const fs::path output_path = get_output_path(options, scenario.name);
     const OutputDirectory& output = *outputs.at(scenario.name);
@@ -167,8 +169,10 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
     };
     const ForecastRun run =
         backend.run_forecast(scenario, record_submission, [&](double fraction) { batch.add_progress(fraction); });
-    write_result_files(output.get_staging_path(), scenario, run.result);
-    output.publish_files();
+    backend.save_result(run, [&] {
+      write_result_files(output.get_staging_path(), scenario, run.result);
+      output.publish_files();
+    });
     Json report = report_run(batch, scenario, run, output_path, Deadline::clock::now());
     if (run.finish_time) {
       times.update(Json{{"finish", get_unix_time_ms(*run.finish_time)}, {"collect", get_unix_time_ms()}});
@@ -180,28 +184,73 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
 }
 
 int detach_forecasts(const CommandOptions& options, neap::Client client, const fs::path& module_path) {
-  const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& /*on_submitted*/) {
+  const AttemptRecord attempt = make_attempt_record();
+  write_attempt_records(options, client, attempt);
+  const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const std::string program_id =
         client.submit_program(make_submission(module_path, std::string(kDetachedPrefix) + scenario.name, scenario));
+    on_submitted();
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
+    update_attempt_record(client, scenario.name, {attempt.start_time, program_id});
     return Json{{"program_id", program_id}, {"warnings", scenario.warnings}};
   };
-  const auto skip_output = [](const std::string&) {};
-  return run_scenario_jobs(options, skip_output, submit_scenario);
+  const auto record_failure = [&](BatchJob& job) {
+    job.on_failure = [&, name = job.name](const std::string& error) {
+      update_attempt_record(client, name, {.start_time = attempt.start_time, .error = error});
+    };
+  };
+  try {
+    return run_scenario_jobs(options, record_failure, submit_scenario);
+  } catch (const std::exception& error) {  // No job has started.
+    record_invalid_command(options, std::move(client), error.what());
+    throw;
+  }
+}
+
+void record_invalid_command(const CommandOptions& options, neap::Client client, const std::string& error) {
+  AttemptRecord attempt = make_attempt_record();
+  attempt.error = error;
+  write_attempt_records(options, client, attempt);
 }
 
 int collect_forecasts(const CommandOptions& options, neap::Client client) {
-  const std::vector<neap::ProgramInfo> programs = select_programs(client, options.arguments);
-  Batch batch(programs.size(), options.prints_json, options.is_interrupted);
+  const std::vector<SelectedForecast> forecasts = select_forecasts(client, options.arguments, options.max_age_hours);
+  Batch batch(forecasts.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
-  for (const neap::ProgramInfo& program : programs) {
+  for (const SelectedForecast& forecast : forecasts) {
     const auto execute = [&](const SubmissionSteps& steps) {
       steps.on_submitted();
-      return collect_forecast(options, client, batch, program);
+      return collect_forecast(options, client, batch, forecast);
     };
-    jobs.push_back({.name = get_scenario_name(program), .execute = execute});
+    jobs.push_back({.name = forecast.name, .execute = execute});
   }
-  return batch.run_jobs(jobs);
+  const int exit_code = batch.run_jobs(jobs);
+  if (options.arguments.empty() && !std::ranges::all_of(forecasts, &std::string::empty, &SelectedForecast::error)) {
+    fmt::print(stderr, "neap-flood: if a name is no longer in use, delete it with `neap-flood remove NAME`\n");
+  }
+  return exit_code;
+}
+
+int remove_forecasts(const CommandOptions& options, neap::Client client) {
+  const std::vector<neap::ProgramInfo> programs = client.list_programs();
+  int exit_code = EXIT_SUCCESS;
+  for (const std::string& name : options.arguments) {
+    size_t program_count = 0;
+    for (const neap::ProgramInfo& program : programs) {
+      if (program.name == std::string(kDetachedPrefix) + name) {
+        client.cancel_program(program.id);
+        client.remove_program(program.id);
+        ++program_count;
+      }
+    }
+    if (delete_attempt_record(client, name) || program_count > 0) {
+      fmt::print("{}: removed, with {} program{}\n", name, program_count, program_count == 1 ? "" : "s");
+    } else {
+      fmt::print(stderr, "neap-flood: no detached forecast has the name \"{}\"\n", name);
+      exit_code = EXIT_FAILURE;
+    }
+  }
+  return exit_code;
 }
 
 }  // namespace flood

@@ -17,6 +17,8 @@ struct CommandOptions {
   bool prints_json = false;
   std::optional<Deadline> deadline;  ///< For scenarios that have none.
   bool removes_programs = false;     ///< After collect_forecasts has written their files.
+  /// Of a forecast that is collected by name. It is under a day, so that the previous night's is refused.
+  double max_age_hours = 20;
   std::atomic<bool> is_interrupted = false;
 };
 
@@ -26,8 +28,13 @@ int run_forecasts(const CommandOptions& options, Backend& backend);
 /// Submits the forecasts, which then run without this process.
 int detach_forecasts(const CommandOptions& options, neap::Client client, const std::filesystem::path& module_path);
 
-/// Waits for forecasts and writes their files. With no arguments, it selects the latest detached forecast of each name.
-/// An interrupt leaves them running.
+/// Records that the forecasts of a `run --detach` were not submitted, because of `error` in the command as a whole.
+void record_invalid_command(const CommandOptions& options, neap::Client client, const std::string& error);
+
+/// Waits for the forecasts of select_forecasts and writes their files. An interrupt leaves them running.
 int collect_forecasts(const CommandOptions& options, neap::Client client);
+
+/// Cancels and deletes all detached forecasts of the given names, and their attempt records.
+int remove_forecasts(const CommandOptions& options, neap::Client client);
 
 }  // namespace flood

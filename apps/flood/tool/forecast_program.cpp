@@ -24,7 +24,7 @@ class ResultReceiver {
   std::future<ForecastResult> get_future() { return promise_.get_future(); }
 
   /// Passes a failure to every future that is not ready yet.
-  void read_output(neap::Client& client, const std::function<void()>& on_end) {
+  void read_output(neap::Client& client) {
     try {
       client.read_output(program_id_, std::bind_front(&ResultReceiver::add_output, this));
       if (!has_all_members_) {
@@ -39,7 +39,6 @@ class ResultReceiver {
         band.promise.set_exception(std::current_exception());
       }
     }
-    on_end();
   }
 
  private:
@@ -138,12 +137,11 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
   return program;
 }
 
-ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
-                           std::function<void()> on_end) {
+ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario) {
   ResultReceiver receiver(program_id, get_scenario);
   std::future<ForecastResult> future = receiver.get_future();
-  std::future<void> download = std::async(std::launch::async, &ResultReceiver::read_output, std::move(receiver),
-                                          std::ref(client), std::move(on_end));
+  std::future<void> download =
+      std::async(std::launch::async, &ResultReceiver::read_output, std::move(receiver), std::ref(client));
   ForecastResult result = future.get();
   result.download = std::move(download);
   return result;
@@ -151,11 +149,22 @@ ForecastResult read_result(neap::Client& client, const std::string& program_id, 
 
 void discard_program(neap::Client& client, const std::string& program_id) {
   try {
-    client.cancel_program(program_id);
     client.remove_program(program_id);
   } catch (const neap::ClientError& error) {
     fmt::print(stderr, "neap-flood: warning: program {} may remain on the cluster: {}\n", program_id, error.what());
   }
+}
+
+bool discard_unless_succeeded(neap::Client& client, const std::string& program_id) {
+  try {
+    if (client.cancel_program(program_id).state == neap::ProgramInfo::State::kSucceeded) {
+      return false;
+    }
+  } catch (const neap::ClientError& error) {
+    return error.get_code() == neap::ClientError::Code::kNotFound || error.get_code() == neap::ClientError::Code::kLost;
+  }
+  discard_program(client, program_id);
+  return true;
 }
 
 }  // namespace flood

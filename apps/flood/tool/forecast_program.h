@@ -20,12 +20,15 @@ neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& prog
 using ScenarioProvider = std::function<const Scenario&(std::string_view description)>;
 
 /// Returns once the members' totals have arrived, and downloads the layers in the background, so that their files can
-/// be written meanwhile. `on_end` is called when that download has ended or failed. `client` must outlive the result.
-ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario,
-                           std::function<void()> on_end);
+/// be written meanwhile. `client` must outlive the result.
+ForecastResult read_result(neap::Client& client, const std::string& program_id, const ScenarioProvider& get_scenario);
 
-/// Cancels and removes the program. A failure only prints a warning: it must not discard a result, or hide an earlier
+/// Removes a program that has ended. A failure only prints a warning: it must not discard a result, or hide an earlier
 /// error.
 void discard_program(neap::Client& client, const std::string& program_id);
+
+/// Cancels the program, and discards it unless it has succeeded or the cluster does not answer. Returns whether it is
+/// gone.
+bool discard_unless_succeeded(neap::Client& client, const std::string& program_id);
 
 }  // namespace flood

@@ -45,6 +45,26 @@ FloodWarning evaluate_warning(const Forecast& forecast, const EnsembleSeries& pe
   return warning;
 }
 
+FloodedAreas measure_flooded_areas(const Grid& grid, const ResultRaster& exceedance) {
+  const double cell_area_m2 = grid.cell_width_m * grid.cell_height_m;
+  RasterReader reader(exceedance);
+  FloodedAreas areas;
+  for (int row = 0; row < grid.row_count; ++row) {
+    int any_count = 0;
+    int half_count = 0;
+    int all_count = 0;
+    for (const float fraction : reader.read_next_row()) {
+      any_count += static_cast<int>(fraction > 0);
+      half_count += static_cast<int>(fraction >= 0.5F);
+      all_count += static_cast<int>(fraction >= 1);
+    }
+    areas.any_member_m2 += any_count * cell_area_m2;
+    areas.half_of_members_m2 += half_count * cell_area_m2;
+    areas.all_members_m2 += all_count * cell_area_m2;
+  }
+  return areas;
+}
+
 }  // namespace
 
 double get_interval_end_s(const Forecast& forecast, size_t interval) {
@@ -102,13 +122,8 @@ std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const Fo
   for (size_t index = forecast.warning_depths_m.size(); index-- > 0;) {
     FloodWarning& warning =
         warnings.emplace_back(evaluate_warning(forecast, peaks_m, forecast.warning_depths_m[index]));
-    RasterReader reader(result.layers[get_exceedance_layer_index(forecast, index)]);
-    size_t cell_count = 0;
-    for (int row = 0; row < forecast.grid.row_count; ++row) {
-      cell_count += std::ranges::count_if(reader.read_next_row(), [](float fraction) { return fraction > 0; });
-    }
     warning.earliest_time_s.reset();
-    warning.area_m2 = static_cast<double>(cell_count) * forecast.grid.cell_width_m * forecast.grid.cell_height_m;
+    warning.areas = measure_flooded_areas(forecast.grid, result.layers[get_exceedance_layer_index(forecast, index)]);
   }
   std::erase_if(warnings, [](const FloodWarning& warning) { return warning.probability == 0; });
   return warnings;
@@ -153,12 +168,15 @@ std::string format_gauges_csv(const Scenario& scenario, const ForecastResult& re
 
 std::string format_warnings_csv(const Scenario& scenario, std::span<const FloodWarning> warnings) {
   std::string text = select_byte_order_mark(scenario) +
-                     "gauge,warning_depth_m,probability,max_depth_m,earliest_time_s,earliest_timestamp,area_m2\n";
+                     "gauge,warning_depth_m,probability,max_depth_m,earliest_time_s,earliest_timestamp,area_m2,"
+                     "half_of_members_area_m2,all_members_area_m2\n";
   for (const FloodWarning& warning : warnings) {
     text += fmt::format("{},{},{:.4g},{:.4f},{},{}\n", quote_csv_text(warning.gauge_name), warning.warning_depth_m,
                         warning.probability, warning.max_depth_m,
                         warning.earliest_time_s ? format_time_fields(scenario, *warning.earliest_time_s) : ",",
-                        warning.area_m2 ? fmt::format("{:.0f}", *warning.area_m2) : "");
+                        warning.areas ? fmt::format("{:.0f},{:.0f},{:.0f}", warning.areas->any_member_m2,
+                                                    warning.areas->half_of_members_m2, warning.areas->all_members_m2)
+                                      : ",,");
   }
   return text;
 }

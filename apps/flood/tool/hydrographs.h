@@ -22,14 +22,23 @@ EnsembleSeries list_outflows(const Forecast& forecast, const ForecastResult& res
 EnsembleSeries list_gauge_values(const Forecast& forecast, const ForecastResult& result, size_t gauge_index,
                                  GaugeQuantity quantity);
 
+/// The areas in which at least one member, at least half of them, and all of them exceed a depth.
+struct FloodedAreas {
+  double any_member_m2 = 0;
+  double half_of_members_m2 = 0;
+  double all_members_m2 = 0;
+
+  bool operator==(const FloodedAreas&) const = default;
+};
+
 /// A warning depth that at least one member exceeds.
 struct FloodWarning {
   std::string gauge_name;  ///< Empty for the terrain as a whole.
   double warning_depth_m = 0;
-  double probability = 0;  ///< The fraction of members.
+  double probability = 0;  ///< The fraction of members. For the terrain, they need not exceed it in the same cell.
   double max_depth_m = 0;
   std::optional<double> earliest_time_s;  ///< At a gauge: the start of the interval of the first exceedance.
-  std::optional<double> area_m2;          ///< For the terrain: where any member exceeds the depth.
+  std::optional<FloodedAreas> areas;      ///< For the terrain.
 };
 
 /// Lists the gauges in order and then the terrain, each from its highest warning depth down.

@@ -80,6 +80,11 @@ OutputDirectory::OutputDirectory(fs::path path) : path_(create_output_directory(
   directory_.sync_file();
 }
 
+OutputDirectory::~OutputDirectory() {
+  std::error_code ignored_error;
+  fs::remove_all(get_staging_path(), ignored_error);
+}
+
 void OutputDirectory::publish_files() const {
   const auto publish_file = [&](const fs::path& name) {
     Descriptor(get_staging_path() / name).sync_file();

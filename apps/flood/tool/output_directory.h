@@ -14,6 +14,8 @@ class OutputDirectory {
   /// Creates and locks the directory, and moves an earlier forecast's files to its subdirectory ".previous". Other
   /// files are left alone. Throws if another run holds the lock.
   explicit OutputDirectory(std::filesystem::path path);
+  /// Deletes staged files that were not published, which may have filled the disk.
+  ~OutputDirectory();
 
   /// Returns the subdirectory in which to write the new files.
   [[nodiscard]] std::filesystem::path get_staging_path() const { return path_ / ".partial"; }

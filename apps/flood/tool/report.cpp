@@ -67,16 +67,24 @@ std::string format_warnings(const Scenario& scenario, std::span<const FloodWarni
   if (warnings.empty()) {
     return "<p>No member exceeds a warning depth.</p>\n";
   }
-  std::string html =
-      "<table><tr><th>Location<th>Warning depth<th>Members above it<th>Largest depth<th>Earliest<th>Area\n";
+  std::string gauge_rows;
+  std::string area_rows;
   for (const FloodWarning& warning : warnings) {
-    html += fmt::format("<tr><td>{}<td>{} m<td>{:.3g}%<td>{:.2f} m<td>{}<td>{}\n",
-                        warning.gauge_name.empty() ? "<em>Anywhere</em>" : escape_html(warning.gauge_name),
-                        warning.warning_depth_m, 100 * warning.probability, warning.max_depth_m,
-                        warning.earliest_time_s ? format_time(scenario, *warning.earliest_time_s) : "",
-                        warning.area_m2 ? fmt::format("{:.2f} ha", *warning.area_m2 / 1e4) : "");
+    if (warning.areas) {
+      area_rows += fmt::format("<tr><td>{} m<td>{:.2f} ha<td>{:.2f} ha<td>{:.2f} ha\n", warning.warning_depth_m,
+                               warning.areas->all_members_m2 / 1e4, warning.areas->half_of_members_m2 / 1e4,
+                               warning.areas->any_member_m2 / 1e4);
+    } else {
+      gauge_rows += fmt::format("<tr><td>{}<td>{} m<td>{:.3g}%<td>{:.2f} m<td>{}\n", escape_html(warning.gauge_name),
+                                warning.warning_depth_m, 100 * warning.probability, warning.max_depth_m,
+                                format_time(scenario, warning.earliest_time_s.value_or(0)));
+    }
   }
-  return html + "</table>\n";
+  const auto format_table = [](std::string_view header, const std::string& rows) {
+    return rows.empty() ? "" : fmt::format("<table><tr>{}\n{}</table>\n", header, rows);
+  };
+  return format_table("<th>Gauge<th>Warning depth<th>Members above it<th>Largest depth<th>Earliest", gauge_rows) +
+         format_table("<th>Area deeper than<th>In all members<th>In at least half<th>In at least one", area_rows);
 }
 
 /// The legend shows the bounds of `style` divided by `legend_unit`. North is up.

@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "tool/backend.h"
+#include "tool/error.h"
 #include "tool/forecast_program.h"
 
 namespace flood {
@@ -8,38 +9,55 @@ namespace {
 
 class RuntimeBackend : public Backend {
  public:
-  RuntimeBackend(neap::Client client, std::filesystem::path module_path)
-      : client_(std::move(client)), module_path_(std::move(module_path)) {}
+  RuntimeBackend(neap::Client client, std::filesystem::path module_path, bool is_persistent)
+      : client_(std::move(client)), module_path_(std::move(module_path)), is_persistent_(is_persistent) {}
 
   ForecastRun run_forecast(const Scenario& scenario, const std::function<void()>& on_submitted,
                            const ProgressCallback& on_progress) override {
     const std::string program_id = client_.submit_program(make_submission(module_path_, scenario.name, scenario));
     on_submitted();
     try {
-      ForecastRun run;
       const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
-      run.finish_time = Deadline::clock::now();
-      run.result = read_result(
-          client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; },
-          [this, program_id] { discard_program(client_, program_id); });
-      run.cpu_s = static_cast<double>(program.run_time_ns) / 1e9;
-      run.task_count = program.task_count;
-      return run;
-    } catch (...) {
-      discard_program(client_, program_id);
-      throw;
+const Deadline finish_time = Deadline::clock::now();
+      return {.result = read_result(client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; }),
+              .cpu_s = static_cast<double>(program.run_time_ns) / 1e9,
+              .task_count = program.task_count,
+              .finish_time = finish_time, .program_id = program_id};
+    } catch (const std::exception& error) {
+      if (discard_unless_succeeded(client_, program_id)) {
+        throw;
+      }
+      throw_with_program_id(error, program_id);
     }
   }
 
+  void save_result(const ForecastRun& run, const std::function<void()>& write_files) override {
+    try {
+      write_files();
+    } catch (const std::exception& error) {
+      throw_with_program_id(error, run.program_id);
+    }
+    discard_program(client_, run.program_id);
+  }
+
  private:
+  [[noreturn]] void throw_with_program_id(const std::exception& error, const std::string& program_id) const {
+    throw_error("{}{}", error.what(),
+                is_persistent_
+                    ? fmt::format("; the forecast remains on the cluster for `neap-flood collect {}`", program_id)
+                    : "");
+  }
+
   neap::Client client_;
   std::filesystem::path module_path_;
+  bool is_persistent_;
 };
 
 }  // namespace
 
-std::unique_ptr<Backend> make_runtime_backend(neap::Client client, std::filesystem::path module_path) {
-  return std::make_unique<RuntimeBackend>(std::move(client), std::move(module_path));
+std::unique_ptr<Backend> make_runtime_backend(neap::Client client, std::filesystem::path module_path,
+                                              bool is_persistent) {
+  return std::make_unique<RuntimeBackend>(std::move(client), std::move(module_path), is_persistent);
 }
 
 }  // namespace flood

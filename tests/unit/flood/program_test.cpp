@@ -32,8 +32,8 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
         .result;
   };
   const ForecastResult expected = run_forecast(make_sequential_backend(kDefaultKernels, 1));
-  const auto backend =
-      make_runtime_backend(neap::Client::start_local({.checks_races = true, .is_in_process = true}), FLOOD_MODULE);
+  const auto backend = make_runtime_backend(neap::Client::start_local({.checks_races = true, .is_in_process = true}),
+                                            FLOOD_MODULE, false);
   const ForecastResult actual = run_forecast(backend);
   EXPECT_TRUE(actual.members == expected.members);
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
@@ -54,7 +54,8 @@ TEST_F(ForecastProgramTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
     };
     const UpdateCounts expected = run_forecast(make_sequential_backend(kDefaultKernels, 1)).first;
     const Measurement actual =
-        run_forecast(make_runtime_backend(neap::Client::start_local({.is_in_process = true}), FLOOD_MODULE)).second;
+        run_forecast(make_runtime_backend(neap::Client::start_local({.is_in_process = true}), FLOOD_MODULE, false))
+            .second;
     EXPECT_EQ(actual.update_counts.wet, expected.wet) << tiling;
     EXPECT_EQ(actual.update_counts.owned, expected.owned) << tiling;
     EXPECT_GT(actual.state_bytes, 2 * 63 * 60 * sizeof(Depth)) << tiling;
@@ -72,13 +73,11 @@ TEST_F(ForecastProgramTest, DownloadThatFailsAfterTheFirstBandLeavesNoSummary) {
   const std::string program_id = client.submit_program(make_submission(FLOOD_MODULE, "rain", scenario));
   wait_for_success(client, program_id, [](double) {});
   ++scenario.tiling.tile_height;  // The output's second band is now unexpected.
-  int end_count = 0;
-  const ForecastResult result = read_result(
-      client, program_id, [&](std::string_view) -> const Scenario& { return scenario; }, [&] { ++end_count; });
+  const ForecastResult result =
+      read_result(client, program_id, [&](std::string_view) -> const Scenario& { return scenario; });
   EXPECT_THROW(write_result_files(get_path(""), scenario, result), std::out_of_range);
   EXPECT_FALSE(std::filesystem::exists(get_path("summary.json")));
   result.download.wait();
-  EXPECT_EQ(end_count, 1);
 }
 
 }  // namespace

@@ -1,0 +1,34 @@
+// The latest attempt to submit each detached forecast, as the named item "flood/attempt/<name>".
+//
+// The item is written before the scenario is read, and again with the outcome. Without it, `collect` could not tell
+// that a later submission has failed, and would publish an earlier forecast of that name.
+#pragma once
+
+#include <neap/client.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace flood {
+
+/// Starts the program name of a detached forecast.
+inline constexpr std::string_view kDetachedPrefix = "flood/";
+
+/// With neither `program_id` nor `error`, the submitter is still running or was killed.
+struct AttemptRecord {
+  std::string start_time;  ///< RFC 3339 with nanoseconds. It identifies the attempt.
+  std::string program_id;
+  std::string error;
+};
+
+AttemptRecord make_attempt_record();
+void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
+/// Does nothing if another attempt has replaced the record.
+void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
+std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name);
+/// Returns whether there was one.
+bool delete_attempt_record(neap::Client& client, const std::string& name);
+std::vector<std::string> list_attempted_names(neap::Client& client);
+
+}  // namespace flood
