@@ -74,6 +74,7 @@ struct ProgramSpec {
 struct CreateProgram {  // -> ProgramStatus
   ProgramUid program;
   ProgramSpec spec;
+  bool is_verified = false;  ///< See verification.h.
 };
 
 struct PutInput {  // -> Done
@@ -114,9 +115,27 @@ struct ListPrograms {  // -> ProgramList
   ShardId catalog_shard = kNoShard;
 };
 
-using Request =
-    std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
-                 CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart>;
+// The next two come from auditing sites; see audit/arbiter.h.
+
+struct GetModule {  // -> ItemReply, or kNotFound once the program has ended
+  ProgramUid program;
+};
+
+/// What an audit says about a result that the program has used. All but the first are verdicts.
+enum class AuditFinding : uint8_t { kDisputed, kConfirmed, kWrongResult, kImpureModule, kUndecided };
+
+struct ReportAudit {  // -> Done
+  ProgramUid program;
+  uint64_t attempt_number = 0;
+  uint64_t dispute_id = 0;
+  AuditFinding finding = AuditFinding::kDisputed;
+  std::string description;
+  int64_t verdict_timeout_ns = 0;  ///< For kDisputed: the result counts as wrong if no verdict follows in this time.
+};
+
+using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
+                             CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart,
+                             GetModule, ReportAudit>;
 
 struct Done {};
 

@@ -194,6 +194,10 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
                                         std::move(responder));
              },
              [&](const catalog::ExplainProgram& /*explain*/) { coordinator.explain_program(std::move(responder)); },
+             [&](const catalog::ReportAudit& report) {
+               coordinator.handle_audit(report);
+               responder(catalog::Done{});
+             },
              [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },
              [&](const catalog::RemoveProgram& remove) { responder(remove_program(remove.program)); }}(request);
 }
@@ -219,6 +223,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::ListItems& list) { responder(names_.list_items(list.start_after)); },
                         [&](catalog::CreateProgram& create) { responder(create_program(create)); },
                         [&](catalog::PutInput& put) { responder(put_input(put)); },
+                        [&](catalog::GetModule& get) { responder(read_module(get.program)); },
                         [&](catalog::ListPrograms& /*list*/) {
                           catalog::ProgramList list;
                           for (const auto& [program, coordinator] : programs_) {
@@ -254,6 +259,14 @@ catalog::Reply CatalogShard::put_input(catalog::PutInput& request) {
     parts_.link_value(*request.parted_value, *body, item.id);
   }
   return catalog::Done{};
+}
+
+catalog::Reply CatalogShard::read_module(const ProgramUid& program) {
+  const Item* module = get_shared_items().find_item(make_input_item_id(program, ""));
+  if (module == nullptr || !module->state.value.exists) {
+    return Failure{Failure::Code::kNotFound, fmt::format("program {} has no module", format_uid(program))};
+  }
+  return catalog::ItemReply{module->body.size(), module->body};
 }
 
 catalog::Reply CatalogShard::remove_program(const ProgramUid& program) {

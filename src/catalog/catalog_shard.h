@@ -31,6 +31,7 @@ class CatalogShard : public StateMachine {
   void handle_report(ShardId sender, AttemptReport& report);
   catalog::Reply create_program(const catalog::CreateProgram& request);
   catalog::Reply put_input(catalog::PutInput& request);
+  catalog::Reply read_module(const ProgramUid& program);
   catalog::Reply remove_program(const ProgramUid& program);
   /// Periodically applies SiteLimits::result_retention and upload_timeout. Ages are sums of timer intervals, so a
   /// site with a wrong date deletes nothing early.

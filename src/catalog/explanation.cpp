@@ -9,11 +9,6 @@ namespace {
 
 constexpr size_t kMaxLineCount = 40;
 
-std::string describe_site(const View& view, SiteId site) {
-  const auto found = view.sites.find(site);
-  return found == view.sites.end() ? fmt::format("site {:016x}", site) : found->second.address;
-}
-
 std::string describe_phase(const catalog::ProgramStatus& status, size_t participant_count, bool is_outcome_pending) {
   switch (status.phase) {
     case catalog::ProgramPhase::kUploading:
@@ -36,6 +31,11 @@ std::string describe_phase(const catalog::ProgramStatus& status, size_t particip
 }
 
 }  // namespace
+
+std::string describe_site(const View& view, SiteId site) {
+  const auto found = view.sites.find(site);
+  return found == view.sites.end() ? fmt::format("site {:016x}", site) : found->second.address;
+}
 
 std::string explain_shard(const View& view, ShardId shard) {
   const auto config = view.shards.find(shard);

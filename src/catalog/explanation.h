@@ -9,6 +9,9 @@
 
 namespace neap {
 
+/// Returns the address of a member, and otherwise the id.
+std::string describe_site(const View& view, SiteId site);
+
 /// Returns why `shard` acknowledges nothing according to `view`, or an empty string if it looks healthy.
 std::string explain_shard(const View& view, ShardId shard);
 

@@ -21,8 +21,8 @@ constexpr float kShareTolerance = 0.1F;
 constexpr Duration kExplanationTimeout = 1s;
 constexpr size_t kMaxDeadlockDetailCount = 4;
 
-ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind) {
-  std::vector<ShardId> shards = list_working_shards(view, kind);
+ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind, const SiteFilter& filter) {
+  std::vector<ShardId> shards = list_working_shards(view, kind, filter);
   if (shards.size() < platform.limits->min_directory_shard_count) {
     return {};
   }
@@ -41,6 +41,9 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::Cr
                            .deadline_unix_ms = request.spec.deadline_unix_ms,
                            .submit_unix_ms = context.platform.loop.get_unix_time_ms()}},
                          {}) {
+  if (request.is_verified) {
+    record_.verification->emplace();
+  }
   save_record();
 }
 
@@ -53,6 +56,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
   for (const ShardId shard : record_.participants) {
     detector_.add_participant(shard);
   }
+  schedule_dispute_timeout();
   probe_participants();  // The reports were soft state.
   if (record_.pending_outcome && !NEAP_HAS_DEFECT("forgotten_outcome")) {
     confirm_outcome();
@@ -97,7 +101,13 @@ void ProgramCoordinator::send_entry_frame() {
   const catalog::ProgramSpec& spec = record_.spec;
   const View& view = context_.membership.get_view();
   const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
-  const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random());
+  std::optional<Verification>& verification = *record_.verification;
+  // Programs start in different halves of the pool, so that several of them fill it.
+  if (verification && !verification->select_sites(view, record_.status.program.high % 2 == 0)) {
+    return;
+  }
+  const SiteFilter filter = verification ? verification->site_filter : SiteFilter();
+  const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random(), filter);
   if (shard == kNoShard) {
     return;
   }
@@ -107,8 +117,12 @@ void ProgramCoordinator::send_entry_frame() {
   }
   const ReadyFrame entry{{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
   const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
-                         choose_directory(context_.platform, view, kind)};
-  context_.shard.send_message(shard, encode_shard_message(AttemptEnvelope{get_attempt(), info, std::vector{entry}}));
+                         choose_directory(context_.platform, view, kind, filter)};
+  AttemptEnvelope envelope{get_attempt(), info, std::vector{entry}};
+  if (verification) {
+    *envelope.site_filter = filter;
+  }
+  context_.shard.send_message(shard, encode_shard_message(envelope));
   record_.participants.insert(shard);
   detector_.add_participant(shard);
   save_record();
@@ -124,6 +138,9 @@ void ProgramCoordinator::end_attempt() {
   context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
   record_.pending_outcome.reset();
   record_.stop.reset();
+  record_.task_sites->clear();
+  record_.dispute_timeouts_ns->clear();
+  dispute_timer_.cancel();
   confirmation_token_.reset();
 }
 
@@ -133,17 +150,26 @@ void ProgramCoordinator::handle_view_change() {
     restart_program("is lost");
   } else if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
     send_entry_frame();
+  } else {
+    check_task_sites();
   }
 }
 
 void ProgramCoordinator::restart_program(std::string_view shard_state) {
-  const std::string reason = fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state);
+  recompute_program(fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state));
+}
+
+void ProgramCoordinator::recompute_program(const std::string& reason) {
   if (record_.spec.is_durable || record_.status.attempt_number >= kMaxAttemptCount) {
     // A durable program may have written named items, so running it again could apply its effects twice.
     publish_outcome(ProgramPhase::kFailed, reason);
     return;
   }
   context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
+  start_next_attempt();
+}
+
+void ProgramCoordinator::start_next_attempt() {
   end_attempt();
   if (!NEAP_HAS_DEFECT("mixed_attempts")) {
     output_.clear();
@@ -168,6 +194,8 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
     return;
   }
   const size_t participant_count = record_.participants.size();
+  const size_t task_site_count = record_.task_sites->size();
+  record_.task_sites->merge(*report.task_sites);
   report.new_peers.push_back(sender);
   for (const ShardId shard : std::exchange(report.new_peers, {})) {
     record_.participants.insert(shard);
@@ -187,7 +215,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
   if (estimated_share > 0 && std::abs(core_share - estimated_share) > kShareTolerance * core_share) {
     context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), core_share}));
   }
-  if (record_.participants.size() > participant_count) {
+  if (record_.participants.size() > participant_count || record_.task_sites->size() > task_site_count) {
     save_record();
     handle_view_change();
   }
@@ -233,8 +261,8 @@ void ProgramCoordinator::propose_outcome(std::string error) {
   if (record_.pending_outcome || record_.stop) {
     return;
   }
-  if (error.empty() && !detector_.get_totals().has_read_named_item) {
-    publish_outcome(ProgramPhase::kSucceeded, "");
+  if (error.empty() && !detector_.get_totals().has_read_named_item && record_.dispute_timeouts_ns->empty()) {
+    decide_outcome(ProgramPhase::kSucceeded, "");
     return;
   }
   record_.status = get_status();
@@ -250,7 +278,7 @@ void ProgramCoordinator::confirm_outcome() {
       return;
     }
     handle_view_change();
-    if (const auto error = record_.pending_outcome) {
+    if (const auto error = record_.pending_outcome; error && record_.dispute_timeouts_ns->empty()) {
       decide_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
     }
   });
@@ -263,12 +291,17 @@ void ProgramCoordinator::cancel_program() {
 }
 
 void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
+  if (phase == ProgramPhase::kSucceeded && !verify_output()) {
+    return;
+  }
   if (phase == ProgramPhase::kSucceeded || !record_.spec.is_durable || record_.participants.empty()) {
     publish_outcome(phase, std::move(error));
     return;
   }
   record_.status = get_status();
   record_.stop = {phase, std::move(error)};
+  record_.dispute_timeouts_ns->clear();
+  dispute_timer_.cancel();
   record_.pending_outcome.reset();
   save_record();
   for (const ShardId shard : record_.participants) {

@@ -16,6 +16,7 @@
 #include "catalog/program_output.h"
 #include "catalog/responder.h"
 #include "catalog/termination_detector.h"
+#include "catalog/verification.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
 
@@ -47,7 +48,11 @@ class ProgramCoordinator {
     std::optional<std::string> pending_outcome;
     int64_t age_ns = 0;  ///< Of the upload, and later of the result.
     std::optional<ProgramStop> stop;
-    LogTail log;  ///< Of all attempts.
+    LogTail log;                                 ///< Of all attempts.
+    AppendedField<std::set<SiteId>> task_sites;  ///< Those known to have committed tasks of the attempt.
+    /// The audit mismatches that await a verdict, by id. No outcome is published meanwhile.
+    AppendedField<std::map<uint64_t, int64_t>> dispute_timeouts_ns;
+    AppendedField<std::optional<Verification>> verification;
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -68,6 +73,7 @@ class ProgramCoordinator {
   catalog::Reply read_output(const std::string& cursor);
   void wait_for_end(std::optional<Duration> timeout, Responder responder);
   void explain_program(Responder responder);
+  void handle_audit(const catalog::ReportAudit& report);
 
   // Messages of the current attempt.
   void handle_report(ShardId sender, AttemptReport report);
@@ -93,6 +99,10 @@ class ProgramCoordinator {
 
   AttemptId get_attempt() const { return {record_.status.program, record_.status.attempt_number}; }
   catalog::ProgramStatus get_status_with_log() const;
+  /// Discards the attempt and computes the program again, or fails it with `reason` if that is impossible. Every lost
+  /// or wrong result leads here.
+  void recompute_program(const std::string& reason);
+  void start_next_attempt();
   void send_entry_frame();
   void end_attempt();
   void advance_progress();
@@ -106,6 +116,15 @@ class ProgramCoordinator {
   void answer_request(PendingIterator request);
   void save_record();
 
+  // program_integrity.cpp
+  void schedule_dispute_timeout();
+  /// As recompute_program(), but a durable program first stops its shards.
+  void discard_results(const std::string& reason);
+  /// Ends an attempt that has used a quarantined site, or whose filter leaves no site.
+  void check_task_sites();
+  /// Returns whether the output of the attempt, which has succeeded, may be published. Otherwise it ends the attempt.
+  bool verify_output();
+
   Context context_;
   Record record_;
   ProgramOutput output_;
@@ -115,6 +134,8 @@ class ProgramCoordinator {
   std::list<PendingRequest> pending_requests_;
   /// Expires with the coordinator or the attempt, which voids a view synchronization that is under way.
   std::shared_ptr<bool> confirmation_token_;
+  Timer dispute_timer_{context_.platform.loop};
+  uint32_t undecided_count_ = 0;  ///< Of the verdicts that could not tell which site was wrong.
 };
 
 }  // namespace neap

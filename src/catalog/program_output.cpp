@@ -31,17 +31,31 @@ void ProgramOutput::clear() {
   }
 }
 
+void ProgramOutput::sort_entries() {
+  if (!std::exchange(is_sorted_, true)) {
+    std::ranges::sort(entries_, {}, [](const AttemptOutput& entry) {
+      return std::tie(entry.output.key, entry.depth, entry.frame, entry.call_index);
+    });
+  }
+}
+
+Uid ProgramOutput::compute_digest() {
+  sort_entries();
+  Uid digest;
+  for (const AttemptOutput& entry : entries_) {
+    const std::array parts{digest, hash_text(entry.output.key), hash_bytes(entry.output.value.as_span())};
+    digest = hash_bytes(std::as_bytes(std::span(parts)));
+  }
+  return digest;
+}
+
 catalog::Reply ProgramOutput::read_page(const std::string& cursor) {
   size_t index = 0;
   const char* cursor_end = cursor.data() + cursor.size();
   if (std::from_chars(cursor.data(), cursor_end, index).ptr != cursor_end || index > entries_.size()) {
     return catalog::Failure{catalog::Failure::Code::kInvalidRequest, "the output cursor is not valid"};
   }
-  if (!std::exchange(is_sorted_, true)) {
-    std::ranges::sort(entries_, {}, [](const AttemptOutput& entry) {
-      return std::tie(entry.output.key, entry.depth, entry.frame, entry.call_index);
-    });
-  }
+  sort_entries();
   catalog::OutputPage page;
   for (size_t byte_count = 0; index < entries_.size() && byte_count < kPageBytes; ++index) {
     const TaskOutput& output = entries_[index].output;

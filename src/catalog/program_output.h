@@ -18,8 +18,12 @@ class ProgramOutput {
   void clear();
   /// Returns an OutputPage, or a Failure for an invalid cursor. No entry may be added between two pages.
   catalog::Reply read_page(const std::string& cursor);
+  /// Returns a hash of all that read_page() returns.
+  Uid compute_digest();
 
  private:
+  void sort_entries();
+
   RecordJournal& journal_;
   std::string key_prefix_;
   std::vector<AttemptOutput> entries_;

@@ -15,35 +15,39 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
     }
   };
   const auto check_name = [&](const std::string& name) { check_size("the name", name.size(), 1, abi::kMaxNameBytes); };
-  std::visit(Overloaded{[&](const catalog::PutItem& put) {
-                          check_name(put.name);
-                          check_size("the value", put.value.size(), 0, abi::kMaxItemBytes);
-                          check_size("the metadata", put.metadata.size(),
-                                     put.metadata.empty() ? 0 : sizeof(ChunkManifest), sizeof(ChunkManifest));
-                        },
-                        [&](const catalog::PutPart& put) {
-                          const auto& [value, offset, data] = put.part;
-                          check_size("the part", data.size(), 1, value.byte_count - std::min(offset, value.byte_count));
-                          check_size("the value", value.byte_count, 1, abi::kMaxItemBytes);
-                        },
-                        [&](const catalog::DeleteItem& deletion) { check_name(deletion.name); },
-                        [&](const catalog::GetItem& get) { check_name(get.name); },
-                        [&](const catalog::PutInput& put) {
-                          check_size("the input key", put.key.size(), 0, abi::kMaxNameBytes);
-                          check_size(put.key.empty() ? "the module" : "the input", put.value.size(), 0,
-                                     abi::kMaxItemBytes);
-                        },
-                        [&](const catalog::CreateProgram& create) {
-                          size_t byte_count = 0;
-                          for (const std::string& argument : create.spec.arguments) {
-                            byte_count += argument.size() + 1;
-                            error = argument.find('\0') == std::string::npos ? error : "an argument contains a NUL";
-                          }
-                          check_size("the argument list", byte_count, 0, catalog::kMaxArgumentBytes);
-                          check_size("the program name", create.spec.name.size(), 0, abi::kMaxNameBytes);
-                        },
-                        [](const auto& /*other*/) {}},
-             request);
+  std::visit(
+      Overloaded{[&](const catalog::PutItem& put) {
+                   check_name(put.name);
+                   check_size("the value", put.value.size(), 0, abi::kMaxItemBytes);
+                   check_size("the metadata", put.metadata.size(), put.metadata.empty() ? 0 : sizeof(ChunkManifest),
+                              sizeof(ChunkManifest));
+                 },
+                 [&](const catalog::PutPart& put) {
+                   const auto& [value, offset, data] = put.part;
+                   check_size("the part", data.size(), 1, value.byte_count - std::min(offset, value.byte_count));
+                   check_size("the value", value.byte_count, 1, abi::kMaxItemBytes);
+                 },
+                 [&](const catalog::DeleteItem& deletion) { check_name(deletion.name); },
+                 [&](const catalog::GetItem& get) { check_name(get.name); },
+                 [&](const catalog::PutInput& put) {
+                   check_size("the input key", put.key.size(), 0, abi::kMaxNameBytes);
+                   check_size(put.key.empty() ? "the module" : "the input", put.value.size(), 0, abi::kMaxItemBytes);
+                 },
+                 [&](const catalog::CreateProgram& create) {
+                   size_t byte_count = 0;
+                   for (const std::string& argument : create.spec.arguments) {
+                     byte_count += argument.size() + 1;
+                     error = argument.find('\0') == std::string::npos ? error : "an argument contains a NUL";
+                   }
+                   if (create.is_verified && create.spec.is_durable) {
+                     error =
+                         "a verified program cannot be durable, because each of its runs would write the named items";
+                   }
+                   check_size("the argument list", byte_count, 0, catalog::kMaxArgumentBytes);
+                   check_size("the program name", create.spec.name.size(), 0, abi::kMaxNameBytes);
+                 },
+                 [](const auto& /*other*/) {}},
+      request);
   if (const ShardId shard = get_request_shard(request); shard == kNoShard || shard > kCatalogShardCount) {
     error = fmt::format("shard {} is not a catalog shard", shard);
   }
@@ -58,6 +62,8 @@ ShardId get_request_shard(const catalog::Request& request) {
       [](const auto& content) {
         if constexpr (requires { content.key; }) {
           return make_input_item_id(content.program, content.key).directory_shard;
+        } else if constexpr (std::is_same_v<decltype(content), const catalog::GetModule&>) {
+          return make_input_item_id(content.program, "").directory_shard;
         } else if constexpr (requires { content.name; }) {
           return make_named_item_id(content.name).directory_shard;
         } else if constexpr (requires { content.program; }) {

@@ -243,6 +243,9 @@ void add_submission_options(CLI::App& command, Submission& submission) {
   command.add_option("MODULE", submission.module_path, "The program's shared object")->required();
   command.add_option("--name", submission.name, "Name in listings (default: the module's)");
   command.add_flag("--durable", submission.is_durable, "Keep all state on two disks; required to write named items");
+  command
+      .add_flag("--verify", submission.is_verified, "Run twice; publish only what two disjoint sets of sites agree on")
+      ->excludes("--durable");
   command.add_option_function<std::string>("--deadline", set_deadline,
                                            "1h30m or 2027-01-31T06:00; earliest runs first");
   command.add_option_function<std::vector<std::string>>("--input", set_inputs, "A file that the program reads by key")
@@ -259,7 +262,8 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
                             invocation.is_local ? std::optional(invocation.local) : std::nullopt);
   });
   add_submission_options(run, invocation.submission);
-  CLI::Option* local = run.add_flag("--local", invocation.is_local, "Run on this machine, without a cluster");
+  CLI::Option* local =
+      run.add_flag("--local", invocation.is_local, "Run on this machine, without a cluster")->excludes("--verify");
   run.add_option("--workers", invocation.local.worker_count, "Cores to use (default: all)")
       ->check(make_range_validator(1, kMaxWorkerCount))
       ->needs(local);

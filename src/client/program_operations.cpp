@@ -139,7 +139,8 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
                     const Submission& submission) {
   check_submission(submission);
   UploadPipeline creation(channel);
-  creation.start_upload(catalog::CreateProgram{program, make_program_spec(module_code, submission)}, 0);
+  creation.start_upload(
+      catalog::CreateProgram{program, make_program_spec(module_code, submission), submission.is_verified}, 0);
   creation.finish_uploads();
   try {
     upload_inputs(channel, program, module_code, submission.inputs);

@@ -40,6 +40,11 @@ std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
   return neap::get_microthread_name(state_.info.microthread_names, microthread);
 }
 
+const SiteFilter& AttemptLink::get_site_filter() const {
+  static const SiteFilter kAllSites;
+  return *state_.site_filter ? **state_.site_filter : kAllSites;
+}
+
 Urgency AttemptLink::get_urgency() const {
   return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.core_share,
           id_.program.low};
@@ -49,6 +54,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   AttemptEnvelope envelope{id_, std::nullopt, std::move(message)};
   if (state_.peers.insert(receiver).second) {
     envelope.info = state_.info;
+    envelope.site_filter = state_.site_filter;
     state_.unreported_peers.push_back(receiver);
     is_state_changed_ = true;
   }
@@ -58,9 +64,10 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   mark_counts_changed();
 }
 
-void AttemptLink::count_received(std::optional<AttemptInfo> info) {
+void AttemptLink::count_received(std::optional<AttemptInfo> info, std::optional<SiteFilter> site_filter) {
   if (info && state_.info.microthread_names.empty()) {
     state_.info = std::move(*info);
+    *state_.site_filter = std::move(site_filter);
     is_state_changed_ = true;
   }
   ++counts_.received_count;
@@ -69,6 +76,9 @@ void AttemptLink::count_received(std::optional<AttemptInfo> info) {
 }
 
 void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
+  if (!std::exchange(has_committed_task_, true)) {
+    is_state_changed_ |= state_.task_sites->insert(membership_.get_local_process().site).second;
+  }
   if (!result.microthread_names.empty()) {
     state_.info.microthread_names = std::move(result.microthread_names);
     is_state_changed_ = true;
@@ -164,6 +174,7 @@ void AttemptLink::send_report(uint64_t probe_id) {
   }
   report.local_core_share = report.activity.is_passive ? 0 : local_core_share_;
   report.totals = counts_.totals;
+  report.task_sites = state_.task_sites;
   report.log = std::exchange(unreported_log_, {});
   report.new_peers = std::exchange(state_.unreported_peers, {});
   is_state_changed_ |= !report.new_peers.empty();

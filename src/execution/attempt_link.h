@@ -38,11 +38,16 @@ class AttemptLink {
   /// As describe_item(), but with the name of a named item if it is known here.
   std::string get_item_description(const ItemId& item) const;
 
+  const SiteFilter& get_site_filter() const;
+  /// Returns whether `site` may run the attempt's tasks: see may_run_tasks().
+  bool may_run_on(SiteId site) const { return may_run_tasks(membership_.get_view(), site, get_site_filter()); }
+  bool may_run_locally() const { return may_run_on(membership_.get_local_process().site); }
+
   Urgency get_urgency() const;
   void set_core_share(float core_share) { state_.info.core_share = core_share; }
 
   void send_to_peer(ShardId receiver, AttemptMessage message);
-  void count_received(std::optional<AttemptInfo> info);
+  void count_received(std::optional<AttemptInfo> info, std::optional<SiteFilter> site_filter);
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
 
@@ -68,6 +73,8 @@ class AttemptLink {
     AttemptInfo info;
     std::set<ShardId> peers;
     std::vector<ShardId> unreported_peers;
+    AppendedField<std::optional<SiteFilter>> site_filter;
+    AppendedField<std::set<SiteId>> task_sites;
   };
 
   struct Counts {
@@ -100,6 +107,7 @@ class AttemptLink {
   uint64_t uncollected_message_count_ = 0;
   bool is_exposed_ = false;
   bool has_failed_ = false;
+  bool has_committed_task_ = false;
   TimePoint start_time_;
   TimePoint share_sample_time_ = start_time_;
   uint64_t share_sample_ns_ = 0;

@@ -94,7 +94,7 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
 
 void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   NEAP_ASSERT(!is_replaying());
-  link_.count_received(std::move(envelope.info));
+  link_.count_received(std::move(envelope.info), std::move(*envelope.site_filter));
   execution_->graph.handle_message(sender, std::move(envelope.message));
   link_.schedule_report(execution_->is_passive(), execution_->graph.get_frame_count());
 }

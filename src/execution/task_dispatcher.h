@@ -6,6 +6,7 @@
 namespace neap {
 
 class AttemptReplay;
+class AuditSender;
 class FrameRunner;
 
 /// The site's workers, as the attempts in its shards use them. The scheduler decides whose task is next.
@@ -24,6 +25,7 @@ class TaskDispatcher {
   virtual uint32_t get_worker_count() const = 0;
 
   virtual Executor& get_executor() = 0;
+  virtual AuditSender& get_audit_sender() = 0;
   /// As in Executor, but several runners of one program may each open and close it.
   virtual bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) = 0;
   virtual void close_program(const ProgramUid& program) = 0;

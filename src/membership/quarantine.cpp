@@ -46,8 +46,13 @@ uint64_t count_wrong_results(const View& view, SiteId site) {
   return total_count;
 }
 
-bool may_run_tasks(const View& view, SiteId site, const BarredSites& barred_sites) {
-  return !is_quarantined(view, site) && !barred_sites.contains(site);
+SiteId find_quarantined_site(const View& view, const std::set<SiteId>& sites) {
+  for (const auto& [site, record] : *view.audit_records) {
+    if (record.is_quarantined && sites.contains(site)) {
+      return site;
+    }
+  }
+  return kNoSite;
 }
 
 void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest) {

@@ -1,5 +1,3 @@
-// Which sites may run tasks.
-//
 // The view counts the wrong results that audits have attributed to each site. A site with repeated ones is quarantined:
 // it keeps its replicas and its vote, but runs no tasks until an operator readmits it. Its record outlives its
 // membership, so neither a restart nor a leave ends a quarantine.
@@ -9,14 +7,10 @@
 
 namespace neap {
 
-/// The sites that may not run the tasks of one attempt of a program.
-using BarredSites = std::set<SiteId>;
-
 bool is_quarantined(const View& view, SiteId site);
 uint64_t count_wrong_results(const View& view, SiteId site);
-
-/// The one rule that the scheduler consults, both before it starts a task and before it sends work to a site.
-bool may_run_tasks(const View& view, SiteId site, const BarredSites& barred_sites = {});
+/// Returns kNoSite if none of `sites` is quarantined.
+SiteId find_quarantined_site(const View& view, const std::set<SiteId>& sites);
 
 /// Counts a wrong result of `site` in a task of `module_digest`, and quarantines the site if it has too many.
 void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest);

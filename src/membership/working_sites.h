@@ -1,28 +1,49 @@
 // Which sites and shards of a view can run tasks.
 #pragma once
 
+#include <ranges>
 #include <vector>
 
-#include "membership/view.h"
+#include "membership/quarantine.h"
 
 namespace neap {
 
-inline bool is_working_site(const SiteInfo& site) { return site.state == SiteState::kActive && site.worker_count > 0; }
+/// The sites to which one attempt of a program is confined. By default, that is all.
+struct SiteFilter {
+  SiteId min_site = 0;
+  SiteId max_site = UINT64_MAX;
+  std::set<SiteId> barred_sites;
+};
 
-inline bool is_working_site(const View& view, SiteId id) {
+/// The one rule for keeping tasks off a site. The scheduler consults it before it starts a task, and, through the
+/// functions below, before it sends work anywhere. A site passes on the frames that it may not run.
+inline bool may_run_tasks(const View& view, SiteId site, const SiteFilter& filter = {}) {
+  return !is_quarantined(view, site) && filter.min_site <= site && site <= filter.max_site &&
+         !filter.barred_sites.contains(site);
+}
+
+inline bool is_working_site(const View& view, SiteId id, const SiteFilter& filter = {}) {
   const SiteInfo* site = view.find_site(id);
-  return site != nullptr && is_working_site(*site);
+  return site != nullptr && site->state == SiteState::kActive && site->worker_count > 0 &&
+         may_run_tasks(view, id, filter);
 }
 
-inline bool is_working_shard(const View& view, const ShardConfig& config) {
-  const SiteInfo* site = view.find_site(config.primary.site);
-  return site != nullptr && site->process == config.primary && is_working_site(*site);
+inline bool is_working_shard(const View& view, const ShardConfig& config, const SiteFilter& filter = {}) {
+  return view.has_process(config.primary) && is_working_site(view, config.primary.site, filter);
 }
 
-inline std::vector<ShardId> list_working_shards(const View& view, ShardKind kind) {
+/// Returns the ids in ascending order.
+inline std::vector<SiteId> list_working_sites(const View& view, const SiteFilter& filter = {}) {
+  std::vector<SiteId> sites;
+  std::ranges::copy_if(std::views::keys(view.sites), std::back_inserter(sites),
+                       [&](SiteId site) { return is_working_site(view, site, filter); });
+  return sites;
+}
+
+inline std::vector<ShardId> list_working_shards(const View& view, ShardKind kind, const SiteFilter& filter = {}) {
   std::vector<ShardId> shards;
   for (const auto& [id, config] : view.shards) {
-    if (config.kind == kind && is_working_shard(view, config)) {
+    if (config.kind == kind && is_working_shard(view, config, filter)) {
       shards.push_back(id);
     }
   }
@@ -30,8 +51,8 @@ inline std::vector<ShardId> list_working_shards(const View& view, ShardKind kind
 }
 
 /// Returns a random shard of `kind` that can run frames, or kNoShard.
-inline ShardId choose_working_shard(const View& view, ShardKind kind, uint64_t random) {
-  const std::vector<ShardId> candidates = list_working_shards(view, kind);
+inline ShardId choose_working_shard(const View& view, ShardKind kind, uint64_t random, const SiteFilter& filter = {}) {
+  const std::vector<ShardId> candidates = list_working_shards(view, kind, filter);
   return candidates.empty() ? kNoShard : candidates[random % candidates.size()];
 }
 

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "membership/working_sites.h"
 #include "memory/element_directory.h"
 #include "memory/item_messages.h"
 #include "program/frame.h"
@@ -79,6 +80,7 @@ struct AttemptEnvelope {
   AttemptId attempt;
   std::optional<AttemptInfo> info;  ///< In the first message from each sender.
   AttemptMessage message;
+  AppendedField<std::optional<SiteFilter>> site_filter;  ///< With `info`, if the attempt has one.
 };
 
 /// The stub (see shard.h) of an encoded AttemptEnvelope.
@@ -115,8 +117,9 @@ struct AttemptReport {
   float core_share = 0;        ///< The sender's estimate.
   float local_core_share = 0;  ///< The part of it in the sender's shard.
   AttemptTotals totals;
-  std::vector<std::string> details;  ///< What the frames wait for; in the answer to a probe only.
-  LogTail log;                       ///< The lines since the last report.
+  std::vector<std::string> details;            ///< What the frames wait for; in the answer to a probe only.
+  LogTail log;                                 ///< The lines since the last report.
+  AppendedField<std::set<SiteId>> task_sites;  ///< Those that have committed tasks in the shard.
 };
 
 struct AttemptOutput {

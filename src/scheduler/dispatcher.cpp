@@ -18,9 +18,11 @@ constexpr Duration kTaskOverhead = 2us;
 
 }  // namespace
 
-Dispatcher::Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched)
+Dispatcher::Dispatcher(Platform& platform, Executor& executor, AuditSender& audit_sender, Callback on_dispatching,
+                       Callback on_dispatched)
     : platform_(platform),
       executor_(executor),
+      audit_sender_(audit_sender),
       on_dispatching_(std::move(on_dispatching)),
       on_dispatched_(std::move(on_dispatched)),
       dispatch_timer_(platform.loop) {
@@ -87,6 +89,9 @@ void Dispatcher::dispatch_tasks() {
       }
     }
     for (FrameRunner* runner : list_backlogged_runners()) {
+      if (!runner->get_link().may_run_locally()) {
+        continue;
+      }
       if (runner->get_link().is_throttled()) {
         throttle_timer_.start(kThrottlePollInterval, [this] { dispatch_tasks(); });
         platform_.reach_fault_point("attempt.throttled");

@@ -17,7 +17,8 @@ namespace neap {
 class Dispatcher final : public TaskDispatcher, private ExecutorListener {
  public:
   /// The callbacks run before and after the executor is given all that it can take.
-  Dispatcher(Platform& platform, Executor& executor, Callback on_dispatching, Callback on_dispatched);
+  Dispatcher(Platform& platform, Executor& executor, AuditSender& audit_sender, Callback on_dispatching,
+             Callback on_dispatched);
 
   void add_runner(FrameRunner& runner) override;
   void remove_runner(FrameRunner& runner) override;
@@ -34,6 +35,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   void fill_counters(EngineCounters& counters) const;
 
   Executor& get_executor() override { return executor_; }
+  AuditSender& get_audit_sender() override { return audit_sender_; }
   bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override;
   void close_program(const ProgramUid& program) override;
   TaskId allocate_task_id() override { return ++last_task_id_; }
@@ -60,6 +62,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
 
   Platform& platform_;
   Executor& executor_;
+  AuditSender& audit_sender_;
   Callback on_dispatching_;
   Callback on_dispatched_;
   std::vector<FrameRunner*> runners_;

@@ -39,8 +39,9 @@ class SiteEngine final : public Engine {
       : membership_(membership),
         memory_{platform, membership, {platform, membership, messenger}},
         executor_(executor, membership),
+        audit_sender_(platform, membership, messenger, counters_),
         dispatcher_(
-            platform, executor_, [this] { victim_.place_frames(); },
+            platform, executor_, audit_sender_, [this] { victim_.place_frames(); },
             [this] {
               thief_.update_search();
               victim_.schedule_push();
@@ -175,6 +176,7 @@ class SiteEngine final : public Engine {
   std::map<ShardId, WorkShard*> work_shards_;
   size_t lost_shard_count_ = 0;
   ShardCheckingExecutor executor_;
+  AuditSender audit_sender_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
   Thief thief_;

@@ -58,7 +58,8 @@ bool Evacuator::divide_part(FrameRunner& runner, std::vector<AnchorTable::Load> 
     for (const uint64_t index : anchor.neighbour_indexes) {
       const auto owner = view.shards.find(get_owner(index));
       if (owner != view.shards.end() && owner->second.kind == runner.get_link().get_shard().get_kind() &&
-          is_working_shard(view, owner->second) && owner->second.primary != membership_.get_local_process()) {
+          is_working_shard(view, owner->second, runner.get_link().get_site_filter()) &&
+          owner->second.primary != membership_.get_local_process()) {
         ++edge_counts[owner->first];
       }
     }
@@ -99,7 +100,8 @@ void Evacuator::evacuate_anchors(Duration waited_time) {
       continue;
     }
     const Shard& shard = runner->get_link().get_shard();
-    const ShardId receiver = choose_working_shard(view, shard.get_kind(), platform_.loop.generate_random());
+    const ShardId receiver = choose_working_shard(view, shard.get_kind(), platform_.loop.generate_random(),
+                                                  runner->get_link().get_site_filter());
     if (receiver != kNoShard && view.shards.at(receiver).primary != membership_.get_local_process()) {
       budget_bytes -= byte_count;
       migrator_.add_anchors(view.shards.at(receiver).primary.site, *runner, receiver, anchors);

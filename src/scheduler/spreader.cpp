@@ -14,14 +14,14 @@ constexpr float kMinIntervalFraction = 1.0F / 32;
 
 }  // namespace
 
-const std::vector<Spreader::RingEntry>& Spreader::get_ring(ShardKind kind) {
+const std::vector<Spreader::RingEntry>& Spreader::get_ring(AttemptLink& link) {
   const View& view = membership_.get_view();
-  if (const std::pair key(view.number, kind); std::exchange(ring_key_, key) == key) {
+  if (const std::pair key(view.number, link.get_id()); std::exchange(ring_key_, key) == key) {
     return ring_;
   }
   std::map<SiteId, ShardId> shards;
   for (const auto& [id, config] : view.shards) {
-    if (config.kind == kind && is_working_shard(view, config)) {
+    if (config.kind == link.get_shard().get_kind() && is_working_shard(view, config, link.get_site_filter())) {
       shards.emplace(config.primary.site, id);
     }
   }
@@ -42,7 +42,7 @@ bool Spreader::start_burst(FrameRunner& runner) {
   if (!queue.has_burst()) {
     return false;
   }
-  const std::vector<RingEntry>& ring = get_ring(runner.get_link().get_shard().get_kind());
+  const std::vector<RingEntry>& ring = get_ring(runner.get_link());
   const auto local = std::ranges::find(ring, membership_.get_local_process().site, &RingEntry::site);
   if (local == ring.end()) {
     return false;
@@ -59,7 +59,7 @@ bool Spreader::send_frames(FrameRunner& runner) {
     return false;
   }
   const Shard& shard = runner.get_link().get_shard();
-  const std::vector<RingEntry>& ring = get_ring(shard.get_kind());
+  const std::vector<RingEntry>& ring = get_ring(runner.get_link());
   std::map<ShardId, std::vector<Frame*>> shares;
   queue.take_spread_frames([&](Frame& frame) {
     PoolInterval& interval = frame.header.pool_interval;

@@ -29,11 +29,11 @@ class Spreader {
   };
 
   /// Returns the working sites with their shards of `kind`.
-  const std::vector<RingEntry>& get_ring(ShardKind kind);
+  const std::vector<RingEntry>& get_ring(AttemptLink& link);
 
   Platform& platform_;
   const Membership& membership_;
-  std::optional<std::pair<uint64_t, ShardKind>> ring_key_;  ///< The view number and the kind.
+  std::optional<std::pair<uint64_t, AttemptId>> ring_key_;  ///< The view number and the kind.
   std::vector<RingEntry> ring_;
 };
 

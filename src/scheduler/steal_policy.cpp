@@ -96,7 +96,7 @@ bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief
   std::vector<FrameRunner*> candidates;
   std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
-           !is_dormant(*runner, now) &&
+           runner->get_link().may_run_on(thief) && !is_dormant(*runner, now) &&
            (request.kind != Kind::kBusy ||
             runner->get_link().get_urgency().deadline_unix_ms <= request.urgency.deadline_unix_ms);
   });

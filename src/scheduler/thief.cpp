@@ -177,7 +177,7 @@ const std::vector<ProcessId>& Thief::get_neighbours() {
     auto site = sites.lower_bound(local_site + offset);
     for (size_t step = 0; step < sites.size(); ++step, ++site) {
       site = site == sites.end() ? sites.begin() : site;
-      if (is_working_site(site->second) && site->first != local_site) {
+      if (is_working_site(membership_.get_view(), site->first) && site->first != local_site) {
         if (std::ranges::count(neighbours, site->second.process) == 0) {
           neighbours.push_back(site->second.process);
         }

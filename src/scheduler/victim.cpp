@@ -150,7 +150,8 @@ void Victim::place_new_collections(FrameRunner& runner) {
   for (const std::vector<ItemId>& anchors :
        runner.get_graph().get_placement().take_surplus_collections(shard.get_id())) {
     const ShardId receiver =
-        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random());
+        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random(),
+                             runner.get_link().get_site_filter());
     if (receiver != kNoShard && receiver != shard.get_id()) {
       runner.give_anchors(receiver, anchors);
       platform_.reach_fault_point("collection.placed");
@@ -158,9 +159,15 @@ void Victim::place_new_collections(FrameRunner& runner) {
   }
 }
 
+bool Victim::must_evacuate(const FrameRunner* runner) const {
+  // This excludes a leaving site, whose shards are about to move whole: see evacuator.h.
+  return dispatcher_.get_executor().get_worker_count() == 0 || !runner->get_link().may_run_locally();
+}
+
 void Victim::schedule_push() {
   const bool has_receiver =
-      !lifeline_requests_.empty() || local_thief_.is_pool_idle() || dispatcher_.get_executor().get_worker_count() == 0;
+      !lifeline_requests_.empty() || local_thief_.is_pool_idle() ||
+      std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::must_evacuate, this));
   if (push_timer_.is_pending()) {
     is_push_repeated_ = true;  // The newest frames will still be too young to move when the timer fires.
   } else if (has_receiver && !dispatcher_.list_backlogged_runners().empty()) {
@@ -174,10 +181,8 @@ void Victim::schedule_push() {
 }
 
 void Victim::push_surplus() {
-  // This excludes a leaving site, whose shards are about to move whole: see evacuator.h.
-  if (dispatcher_.get_executor().get_worker_count() == 0) {
-    evacuate_frames();
-  } else {
+  evacuate_frames();
+  if (dispatcher_.get_executor().get_worker_count() > 0) {
     place_frames();
     std::erase_if(lifeline_requests_, [this](const auto& entry) { return serve_request(entry.first, entry.second); });
   }
@@ -185,12 +190,17 @@ void Victim::push_surplus() {
 
 void Victim::evacuate_frames() {
   for (FrameRunner* runner : dispatcher_.list_backlogged_runners()) {
+    if (!must_evacuate(runner)) {
+      continue;
+    }
     const Shard& shard = runner->get_link().get_shard();
     const ShardId receiver =
-        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random());
+        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random(),
+                             runner->get_link().get_site_filter());
     if (receiver == kNoShard || receiver == shard.get_id()) {
       continue;
     }
+    runner->cancel_runnable_runs();
     std::vector<Frame*> frames;
     for (ReadyQueue& queue = runner->get_graph().get_ready_queue(); !queue.empty();) {
       frames.push_back(&queue.pop_frame());

@@ -15,7 +15,7 @@
 
 namespace neap {
 
-/// Gives a site's surplus frames to thieves; see steal_messages.h. A site with no workers passes all its frames on.
+/// Gives a site's surplus frames to thieves; see steal_messages.h. It passes on all frames that it cannot run.
 class Victim {
  public:
   Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
@@ -44,6 +44,7 @@ class Victim {
   void record_burst(const FrameRunner& runner);
   void push_surplus();
   void place_new_collections(FrameRunner& runner);
+  bool must_evacuate(const FrameRunner* runner) const;
   void evacuate_frames();
 
   Platform& platform_;

@@ -46,6 +46,8 @@ class Executor {
   virtual void cancel_task(TaskId task) = 0;
   /// Whether a task may be fused. The result of such a task does not list its calls.
   virtual bool can_fuse_tasks() const { return true; }
+  /// Whether equal inputs must give equal results in `program`, which is open and has had a result.
+  virtual bool is_auditable(const ProgramUid& /*program*/) const { return true; }
   /// Returns the checksum by which a replay recognizes `outputs`, buffers of one of this executor's results.
   virtual uint64_t compute_checksum(std::span<Buffer* const> outputs) const {
     uint64_t checksum = 0;

@@ -136,6 +136,9 @@ bool Client::delete_item(std::string_view name) { return neap::delete_item(imple
 std::vector<NamedItemInfo> Client::list_items() { return neap::list_items(implementation_->channel); }
 
 std::string Client::submit_program(const Submission& submission) {
+  if (submission.is_verified && implementation_->is_local) {
+    throw ClientError(Code::kInvalid, "a verified program needs two sites, and the local runtime is one");
+  }
   const ProgramUid program = generate_uid();
   neap::submit_program(implementation_->channel, program, read_module_file(submission.module_path), submission);
   return format_uid(program);

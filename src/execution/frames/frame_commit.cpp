@@ -24,6 +24,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
   run.result = std::move(result);
   record_run_time(run);
   log_lineage(run);
+  sample_for_audit(run);
   defer_remote_frees(run);
   advance_run(run, run.transaction.commit_result(run.result));
 }
@@ -53,9 +54,24 @@ void FrameRunner::log_lineage(Run& run) {
   const Duration run_time(run.result.run_time_ns);
   if (run.followers.empty() && !run.is_fused && lineage_.is_worth_logging(outputs, run_time)) {
     lineage_.log_task({header.id, header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
-                       std::move(run.declared_items), std::move(run.requested_items)},
+                       run.declared_items, run.requested_items},
                       outputs, run_time, dispatcher_.get_executor());
   }
+}
+
+void FrameRunner::sample_for_audit(Run& run) {
+  if (!audit_sampler_.count_task(run.frame.header.spec.microthread, Duration(run.result.run_time_ns)) ||
+      !dispatcher_.get_executor().is_auditable(memory_.program)) {
+    return;
+  }
+  Task task = make_task(run);
+  if (run.is_fused) {
+    task.fusion = std::move(run.fusion);
+    for (const Frame* sibling : run.followers) {
+      task.fusion.siblings.push_back({sibling->header.id, sibling->header.spec});
+    }
+  }
+  audit_sampler_.offer_task({std::move(task), run.requested_items}, run.result);
 }
 
 void FrameRunner::defer_remote_frees(Run& run) {

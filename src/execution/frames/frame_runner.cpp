@@ -46,7 +46,8 @@ FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGra
       lineage_(lineage),
       on_frame_removed_(std::move(on_frame_removed)),
       memory_{graph.get_items(), shared_items, link.get_id().program,
-              link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names} {
+              link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names},
+      audit_sampler_(dispatcher.get_audit_sender(), link, lineage) {
   dispatcher_.add_runner(*this);
 }
 
@@ -113,21 +114,31 @@ void FrameRunner::start_frees() {
   }
 }
 
-void FrameRunner::submit_task(Run& run) {
+Task FrameRunner::make_task(const Run& run) const {
   const FrameHeader& header = run.frame.header;
   Task task{
       run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
   task.slots = list_slot_values(run.frame);
   task.is_recomputable = !memory_.is_durable;
-  task.items = run.declared_items = run.transaction.take_snapshots();
+  task.items = run.declared_items;
   if (is_batchable(header)) {
-    run.followers = graph_.get_ready_queue().get_updates().take_followers(
-        run.frame, batch_sizer_.get_frame_limit(task.microthread) - 1);
     task.followers.reserve(run.followers.size());
     for (const Frame* follower : run.followers) {
       task.followers.push_back({follower->header.id, follower->header.spec.arguments, list_slot_values(*follower)});
     }
-  } else if (fusion_.is_fusible(run.frame) && dispatcher_.get_executor().can_fuse_tasks()) {
+  }
+  return task;
+}
+
+void FrameRunner::submit_task(Run& run) {
+  const FrameHeader& header = run.frame.header;
+  run.declared_items = run.transaction.take_snapshots();
+  if (is_batchable(header)) {
+    run.followers = graph_.get_ready_queue().get_updates().take_followers(
+        run.frame, batch_sizer_.get_frame_limit(header.spec.microthread) - 1);
+  }
+  Task task = make_task(run);
+  if (!is_batchable(header) && fusion_.is_fusible(run.frame) && dispatcher_.get_executor().can_fuse_tasks()) {
     plan_fusion(run, task);
   }
   run.stage = Stage::kRunning;
@@ -144,6 +155,7 @@ void FrameRunner::plan_fusion(Run& run, Task& task) {
   run.followers = fusion_.plan_task(run.frame, dispatcher_.get_executor().get_worker_count(), graph_.get_ready_queue(),
                                     run.transaction, task);
   run.is_fused = task.is_fused();
+  run.fusion = {.microthreads = task.fusion.microthreads, .items = task.fusion.items};
 }
 
 void FrameRunner::return_followers(Run& run, size_t kept_count) {

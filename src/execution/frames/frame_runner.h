@@ -11,6 +11,7 @@
 #include "execution/frames/fusion_planner.h"
 #include "execution/frames/program_opener.h"
 #include "execution/lineage/lineage_log.h"
+#include "execution/sampling/audit_sampler.h"
 
 namespace neap {
 
@@ -85,6 +86,7 @@ class FrameRunner {
     std::vector<ItemId> remote_frees;
     std::vector<ItemSnapshot> declared_items;
     std::vector<ItemSnapshot> requested_items;
+    FusionPlan fusion;  ///< Without its siblings, which are the followers.
     TaskResult result;
     Transaction transaction;
   };
@@ -92,6 +94,8 @@ class FrameRunner {
   static Accessor get_accessor(const Frame& frame);
   static std::vector<Buffer> list_slot_values(const Frame& frame);
   size_t get_fetch_limit() const;
+  /// Omits the fusion plan.
+  Task make_task(const Run& run) const;
   void submit_task(Run& run);
   void plan_fusion(Run& run, Task& task);
   /// Returns the followers of `run` after the first `kept_count` to the ready queue.
@@ -111,6 +115,7 @@ class FrameRunner {
   void record_run_time(const Run& run);
   void commit_run(Run& run);
   void log_lineage(Run& run);
+  void sample_for_audit(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
   void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
 
@@ -121,6 +126,7 @@ class FrameRunner {
   std::function<void()> on_frame_removed_;
   ProgramMemory memory_;
   ProgramOpener opener_{dispatcher_, link_, memory_};
+  AuditSampler audit_sampler_;
   absl::node_hash_map<TaskId, Run> runs_;
   std::deque<Run*> runnable_runs_;
   size_t fetching_count_ = 0;

@@ -28,6 +28,7 @@ class BodyTable {
   /// Gives a record to those of `ids` that are still derived.
   void save_bodies(std::span<const BodyId> ids);
 
+  const std::string& get_key_prefix() const { return key_prefix_; }
   Mutation make_mutation(BodyId id) const;
   void collect_changes(std::vector<Mutation>& mutations);
 

@@ -53,6 +53,11 @@ class LineageLog {
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
   bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
+  const BodyTable& get_bodies() const { return bodies_; }
+  /// Returns whether `body` is an output of a task in the open generation.
+  bool is_derivable(const Buffer& body) const {
+    return first_output_id_ <= body.get_tag() && body.get_tag() < next_id_;
+  }
 
  private:
   struct Generation {
@@ -73,10 +78,6 @@ class LineageLog {
     bool is_staged = false;
   };
 
-  /// Returns whether `body` is an output of a task in the open generation.
-  bool is_derivable(const Buffer& body) const {
-    return first_output_id_ <= body.get_tag() && body.get_tag() < next_id_;
-  }
   /// Adds a reference to the body of `attachment` and returns its id, unless it would need a new record.
   std::optional<BodyId> retain_known_body(const Buffer& attachment);
   /// As retain_known_body(), but gives a record to a large new body.

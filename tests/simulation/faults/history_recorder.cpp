@@ -35,6 +35,9 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
 
+  /// Each run of a recorded task gets another run number in its outputs.
+  bool is_auditable(const ProgramUid& program) const override { return !recorder_.runs_.contains(program); }
+
   void submit_task(Task task) override {
     if (recorder_.runs_.contains(task.program)) {
       tasks_[task.id] = {task.program, recorder_.take_timestamp()};

@@ -1,0 +1,21 @@
+#include "execution/sampling/audit_protocol.h"
+
+namespace neap {
+
+uint64_t compute_digest(const Message& message) {
+  uint64_t digest = extend_checksum(0, message.header.as_span());
+  for (const Buffer& attachment : message.attachments) {
+    digest = extend_checksum(digest, attachment.as_span());
+  }
+  return digest;
+}
+
+uint64_t compute_result_digest(TaskResult result) {
+  result.id = 0;
+  result.run_time_ns = 0;
+  result.log = {};
+  result.fusion.slow_microthreads = 0;
+  return compute_digest(encode(result));
+}
+
+}  // namespace neap

@@ -1,0 +1,59 @@
+// Audits: another site repeats a sample of each site's tasks, and compares the results. Over Service::kAudit.
+//
+//   AuditRequest                 From the *origin*, which ran the task, to the *auditor*, usually the shard's backup.
+//                                The task commits without waiting, and an equal result gets no answer.
+//   RepeatRequest -> RepeatReply After a mismatch, from the auditor to itself, the origin and a third site.
+//
+// The auditor gives its verdict to the program's coordinator and to the view (audit/arbiter.h). All of this is soft
+// state: a lost AuditRequest costs one sample.
+#pragma once
+
+#include <variant>
+
+#include "base/codec.h"
+#include "program/shard_messages.h"
+
+namespace neap {
+
+/// All that determines the result of a task.
+struct TaskInputs {
+  Task task;
+  std::vector<ItemSnapshot> requested_items;  ///< In the order of the task's requests.
+};
+
+struct RepeatableTask {
+  Sha256Digest module_digest{};
+  Message inputs;  ///< An encoded TaskInputs.
+  uint64_t run_time_ns = 0;
+};
+
+struct AuditRequest {
+  /// Some attachments of its inputs are references (see lineage_records.h): to bodies in the auditor's replica of
+  /// `shard`, or to outputs of earlier audits, each of which serves once.
+  RepeatableTask task;
+  AttemptId attempt;
+  std::string microthread_name;
+  ShardId shard = kNoShard;
+  std::string body_key_prefix;
+  uint64_t first_output_id = 0;  ///< Of a logged task, and otherwise 0.
+  uint64_t input_digest = 0;
+  uint64_t result_digest = 0;
+};
+
+struct RepeatRequest {
+  uint64_t dispute_id = 0;
+  RepeatableTask task;
+};
+
+struct RepeatReply {
+  uint64_t dispute_id = 0;
+  std::vector<uint64_t> result_digests;  ///< Of the runs that did not fail.
+};
+
+using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply>;
+
+uint64_t compute_digest(const Message& message);
+/// Covers every effect of `result`, and nothing that depends on timing.
+uint64_t compute_result_digest(TaskResult result);
+
+}  // namespace neap

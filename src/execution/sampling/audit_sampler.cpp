@@ -1,0 +1,100 @@
+#include "execution/sampling/audit_sampler.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// An offer encodes the inputs, so tasks that are refused repeat it only after this much run time.
+constexpr Duration kMinOfferInterval = 200us;
+/// Bounds the burst of audits after a long time without an affordable task.
+constexpr Duration kMaxDebt = 2s;
+constexpr size_t kMaxAuditedOutputCount = 1024;
+
+/// Makes a fused task stop where it did, instead of at a time, and drops the inputs that it did not use.
+void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
+  plan.max_call_ns = Duration(24h).count();
+  plan.max_call_count = report.call_count;
+  plan.siblings.resize(report.sibling_count);
+  for (uint32_t index = 0; index < plan.items.size(); ++index) {
+    if (std::ranges::count(report.reads, index, &FusedRead::item_index) == 0) {
+      plan.items[index].body = Buffer::copy_from("unread");
+    }
+  }
+}
+
+}  // namespace
+
+bool AuditSampler::count_task(uint32_t microthread, Duration run_time) {
+  if (sender_.draw_task(run_time)) {
+    Debt& debt = debts_[microthread];
+    debt = {std::min(debt.run_time, kMaxDebt) + std::max(run_time, 1ns), kMinOfferInterval};
+  }
+  const auto debt = debts_.find(microthread);
+  if (debt == debts_.end() || debt->second.run_time <= Duration()) {
+    return false;
+  }
+  debt->second.time_since_offer += run_time;
+  return debt->second.time_since_offer >= kMinOfferInterval;
+}
+
+void AuditSampler::offer_task(TaskInputs inputs, TaskResult& result) {
+  Task& task = inputs.task;
+  Debt& debt = debts_.at(task.microthread);
+  debt.time_since_offer = {};
+  const SiteId backup = sender_.find_working_backup(task.shard);
+  const SiteId auditor = backup != kNoSite ? backup : sender_.find_working_peer(kNoSite);
+  if (auditor == kNoSite) {
+    debt = {};
+    return;
+  }
+  if (task.is_fused()) {
+    fix_fusion_plan(task.fusion, result.fusion);
+  }
+  const Message whole_inputs = encode(inputs);
+  Message sent_inputs = whole_inputs;
+  if ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count())) {
+    return;
+  }
+  const std::vector<Buffer*> outputs = list_output_bodies(result);
+  const AuditRequest request{.task = {link_.get_info().module_digest, std::move(sent_inputs), result.run_time_ns},
+                             .attempt = link_.get_id(),
+                             .microthread_name = link_.get_microthread_name(task.microthread),
+                             .shard = task.shard,
+                             .body_key_prefix = lineage_.get_bodies().get_key_prefix(),
+                             .first_output_id = outputs.empty() || auditor != backup ? 0 : outputs.front()->get_tag(),
+                             .input_digest = compute_digest(whole_inputs),
+                             .result_digest = compute_result_digest(result)};
+  sender_.send_message(auditor, request);
+  debt.run_time -= std::max(Duration(result.run_time_ns), 1ns);
+  record_audit(request, outputs.size());
+}
+
+bool AuditSampler::insert_references(Message& inputs) const {
+  for (Buffer& input : inputs.attachments) {
+    if (lineage_.is_derivable(input)) {
+      if (!audited_output_ids_.contains(input.get_tag())) {
+        return false;
+      }
+      input = make_body_reference(input.get_tag());
+    } else if (const std::optional<BodyId> id = lineage_.get_bodies().find_body(input)) {
+      input = make_body_reference(*id);
+    }
+  }
+  return true;
+}
+
+void AuditSampler::record_audit(const AuditRequest& request, size_t output_count) {
+  for (const Buffer& input : request.task.inputs.attachments) {
+    audited_output_ids_.erase(parse_body_reference(input).value_or(0));
+  }
+  for (size_t index = 0; index < output_count && request.first_output_id != 0; ++index) {
+    audited_output_ids_.insert(request.first_output_id + index);
+    if (audited_output_ids_.size() > kMaxAuditedOutputCount) {
+      audited_output_ids_.erase(audited_output_ids_.begin());
+    }
+  }
+  link_.get_platform().reach_fault_point("audit.requested");
+}
+
+}  // namespace neap

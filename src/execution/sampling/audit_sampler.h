@@ -1,0 +1,42 @@
+// Selects the tasks of one attempt in one shard that are audited.
+//
+// Each task that the site's sample draws adds its run time to the *debt* of its microthread, and each audit subtracts
+// its own. A task is audited if there is a debt and its inputs are cheap enough. So a drawn task with small inputs is
+// audited itself. A tile is never sent to the backup for an audit: its debt waits for the next checkpoint, after which
+// the backup holds the inputs of the first logged tasks, and their audits produce the inputs of the following ones.
+#pragma once
+
+#include "execution/attempt_link.h"
+#include "execution/lineage/lineage_log.h"
+#include "execution/sampling/audit_sender.h"
+
+namespace neap {
+
+class AuditSampler {
+ public:
+  AuditSampler(AuditSender& sender, AttemptLink& link, const LineageLog& lineage)
+      : sender_(sender), link_(link), lineage_(lineage) {}
+
+  /// To be called for every task that succeeds. Returns whether to call offer_task() for it.
+  bool count_task(uint32_t microthread, Duration run_time);
+  /// Requests an audit if the inputs are cheap enough. `result` has been offered to the lineage, and has not committed.
+  void offer_task(TaskInputs inputs, TaskResult& result);
+
+ private:
+  struct Debt {
+    Duration run_time{};
+    Duration time_since_offer{};
+  };
+
+  /// Replaces the attachments that the backup holds by references. Returns false if one is derived and not there.
+  bool insert_references(Message& inputs) const;
+  void record_audit(const AuditRequest& request, size_t output_count);
+
+  AuditSender& sender_;
+  AttemptLink& link_;
+  const LineageLog& lineage_;
+  std::map<uint32_t, Debt> debts_;       ///< By microthread.
+  std::set<BodyId> audited_output_ids_;  ///< The auditor has computed these, and not yet used them.
+};
+
+}  // namespace neap

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <random>
+
+#include "execution/engine_counters.h"
+#include "execution/sampling/audit_protocol.h"
+#include "membership/membership.h"
+#include "membership/messenger.h"
+#include "platform/platform.h"
+
+namespace neap {
+
+/// Draws a site's sample of tasks, and bounds the bytes that their audits cost.
+class AuditSender {
+ public:
+  AuditSender(Platform& platform, Membership& membership, Messenger& messenger, EngineCounters& counters);
+
+  /// Adds a task to the byte budget, and returns whether it is in the sample.
+  bool draw_task(Duration run_time);
+  /// Returns the backup of `shard`, or kNoSite if that runs no tasks.
+  SiteId find_working_backup(ShardId shard) const;
+  /// Returns a site that runs tasks, other than this one and `excluded_site`, or kNoSite.
+  SiteId find_working_peer(SiteId excluded_site) const;
+  /// Takes a request with `byte_count` bytes of inputs from the budget, unless that is too small.
+  bool spend_budget(size_t byte_count);
+  void send_message(SiteId receiver, const AuditMessage& message);
+
+ private:
+  /// A site that has just had a wrong result is audited more, so that a lasting fault is soon certain.
+  double get_fraction() const;
+  void draw_gap();
+  void handle_view_change();
+
+  Platform& platform_;
+  const Membership& membership_;
+  Messenger& messenger_;
+  EngineCounters& counters_;
+  std::minstd_rand random_;
+  double gap_task_count_ = 0;  ///< The tasks that remain before the next one in the sample.
+  double budget_bytes_;
+  uint64_t wrong_result_count_ = 0;
+  Timer probation_timer_{platform_.loop};
+};
+
+}  // namespace neap
