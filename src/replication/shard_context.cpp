@@ -6,9 +6,15 @@
 namespace neap::replication {
 
 void ShardContext::send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
-  site_.messenger.send_message(
-      receiver, Service::kReplication, priority,
-      encode(Envelope{get_view().number, shard, std::move(payload), get_view().recovery.reset_view_number}));
+  const Envelope envelope{get_view().number, shard, std::move(payload), get_view().recovery.reset_view_number};
+  Message message = encode(envelope);
+  if (const auto* segment = std::get_if<LogSegment>(&envelope.payload)) {
+    site_.platform.trace.add_count(segment->is_body_stream ? "sent_background_bytes" : "sent_log_bytes",
+                                   message.get_byte_count());
+  } else if (std::holds_alternative<ChannelSegment>(envelope.payload)) {
+    site_.platform.trace.add_count("sent_channel_bytes", message.get_byte_count());
+  }
+  site_.messenger.send_message(receiver, Service::kReplication, priority, std::move(message));
 }
 
 void ShardContext::propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point) {
