@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "tool/error.h"
+#include "tool/input_sandbox.h"
 
 namespace flood {
 namespace {
@@ -13,8 +14,10 @@ std::vector<Value> read_box(GDALRasterBand& band, const Box& box, GDALDataType t
   std::vector<Value> values(box.get_cell_count());
   const int width = box.columns.get_length();
   const int height = box.rows.get_length();
-  check_gdal(band.RasterIO(GF_Read, box.columns.begin, box.rows.begin, width, height, values.data(), width, height,
-                           type, 0, 0) == CE_None);
+  check_decoding([&] {
+    return band.RasterIO(GF_Read, box.columns.begin, box.rows.begin, width, height, values.data(), width, height, type,
+                         0, 0) == CE_None;
+  });
   return values;
 }
 
@@ -27,6 +30,9 @@ void initialize_gdal() {
     CPLSetErrorHandler(CPLQuietErrorHandler);
     // The default, float32, rounds elevations at 1,700 m to 0.1 mm.
     CPLSetConfigOption("AAIGRID_DATATYPE", "Float64");
+    // GDAL 3.6 displaces a global grid when it rewraps it, unless a column is at exactly 180 degrees.
+    CPLSetConfigOption("GRIB_ADJUST_LONGITUDE_RANGE", "NO");
+    CPLSetConfigOption("GDAL_ERROR_ON_LIBJPEG_WARNING", "TRUE");
   });
   CPLErrorReset();
 }
@@ -37,9 +43,17 @@ void check_gdal(bool is_successful) {
   }
 }
 
+std::string identify_format(const std::string& name) {
+  GDALDriverH driver = GDALIdentifyDriverEx(name.c_str(), GDAL_OF_RASTER, nullptr, nullptr);
+  return driver == nullptr ? "" : GDALGetDriverShortName(driver);
+}
+
 GDALDatasetUniquePtr open_raster(const std::string& name) {
   initialize_gdal();
-  GDALDatasetUniquePtr dataset(GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
+  // The index beside a GRIB file may be that of an earlier download. With @, other drivers ignore the option.
+  const std::array<const char*, 2> options = {"@USE_IDX=NO", nullptr};
+  GDALDatasetUniquePtr dataset(
+      GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, nullptr, options.data()));
   check_gdal(dataset != nullptr);
   return dataset;
 }
@@ -64,14 +78,35 @@ std::array<double, 6> get_transform(GDALDataset& dataset) {
   return transform;
 }
 
-std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
-  std::vector<double> values = read_box<double>(band, box, GDT_Float64);
-  const std::vector<uint8_t> mask = read_box<uint8_t>(*band.GetMaskBand(), box, GDT_Byte);
+std::string format_wkt(const OGRSpatialReference& system) {
+  if (system.IsEmpty()) {
+    return "";
+  }
+  // WKT 1 cannot express a rotated pole.
+  const std::array<const char*, 2> options = {"FORMAT=WKT2", nullptr};
+  char* text = nullptr;
+  const OGRErr result = system.exportToWkt(&text, options.data());
+  const std::unique_ptr<char, void (*)(void*)> owner(text, VSIFree);
+  check_gdal(result == OGRERR_NONE);
+  return text;
+}
+
+void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
   const double scale = band.GetScale();
   const double offset = band.GetOffset();
-  for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = mask[index] == 0 ? NAN : values[index] * scale + offset;
+  for (double& value : values) {
+    value = value * scale + offset;
   }
+}
+
+std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
+  GDALRasterBand& mask_band = *band.GetMaskBand();
+  std::vector<double> values = read_box<double>(band, box, GDT_Float64);
+  const std::vector<uint8_t> mask = read_box<uint8_t>(mask_band, box, GDT_Byte);
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = mask[index] == 0 ? NAN : values[index];
+  }
+  apply_scale_and_offset(band, values);
   return values;
 }
 

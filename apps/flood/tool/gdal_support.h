@@ -15,11 +15,17 @@ namespace flood {
 void initialize_gdal();
 void check_gdal(bool is_successful);
 
+/// Returns the name of the driver, or an empty string.
+std::string identify_format(const std::string& name);
+/// Use it inside run_input_reader.
 GDALDatasetUniquePtr open_raster(const std::string& name);
 /// Refuses a colour image.
 GDALRasterBand& get_first_band(GDALDataset& dataset);
 std::array<double, 6> get_transform(GDALDataset& dataset);
+/// Returns an empty string for an empty system.
+std::string format_wkt(const OGRSpatialReference& system);
 
+void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values);
 /// Returns the row-major values of `box`, with the band's scale and offset applied, and NaN for NODATA.
 std::vector<double> read_values(GDALRasterBand& band, const Box& box);
 

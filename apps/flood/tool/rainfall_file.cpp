@@ -1,11 +1,28 @@
 #include "tool/rainfall_file.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "tool/error.h"
 #include "tool/series_file.h"
 
 namespace flood {
+namespace {
+
+/// The last row covers one more interval: the shorter of the two before it.
+bool ends_early(const SeriesFile& file, double duration_s) {
+  const std::vector<double>& times_s = file.get_times_s();
+  if (times_s.size() == 1) {
+    // One row in seconds is a constant rate.
+    return file.has_timestamps();
+  }
+  const auto time_s = times_s.rbegin();
+  const double interval_s = std::min(time_s[0] - time_s[1], times_s.size() > 2 ? time_s[1] - time_s[2] : INFINITY);
+  // The margin is for rounded times.
+  return time_s[0] + 1.05 * interval_s < duration_s;
+}
+
+}  // namespace
 
 void extend_rain(std::vector<RainSample>& samples, double rate_mm_per_h, double time_s) {
   if (const RainSample last = samples.back(); time_s > last.time_s) {
@@ -15,7 +32,7 @@ void extend_rain(std::vector<RainSample>& samples, double rate_mm_per_h, double 
 
 std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxis& axis,
                                       std::vector<std::string>& warnings) {
-  const SeriesFile file(path, {"rain_mm_per_h", "rain (mm/h)"}, 0, kMaxRainMmPerH, axis);
+  const SeriesFile file(path, {"rain_mm_per_h", "rain (mm/h)"}, 0, kMaxRainMmPerH, axis, Interpolation::kConstant);
   const std::vector<double>& times_s = file.get_times_s();
   const std::vector<double>& rates_mm_per_h = file.get_values();
   const size_t last_index = times_s.size() - 1;
@@ -29,10 +46,13 @@ std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxi
                 file.describe_time(end_s <= 0 ? last_index : 0), end_s <= 0 ? "last" : "first",
                 format_timestamp(*axis.start));
   }
-  if (rates_mm_per_h.back() > 0 && end_s < axis.duration_s) {
+  if (ends_early(file, axis.duration_s)) {
+    const bool is_dry = rates_mm_per_h.back() == 0;
     warnings.push_back(
-        fmt::format("{} is the last row, so it applies for the remaining {} s; add a row with 0 to end the rain",
-                    file.describe_value(last_index), axis.duration_s - times_s.back()));
+        fmt::format("{} is the last row, so {} the remaining {} s; extend the series to the end of the forecast, with "
+                    "0 where it is dry",
+                    file.describe_value(last_index), is_dry ? "no rain falls in" : "it applies for",
+                    axis.duration_s - times_s.back()));
   }
 
   std::vector<RainSample> samples = {{0, 0}};

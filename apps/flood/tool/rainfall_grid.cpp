@@ -1,16 +1,15 @@
 #include "tool/rainfall_grid.h"
 
 #include <absl/strings/ascii.h>
-#include <gdal_alg.h>
 
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <memory>
-#include <numeric>
 
 #include "model/units.h"
 #include "tool/error.h"
+#include "tool/input_sandbox.h"
+#include "tool/netcdf_variable.h"
 #include "tool/rainfall_bands.h"
 #include "tool/rainfall_file.h"
 #include "tool/rainfall_intervals.h"
@@ -30,29 +29,32 @@ struct Encoding {
   bool is_rate = false;
 };
 
-Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
-  static const std::map<std::string, Encoding> kUnits = {{"mm", {1}},
-                                                         {"kgm-2", {1}},
-                                                         {"kg/m2", {1}},
-                                                         {"m", {1000}},
-                                                         {"mm/h", {1, true}},
-                                                         {"mm/hr", {1, true}},
-                                                         {"mmh-1", {1, true}},
-                                                         {"mm/s", {3600, true}},
-                                                         {"mms-1", {3600, true}},
-                                                         {"kgm-2s-1", {3600, true}},
-                                                         {"kg/m2s", {3600, true}},
-                                                         {"kg/m2/s", {3600, true}},
-                                                         {"m/s", {3.6e6, true}},
-                                                         {"ms-1", {3.6e6, true}}};
-  const std::string& unit = options.unit.empty() ? file.unit : options.unit;
+/// Parses a depth, optionally divided by a duration, such as "mm/h" or "kg m-2 s-1".
+Encoding parse_rain_unit(const std::string& unit) {
+  static const std::map<std::string, double> kDepthsMm = {{"mm", 1},   {"kgm-2", 1}, {"kg/m2", 1},   {"cm", 10},
+                                                          {"m", 1000}, {"in", 25.4}, {"inch", 25.4}, {"inches", 25.4}};
+  static const std::map<std::string, double> kDurationsS = {{"s", 1},       {"min", 60},  {"h", 3600},   {"hr", 3600},
+                                                            {"hour", 3600}, {"d", 86400}, {"day", 86400}};
   std::string key = absl::AsciiStrToLower(unit);
   std::erase_if(key,
-                [](char character) { return std::string_view(" []()^*").find(character) != std::string_view::npos; });
-  if (!kUnits.contains(key)) {
-    throw_error(R"(the unit "{}" is unknown; set unit to "mm/h", "mm/s", "m/s", "mm" or "m")", unit);
+                [](char character) { return std::string_view(" []()^*.").find(character) != std::string_view::npos; });
+  for (const auto& [depth, depth_mm] : kDepthsMm) {
+    if (key == depth) {
+      return {depth_mm};
+    }
+    const std::string suffix = key.starts_with(depth) ? key.substr(depth.size()) : "";
+    for (const auto& [duration, duration_s] : kDurationsS) {
+      if (suffix == "/" + duration || suffix == duration + "-1" || (depth == "kg/m2" && suffix == duration)) {
+        return {depth_mm * 3600 / duration_s, true};
+      }
+    }
   }
-  const Encoding encoding = kUnits.at(key);
+  throw_error(R"(the unit "{}" is unknown; set unit to "mm/h", "mm/s", "m/s", "mm" or "m")", unit);
+}
+
+Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
+  const std::string& unit = options.unit.empty() ? file.unit : options.unit;
+  const Encoding encoding = parse_rain_unit(unit);
   if (file.has_intervals) {
     const bool is_integral = file.is_accumulated && encoding.is_rate && options.unit.empty();
     return is_integral ? Encoding{encoding.scale / 3600} : encoding;
@@ -69,64 +71,15 @@ Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& o
   return encoding;
 }
 
-/// GDAL gives no projection to a NetCDF file that has only latitudes and longitudes.
-std::string get_projection_wkt(GDALDataset& dataset) {
-  const bool has_longitudes = CSLPartialFindString(dataset.GetMetadata(), "#units=degrees_east") >= 0;
-  return dataset.GetSpatialRef() == nullptr && has_longitudes ? SRS_WKT_WGS84_LAT_LONG : dataset.GetProjectionRef();
-}
-
-/// Returns, for each cell of the domain, the cell of `dataset` that contains its centre. If either has no projection,
-/// both are taken to have the same.
-std::vector<Cell> locate_terrain_cells(GDALDataset& dataset, const Terrain& terrain) {
-  const std::array<double, 6> transform = get_transform(dataset);
-  const std::string wkt = get_projection_wkt(dataset);
-  const std::unique_ptr<void, void (*)(void*)> exact(
-      GDALCreateGenImgProjTransformer3(terrain.georeference.projection_wkt.c_str(),
-                                       terrain.georeference.transform.data(), wkt.c_str(), transform.data()),
-      GDALDestroyTransformer);
-  check_gdal(exact != nullptr);
-  constexpr double kMaxErrorCells = 1e-3;
-  const std::unique_ptr<void, void (*)(void*)> transformer(
-      GDALCreateApproxTransformer(GDALGenImgProjTransform, exact.get(), kMaxErrorCells), GDALDestroyTransformer);
-  const bool is_geographic = !wkt.empty() && OGRSpatialReference(wkt.c_str()).IsGeographic() != 0;
-  const double period = 360 / std::abs(transform[1]);
-
-  const int width = terrain.grid.column_count;
-  std::vector<Cell> cells(terrain.bed_m.size());
-  for (int row = 0; row < terrain.grid.row_count; ++row) {
-    std::vector<double> x(width);
-    std::iota(x.begin(), x.end(), 0.5);
-    std::vector<double> y(width, row + 0.5);
-    std::vector<double> z(width);
-    std::vector<int> successes(width);
-    GDALApproxTransform(transformer.get(), FALSE, width, x.data(), y.data(), z.data(), successes.data());
-    for (int column = 0; column < width; ++column) {
-      if (!is_domain_bed(terrain.get_bed_m({column, row}))) {
-        continue;
-      }
-      x[column] -= is_geographic ? period * std::floor(x[column] / period) : 0;
-      if (successes[column] == 0 || !(x[column] >= 0 && x[column] < dataset.GetRasterXSize() && y[column] >= 0 &&
-                                      y[column] < dataset.GetRasterYSize())) {
-        throw_error(
-            "the grid does not cover row {}, column {} of the terrain; check the extent and the projection of both "
-            "with gdalinfo",
-            row + 1, column + 1);
-      }
-      cells[terrain.grid.get_raster_box().get_offset(column, row)] = {static_cast<int>(x[column]),
-                                                                      static_cast<int>(y[column])};
-    }
-  }
-  return cells;
-}
-
 /// The cells of the file that are read.
 struct Window {
+  const RainfallBands& file;
   Box box;
   std::vector<bool> is_used;
 };
 
-Window map_terrain(GDALDataset& dataset, const Terrain& terrain, std::vector<float>& cell_indexes) {
-  const std::vector<Cell> cells = locate_terrain_cells(dataset, terrain);
+Window map_terrain(const RainfallBands& file, const Terrain& terrain, std::vector<float>& cell_indexes) {
+  const std::vector<Cell> cells = locate_terrain_cells(file.geometry, terrain);
   Box box;
   for (size_t index = 0; index < cells.size(); ++index) {
     box = is_domain_bed(terrain.bed_m[index]) ? enclose(box, cells[index].get_box()) : box;
@@ -135,7 +88,7 @@ Window map_terrain(GDALDataset& dataset, const Terrain& terrain, std::vector<flo
     throw_error("{} of its cells cover the terrain, but the limit is {}; use a coarser grid", box.get_cell_count(),
                 kMaxCellCount);
   }
-  Window window{box, std::vector<bool>(box.get_cell_count())};
+  Window window{file, box, std::vector<bool>(box.get_cell_count())};
   cell_indexes.resize(cells.size());
   for (size_t index = 0; index < cells.size(); ++index) {
     if (is_domain_bed(terrain.bed_m[index])) {
@@ -154,7 +107,7 @@ Window map_terrain(GDALDataset& dataset, const Terrain& terrain, std::vector<flo
 
 /// Unused cells are 0.
 std::vector<double> read_window(const RainfallBand& band, const Window& window) {
-  std::vector<double> values = read_values(*band.band, window.box);
+  std::vector<double> values = window.file.read_band(band.number, window.box);
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = window.is_used[index] ? values[index] : 0;
     if (!std::isfinite(values[index])) {
@@ -174,7 +127,7 @@ void check_repeated_bands(std::span<const RainfallBand> bands, bool has_interval
     throw_error(
         "{} repeats the time of band {}; if they are members, write a file for each, as with `grib_copy FILE "
         "member-[number].grib`",
-        describe_band(band[1]), band->band->GetBand());
+        describe_band(band[1]), band->number);
   }
 }
 
@@ -213,19 +166,20 @@ std::vector<RainSample> read_member(std::span<const RainInterval> intervals, con
   return samples;
 }
 
-}  // namespace
-
-RainfallGrid read_rainfall_grid(const std::filesystem::path& path, const RainfallGridOptions& options,
-                                const Terrain& terrain, TimeAxis& axis, std::vector<std::string>& warnings) try {
-  const RainfallBands file = list_rainfall_bands(path, options.variable);
+RainfallGrid read_members(const std::filesystem::path& path, const RainfallGridOptions& options, const Terrain& terrain,
+                          TimeAxis& axis, std::vector<std::string>& warnings) {
+  RainfallBands file =
+      is_netcdf_file(path) ? list_netcdf_bands(path, options) : list_grib_bands(path, options.variable);
   const Encoding encoding = select_encoding(file, options);
-  RainfallGrid grid;
-  const Window window = map_terrain(*file.dataset, terrain, grid.cell_indexes);
+  RainfallGrid grid{.declared_member_count = file.declared_member_count};
+  const Window window = map_terrain(file, terrain, grid.cell_indexes);
   grid.cell_count = static_cast<int>(window.box.get_cell_count());
   double end_s = axis.duration_s;
-  for (const std::vector<RainfallBand>& bands : file.members) {
-    if (bands.size() < 2) {
-      throw_error("a member has {} times, but at least two are needed", bands.size());
+  for (std::vector<RainfallBand>& bands : file.members) {
+    std::ranges::stable_sort(
+        bands, {}, [](const RainfallBand& band) { return std::pair(band.time, band.time - band.start_time); });
+    if (bands.size() < (file.has_intervals ? 1 : 2)) {
+      throw_error("a member has {} times, but needs two, or one with a declared interval", bands.size());
     }
     check_repeated_bands(bands, file.has_intervals, window);
     const std::vector<RainInterval> intervals =
@@ -244,8 +198,22 @@ RainfallGrid read_rainfall_grid(const std::filesystem::path& path, const Rainfal
                                    format_timestamp(*axis.start, end_s), axis.duration_s - end_s));
   }
   return grid;
-} catch (const std::runtime_error& error) {
-  throw_error("rainfall {}: {}", path.string(), error.what());
+}
+
+}  // namespace
+
+void check_variable(const std::set<std::string>& names, const std::string& variable) {
+  if (variable.empty() ? names.size() != 1 : !names.contains(variable)) {
+    throw_error("set variable to one of the file's variables: {}", fmt::join(names, ", "));
+  }
+}
+
+RainfallGrid read_rainfall_grid(const std::filesystem::path& path, const RainfallGridOptions& options,
+                                const Terrain& terrain, TimeAxis& axis, std::vector<std::string>& warnings) {
+  RainfallGrid grid;
+  run_input_reader("rainfall " + path.string(), warnings,
+                   [&] { grid = read_members(path, options, terrain, axis, warnings); });
+  return grid;
 }
 
 }  // namespace flood

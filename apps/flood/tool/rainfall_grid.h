@@ -14,7 +14,8 @@ namespace flood {
 inline constexpr size_t kMaxRainSampleCount = 64'000'000;
 
 enum class Accumulation : uint8_t {
-  kNone,      ///< A rate, which applies until the next time.
+  kNone,      ///< As the file declares; otherwise a rate, which applies until the next time.
+  kForward,   ///< The amount, or the mean rate, until the next time.
   kInterval,  ///< The amount, or the mean rate, since the previous time.
   kRunning,   ///< The amount since the start of the weather forecast.
 };
@@ -23,10 +24,12 @@ struct RainfallGridOptions {
   std::string variable;
   std::string unit;  ///< Overrides the file's, unless it is empty.
   Accumulation accumulation = Accumulation::kNone;
+  std::string member_dimension;  ///< A NetCDF dimension of members that the file does not mark as such.
 };
 
 struct RainfallGrid {
   int cell_count = 0;                            ///< Of the smallest box of the file's cells that covers the domain.
+  int declared_member_count = 0;                 ///< Of the whole ensemble, or 0 if the file does not state it.
   std::vector<float> cell_indexes;               ///< For each terrain cell, the cell that contains its centre.
   std::vector<std::vector<RainSample>> members;  ///< Each is a RainSeries.
 };

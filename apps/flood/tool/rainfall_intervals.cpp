@@ -24,20 +24,20 @@ RainInterval find_interval(std::span<const RainfallBand> previous, std::span<con
 }  // namespace
 
 std::string describe_band(const RainfallBand& band) {
-  return fmt::format("band {} ({})", band.band->GetBand(), format_timestamp({band.time, true}));
+  return fmt::format("band {} ({})", band.number, format_timestamp({band.time, true}));
 }
 
 std::vector<RainInterval> list_implied_intervals(std::span<const RainfallBand> bands, Accumulation accumulation) {
   std::vector<RainInterval> intervals;
+  const bool is_forward = accumulation == Accumulation::kNone || accumulation == Accumulation::kForward;
   if (accumulation == Accumulation::kInterval) {
     intervals.push_back({bands[0].time - (bands[1].time - bands[0].time), bands[0].time, bands.data()});
   }
   for (size_t index = 0; index + 1 < bands.size(); ++index) {
-    intervals.push_back({bands[index].time, bands[index + 1].time,
-                         &bands[accumulation == Accumulation::kNone ? index : index + 1],
+    intervals.push_back({bands[index].time, bands[index + 1].time, &bands[is_forward ? index : index + 1],
                          accumulation == Accumulation::kRunning ? &bands[index] : nullptr});
   }
-  if (accumulation == Accumulation::kNone) {
+  if (is_forward) {
     const RainInterval last = intervals.back();
     intervals.push_back({last.end_time, last.end_time + (last.end_time - last.start_time), &bands.back()});
   }
@@ -81,7 +81,10 @@ std::vector<RainInterval> select_intervals(std::vector<RainInterval> intervals, 
   std::vector<double> times_s(bands.size());
   std::ranges::transform(bands, times_s.begin(),
                          [&](const RainfallBand* band) { return absl::ToDoubleSeconds(band->time - start.time); });
-  axis.check_times(times_s, [&](size_t index) { return describe_band(*bands[index]); });
+  axis.check_times(
+      times_s, [&](size_t index) { return describe_band(*bands[index]); },
+      // A band that declares the whole interval since the previous one leaves no gap, however long that is.
+      [&](const TimeGap& gap) { return bands[gap.end_index]->start_time == bands[gap.end_index - 1]->time; });
   if (intervals.front().start_time > start.time || intervals.back().end_time <= start.time) {
     throw_error("its times from {} to {} do not cover the start time {}; check start_time",
                 format_timestamp({intervals.front().start_time, true}),

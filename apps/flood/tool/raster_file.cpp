@@ -4,6 +4,8 @@
 
 #include "tool/error.h"
 #include "tool/gdal_support.h"
+#include "tool/input_raster.h"
+#include "tool/input_sandbox.h"
 #include "tool/output_directory.h"
 
 namespace flood {
@@ -12,15 +14,16 @@ namespace {
 constexpr float kDefaultNodata = -9999;
 
 /// Returns NaN for NODATA.
-std::vector<double> read_elevations_m(GDALRasterBand& band, double metres_per_unit) {
-  std::vector<double> elevations = read_values(band, {{0, band.GetXSize()}, {0, band.GetYSize()}});
+std::vector<double> read_elevations_m(const InputRaster& raster, double metres_per_unit) {
+  std::vector<double> elevations = raster.read_values();
   for (size_t index = 0; index < elevations.size(); ++index) {
     const double elevation_m = elevations[index] * metres_per_unit;
     if (elevation_m < kMinElevationM || elevation_m > kMaxElevationM) {
       throw_error(
           "the elevation {} at row {}, column {} is not between {} and {} m; declare it as NODATA "
           "(gdal_translate -a_nodata), or set vertical_unit",
-          elevations[index], index / band.GetXSize() + 1, index % band.GetXSize() + 1, kMinElevationM, kMaxElevationM);
+          elevations[index], index / raster.column_count + 1, index % raster.column_count + 1, kMinElevationM,
+          kMaxElevationM);
     }
     elevations[index] = elevation_m;
   }
@@ -35,11 +38,11 @@ std::string describe_grid(int column_count, int row_count, const std::array<doub
                      transform[0], transform[3]);
 }
 
-void check_same_grid(GDALDataset& dataset, const Terrain& terrain) {
-  const std::array<double, 6> actual = get_transform(dataset);
+void check_same_grid(const InputRaster& raster, const Terrain& terrain) {
+  const std::array<double, 6>& actual = raster.georeference.transform;
   const std::array<double, 6>& expected = terrain.georeference.transform;
-  const int column_count = dataset.GetRasterXSize();
-  const int row_count = dataset.GetRasterYSize();
+  const int column_count = raster.column_count;
+  const int row_count = raster.row_count;
   bool is_same = column_count == terrain.grid.column_count && row_count == terrain.grid.row_count;
   for (size_t index = 0; index < actual.size(); ++index) {
     // No term of the transform may displace a corner by over 1% of a cell.
@@ -51,8 +54,8 @@ void check_same_grid(GDALDataset& dataset, const Terrain& terrain) {
                 describe_grid(column_count, row_count, actual),
                 describe_grid(terrain.grid.column_count, terrain.grid.row_count, expected));
   }
-  if (dataset.GetSpatialRef() != nullptr && !terrain.georeference.projection_wkt.empty()) {
-    std::array systems = {*dataset.GetSpatialRef(), OGRSpatialReference(terrain.georeference.projection_wkt.c_str())};
+  if (raster.reference_system && !terrain.georeference.projection_wkt.empty()) {
+    std::array systems = {*raster.reference_system, OGRSpatialReference(terrain.georeference.projection_wkt.c_str())};
     for (OGRSpatialReference& system : systems) {
       system.StripVertical();
       system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
@@ -62,6 +65,24 @@ void check_same_grid(GDALDataset& dataset, const Terrain& terrain) {
                   systems[0].GetName(), systems[1].GetName());
     }
   }
+}
+
+std::vector<float> read_manning_values(const InputRaster& raster, const Terrain& terrain) {
+  check_same_grid(raster, terrain);
+  const std::vector<double> values = raster.read_values();
+  std::vector<float> roughness(values.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (!is_domain_bed(terrain.bed_m[index])) {
+      continue;
+    }
+    const float value = roughness[index] = static_cast<float>(values[index]);
+    if (!(value >= static_cast<float>(kMinManningN) && value <= kMaxManningN)) {
+      throw_error("Manning's n at row {}, column {} is {}; it must be between {} and {} wherever the terrain has data",
+                  index / raster.column_count + 1, index % raster.column_count + 1,
+                  std::isnan(value) ? "NODATA" : fmt::to_string(value), kMinManningN, kMaxManningN);
+    }
+  }
+  return roughness;
 }
 
 float select_nodata(std::optional<double> terrain_nodata, double max_value) {
@@ -103,51 +124,38 @@ void write_blocks(GDALRasterBand& band, const Terrain& terrain, const ResultRast
 
 }  // namespace
 
-Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units) try {
-  const GDALDatasetUniquePtr dataset = open_raster(path);
-  GDALRasterBand& band = get_first_band(*dataset);
-  Terrain terrain{.georeference = {get_transform(*dataset), dataset->GetProjectionRef()}};
-  Georeference& georeference = terrain.georeference;
-  int has_nodata = 0;
-  if (const double nodata = band.GetNoDataValue(&has_nodata); has_nodata != 0) {
-    georeference.nodata_value = nodata;
-  }
-  const OGRSpatialReference* reference_system = dataset->GetSpatialRef();
-  terrain.grid = measure_grid(dataset->GetRasterXSize(), dataset->GetRasterYSize(), georeference.transform,
-                              reference_system, units);
-  check_grid_limits(terrain.grid);
-  const double metres_per_unit = get_metres_per_vertical_unit(band.GetUnitType(), reference_system, units);
-  terrain.set_elevations(read_elevations_m(band, metres_per_unit));
+Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units, std::vector<std::string>& warnings) {
+  Terrain terrain;
+  run_input_reader("terrain " + path.string(), warnings, [&] {
+    const InputRaster raster = open_input_raster(path);
+    terrain.georeference = raster.georeference;
+    const OGRSpatialReference* reference_system = raster.reference_system ? &*raster.reference_system : nullptr;
+    terrain.grid =
+        measure_grid(raster.column_count, raster.row_count, raster.georeference.transform, reference_system, units);
+    check_grid_limits(terrain.grid);
+    const double metres_per_unit = get_metres_per_vertical_unit(raster.unit, reference_system, units);
+    terrain.set_elevations(read_elevations_m(raster, metres_per_unit));
+  });
   return terrain;
-} catch (const std::runtime_error& error) {
-  throw_error("terrain {}: {}", path.string(), error.what());
 }
 
 size_t count_raster_cells(const std::filesystem::path& path) {
-  const GDALDatasetUniquePtr dataset = open_raster(path);
-  return static_cast<size_t>(dataset->GetRasterXSize()) * dataset->GetRasterYSize();
+  size_t cell_count = 0;
+  // read_terrain reports the same warnings.
+  std::vector<std::string> warnings;
+  run_input_reader(path, warnings, [&] {
+    const InputRaster raster = open_input_raster(path);
+    cell_count = static_cast<size_t>(raster.column_count) * raster.row_count;
+  });
+  return cell_count;
 }
 
-std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain) try {
-  const GDALDatasetUniquePtr dataset = open_raster(path);
-  GDALRasterBand& band = get_first_band(*dataset);
-  check_same_grid(*dataset, terrain);
-  const std::vector<double> values = read_values(band, terrain.grid.get_raster_box());
-  std::vector<float> roughness(values.size());
-  for (size_t index = 0; index < values.size(); ++index) {
-    if (!is_domain_bed(terrain.bed_m[index])) {
-      continue;
-    }
-    const float value = roughness[index] = static_cast<float>(values[index]);
-    if (!(value >= static_cast<float>(kMinManningN) && value <= kMaxManningN)) {
-      throw_error("Manning's n at row {}, column {} is {}; it must be between {} and {} wherever the terrain has data",
-                  index / band.GetXSize() + 1, index % band.GetXSize() + 1,
-                  std::isnan(value) ? "NODATA" : fmt::to_string(value), kMinManningN, kMaxManningN);
-    }
-  }
+std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain,
+                                  std::vector<std::string>& warnings) {
+  std::vector<float> roughness;
+  run_input_reader("roughness " + path.string(), warnings,
+                   [&] { roughness = read_manning_values(open_input_raster(path), terrain); });
   return roughness;
-} catch (const std::runtime_error& error) {
-  throw_error("roughness {}: {}", path.string(), error.what());
 }
 
 void write_layer(const std::filesystem::path& path, const Terrain& terrain, const ResultRaster& values,

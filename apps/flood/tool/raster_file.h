@@ -12,7 +12,7 @@
 namespace flood {
 
 /// Reads band 1 as elevations. `units` override what the file declares.
-Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units);
+Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units, std::vector<std::string>& warnings);
 
 size_t count_raster_cells(const std::filesystem::path& path);
 
@@ -20,7 +20,8 @@ inline constexpr double kMinManningN = 0.01;
 inline constexpr double kMaxManningN = 1;
 
 /// Reads band 1, on the grid of `terrain`, as Manning's n. The result is 0 outside the domain.
-std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain);
+std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain,
+                                  std::vector<std::string>& warnings);
 
 struct ValueRange {
   float minimum = 0;  ///< Lower values are written as NODATA.

@@ -87,12 +87,12 @@ void read_rasters(const TomlReader& reader, Scenario& scenario) {
   const TerrainUnits units{read_unit(reader, "horizontal_unit", true), read_unit(reader, "vertical_unit", false)};
   const toml::table* generated = reader.get_table().get_as<toml::table>("terrain");
   scenario.terrain = generated != nullptr ? read_generated_terrain(*generated, scenario.forecast.seed)
-                                          : read_terrain(reader.get_path("terrain"), units);
+                                          : read_terrain(reader.get_path("terrain"), units, scenario.warnings);
   scenario.forecast.grid = scenario.terrain.grid;
   scenario.shading = shade_terrain(scenario.terrain);
   scenario.has_roughness_raster = reader.get_table()["manning_n"].is_string();
   if (scenario.has_roughness_raster) {
-    scenario.features.roughness = read_roughness(reader.get_path("manning_n"), scenario.terrain);
+    scenario.features.roughness = read_roughness(reader.get_path("manning_n"), scenario.terrain, scenario.warnings);
     scenario.forecast.manning_n = 1;
   } else {
     reader.read_number("manning_n", kMinManningN, kMaxManningN, scenario.forecast.manning_n);
@@ -159,7 +159,9 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
                     .forecast = read_settings(reader),
                     .deadline = read_time(reader, "deadline", parse_deadline, kDeadlineSyntax)};
   TimeAxis axis{scenario.forecast.duration_s,
-                read_time(reader, "start_time", parse_timestamp, "an ISO 8601 timestamp such as 2024-05-31T18:00:00Z")};
+                read_time(
+                    reader, "start_time", [](const std::string& text) { return parse_timestamp(text); },
+                    "an ISO 8601 timestamp such as 2024-05-31T18:00:00Z")};
   reader.read_number("max_gap_s", 1, 1e9, axis.max_gap_s);
   TilingOptions tiling_options{.is_in_batch = is_in_batch};
   reader.read_number("task_ms", 0.01, 10'000, tiling_options.task_ms);

@@ -19,15 +19,33 @@ constexpr size_t kMaxGaugeNameBytes = 200;
 /// Spreadsheets open no more.
 constexpr size_t kMaxHydrographRowCount = 1'000'000;
 
+void check_member_count(const TomlReader& reader, int declared_count, int actual_count) {
+  int stated_count = 0;
+  reader.read_number("member_count", 1, 1'000'000, stated_count);
+  if (stated_count == 0 && actual_count < declared_count) {
+    throw_error(
+        "rainfall {0}: the ensemble is incomplete: it declares {1} members, but has {2}; supply the others, or set "
+        "member_count = {2} in [rainfall_grid] to use this subset",
+        reader.list_paths("file")[0].string(), declared_count, actual_count);
+  }
+  if (stated_count != 0 && stated_count != actual_count) {
+    reader.reject_value("member_count", fmt::format("the number of members in the files, {}", actual_count));
+  }
+}
+
 void read_rainfall_grids(const toml::table& table, TimeAxis& axis, Scenario& scenario) {
-  const TomlReader reader(table, {"file"}, {"variable", "unit", "accumulation"});
+  const TomlReader reader(table, {"file"}, {"variable", "unit", "accumulation", "member_dimension", "member_count"});
   RainfallGridOptions options{reader.get_string("variable").value_or(""), reader.get_string("unit").value_or("")};
   if (const std::optional<std::string> name = reader.get_string("accumulation")) {
-    if (name != "interval" && name != "running") {
-      reader.reject_value("accumulation", R"("interval" or "running")");
+    if (name != "interval" && name != "running" && name != "forward") {
+      reader.reject_value("accumulation", R"("interval", "running" or "forward")");
     }
-    options.accumulation = name == "interval" ? Accumulation::kInterval : Accumulation::kRunning;
+    options.accumulation = name == "interval"  ? Accumulation::kInterval
+                           : name == "running" ? Accumulation::kRunning
+                                               : Accumulation::kForward;
   }
+  options.member_dimension = reader.get_string("member_dimension").value_or("");
+  int declared_member_count = 0;
   const std::vector<std::filesystem::path> paths = reader.list_paths("file");
   for (const std::filesystem::path& path : paths) {
     RainfallGrid grid = read_rainfall_grid(path, options, scenario.terrain, axis, scenario.warnings);
@@ -42,7 +60,9 @@ void read_rainfall_grids(const toml::table& table, TimeAxis& axis, Scenario& sce
     scenario.forecast.rain_cell_count = grid.cell_count;
     scenario.features.rain_cell_indexes = std::move(grid.cell_indexes);
     std::ranges::move(grid.members, std::back_inserter(scenario.rain));
+    declared_member_count = std::max(declared_member_count, grid.declared_member_count);
   }
+  check_member_count(reader, declared_member_count, static_cast<int>(scenario.rain.size()));
 }
 
 /// Returns the rows that the forecast needs, with `datum` subtracted from their values.
@@ -87,6 +107,7 @@ const Boundary& add_boundary(const toml::table& table, bool is_stage, TimeAxis& 
                               ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis)
                               : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)", "discharge (m³/s)"}, 0,
                                            kMaxDischargeM3PerS, axis);
+  std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
   boundary.samples = select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0);
   if (is_stage && std::ranges::max(boundary.samples, {}, &BoundarySample::value).value <= boundary.min_bed_m) {
     scenario.warnings.push_back(

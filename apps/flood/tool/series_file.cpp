@@ -1,5 +1,6 @@
 #include "tool/series_file.h"
 
+#include <algorithm>
 #include <array>
 
 #include "tool/error.h"
@@ -11,20 +12,21 @@ constexpr size_t kTimeColumn = 0;
 constexpr size_t kValueColumn = 1;
 constexpr size_t kMaxRowCount = 1'000'000;
 constexpr double kMinSerialDate = 10'000;  // The year 1927.
+/// A series with fewer equal intervals is not taken to be a record at a fixed interval.
+constexpr size_t kMinRecordIntervalCount = 6;
 
 }  // namespace
 
 SeriesFile::SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
-                       double maximum, TimeAxis& axis)
+                       double maximum, TimeAxis& axis, Interpolation interpolation)
     : table_(path, std::array{CsvTable::ColumnNames{"time_s", "timestamp"}, value_column}) {
   const std::vector<CsvTable::Row>& rows = table_.get_rows();
   if (rows.size() > kMaxRowCount) {
     throw_error("{}: the file has {} rows, but the limit is {}", path.string(), rows.size(), kMaxRowCount);
   }
-  const std::optional<Timestamp> first_timestamp = parse_timestamp(rows.front().fields[kTimeColumn]);
-  has_timestamps_ = first_timestamp.has_value();
+  detect_time_format();
   if (!axis.start) {
-    axis.start = first_timestamp;
+    axis.start = parse_timestamp(rows.front().fields[kTimeColumn], date_order_);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
     times_s_.push_back(parse_time_s(index, axis));
@@ -37,10 +39,50 @@ SeriesFile::SeriesFile(const std::filesystem::path& path, const CsvTable::Column
                   minimum, maximum);
     }
   }
-  axis.check_times(times_s_, [this](size_t index) { return describe_time(index); });
+  axis.check_times(
+      times_s_, [this](size_t index) { return describe_time(index); },
+      [&](const TimeGap& gap) { return accept_gap(gap, interpolation); });
   if (!has_timestamps_ && rows.size() > 1 && times_s_[1] > kMinSerialDate && times_s_[1] - times_s_[0] <= 1) {
     throw_error("{} appears to be a spreadsheet's day number; write seconds or ISO 8601 timestamps", describe_time(1));
   }
+}
+
+void SeriesFile::detect_time_format() {
+  const std::vector<CsvTable::Row>& rows = table_.get_rows();
+  const auto parse_row_time = [&](size_t index, DateOrder order) {
+    return parse_timestamp(rows[index].fields[kTimeColumn], order);
+  };
+  has_timestamps_ = parse_row_time(0, DateOrder::kDayFirst) || parse_row_time(0, DateOrder::kMonthFirst);
+  for (size_t index = 0; has_timestamps_ && date_order_ == DateOrder::kUnknown && index < rows.size(); ++index) {
+    date_order_ = detect_date_order(rows[index].fields[kTimeColumn]);
+  }
+}
+
+bool SeriesFile::accept_gap(const TimeGap& gap, Interpolation interpolation) {
+  const size_t index = gap.end_index;
+  const bool is_last = index + 1 == values_.size();
+  const bool is_constant = values_[index - 1] == values_[index];
+  if (interpolation == Interpolation::kConstant) {
+    // A final row of 0 states how long it stays dry.
+    return is_last && is_constant && values_[index] == 0;
+  }
+  const bool is_outermost = index == 1 || is_last;
+  // Base flow before, between or after floods.
+  if (is_constant && (is_outermost || std::min(values_[index - 2], values_[index + 1]) >= values_[index])) {
+    return true;
+  }
+  // A record with missing rows, unlike a series of break points, has a fixed interval on both sides of the gap.
+  if (!is_outermost && gap.usual_interval_count >= kMinRecordIntervalCount &&
+      4 * gap.usual_interval_count >= 3 * (values_.size() - 1)) {
+    return false;
+  }
+  if (warnings_.empty() && gap.usual_interval_count >= kMinRecordIntervalCount / 2) {
+    warnings_.push_back(
+        fmt::format("{} is {} s after the previous row, which is longer than usual; the series is linear in between, "
+                    "so check that no rows are missing",
+                    describe_time(index), times_s_[index] - times_s_[index - 1]));
+  }
+  return true;
 }
 
 std::string SeriesFile::describe_time(size_t row_index) const {
@@ -55,14 +97,25 @@ double SeriesFile::parse_time_s(size_t row_index, const TimeAxis& axis) const {
   const CsvTable::Row& row = table_.get_rows()[row_index];
   if (!has_timestamps_) {
     if (row.fields[kTimeColumn].find_first_of(":/") != std::string::npos) {
-      throw_error("{} is not a number; write all times as seconds, or all as ISO 8601 (2024-05-31T18:00:00)",
-                  describe_time(row_index));
+      throw_error(
+          "{} is not a number, or a date with a four-digit year; write all times as seconds, or all as ISO 8601 "
+          "(2024-05-31T18:00:00)",
+          describe_time(row_index));
     }
     return table_.parse_number(row, kTimeColumn);
   }
-  const std::optional<Timestamp> timestamp = parse_timestamp(row.fields[kTimeColumn]);
-  if (!timestamp || timestamp->has_offset != axis.start->has_offset) {
-    throw_error("{} is not an ISO 8601 timestamp {} a UTC offset, as the start time {} is", describe_time(row_index),
+  const std::optional<Timestamp> timestamp = parse_timestamp(row.fields[kTimeColumn], date_order_);
+  if (!timestamp) {
+    const bool is_valid_in_some_order = parse_timestamp(row.fields[kTimeColumn], DateOrder::kDayFirst) ||
+                                        parse_timestamp(row.fields[kTimeColumn], DateOrder::kMonthFirst);
+    throw_error("{} {}; write ISO 8601 (2024-05-31T18:00:00)", describe_time(row_index),
+                !is_valid_in_some_order ? "is not a valid timestamp"
+                : date_order_ == DateOrder::kUnknown
+                    ? "is ambiguous: no row shows whether the day or the month is first"
+                    : "has the day and the month in another order than other rows");
+  }
+  if (timestamp->has_offset != axis.start->has_offset) {
+    throw_error("{} is not a timestamp {} a UTC offset, as the start time {} is", describe_time(row_index),
                 axis.start->has_offset ? "with" : "without", format_timestamp(*axis.start));
   }
   return absl::ToDoubleSeconds(timestamp->time - axis.start->time);

@@ -6,26 +6,33 @@
 
 namespace flood {
 
+enum class Interpolation : uint8_t { kLinear, kConstant };
+
 class SeriesFile {
  public:
-  /// Reads the column time_s or timestamp, and `value_column`. Times are seconds from the start, or ISO 8601
+  /// Reads the column time_s or timestamp, and `value_column`. Times are seconds from the start, or
   /// timestamps, of which the first becomes the start if `axis` has none. Throws with the file, the line and the cause.
   SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
-             double maximum, TimeAxis& axis);
+             double maximum, TimeAxis& axis, Interpolation interpolation = Interpolation::kLinear);
 
   [[nodiscard]] const std::vector<double>& get_times_s() const { return times_s_; }
   [[nodiscard]] const std::vector<double>& get_values() const { return values_; }
   [[nodiscard]] bool has_timestamps() const { return has_timestamps_; }
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
 
   /// These return the start of a message about a field.
   [[nodiscard]] std::string describe_time(size_t row_index) const;
   [[nodiscard]] std::string describe_value(size_t row_index) const;
 
  private:
+  void detect_time_format();
+  bool accept_gap(const TimeGap& gap, Interpolation interpolation);
   [[nodiscard]] double parse_time_s(size_t row_index, const TimeAxis& axis) const;
 
   CsvTable table_;
   bool has_timestamps_ = false;
+  DateOrder date_order_ = DateOrder::kUnknown;
+  std::vector<std::string> warnings_;
   std::vector<double> times_s_;
   std::vector<double> values_;
 };

@@ -8,17 +8,12 @@
 #include <numbers>
 
 #include "tool/error.h"
+#include "tool/projection_scale.h"
 
 namespace flood {
 namespace {
 
 constexpr double kRadiansPerDegree = std::numbers::pi / 180;
-/// The model has one cell width, so that of a raster in degrees may differ from its centre's by at most this fraction.
-constexpr double kMaxCellWidthVariation = 0.01;
-
-double get_metres_per_unit(Unit unit) {
-  return unit == Unit::kFoot ? 0.3048 : unit == Unit::kUsSurveyFoot ? 1200.0 / 3937 : 1;
-}
 
 /// A Taylor series, because the bits of std::cos depend on the CPU.
 double compute_cosine(double latitude_degrees) {
@@ -39,29 +34,17 @@ Grid convert_from_degrees(Grid grid, double centre_latitude) {
     throw_error("the coordinates are not degrees: the latitude reaches {}; correct horizontal_unit", polar_latitude);
   }
   const double cosine = compute_cosine(centre_latitude);
-  if (const double variation = 1 - compute_cosine(polar_latitude) / cosine; variation > kMaxCellWidthVariation) {
+  if (const double variation = 1 - compute_cosine(polar_latitude) / cosine; variation > kMaxCellSizeVariation) {
     throw_error(
         "the raster is in degrees, and its cell width varies by {:.1f}% (the limit is {}%); reproject it to a "
         "local system in metres with gdalwarp -t_srs",
-        100 * variation, 100 * kMaxCellWidthVariation);
+        100 * variation, 100 * kMaxCellSizeVariation);
   }
   const double curvature_term = 1 - kEccentricitySquared * (1 - cosine * cosine);
   const double normal_radius_m = kEquatorialRadiusM / std::sqrt(curvature_term);
   grid.cell_width_m *= kRadiansPerDegree * normal_radius_m * cosine;
   grid.cell_height_m *= kRadiansPerDegree * normal_radius_m * (1 - kEccentricitySquared) / curvature_term;
   return grid;
-}
-
-/// World projections have nominal metres: Web Mercator's are 0.64 m at latitude 50.
-void check_projection(const OGRSpatialReference& reference_system) {
-  const char* name = reference_system.GetAttrValue("PROJECTION");
-  const std::string_view projection = name == nullptr ? "" : name;
-  if (projection.starts_with("Mercator") || projection == SRS_PT_EQUIRECTANGULAR) {
-    throw_error(
-        "the projection {} distorts distances; reproject the raster to a local system such as UTM with "
-        "gdalwarp -t_srs, or set horizontal_unit if its scale is true here",
-        projection);
-  }
 }
 
 /// Returns nothing for degrees.
@@ -73,20 +56,30 @@ std::optional<double> get_metres_per_horizontal_unit(const OGRSpatialReference* 
   if (reference_system == nullptr) {
     return 1;
   }
-  check_projection(*reference_system);
   return reference_system->IsGeographic() != 0 ? std::nullopt : std::optional(reference_system->GetLinearUnits());
 }
 
 }  // namespace
 
 std::optional<Unit> parse_unit(const std::string& name) {
-  static const std::map<std::string, Unit> kUnits = {
-      {"m", Unit::kMetre},       {"metre", Unit::kMetre},   {"metres", Unit::kMetre},
-      {"meter", Unit::kMetre},   {"meters", Unit::kMetre},  {"ft", Unit::kFoot},
-      {"foot", Unit::kFoot},     {"feet", Unit::kFoot},     {"us survey foot", Unit::kUsSurveyFoot},
-      {"degree", Unit::kDegree}, {"degrees", Unit::kDegree}};
+  static const std::map<std::string, Unit> kUnits = {{"m", Unit::kMetre},
+                                                     {"metre", Unit::kMetre},
+                                                     {"metres", Unit::kMetre},
+                                                     {"meter", Unit::kMetre},
+                                                     {"meters", Unit::kMetre},
+                                                     {"ft", Unit::kFoot},
+                                                     {"foot", Unit::kFoot},
+                                                     {"feet", Unit::kFoot},
+                                                     {"us survey foot", Unit::kUsSurveyFoot},
+                                                     {"us survey feet", Unit::kUsSurveyFoot},
+                                                     {"degree", Unit::kDegree},
+                                                     {"degrees", Unit::kDegree}};
   const auto entry = kUnits.find(absl::AsciiStrToLower(name));
   return entry == kUnits.end() ? std::nullopt : std::optional(entry->second);
+}
+
+double get_metres_per_unit(Unit unit) {
+  return unit == Unit::kFoot ? 0.3048 : unit == Unit::kUsSurveyFoot ? 1200.0 / 3937 : 1;
 }
 
 Grid measure_grid(int column_count, int row_count, const std::array<double, 6>& transform,
@@ -112,7 +105,10 @@ Grid measure_grid(int column_count, int row_count, const std::array<double, 6>& 
   }
   grid.cell_width_m *= *metres_per_unit;
   grid.cell_height_m *= *metres_per_unit;
-  return grid;
+  // A horizontal_unit that contradicts the projection leaves the raster's position on the ground unknown.
+  const bool has_projection = reference_system != nullptr && reference_system->IsProjected() != 0 &&
+                              std::abs(reference_system->GetLinearUnits() / *metres_per_unit - 1) < 1e-5;
+  return has_projection ? correct_projection_scale(grid, transform, *reference_system) : grid;
 }
 
 double get_metres_per_vertical_unit(const std::string& band_unit, const OGRSpatialReference* reference_system,

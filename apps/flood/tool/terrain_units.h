@@ -22,6 +22,8 @@ struct TerrainUnits {
 
 /// Accepts the usual spellings, such as "metre", "meters", "ft" and "US survey foot".
 std::optional<Unit> parse_unit(const std::string& name);
+/// For a unit of length.
+double get_metres_per_unit(Unit unit);
 
 /// Returns the grid of a raster with GDAL's geotransform `transform`. `reference_system` may be null.
 Grid measure_grid(int column_count, int row_count, const std::array<double, 6>& transform,

@@ -11,25 +11,28 @@
 namespace flood {
 namespace {
 
-/// Returns the interval that most of the series has, within a logger's jitter.
-std::optional<double> find_usual_interval_s(std::span<const double> times_s) {
+struct UsualInterval {
+  double length_s = INFINITY;
+  size_t count = 0;
+};
+
+/// Returns the interval that most of the series has, within a logger's jitter, if there is one.
+UsualInterval find_usual_interval(std::span<const double> times_s) {
   std::vector<double> intervals_s;
   for (size_t index = 1; index < times_s.size(); ++index) {
     intervals_s.push_back(times_s[index] - times_s[index - 1]);
   }
   if (intervals_s.empty()) {
-    return std::nullopt;
+    return {};
   }
   std::ranges::sort(intervals_s);
   const double median_s = intervals_s[intervals_s.size() / 2];
   const size_t usual_count = std::ranges::count_if(
       intervals_s, [&](double interval_s) { return std::abs(interval_s - median_s) < 0.05 * median_s; });
-  return 2 * usual_count > intervals_s.size() ? std::optional(median_s) : std::nullopt;
+  return 2 * usual_count > intervals_s.size() ? UsualInterval{median_s, usual_count} : UsualInterval{};
 }
 
-}  // namespace
-
-std::optional<Timestamp> parse_timestamp(const std::string& text) {
+std::optional<Timestamp> parse_iso_8601(const std::string& text) {
   for (const char* format :
        {"%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M", "%Y-%m-%d"}) {
     for (const bool has_offset : {false, true}) {
@@ -42,6 +45,13 @@ std::optional<Timestamp> parse_timestamp(const std::string& text) {
     }
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Timestamp> parse_timestamp(const std::string& text, DateOrder order) {
+  const std::optional<Timestamp> timestamp = parse_iso_8601(text);
+  return timestamp ? timestamp : parse_iso_8601(convert_to_iso_8601(text, order).value_or(""));
 }
 
 std::string format_timestamp(const Timestamp& start, double elapsed_s) {
@@ -60,7 +70,7 @@ std::optional<Deadline> parse_deadline(const std::string& text) {
   }
   for (const int day_offset : {-1, 0, 1, 2}) {
     const absl::CivilDay day = absl::ToCivilDay(absl::Now(), zone) + day_offset;
-    const std::optional<Timestamp> timestamp = parse_timestamp(absl::FormatCivilTime(day) + "T" + text);
+    const std::optional<Timestamp> timestamp = parse_iso_8601(absl::FormatCivilTime(day) + "T" + text);
     if (timestamp && convert_to_deadline(*timestamp) > Deadline::clock::now()) {
       return convert_to_deadline(*timestamp);
     }
@@ -69,18 +79,20 @@ std::optional<Deadline> parse_deadline(const std::string& text) {
 }
 
 void TimeAxis::check_times(std::span<const double> times_s,
-                           const std::function<std::string(size_t index)>& describe_time) const {
+                           const std::function<std::string(size_t index)>& describe_time,
+                           const std::function<bool(const TimeGap& gap)>& accept_gap) const {
   if (const auto time = std::ranges::adjacent_find(times_s, std::greater_equal()); time != times_s.end()) {
     throw_error("{} is not after the previous time; times must increase", describe_time(time - times_s.begin() + 1));
   }
-  const std::optional<double> usual_s = find_usual_interval_s(times_s);
-  const double limit_s = max_gap_s > 0 ? max_gap_s : 1.5 * usual_s.value_or(INFINITY);
+  const UsualInterval usual = find_usual_interval(times_s);
+  const double limit_s = max_gap_s > 0 ? max_gap_s : 1.5 * usual.length_s;
   for (size_t index = 1; index < times_s.size() && times_s[index - 1] < duration_s; ++index) {
-    if (const double interval_s = times_s[index] - times_s[index - 1]; interval_s > limit_s && times_s[index] > 0) {
+    if (const double interval_s = times_s[index] - times_s[index - 1];
+        interval_s > limit_s && times_s[index] > 0 && (max_gap_s > 0 || !accept_gap({index, usual.count}))) {
       throw_error(
           "{} follows a gap of {} s, but {} is {} s; supply the missing values, or set max_gap_s = {} in the scenario",
           describe_time(index), interval_s, max_gap_s > 0 ? "max_gap_s" : "the usual interval",
-          max_gap_s > 0 ? max_gap_s : *usual_s, interval_s);
+          max_gap_s > 0 ? max_gap_s : usual.length_s, interval_s);
     }
   }
 }

@@ -41,6 +41,17 @@ TEST_F(RainfallFileTest, LastRateContinuesWithAWarning) {
   EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("remaining 2700 s")));
 }
 
+TEST_F(RainfallFileTest, DrySeriesThatEndsEarlyHasAWarningUntilItIsExtended) {
+  const std::string text = "time_s,rain_mm_per_h\n0,0\n3600,2\n7200,0\n";
+  std::vector<std::string> warnings;
+  read_series(write_file("rain.csv", text + "172800,0\n"), 172800, warnings);
+  EXPECT_THAT(warnings, testing::IsEmpty());
+  EXPECT_DOUBLE_EQ(read_series(write_file("rain.csv", text), 172800, warnings).back().cumulative_m, 0.002);
+  read_series(write_file("rain.csv", text + "100000,0\n"), 172800, warnings);
+  EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("no rain falls in the remaining 165600 s"),
+                                    testing::HasSubstr("no rain falls in the remaining 72800 s")));
+}
+
 TEST_F(RainfallFileTest, ErrorsNameTheFileLineAndCause) {
   const std::string header = "time_s,rain_mm_per_h\n";
   const std::vector<std::pair<std::string, std::string>> cases = {

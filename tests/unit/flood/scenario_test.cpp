@@ -99,7 +99,7 @@ TEST_F(ScenarioTest, FeetAreConvertedOnceTheElevationUnitIsKnown) {
 }
 
 TEST_F(ScenarioTest, DistortedAndRotatedRastersAreRejected) {
-  write_vrt("EPSG:3857", "0, 10, 0, 6000000, 0, -10");
+  write_vrt("ESRI:54008", "3000000, 10, 0, 6000000, 0, -10");
   expect_rejection("", "distorts distances");
   write_vrt("EPSG:32632", "0, 10, 1, 0, 1, -10");
   expect_rejection("", "rotated");

@@ -1,0 +1,213 @@
+#include "tool/netcdf_time.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <regex>
+#include <set>
+
+#include "tool/error.h"
+
+namespace flood {
+namespace {
+
+/// Bounds the recursion of std::regex.
+constexpr size_t kMaxAttributeLength = 1000;
+
+std::string get_lowercase_text(const NetcdfVariable& variable, const std::string& attribute) {
+  std::string text = absl::AsciiStrToLower(variable.get_text(attribute).substr(0, kMaxAttributeLength));
+  absl::RemoveExtraAsciiWhitespace(&text);
+  return text;
+}
+
+std::optional<double> parse_duration_unit_s(std::string name) {
+  static const std::map<std::string, double> kLengthsS = {
+      {"nanosecond", 1e-9}, {"microsecond", 1e-6}, {"millisecond", 1e-3}, {"second", 1}, {"sec", 1},  {"s", 1},
+      {"minute", 60},       {"min", 60},           {"hour", 3600},        {"hr", 3600},  {"h", 3600}, {"day", 86400},
+      {"d", 86400}};
+  if (name.size() > 2 && name.ends_with('s')) {
+    name.pop_back();
+  }
+  return kLengthsS.contains(name) ? std::optional(kLengthsS.at(name)) : std::nullopt;
+}
+
+/// Parses the end of a unit such as "hours since 1900-1-1 00:00:0.0 +1:00".
+absl::Time parse_epoch(const NetcdfVariable& coordinate, const std::string& text) {
+  const std::string calendar = get_lowercase_text(coordinate, "calendar");
+  if (!calendar.empty() && calendar != "standard" && !calendar.ends_with("gregorian")) {
+    throw_error("the calendar of the coordinate {} is \"{}\", but must be Gregorian", coordinate.get_name(), calendar);
+  }
+  static const std::regex kPattern(R"((\d{1,4})-(\d\d?)-(\d\d?)(?:[ t](\d\d?)(?::(\d\d?)(?::(\d\d?)(?:\.\d*)?)?)?)?)"
+                                   R"( ?(?:z|utc|gmt)?(?:([-+ ])(\d\d?)(?::?(\d\d))?)?)");
+  std::smatch match;
+  const bool is_match = std::regex_match(text, match, kPattern);
+  const auto get_field = [&](int index) { return is_match && match[index].matched ? std::stoi(match[index]) : 0; };
+  const absl::CivilSecond epoch(get_field(1), get_field(2), get_field(3), get_field(4), get_field(5), get_field(6));
+  // The standard calendar is Julian before this year.
+  constexpr int kMinYear = 1583;
+  if (epoch.month() != get_field(2) || (epoch.year() < kMinYear && calendar != "proleptic_gregorian")) {
+    throw_error("the units \"{}\" of the coordinate {} need a Gregorian date such as 2024-05-31 18:00:00",
+                coordinate.get_text("units"), coordinate.get_name());
+  }
+  const int offset_minutes = (match[7] == "-" ? -1 : 1) * (60 * get_field(8) + get_field(9));
+  return absl::FromCivil(epoch, absl::UTCTimeZone()) - absl::Minutes(offset_minutes);
+}
+
+enum class TimeRole : uint8_t { kValid, kReference, kLead };
+
+struct TimeCoordinate {
+  NetcdfVariable variable;
+  TimeRole role = TimeRole::kValid;
+  double unit_s = 0;
+  std::string epoch_text;       ///< Empty for a lead time.
+  std::set<size_t> dimensions;  ///< Those of the data variable along which it has several values.
+
+  /// Among coordinates of one role, the highest applies.
+  [[nodiscard]] auto get_priority() const {
+    const std::string standard_name = variable.get_text("standard_name");
+    const std::string& name = variable.get_array().GetName();
+    return std::tuple(dimensions.size(), name == "valid_time",
+                      standard_name == "time" || standard_name.starts_with("forecast_"), name == "time");
+  }
+};
+
+std::optional<TimeCoordinate> identify_time(const NetcdfVariable& variable, const NetcdfVariable& coordinate) {
+  static const std::regex kUnitPattern(R"((\w+)(?: (?:since|after|from) (.+))?)");
+  static const std::regex kReferencePattern("ref(erence)?_?time|init|analysis|issue|base_?time|run_?time",
+                                            std::regex::icase);
+  const std::string units = get_lowercase_text(coordinate, "units");
+  const std::string standard_name = coordinate.get_text("standard_name");
+  std::smatch match;
+  const auto unit_s = std::regex_match(units, match, kUnitPattern) ? parse_duration_unit_s(match[1]) : std::nullopt;
+  if (!unit_s) {
+    if (standard_name == "forecast_period") {
+      throw_error("the units \"{}\" of the forecast_period {} are not a unit of time", units, coordinate.get_name());
+    }
+    return std::nullopt;
+  }
+  TimeCoordinate result{coordinate, TimeRole::kLead, *unit_s};
+  // Lead times may have units such as "hours since reference time".
+  if (match[2].matched && absl::ascii_isdigit(*match[2].first)) {
+    result.epoch_text = match[2];
+    const bool is_reference =
+        std::regex_search(standard_name + " " + coordinate.get_array().GetName(), kReferencePattern);
+    result.role = is_reference ? TimeRole::kReference : TimeRole::kValid;
+  }
+  for (const std::shared_ptr<GDALDimension>& dimension : coordinate.get_array().GetDimensions()) {
+    if (dimension->GetSize() > 1) {
+      result.dimensions.insert(variable.find_dimension(*dimension).value_or(0));
+    }
+  }
+  return result;
+}
+
+std::optional<TimeCoordinate> find_time_coordinate(const NetcdfVariable& variable, TimeRole role) {
+  std::vector<TimeCoordinate> candidates;
+  for (const NetcdfVariable& coordinate : variable.list_coordinates()) {
+    if (const std::optional<TimeCoordinate> time = identify_time(variable, coordinate); time && time->role == role) {
+      candidates.push_back(*time);
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(), &TimeCoordinate::get_priority);
+  if (candidates.size() > 1 && candidates[0].get_priority() == candidates[1].get_priority()) {
+    throw_error("the time coordinates {} and {} are ambiguous; give each its CF standard_name, or remove one",
+                candidates[0].variable.get_name(), candidates[1].variable.get_name());
+  }
+  return candidates.empty() ? std::nullopt : std::optional(candidates[0]);
+}
+
+/// Returns the coordinates whose sum is the valid time. The first has an epoch.
+std::vector<TimeCoordinate> select_time_terms(const NetcdfVariable& variable) {
+  const std::optional<TimeCoordinate> valid = find_time_coordinate(variable, TimeRole::kValid);
+  const std::optional<TimeCoordinate> reference = find_time_coordinate(variable, TimeRole::kReference);
+  const std::optional<TimeCoordinate> lead = find_time_coordinate(variable, TimeRole::kLead);
+  if (valid && lead) {
+    // A time that does not vary with the lead time is the reference time, whatever its name.
+    const auto& lead_dimensions = lead->variable.get_array().GetDimensions();
+    const bool is_declared_valid = lead->dimensions.empty() && valid->variable.get_text("standard_name") == "time";
+    if (!is_declared_valid && std::ranges::any_of(lead_dimensions, [&](const auto& dimension) {
+          return !valid->variable.find_dimension(*dimension);
+        })) {
+      return {valid->dimensions.empty() ? reference.value_or(*valid) : *valid, *lead};
+    }
+    if (reference && valid->variable.read_bounds().empty() && !lead->variable.read_bounds().empty()) {
+      return {*reference, *lead};
+    }
+  }
+  if (valid) {
+    return {*valid};
+  }
+  if (!reference) {
+    throw_error("the variable has no time coordinate with units such as \"hours since 2024-05-31 18:00:00\"{}",
+                lead ? ", from which the lead time " + lead->variable.get_name() + " counts" : "");
+  }
+  return lead ? std::vector{*reference, *lead} : std::vector{*reference};
+}
+
+/// Returns the method of an entry such as "time: mean" in cell_methods, or an empty string.
+std::string find_time_method(const NetcdfVariable& variable, const std::vector<TimeCoordinate>& terms) {
+  static const std::regex kComment(R"(\([^)]*\))");
+  static const std::regex kEntry(R"((\w+) ?:(?= ?(?:\w+ ?: ?)*(\w+)))");
+  const std::string text = std::regex_replace(get_lowercase_text(variable, "cell_methods"), kComment, "");
+  std::string method;
+  for (std::sregex_iterator entry(text.begin(), text.end(), kEntry); entry != std::sregex_iterator(); ++entry) {
+    const std::string name = (*entry)[1];
+    if (name == "time" || name == "forecast_period" ||
+        name == absl::AsciiStrToLower(terms.back().variable.get_array().GetName())) {
+      method = (*entry)[2];
+    }
+  }
+  static const std::set<std::string> kUsableMethods = {"", "point", "mean", "average", "sum", "accumulation"};
+  if (!kUsableMethods.contains(method)) {
+    throw_error("cell_methods declares the {} over time, but rainfall must be a mean, a sum or a point value", method);
+  }
+  return method;
+}
+
+}  // namespace
+
+NetcdfTimes read_netcdf_times(const NetcdfVariable& variable) {
+  const std::vector<TimeCoordinate> terms = select_time_terms(variable);
+  std::map<size_t, std::string> dimension_names;
+  for (const TimeCoordinate& term : terms) {
+    for (const size_t dimension : term.dimensions) {
+      dimension_names[dimension] = variable.get_array().GetDimensions()[dimension]->GetName();
+    }
+  }
+  if (dimension_names.size() > 1) {
+    throw_error(
+        "the time depends on the dimensions {} and {}, so the file has several weather forecasts; select one reference "
+        "time with `ncks -d DIMENSION,INDEX`",
+        dimension_names.begin()->second, dimension_names.rbegin()->second);
+  }
+  NetcdfTimes times;
+  const absl::Time epoch = parse_epoch(terms[0].variable, terms[0].epoch_text);
+  times.intervals = {{epoch, epoch}};
+  if (!dimension_names.empty()) {
+    times.dimension = dimension_names.begin()->first;
+  }
+  const std::string method = find_time_method(variable, terms);
+  times.is_statistic = method.empty() ? !terms.back().variable.get_text("bounds").empty() : method != "point";
+  for (const TimeCoordinate& term : terms) {
+    const std::vector<double> values = term.variable.read_coordinates();
+    const std::vector<double> bounds =
+        times.is_statistic && &term == &terms.back() ? term.variable.read_bounds() : std::vector<double>();
+    times.intervals.resize(std::max(values.size(), times.intervals.size()), NetcdfTimes::Interval(times.intervals[0]));
+    for (size_t index = 0; index < times.intervals.size(); ++index) {
+      const size_t offset = index % values.size();
+      const auto [start, end] =
+          bounds.empty() ? std::minmax({values[offset]}) : std::minmax({bounds[2 * offset], bounds[2 * offset + 1]});
+      if (std::max(start - values[offset], values[offset] - end) * term.unit_s > 1) {
+        throw_error("the bounds of the coordinate {} at index {} do not contain its value", term.variable.get_name(),
+                    offset);
+      }
+      times.intervals[index].start += absl::Seconds(std::round(start * term.unit_s));
+      times.intervals[index].end += absl::Seconds(std::round(end * term.unit_s));
+    }
+  }
+  return times;
+}
+
+}  // namespace flood

@@ -1,0 +1,215 @@
+#include "tool/text_grid.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "tool/binary_file.h"
+#include "tool/error.h"
+#include "tool/gdal_support.h"
+
+namespace flood {
+namespace {
+
+using Tokens = std::span<const std::string_view>;
+
+std::string read_file_text(GDALDataset& dataset) {
+  const BinaryFile file(dataset.GetDescription());
+  return file.read_bytes(0, file.get_size());
+}
+
+/// Calls `parse_line` with the tokens of each line that has any, and adds the line number to its errors.
+void parse_lines(std::string_view text, std::string_view punctuation, const auto& parse_line) {
+  std::array<bool, 256> is_separator{};
+  // 0x1A ends a DOS text file.
+  const std::string separators = " \t\r\n\x1A" + std::string(punctuation);
+  for (const char character : separators) {
+    is_separator[static_cast<uint8_t>(character)] = true;
+  }
+  std::vector<std::string_view> tokens;
+  size_t line_number = 1;
+  try {
+    for (size_t start = 0, end = 0; end <= text.size(); ++end) {
+      const char character = end < text.size() ? text[end] : '\n';
+      if (!is_separator[static_cast<uint8_t>(character)]) {
+        continue;
+      }
+      if (end > start) {
+        tokens.push_back(text.substr(start, end - start));
+      }
+      start = end + 1;
+      if (character == '\n' || (character == '\r' && !text.substr(start).starts_with('\n'))) {
+        if (!tokens.empty()) {
+          parse_line(tokens);
+        }
+        tokens.clear();
+        ++line_number;
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    throw_error("line {}: {}", line_number, error.what());
+  }
+}
+
+/// Accepts a decimal comma, as GDAL does.
+std::optional<double> parse_decimal(std::string_view token) {
+  const absl::string_view text(token.data(), token.size());
+  double value = 0;
+  const bool is_number =
+      absl::SimpleAtod(text, &value) || absl::SimpleAtod(absl::StrReplaceAll(text, {{",", "."}}), &value);
+  return is_number ? std::optional(value) : std::nullopt;
+}
+
+class AsciiGridParser {
+ public:
+  AsciiGridParser(GDALDataset& dataset, bool allows_text_nodata)
+      : text_(read_file_text(dataset)),
+        column_count_(dataset.GetRasterXSize()),
+        row_count_(dataset.GetRasterYSize()),
+        is_grass_(std::string_view(dataset.GetDriverName()) != "AAIGrid"),
+        allows_text_nodata_(allows_text_nodata),
+        nodata_text_(is_grass_ && allows_text_nodata ? "*" : "") {
+    // A sidecar file may declare it instead of the header.
+    int has_nodata = 0;
+    const double nodata = dataset.GetRasterBand(1)->GetNoDataValue(&has_nodata);
+    nodata_value_ = has_nodata != 0 ? nodata : NAN;
+  }
+
+  std::vector<double> parse_values() && {
+    values_.reserve(std::min(column_count_ * row_count_, text_.size()));
+    parse_lines(text_, is_grass_ ? ":" : "", [this](Tokens tokens) {
+      while (values_.empty() && tokens.size() >= 2 && parse_header_entry(tokens[0], tokens[1])) {
+        tokens = tokens.subspan(2);
+      }
+      std::ranges::for_each(tokens, [this](std::string_view token) { append_value(token); });
+      if (!tokens.empty()) {
+        line_lengths_.push_back(tokens.size());
+      }
+    });
+    if (keys_.contains("xllcorner") != keys_.contains("yllcorner") ||
+        keys_.contains("xllcenter") != keys_.contains("yllcenter")) {
+      throw_error("the header needs either xllcorner and yllcorner, or xllcenter and yllcenter");
+    }
+    check_shape();
+    check_last_value();
+    return std::move(values_);
+  }
+
+ private:
+  bool parse_header_entry(std::string_view name, std::string_view value) {
+    static const std::set<std::string> kNumericKeys = {"ncols",     "nrows",    "xllcorner", "yllcorner", "xllcenter",
+                                                       "yllcenter", "cellsize", "dx",        "dy",        "north",
+                                                       "south",     "east",     "west",      "rows",      "cols"};
+    const std::string key = absl::AsciiStrToLower(std::string(name));
+    const bool is_nodata = key == (is_grass_ ? "null" : "nodata_value");
+    if (!is_nodata && !kNumericKeys.contains(key)) {
+      return key == "type" || key == "byteorder";
+    }
+    if (!keys_.insert(key).second) {
+      throw_error("the header repeats {}", name);
+    }
+    if (!parse_decimal(value) && !(is_nodata && allows_text_nodata_)) {
+      throw_error("{} \"{:.40}\" is not a number", name, value);
+    }
+    if (is_nodata) {
+      nodata_text_ = value;
+      nodata_value_ = parse_decimal(value).value_or(NAN);
+    }
+    return true;
+  }
+
+  void append_value(std::string_view token) {
+    const std::optional<double> value = token == nodata_text_ ? NAN : parse_decimal(token);
+    const auto mark = std::ranges::find_if(token, [](char character) { return character == '.' || character == ','; });
+    const bool has_mark = mark != token.end() && token != nodata_text_;
+    decimal_mark_ = decimal_mark_ == '\0' && has_mark ? *mark : decimal_mark_;
+    if (!value || (has_mark && *mark != decimal_mark_)) {
+      throw_error("{:?} at row {}, column {} {}", token.substr(0, 40), values_.size() / column_count_ + 1,
+                  values_.size() % column_count_ + 1,
+                  value ? "does not use the decimal mark of the other values"
+                        : "is neither a number nor the NODATA value of the header");
+    }
+    // Writers print the lowest float32 with varying numbers of digits.
+    const bool is_nodata = *value == nodata_value_ || std::abs(*value / nodata_value_ - 1) < 2e-7;
+    values_.push_back(is_nodata ? NAN : *value);
+    last_token_lengths_ = {last_token_lengths_[1], token.size()};
+  }
+
+  /// The format allows a row to span several lines, so line lengths count only if the lines appear to be rows.
+  void check_shape() const {
+    const auto length = std::ranges::find_if(line_lengths_, [this](size_t count) { return count != column_count_; });
+    const bool is_transposed =
+        std::min(row_count_, column_count_) > 1 && line_lengths_ == std::vector(column_count_, row_count_);
+    if (length != line_lengths_.end() && (line_lengths_.size() == row_count_ || is_transposed)) {
+      throw_error("row {} has {} values, but the header declares {} columns", length - line_lengths_.begin() + 1,
+                  *length, column_count_);
+    }
+    if (values_.size() != column_count_ * row_count_) {
+      throw_error("the file {}has {} values, but its header declares {} x {}",
+                  values_.size() < column_count_ * row_count_ ? "is truncated: it " : "", values_.size(), column_count_,
+                  row_count_);
+    }
+  }
+
+  /// A file that is truncated within its last number has the right number of values.
+  void check_last_value() const {
+    if (absl::ascii_isspace(text_.back()) || last_token_lengths_[1] >= last_token_lengths_[0]) {
+      return;
+    }
+    const auto get_step = [this](size_t index) { return std::abs(values_[index] - values_[index - 1]); };
+    double max_step = 0;
+    for (size_t index = 1; index + 1 < values_.size(); ++index) {
+      max_step = std::fmax(max_step, get_step(index));
+    }
+    if (get_step(values_.size() - 1) > 2 * max_step) {
+      throw_error("the file appears to be truncated within its last value, {}; if that is correct, add a line break",
+                  values_.back());
+    }
+  }
+
+  std::string text_;
+  size_t column_count_;
+  size_t row_count_;
+  bool is_grass_;
+  bool allows_text_nodata_;
+  std::string_view nodata_text_;
+  double nodata_value_ = NAN;
+  char decimal_mark_ = '\0';
+  std::set<std::string> keys_;
+  std::vector<double> values_;
+  std::vector<size_t> line_lengths_;
+  std::array<size_t, 2> last_token_lengths_{};
+};
+
+}  // namespace
+
+bool is_ascii_grid(GDALDataset& dataset) {
+  const std::string_view format = dataset.GetDriverName();
+  return format == "AAIGrid" || format == "GRASSASCIIGrid";
+}
+
+std::vector<double> read_ascii_grid(GDALDataset& dataset, bool allows_text_nodata) {
+  std::vector<double> values = AsciiGridParser(dataset, allows_text_nodata).parse_values();
+  apply_scale_and_offset(*dataset.GetRasterBand(1), values);
+  return values;
+}
+
+void check_xyz_grid(GDALDataset& dataset) {
+  bool is_in_header = true;
+  parse_lines(read_file_text(dataset), ",;", [&](Tokens tokens) {
+    is_in_header = is_in_header && !parse_decimal(tokens[0]);
+    for (const std::string_view token : tokens) {
+      if (!is_in_header && !parse_decimal(token)) {
+        throw_error("\"{:.40}\" is not a number", token);
+      }
+    }
+  });
+}
+
+}  // namespace flood
