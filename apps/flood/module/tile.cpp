@@ -1,5 +1,4 @@
-// The tasks that compute rounds. Their static variables keep only allocations, to avoid page faults. Every access is
-// declared, so a task is never suspended while it uses them.
+// The tasks that compute rounds. Their buffers cause no page faults, because a worker's heap keeps freed memory.
 #include <algorithm>
 
 #include "module/microthreads.h"
@@ -13,7 +12,7 @@ constexpr size_t kMaxNeighbourCount = 8;
 
 RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
                       const neap::Accumulate<int64_t>& series) {
-  static RowRing ring;
+  RowRing ring;
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
   RoundResult result = advance_patch(round, ring);
   accumulate_series(round.plan, items.interval_count, result,
@@ -37,7 +36,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   std::vector<PackedHalo> decoded_halos(packed_halos.size());
   std::ranges::copy(packed_halos, decoded_halos.begin());
   const auto [halos, state_words] = unpack_halos(decoded_halos, state.get_old_elements(), item_words);
-  static std::array<SentHalo, kMaxNeighbourCount> halo_buffers;
+  std::array<SentHalo, kMaxNeighbourCount> halo_buffers;
   const std::span<SentHalo> sent_halos = std::span(halo_buffers).first(order.halo_receivers.size());
   for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
     sent++->assign_box(intersect(input.cells, tiling.get_cells_with_halo(receiver)));
@@ -48,7 +47,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
       run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, series);
   state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
-  static WordPacker packer;
+  WordPacker packer;
   for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
     const bool is_change = std::ranges::count(history.receivers, receiver) > 0;
     if (!is_change) {
@@ -78,7 +77,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   const size_t capacity = get_state_capacity(input.cells);
   MemberProgress& progress = job.progress;
   // The rounds write to the item and to `spare_words` in turn.
-  static std::vector<Word> spare_words;
+  ScratchVector<Word> spare_words;
   const std::span<Word> item_words = state.allocate_uninitialized_elements(get_item_capacity(items.tiling));
   const std::span<Word> state_words = unpack_halos({}, {}, item_words).state_words;
   std::span<const Word> words = get_state_words(state.get_old_elements());
