@@ -117,6 +117,9 @@ int main(int argc, char** argv) {
   run.add_option_function<std::string>("--deadline", set_deadline,
                                        "HH:MM or a timestamp, for scenarios that have no deadline");
   add_backend_options(run, backend);
+  run.add_flag("--verify", command_options.is_verified,
+               "Run twice; accept only results that two disjoint sets of sites agree on")
+      ->excludes("--local", "--sequential");
   const CLI::Option* detach = run.add_flag("--detach")
                                   ->description("Submit and exit; `collect` writes the results later")
                                   ->excludes(output)

@@ -91,6 +91,7 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
       Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
       make_paths_relative(fs::path(path).parent_path(), scenario.warnings);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
+      scenario.is_verified = options.is_verified;
       print_warnings(batch, scenario.name, scenario.warnings);
       steps.wait_to_upload();
       return run_scenario(batch, scenario, steps.on_submitted);

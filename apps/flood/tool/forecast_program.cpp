@@ -119,7 +119,11 @@ neap::Submission make_submission(const std::filesystem::path& module_path, const
                         return neap::encode_value(PatchData(scenario, scenario.tiling.get_cells(tile)).get_input());
                       }});
   }
-  return {.module_path = module_path, .name = program_name, .inputs = std::move(inputs), .deadline = scenario.deadline};
+  return {.module_path = module_path,
+          .name = program_name,
+          .inputs = std::move(inputs),
+          .deadline = scenario.deadline,
+          .is_verified = scenario.is_verified};
 }
 
 neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,

@@ -1,9 +1,11 @@
-add_executable(neap-worker main.cpp arithmetic_check.cpp command_loop.cpp fault_handler.cpp module_allocator.cpp
+add_library(neap_worker_process OBJECT main.cpp arithmetic_check.cpp command_loop.cpp fault_handler.cpp module_allocator.cpp
                            module_state.cpp perturbed_call.cpp runtime_hooks.cpp sandbox.cpp static_heap.cpp
                            tracked_memory.cpp)
-target_link_libraries(neap-worker PRIVATE neap_worker_ring PkgConfig::seccomp neap_warnings)
+add_executable(neap-worker)
+target_link_libraries(neap-worker PRIVATE neap_worker_process)
+target_link_libraries(neap_worker_process PUBLIC neap_worker_ring PkgConfig::seccomp neap_warnings)
 # Each shared library adds to the time that a worker takes to start.
-target_link_options(neap-worker PRIVATE LINKER:--as-needed)
+target_link_options(neap_worker_process INTERFACE LINKER:--as-needed)
 # A sanitizer's runtime would make forbidden system calls inside the signal handlers.
 set_source_files_properties(fault_handler.cpp PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
 # The compiler must not turn the definition of calloc into a call of it, or assume that malloc ignores the variables.

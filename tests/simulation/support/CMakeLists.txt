@@ -1,1 +1,1 @@
-neap_add_layer(simulation_support USES neap_site neap_platform_simulation neap_worker)
+neap_add_layer(simulation_support USES neap_site neap_platform_simulation neap_worker PRIVATE_USES neap_miscomputation)

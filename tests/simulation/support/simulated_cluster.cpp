@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "miscomputation/miscomputing_executor.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -69,7 +70,10 @@ void SimulatedCluster::restart_site(size_t index) {
   Executor& executor = options_.wrap_executor
                            ? slot.host->adopt_object(options_.wrap_executor(*slot.executor, slot.platform->loop))
                            : *slot.executor;
-  slot.site = &slot.host->emplace_object<Site>(*slot.platform, executor, std::move(membership),
+  Executor& site_executor = options_.select_error ? slot.host->adopt_object(create_miscomputing_executor(
+                                                        executor, std::bind_front(options_.select_error, index)))
+                                                  : executor;
+  slot.site = &slot.host->emplace_object<Site>(*slot.platform, site_executor, std::move(membership),
                                                [host = slot.host] { host->exit_process(); });
 }
 

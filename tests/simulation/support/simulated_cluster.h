@@ -29,6 +29,8 @@ struct SimulatedClusterOptions {
   std::function<std::unique_ptr<Executor>(Executor& executor, EventLoop& loop)> wrap_executor;
   /// If set, each site uses the network that it returns, which forwards to that of `platform`.
   std::function<std::unique_ptr<Network>(Platform& platform)> wrap_network;
+  /// If set, site `index` computes a wrong result for each task for which it returns a value other than 0.
+  std::function<uint8_t(size_t index, const Task& task)> select_error;
 };
 
 /// Sites are indexed in the order in which they were added. Inject other faults through get_host() and get_simulator().

@@ -6,6 +6,7 @@
 
 #include <functional>
 
+#include "base/appended_field.h"
 #include "base/codec.h"
 #include "enumerators.h"
 #include "golden_file.h"
@@ -71,6 +72,11 @@ class SampleBuilder {
     } else {
       static_assert(std::is_empty_v<T>, "a class with its own encoder needs an overload of SampleBuilder::fill_value");
     }
+  }
+
+  template <class T>
+  void fill_value(AppendedField<T>& field, size_t sample_index) {
+    fill_value(*field, sample_index);
   }
 
   void fill_value(Buffer& buffer, size_t /*sample_index*/) {

@@ -3,6 +3,7 @@
 #include "catalog/gateway.h"
 #include "client/client_protocol.h"
 #include "execution/lineage/lineage_records.h"
+#include "execution/sampling/audit_protocol.h"
 #include "membership/overlay_router.h"
 #include "membership/site_transport.h"
 #include "memory/body_messages.h"
@@ -35,6 +36,7 @@ void add_framing_samples(Samples& samples) {
 TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   TypeSamples types = build_shard_record_samples();
   add_framing_samples(types.samples);
+  types.add_type<AuditMessage>("AuditMessage");
   types.add_type<BodyMessage>("BodyMessage");
   types.add_type<client_protocol::ClientMessage>("ClientMessage");
   types.add_type<ConnectionHello>("ConnectionHello");
@@ -50,6 +52,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<SpaceProbe>("SpaceProbe");
   types.add_type<status_protocol::StatusMessage>("StatusMessage");
   types.add_type<StealMessage>("StealMessage");
+  types.add_type<TaskInputs>("TaskInputs");
   types.add_type<SiteTransport::Envelope>("TransportEnvelope");
   expect_golden_samples({"wire", kWireProtocolVersion, kReleasedVersion}, types.samples);
 }
