@@ -1,20 +1,16 @@
 """Fixtures for tests on real site processes. NEAP_BUILD_DIR selects the build directory (default: build)."""
 
-import ctypes
 import itertools
 
 import pytest
 
 from commands import NEAP
-from local_cluster import LocalCluster
-
-PR_SET_CHILD_SUBREAPER = 36
+from local_cluster import LocalCluster, become_child_subreaper
 
 
 @pytest.fixture(scope="session", autouse=True)
-def become_child_subreaper():
-    """Makes this process the parent of the sites once `neap cluster up` has exited."""
-    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+def adopt_site_processes():
+    become_child_subreaper()
 
 
 @pytest.fixture

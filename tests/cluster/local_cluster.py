@@ -1,11 +1,19 @@
 """A cluster of real site processes on loopback, controlled through `neap cluster`."""
 
+import ctypes
 import json
 import os
 import signal
 
 from commands import NEAP, run_command, start_command, wait_until
 from ports import HOST
+
+PR_SET_CHILD_SUBREAPER = 36
+
+
+def become_child_subreaper():
+    """Makes this process the parent of the sites once `neap cluster up` has exited."""
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
 
 
 class LocalCluster:
@@ -15,10 +23,10 @@ class LocalCluster:
     codes, and a pid is not recycled before it does.
     """
 
-    def __init__(self, directory, site_options, program=NEAP):
+    def __init__(self, directory, site_options, program=NEAP, host=HOST):
         self.directory = directory
         self.key_file = directory / "key"
-        self._site_options = ("--host", HOST, *site_options)
+        self._site_options = ("--host", host, *site_options)
         self._program = program
         self._live_pids = {}
         self._clients = []

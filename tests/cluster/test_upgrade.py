@@ -1,0 +1,60 @@
+"""This build opens the data directories of every release."""
+
+import fcntl
+import json
+import tarfile
+import time
+
+import pytest
+
+from commands import NEAP, get_module_path, run_command
+from local_cluster import LocalCluster
+from released_cluster import ARCHIVE_DIRECTORY, AWAITED_NAME, HOSTS, ITEM_SIZES, SITE_COUNT, make_item_value
+
+
+@pytest.fixture
+def released_cluster(tmp_path, version, stop_method):
+    """A stopped cluster. The lock keeps concurrent tests from using its fixed addresses."""
+    with open(f"/tmp/neap-test-{HOSTS[stop_method]}.lock", "a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz") as archive:
+            archive.extractall(tmp_path, (member for member in archive if member.name.startswith(stop_method)))
+        cluster = LocalCluster(tmp_path / stop_method, (), host=HOSTS[stop_method])
+        run_command(NEAP, "init", "--data-dir", tmp_path / "unused", "--key-file", cluster.key_file)
+        yield cluster
+        assert not cluster.destroy()
+
+
+def check_stored_data(cluster, expected_results):
+    expected_items = {name: make_item_value(byte_count) for name, byte_count in ITEM_SIZES.items()}
+    expected_items |= {name: name.encode() for name in ("written by a program", AWAITED_NAME)}
+    assert {item["name"] for item in cluster.run_json("list")["items"]} == set(expected_items)
+    assert [name for name, value in expected_items.items() if cluster.get_item(name) != value] == []
+    for expected in expected_results:
+        result = cluster.run_json("result", expected["id"], expected_exit_code=None)
+        assert {field: result[field] for field in expected} == expected
+
+
+@pytest.mark.parametrize("version", ["0.1.0"])
+@pytest.mark.parametrize("stop_method", HOSTS)
+def test_items_results_and_unfinished_programs_survive_an_upgrade(released_cluster, stop_method):
+    cluster = released_cluster
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    upgrade_unix_ms = time.time() * 1000
+    cluster.restart_stopped_sites()
+    cluster.put_item(AWAITED_NAME, AWAITED_NAME.encode())
+    check_stored_data(cluster, expected["results"])
+
+    for program_id, output in expected["outputs"].items():
+        result = cluster.run_json("result", program_id)
+        assert "".join(entry["value"] for entry in result["output"]) == output
+        assert result["end_unix_ms"] > upgrade_unix_ms, result["name"]
+        assert result["attempt_number"] == 1 or stop_method == "killed"
+        expected["results"].append(result)
+
+    # The stores now mix the records of both versions, and a new site receives copies of both.
+    cluster.terminate_sites(*range(SITE_COUNT))
+    cluster.start_sites(SITE_COUNT + 1)
+    cluster.terminate_sites(0)
+    check_stored_data(cluster, expected["results"])
+    assert cluster.run_neap("run", get_module_path("fibonacci"), "--", 20).stdout == b"6765\n"
