@@ -254,7 +254,7 @@ TEST(Lineage, FailoverRecomputesTokensAndTilesThatWereNeverSent) {
   DataflowFixture reference({});
   const std::string expected_output = reference.wait_for_output(reference.submit_module("hashed_ring", arguments));
   int pause_count = 0;
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     UnsentMessageFixture fixture(seed);
     ASSERT_EQ(fixture.wait_for_output(fixture.submit_module("hashed_ring", arguments)), expected_output)
         << "seed " << seed;
@@ -263,7 +263,7 @@ TEST(Lineage, FailoverRecomputesTokensAndTilesThatWereNeverSent) {
     fixture.resume_sender();
     fixture.expect_no_program_state();
   }
-  EXPECT_GT(pause_count, 13);
+  EXPECT_GT(pause_count, 20);
 }
 
 TEST(Lineage, ChannelsResumeIfAnAttemptEndsBeforeItsMessagesAreRecomputed) {

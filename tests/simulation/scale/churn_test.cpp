@@ -83,7 +83,7 @@ TEST(Churn, AStencilSpreadsOverAStormAndSurvivesADrain) {
   EXPECT_EQ(fixture.client.wait_for_program(program).task_count, 80 * 80 * 50 + 1);
   const std::vector<uint64_t> counts = fixture.list_message_counts();
   EXPECT_LT(counts[counts.size() / 2], 20'000);
-  EXPECT_LT(counts.back(), 15 * counts[counts.size() / 2]);
+  EXPECT_LT(counts.back(), 10 * counts[counts.size() / 2]);
 }
 
 TEST(Churn, AJoinStormSurvivesCrashesOfTheLeaderAndOfASeed) {
