@@ -36,8 +36,21 @@ returned just as it stopped waiting. Its admission erased the closure during its
 admission. Such a voter now stops announcing itself a second before it exits, and an admission after that writes a new closure.
 A message that is delayed for over a second can still void the closure; the cluster then waits for the third voter.
 
-Open: seed 62082843, one of the next 100,000, stalls. The leader of three voters is paused just before it adds a fourth. That site
-crashes, and 15 ms later one of the three machines is destroyed. The leader then resumes and apparently proposes the fourth voter,
-and four voters with one lost and one restarted have no quorum. No answer is wrong, and the joining sites say what they wait for.
-Untried: a fresh round of replies before a promotion. The harness may also be too generous, since it means to excuse a lost disk
-that coincides with a crash.
+## Four voters
+
+Seed 62082843, one of the next 100,000, stalled. The leader of three voters is paused just before it adds a fourth. That site
+crashes, and 15 ms later one of the three machines is destroyed. The leader resumes, reads the learner's old reply and proposes it.
+Four voters with one lost and one restarted had no quorum, although three voters would have survived both faults.
+
+| Option | Result |
+|---|---|
+| A fresh round of replies before a promotion | Not built. The leader can be paused in that round too. |
+| Any three of four are a quorum | Unsafe. {A, B, C} and a quorum {C, D} of the next voters overlap only in C, whose disk may be old. |
+| The same, with joint quorums during each change from four voters | Not built. A follower that has not learned of a removal's commit would need the removed voter. |
+| The leader revokes an uncommitted promotion | Not built. It fails if the new voter acknowledged before its crash, or if the leader steps down. |
+| Any three of four are a quorum for the last leader, while its process lives | Chosen. It only adds quorums, and changes no message. |
+
+`raft_quorum.h` has the argument. `LostVoter.FourthVoterCrashesDuringItsPromotion` is the directed form of the seed. Its first
+version also expected all shards to recover, which is wrong once the new site shares a durable shard with the lost one.
+Without the rule, 22 of its 24 cases stall. With only this rule added to the released code, the seed passes. So do 66,000 random
+Raft schedules, which find the second option's defect at their seed 238.

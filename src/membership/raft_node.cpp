@@ -91,6 +91,7 @@ void RaftNode::install_snapshot(const LogPosition& position, const std::vector<S
     if (is_leader()) {
       become_follower(now);  // A later leader has committed this entry of an earlier term.
     }
+    is_incumbent_ = false;
     state_.log = {.committed = position, .committed_voters = voters};
   }
   if (deferred_append_ && state_.log.contains(deferred_append_->committed)) {
@@ -105,6 +106,7 @@ void RaftNode::finish_recovery() {
 }
 
 void RaftNode::begin_recovery(const std::optional<RaftClosure>& closure) {
+  is_incumbent_ = false;
   if (!std::exchange(is_recovering_, true)) {
     state_.closure = closure;
   }
@@ -186,6 +188,7 @@ void RaftNode::record_vote(SiteId voter, const RecoveryStatus& status, TimePoint
 void RaftNode::handle_append_request(SiteId sender, const AppendRequest& request, TimePoint now) {
   NEAP_ASSERT(!is_leader());
   become_follower(now);
+  is_incumbent_ = false;
   leader_ = sender;
   leader_contact_time_ = now;
   election_count_ = 0;
@@ -215,13 +218,17 @@ void RaftNode::handle_append_reply(SiteId sender, const AppendReply& reply, cons
   const bool has_previous_quorum =
       log.committed_voters.size() != 2 || matches_.has_quorum(log.committed_voters, last_index);
   if (has_previous_quorum && has_quorum(matches_, last_index)) {
+    is_incumbent_ = !is_recovering_;
     commit_entries(last_index);
   }
 }
 
 bool RaftNode::has_quorum(const QuorumTracker& tracker, uint64_t value) const {
   const std::vector<SiteId>& voters = state_.log.get_voters();
-  return tracker.has_quorum(voters, value, voters.size() == 3 && voters == state_.log.committed_voters);
+  const std::vector<SiteId>& committed_voters = state_.log.committed_voters;
+  return tracker.has_quorum(voters, value, voters.size() == 3 && voters == committed_voters) ||
+         (is_incumbent_ && tracker.has_three_of_four(voters, value) &&
+          (voters == committed_voters || tracker.has_quorum(committed_voters, value)));
 }
 
 void RaftNode::enter_term(uint64_t term, TimePoint now) {

@@ -139,6 +139,7 @@ class RaftNode {
   std::mt19937_64 random_;
   Role role_ = Role::kFollower;
   bool is_recovering_ = true;
+  bool is_incumbent_ = false;  ///< See raft_quorum.h.
   TimePoint deadline_;
 
   SiteId leader_ = kNoSite;

@@ -11,6 +11,13 @@
 // a quorum that includes the witness. Each quorum therefore includes the witness until the log admits a later process
 // of the voter, and the witness holds that entry. If the disk with the closure is old, the witness's is current: either
 // it has forgotten nothing that the voter has, or its log shows the closure to be obsolete.
+//
+// Of four voters, a restarted one would need all four, so adding a site that has just crashed would leave no voter to
+// spare. But any two majorities of four overlap in two voters. The fourth is needed only for the overlap with the
+// quorums of other voter sets, and a leader proposes such a set only after it has committed an entry. So any three of
+// four are a quorum for the *incumbent*: a node that is not recovering, has committed an entry as the leader, and has
+// accepted no other leader's since. Had another leader committed one, two of any three would hold it, and one of those
+// would refuse the incumbent. While the change to four voters is uncommitted, the previous voters must agree too.
 #pragma once
 
 #include <algorithm>
@@ -63,6 +70,11 @@ class QuorumTracker {
     }
     const size_t majority = voters.size() / 2 + 1;
     return recovered_count >= majority || total_count >= std::min(majority + 1, voters.size());
+  }
+
+  bool has_three_of_four(const std::vector<SiteId>& voters, uint64_t value) const {
+    const auto has_acknowledged = [&](SiteId voter) { return get_value(voter) >= value; };
+    return voters.size() == 4 && std::ranges::count_if(voters, has_acknowledged) >= 3;
   }
 
   void clear() { values_.clear(); }

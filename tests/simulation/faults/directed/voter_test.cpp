@@ -239,6 +239,40 @@ TEST(LostVoter, AQuorumReturnsAsALeaverStopsWaitingForIt) {
   }
 }
 
+/// Pauses the leader of three voters at `fault_point` while it promotes a fourth site. That site then crashes, and a
+/// voter loses power. The fourth site restarts `downtime` after the leader has resumed.
+void crash_during_promotion(std::string_view fault_point, Duration downtime, uint64_t seed) {
+  MonitoredCluster cluster(make_cluster_options(3, 1ms, seed));
+  cluster.get_client().put_item("saved", "value");
+  const size_t new_index = cluster.add_site();
+  const size_t leader_index = cluster.run_to_fault_point(fault_point);
+  cluster.get_host(leader_index).pause_process();
+  cluster.run_for(1s);
+  cluster.get_host(new_index).cut_power();
+  const size_t lost_index = (leader_index + 1 + seed % 2) % 3;
+  cluster.get_host(lost_index).cut_power();
+  cluster.get_host(leader_index).resume_process();
+  cluster.run_for(downtime);
+  cluster.restart_site(new_index);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_site(new_index).is_member(); }));
+  if (fault_point == "membership.voters_proposed") {
+    cluster.restart_site(lost_index);  // By then, some durable shards have both replicas on the two failed sites.
+  }
+  ASSERT_TRUE(cluster.wait_until_stable());
+  expect_saved_item(cluster, new_index);
+}
+
+TEST(LostVoter, FourthVoterCrashesDuringItsPromotion) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    for (const char* fault_point : {"membership.learner_awaited", "membership.voters_proposed"}) {
+      for (const auto downtime : {0s, 1s, 30s}) {
+        SCOPED_TRACE(fmt::format("seed {}, {}, downtime {} s", seed, fault_point, downtime.count()));
+        crash_during_promotion(fault_point, downtime, seed);
+      }
+    }
+  }
+}
+
 TEST(LostVoter, OtherTwoRestartInTurn) {
   MonitoredCluster cluster(make_cluster_options(3, 1ms));
   cluster.get_client().put_item("saved", "value");
