@@ -57,7 +57,8 @@ struct ConnectOptions {
 struct LocalOptions {
   uint32_t worker_count = 0;  ///< 0 means one for each available core.
   /// Fails a program with conflicting accesses that no chain of frame creations and tokens orders, even if the depth
-  /// rule allows them. A checked program makes at most 4,194,304 item accesses.
+  /// rule allows them. A checked program makes at most 4,194,304 item accesses. Unless `is_in_process` is set, it also
+  /// runs each task three times, and fails if its effects depend on uninitialized memory or on addresses.
   bool checks_races = false;
   /// Runs tasks one at a time in this process, for debuggers and sanitizers. There is no sandbox: a module has the
   /// caller's privileges, and its crash ends the process. `worker_count` is ignored.

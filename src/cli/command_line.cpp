@@ -267,7 +267,7 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
   run.add_option("--workers", invocation.local.worker_count, "Cores to use (default: all)")
       ->check(make_range_validator(1, kMaxWorkerCount))
       ->needs(local);
-  run.add_flag("--check", invocation.local.checks_races, "Fail on any data race, whatever the schedule")->needs(local);
+  run.add_flag("--check", invocation.local.checks_races, "Fail on any data race or irreproducible task")->needs(local);
   run.add_flag("--in-process", invocation.local.is_in_process,
                "Run tasks in this process, with no sandbox, for debugging")
       ->needs(local)
