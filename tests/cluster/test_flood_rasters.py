@@ -1,14 +1,16 @@
 """neap-flood with rasters that are damaged, have a distorting projection, or refer to a server."""
 
+import re
 import select
 import socket
+import struct
 from pathlib import Path
 from typing import Any
 
 import pytest
 from osgeo import gdal
 
-from flood_files import project_point, run_basin, write_level_terrain
+from flood_files import project_point, run_basin, write_level_terrain, write_variables
 from test_flood import read_members
 from test_flood_inputs import write_grib
 
@@ -91,6 +93,20 @@ def test_short_raster_is_refused_alone_and_in_a_mosaic(tmp_path: Path, driver: s
     assert name in run_terrain(tmp_path, "mosaic.vrt", exit_code=1)["error"]
 
 
+def test_vrt_of_a_truncated_variable_or_array_is_refused(tmp_path: Path) -> None:
+    write_variables(tmp_path / "a.nc", {"z": ("y x", [[50] * 3] * 2, {})}, "NETCDF3_CLASSIC")
+    (tmp_path / "a.bin").write_bytes(struct.pack("<6f", *[50] * 6))
+    array_vrt = re.sub("</?SimpleSource>", "", format_vrt(str(tmp_path / "a.bin")))
+    for name, text in [
+        ("a.nc", format_vrt(f'NETCDF:"{tmp_path}/a.nc":z')),
+        ("a.bin", array_vrt.replace("band='1'", "band='1' subClass='VRTRawRasterBand'")),
+    ]:
+        (tmp_path / "terrain.vrt").write_text(text)
+        assert measure_area_m2(tmp_path, "terrain.vrt") == pytest.approx(600, rel=1e-3)
+        (tmp_path / name).write_bytes((tmp_path / name).read_bytes()[:-4])
+        assert "the file is truncated" in run_terrain(tmp_path, "terrain.vrt", exit_code=1)["error"]
+
+
 def test_damaged_projection_file_is_refused(tmp_path: Path) -> None:
     write_level_terrain(tmp_path / "terrain.asc", driver="AAIGrid")
     path = tmp_path / "terrain.prj"
@@ -124,6 +140,7 @@ def test_damaged_grib_file_is_refused(tmp_path: Path) -> None:
     messages = write_grib_messages(tmp_path)
     start, last = b"".join(messages[:-1]), messages[-1]
     latitude = (39_950_000).to_bytes(4, "big")
+    scanning_offset = last.index(bytes([0, 0, 0, 72, 3])) + 71
     for content, expected_text in [
         (start + last[:-1], "the file is truncated: it has"),
         (start + last[:30], "the file is truncated: it has"),
@@ -133,9 +150,39 @@ def test_damaged_grib_file_is_refused(tmp_path: Path) -> None:
         (start, "only 1 of its 2 members have the time 2024-05-31T19:30:00Z"),
         (b"".join(messages[::2]), "it declares 2 members, but has 1"),
         (start + last.replace(latitude[:3], bytes(3)), "the grid of band 6 differs"),
+        (last[:scanning_offset] + b"\xc0" + last[scanning_offset + 1 :], "stored from east to west"),
     ]:
         (tmp_path / "rain.grib2").write_bytes(content)
         assert expected_text in run_basin(tmp_path, GRIB_SETTINGS, exit_code=1)["error"]
+
+
+def encode_grib1(member: int, hour: int, scanning_mode: int = 0) -> bytes:
+    """One of two ECMWF members, with a constant total of hour / 256 m on 2 x 2 cells around 9 E, 50 N."""
+    product = bytes([0, 0, 52, 128, 98, 0, 255, 128, 228, 1, 0, 0, 27, 1, 13, 0, 0, 1, hour, 0, 0, 0, 0, 0, 21])
+    product = product.ljust(40, b"\0") + bytes([1, 1, 11, 4, 11, *b"0001", member, 2, 0])
+    first, last = (
+        latitude.to_bytes(3, "big") + longitude.to_bytes(3, "big")
+        for latitude, longitude in [(51_000, 8000), (50_000, 9000)]
+    )
+    grid = struct.pack(">6B2H6sB6s2HB4x", 0, 0, 32, 0, 255, 0, 2, 2, first, 128, last, 1000, 1000, scanning_mode)
+    # The binary scale factor is -10, and there are no bits for a value.
+    data = bytes([0, 0, 12, 8, 128, 10, 64, hour, 0, 0, 0, 0])
+    return b"GRIB" + bytes([0, 0, 108, 1]) + product + grid + data + b"7777"
+
+
+def test_grib1_members_and_constant_fields_are_read(tmp_path: Path) -> None:
+    write_level_terrain(tmp_path / "terrain.tif")
+
+    def run_members(member_count: int, scanning_mode: int, exit_code: int) -> dict[str, Any]:
+        messages = [encode_grib1(member, hour, scanning_mode) for member in range(member_count) for hour in range(3)]
+        (tmp_path / "rain.grib").write_bytes(b"".join(messages))
+        return run_basin(
+            tmp_path, "rainfall_grid = {file = 'rain.grib', accumulation = 'running'}", exit_code=exit_code
+        )
+
+    assert run_members(2, 0, 0)["max_depth_m"] == pytest.approx(2 / 256, abs=1e-4)
+    assert "it declares 2 members, but has 1" in run_members(1, 0, 1)["error"]
+    assert "stored from east to west" in run_members(2, 128, 1)["error"]
 
 
 def test_grib_ensemble_may_be_padded_split_or_a_stated_subset(tmp_path: Path) -> None:

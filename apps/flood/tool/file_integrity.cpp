@@ -1,6 +1,7 @@
 #include "tool/file_integrity.h"
 
 #include <rawdataset.h>
+#include <vrtdataset.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -9,6 +10,7 @@
 #include "tool/binary_file.h"
 #include "tool/error.h"
 #include "tool/gdal_support.h"
+#include "tool/grib_layout.h"
 #include "tool/text_grid.h"
 
 namespace flood {
@@ -105,54 +107,10 @@ class NetcdfHeader {
   std::vector<uint64_t> dimension_lengths_;
 };
 
-constexpr std::string_view kGribStart = "GRIB";
-constexpr std::string_view kGribEnd = "7777";
-
-/// Skips the padding or bulletin header before a message. Returns the file's size if there is no further message.
-uint64_t find_grib_message(const BinaryFile& file, uint64_t offset) {
-  constexpr uint64_t kBlockSize = 256;
-  for (; offset < file.get_size(); offset += kBlockSize) {
-    const std::string block = file.read_bytes(offset, std::min(kBlockSize + 3, file.get_size() - offset));
-    const size_t start = block.find(kGribStart);
-    if (const size_t end = block.find(kGribEnd); end < start) {
-      throw_error("the GRIB message that ends at offset {} is damaged: it has no start marker", offset + end);
-    }
-    if (start != std::string::npos) {
-      return offset + start;
-    }
-    if (kGribStart.starts_with(block)) {
-      file.check_range(offset, kGribStart.size());
-    }
-  }
-  return file.get_size();
-}
-
-/// A GRIB2 message may have several fields. Each has a data section, and uses the latest grid section.
-void append_grib2_grid_hashes(const BinaryFile& file, uint64_t offset, uint64_t end, std::vector<size_t>& hashes) {
-  constexpr uint64_t kGridSection = 3;
-  constexpr uint64_t kDataSection = 7;
-  size_t hash = 0;
-  while (offset < end) {
-    const uint64_t size = file.read_big_endian(offset, 4);
-    const uint64_t number = file.read_big_endian(offset + 4, 1);
-    if (size < 5 || size > end - offset || number > kDataSection) {
-      throw_error("the GRIB section at offset {} is damaged", offset);
-    }
-    if (number == kGridSection) {
-      hash = std::hash<std::string>()(file.read_bytes(offset, size));
-    } else if (number == kDataSection) {
-      hashes.push_back(hash);
-    }
-    offset += size;
-  }
-}
-
-size_t hash_grib1_grid(const BinaryFile& file, uint64_t product_offset) {
-  if (const bool has_grid_section = (file.read_big_endian(product_offset + 7, 1) & 0x80) != 0; !has_grid_section) {
-    return file.read_big_endian(product_offset + 6, 1);
-  }
-  // Octets 6 to 28 have the grid's type, size and position. The vertical coordinates around them may differ.
-  return std::hash<std::string>()(file.read_bytes(product_offset + file.read_big_endian(product_offset, 3) + 5, 23));
+uint64_t compute_array_end(GDALRasterBand& band, uint64_t offset, int64_t column_stride, int64_t row_stride) {
+  return offset + std::max<int64_t>(row_stride, 0) * (band.GetYSize() - 1) +
+         std::max<int64_t>(column_stride, 0) * (band.GetXSize() - 1) +
+         GDALGetDataTypeSizeBytes(band.GetRasterDataType());
 }
 
 /// For formats such as ENVI, whose values are an uncompressed array.
@@ -164,15 +122,38 @@ void check_raw_size(GDALDataset& dataset) {
       continue;
     }
     const uint64_t size = VSIFTellL(raw->GetFPL());
-    const uint64_t expected_size = raw->GetImgOffset() + GDALGetDataTypeSizeBytes(raw->GetRasterDataType()) +
-                                   std::max<int64_t>(raw->GetLineOffset(), 0) * (raw->GetYSize() - 1) +
-                                   std::max<int64_t>(raw->GetPixelOffset(), 0) * (raw->GetXSize() - 1);
+    const uint64_t expected_size =
+        compute_array_end(*raw, raw->GetImgOffset(), raw->GetPixelOffset(), raw->GetLineOffset());
     const bool ends_file = (format == "ENVI" || format == "EHdr") && raw->GetBand() == dataset.GetRasterCount();
     if (size < expected_size || (ends_file && size >= expected_size + std::abs(raw->GetLineOffset()))) {
       throw_error("the file {}: it has {} bytes, but its header declares {}",
                   size < expected_size ? "is truncated" : "does not match its header", size, expected_size);
     }
   }
+}
+
+void check_raw_vrt_size(VRTRawRasterBand& band) {
+  const std::filesystem::path directory = std::filesystem::path(band.GetDataset()->GetDescription()).parent_path();
+  const CPLXMLTreeCloser xml(band.SerializeToXML(directory.c_str()));
+  const auto get_number = [&](const char* name) { return CPLAtoGIntBig(CPLGetXMLValue(xml.get(), name, "0")); };
+  const std::filesystem::path name = CPLGetXMLValue(xml.get(), "SourceFilename", "");
+  const BinaryFile file(get_number("SourceFilename.relativeToVRT") != 0 ? directory / name : name);
+  file.check_range(
+      0, compute_array_end(band, get_number("ImageOffset"), get_number("PixelOffset"), get_number("LineOffset")));
+}
+
+std::set<std::string> list_vrt_sources(GDALDataset& dataset) {
+  const CPLStringList paths(dataset.GetFileList());
+  std::set<std::string> names(paths.List(), paths.List() + paths.size());
+  // That list omits sources that are not paths, such as NETCDF:"file":variable.
+  auto* band = dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1));
+  for (int index = 0; band != nullptr && index < band->nSources; ++index) {
+    const auto* source = dynamic_cast<VRTSimpleSource*>(band->papoSources[index]);
+    if (source != nullptr && source->GetRasterBand() != nullptr && source->GetRasterBand()->GetDataset() != nullptr) {
+      names.insert(source->GetRasterBand()->GetDataset()->GetDescription());
+    }
+  }
+  return names;
 }
 
 void check_projection_file(GDALDataset& dataset) {
@@ -189,23 +170,30 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
   check_raw_size(dataset);
   check_projection_file(dataset);
   const std::string format = dataset.GetDriverName();
-  const CPLStringList paths(dataset.GetFileList());
-  if (format == "netCDF" && !paths.empty()) {
-    check_netcdf_size(paths[0]);
+  if (format == "netCDF") {
+    if (const CPLStringList paths(dataset.GetFileList()); !paths.empty()) {
+      check_netcdf_size(paths[0]);
+    }
   } else if (format == "GRIB") {
     scan_grib_messages(dataset.GetDescription());
   } else if (format == "XYZ") {
     check_xyz_grid(dataset);
   }
-  for (int index = 0; format == "VRT" && index < paths.size(); ++index) {
+  if (format != "VRT" || dataset.GetRasterCount() == 0) {
+    return;
+  }
+  if (auto* band = dynamic_cast<VRTRawRasterBand*>(dataset.GetRasterBand(1))) {
+    check_raw_vrt_size(*band);
+  }
+  for (const std::string& name : list_vrt_sources(dataset)) {
     try {
-      if (!VSIIsLocal(paths[index])) {
+      if (!VSIIsLocal(name.c_str())) {
         throw_error("input files have no network access, so use a local copy");
       }
-      if (visited_paths.contains(std::filesystem::weakly_canonical(paths[index]))) {
+      if (visited_paths.contains(std::filesystem::weakly_canonical(name))) {
         continue;
       }
-      const GDALDatasetUniquePtr source(GDALDataset::Open(paths[index], GDAL_OF_RASTER));
+      const GDALDatasetUniquePtr source(GDALDataset::Open(name.c_str(), GDAL_OF_RASTER));
       if (source == nullptr) {
         // It is a sidecar file, or else reading the mosaic fails.
         continue;
@@ -215,7 +203,7 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
         read_ascii_grid(*source, false);
       }
     } catch (const std::runtime_error& error) {
-      throw_error("source {}: {}", paths[index], error.what());
+      throw_error("source {}: {}", name, error.what());
     }
   }
 }
@@ -233,29 +221,6 @@ void check_netcdf_size(const std::string& path) {
     const BinaryFile file(path);
     file.check_range(0, NetcdfHeader(file).read_data_end());
   }
-}
-
-GribLayout scan_grib_messages(const std::string& path) {
-  const BinaryFile file(path);
-  GribLayout layout;
-  for (uint64_t offset = find_grib_message(file, 0); offset < file.get_size();) {
-    const bool is_grib1 = file.read_big_endian(offset + 7, 1) == 1;
-    const uint64_t header_size = is_grib1 ? 8 : 16;
-    const uint64_t size = is_grib1 ? file.read_big_endian(offset + 4, 3) : file.read_big_endian(offset + 8, 8);
-    file.check_range(offset, size);
-    const uint64_t end = offset + size - kGribEnd.size();
-    if (size < header_size || file.read_bytes(end, kGribEnd.size()) != kGribEnd) {
-      throw_error("the GRIB message at offset {} is truncated or damaged: it has no end marker", offset);
-    }
-    if (is_grib1) {
-      layout.grid_hashes.push_back(hash_grib1_grid(file, offset + header_size));
-    } else {
-      append_grib2_grid_hashes(file, offset + header_size, end, layout.grid_hashes);
-    }
-    layout.end_offset = offset + size;
-    offset = find_grib_message(file, layout.end_offset);
-  }
-  return layout;
 }
 
 void check_raster_files(GDALDataset& dataset) {

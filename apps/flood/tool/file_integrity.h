@@ -1,7 +1,6 @@
 // Checks for damage that GDAL and libnetcdf do not report. They read zeros, or omit bands, instead.
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -13,14 +12,6 @@ bool is_classic_netcdf(const std::string& path);
 
 /// Throws if `path` is a classic NetCDF file that is shorter than its header declares. HDF5 checks NetCDF-4 itself.
 void check_netcdf_size(const std::string& path);
-
-struct GribLayout {
-  std::vector<size_t> grid_hashes;  ///< Of the grid definition of each field.
-  uint64_t end_offset = 0;          ///< Of the last message. Padding may follow.
-};
-
-/// Throws if a message is truncated or damaged.
-GribLayout scan_grib_messages(const std::string& path);
 
 /// Checks the size of a raw or NetCDF raster, its projection file, and every source of a VRT mosaic.
 void check_raster_files(GDALDataset& dataset);

@@ -25,10 +25,14 @@ struct GdalMessages {
 
 thread_local GdalMessages thread_messages;
 
-void record_message(CPLErr severity, CPLErrorNum /*number*/, const char* message) {
-  std::string text = message;
+std::string join_lines(std::string text) {
   std::ranges::replace(text, '\n', ' ');
   absl::RemoveExtraAsciiWhitespace(&text);
+  return text;
+}
+
+void record_message(CPLErr severity, CPLErrorNum /*number*/, const char* message) {
+  const std::string text = join_lines(message);
   if (severity >= CE_Failure && thread_messages.first_error.empty()) {
     thread_messages.first_error = text;
   } else if (severity == CE_Warning && std::ranges::count(thread_messages.warnings, text) == 0) {
@@ -68,7 +72,7 @@ std::vector<std::string> run_on_this_thread(const std::function<void()>& read_fi
   }
   return thread_messages.warnings;
 } catch (const std::runtime_error& error) {
-  std::string message = error.what();
+  std::string message = join_lines(error.what());
   const auto& [first_error, warnings] = thread_messages;
   if (const std::string& cause = first_error.empty() && !warnings.empty() ? warnings.back() : first_error;
       !absl::StrContains(message, cause)) {

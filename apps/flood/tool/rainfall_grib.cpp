@@ -8,8 +8,8 @@
 #include <set>
 
 #include "tool/error.h"
-#include "tool/file_integrity.h"
 #include "tool/gdal_support.h"
+#include "tool/grib_layout.h"
 #include "tool/rainfall_bands.h"
 
 namespace flood {
@@ -19,7 +19,7 @@ std::string get_metadata(GDALRasterBand& band, const char* key) {
   return CSLFetchNameValueDef(band.GetMetadata(), key, "");
 }
 
-/// The fields of a GRIB2 product definition template. A GRIB1 band has the defaults.
+/// The fields of a GRIB2 product definition template. A GRIB1 band has no statistic.
 struct GribProduct {
   std::string name;
   double member = 0;
@@ -27,17 +27,18 @@ struct GribProduct {
   std::optional<int> statistic;  ///< GRIB2 code table 4.10, if the value is for an interval.
 };
 
-GribProduct read_grib_product(GDALRasterBand& band) {
+GribProduct read_grib_product(GDALRasterBand& band, const GribField& field) {
   // Templates 1 and 11 describe a member, and 8 and 11 a statistic over an interval.
   const std::string number = get_metadata(band, "GRIB_PDS_PDTN");
   const std::vector<std::string> fields = absl::StrSplit(get_metadata(band, "GRIB_PDS_TEMPLATE_ASSEMBLED_VALUES"), ' ');
   const auto get_field = [&](size_t index) { return index < fields.size() ? CPLAtof(fields[index].c_str()) : 0; };
-  GribProduct product{get_metadata(band, "GRIB_ELEMENT")};
+  GribProduct product{get_metadata(band, "GRIB_ELEMENT"), static_cast<double>(field.member), field.member_count};
   if (number == "1" || number == "11") {
     product.member = get_field(16);
-    constexpr int kMissing = 255;
-    product.member_count = static_cast<int>(get_field(17)) % kMissing;
+    product.member_count = static_cast<int>(get_field(17));
   }
+  constexpr int kMissing = 255;
+  product.member_count %= kMissing;
   if (number == "8" || number == "11") {
     product.statistic = static_cast<int>(get_field(number == "8" ? 23 : 26));
     // GDAL appends the interval's length to some names, as in APCP03.
@@ -51,14 +52,26 @@ GribProduct read_grib_product(GDALRasterBand& band) {
   return product;
 }
 
-void select_bands(GDALDataset& dataset, const std::string& variable, RainfallBands& file) {
+/// GDAL gives every band the georeferencing of the first, and displaces a grid that is stored from east to west.
+void check_band_grid(const std::vector<GribField>& fields, int band_number) {
+  if (fields[band_number - 1].grid_hash != fields[0].grid_hash) {
+    throw_error("the grid of band {} differs from that of band 1; extract the rainfall on one grid with grib_copy",
+                band_number);
+  }
+  if (fields[0].scans_westward) {
+    throw_error("the rows are stored from east to west; reverse them with `grib_set -s swapScanningX=1`");
+  }
+}
+
+void select_bands(GDALDataset& dataset, const std::vector<GribField>& fields, const std::string& variable,
+                  RainfallBands& file) {
   constexpr int kMean = 0;
   constexpr int kAccumulation = 1;
   std::set<std::string> names;
   std::set<std::optional<int>> statistics;
   std::map<double, std::vector<RainfallBand>> members;
   for (GDALRasterBand* band : dataset.GetBands()) {
-    const GribProduct product = read_grib_product(*band);
+    const GribProduct product = read_grib_product(*band, fields[band->GetBand() - 1]);
     if (*names.insert(product.name).first != variable && !variable.empty()) {
       continue;
     }
@@ -70,6 +83,7 @@ void select_bands(GDALDataset& dataset, const std::string& variable, RainfallBan
         continue;
       }
     }
+    check_band_grid(fields, band->GetBand());
     members[product.member].push_back(entry);
     file.declared_member_count = std::max(file.declared_member_count, product.member_count);
     statistics.insert(product.statistic);
@@ -134,27 +148,24 @@ RainfallBands list_grib_bands(const std::filesystem::path& path, const std::stri
     throw_error("the format is {}, but must be NetCDF or GRIB, whose bands have times",
                 open_raster(path)->GetDriverName());
   }
-  const auto [grid_hashes, end_offset] = scan_grib_messages(path);
-  const std::shared_ptr<GDALDataset> dataset = open_grib(path, end_offset);
-  if (dataset->GetRasterCount() != std::ssize(grid_hashes)) {
+  const GribLayout layout = scan_grib_messages(path);
+  const std::vector<GribField>& fields = layout.fields;
+  const std::shared_ptr<GDALDataset> dataset = open_grib(path, layout.end_offset);
+  if (dataset->GetRasterCount() != std::ssize(fields)) {
     throw_error(
         "the file has {} fields, but GDAL decodes {}; it is damaged, or the rainfall must be extracted with grib_copy",
-        grid_hashes.size(), dataset->GetRasterCount());
+        fields.size(), dataset->GetRasterCount());
   }
-  RainfallBands file{read_geometry(*dataset), [dataset](int number, const Box& box) {
-                       return read_values(*dataset->GetRasterBand(number), box);
-                     }};
-  select_bands(*dataset, variable, file);
-  check_member_times(file.members);
-  for (const std::vector<RainfallBand>& bands : file.members) {
-    for (const RainfallBand& band : bands) {
-      // GDAL gives every band the georeferencing of the first.
-      if (grid_hashes[band.number - 1] != grid_hashes[0]) {
-        throw_error("the grid of band {} differs from that of band 1; extract the rainfall on one grid with grib_copy",
-                    band.number);
-      }
+  const auto read_band = [dataset, fields](int number, const Box& box) {
+    std::vector<double> values = read_values(*dataset->GetRasterBand(number), box);
+    for (double& value : values) {
+      value = std::isnan(value) ? value : fields[number - 1].constant_value.value_or(value);
     }
-  }
+    return values;
+  };
+  RainfallBands file{read_geometry(*dataset), read_band};
+  select_bands(*dataset, fields, variable, file);
+  check_member_times(file.members);
   return file;
 }
 
