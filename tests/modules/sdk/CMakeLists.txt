@@ -10,10 +10,16 @@ set_target_properties(sdk_native_math PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJ
 neap_use_reproducible_math(sdk_native_math)
 add_test(NAME SdkNativeMath.LinksStatically COMMAND sdk_native_math)
 
-add_library(sdk_timestamp_counter OBJECT timestamp_counter.cpp)
-target_link_libraries(sdk_timestamp_counter PRIVATE Neap::sdk)
-target_compile_options(sdk_timestamp_counter PRIVATE -fno-lto)
-add_test(NAME SdkLinkError.timestamp_counter
-         COMMAND ${CMAKE_COMMAND} -DLEVEL=v1 -DINPUTS=$<TARGET_OBJECTS:sdk_timestamp_counter> -DOUTPUT=refused.o
-                 -P ${PROJECT_SOURCE_DIR}/src/sdk/link_variant.cmake)
-set_tests_properties(SdkLinkError.timestamp_counter PROPERTIES PASS_REGULAR_EXPRESSION "module contains rdtsc")
+# Checks that a variant compiled from <name>.cpp is refused with `expected_message`.
+function(add_link_error_test name expected_message)
+  add_library(sdk_${name} OBJECT ${name}.cpp)
+  target_link_libraries(sdk_${name} PRIVATE Neap::sdk)
+  target_compile_options(sdk_${name} PRIVATE -fno-lto)
+  add_test(NAME SdkLinkError.${name}
+           COMMAND ${CMAKE_COMMAND} -DLEVEL=v1 -DINPUTS=$<TARGET_OBJECTS:sdk_${name}> -DOUTPUT=refused_${name}.o
+                   -P ${PROJECT_SOURCE_DIR}/src/sdk/link_variant.cmake)
+  set_tests_properties(SdkLinkError.${name} PROPERTIES PASS_REGULAR_EXPRESSION ${expected_message})
+endfunction()
+
+add_link_error_test(timestamp_counter "module contains rdtsc")
+add_link_error_test(cpu_features "module uses __builtin_cpu_supports")

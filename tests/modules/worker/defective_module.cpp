@@ -1,6 +1,7 @@
 // A module that cannot be loaded, for the reason that DEFECT names.
 #include <fcntl.h>
 #include <neap/abi.h>
+#include <sys/auxv.h>
 
 #include <chrono>
 #include <cmath>
@@ -23,6 +24,10 @@ constexpr std::string_view kDefect = DEFECT;
     operand = std::chrono::steady_clock::now().time_since_epoch().count();
   } else if constexpr (kDefect == "imports_random") {
     operand = std::random_device()();
+  } else if constexpr (kDefect == "imports_getauxval") {
+    operand = ::getauxval(AT_RANDOM);
+  } else if constexpr (kDefect == "imports_setenv") {
+    operand = ::setenv("STATE", "1", 1);
   }
 }
 

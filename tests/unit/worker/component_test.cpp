@@ -16,6 +16,8 @@ TEST(ModuleInspectionTest, NamesTheForbiddenImport) {
   EXPECT_THAT(inspect("imports_pow"), HasSubstr("'powf', whose result depends on the machine"));
   EXPECT_THAT(inspect("imports_clock"), HasSubstr("steady_clock3nowEv', which reads a clock"));
   EXPECT_THAT(inspect("imports_random"), HasSubstr("random_device"));
+  EXPECT_THAT(inspect("imports_getauxval"), HasSubstr("'getauxval', whose result differs between processes"));
+  EXPECT_THAT(inspect("imports_setenv"), HasSubstr("'setenv', which leaves state for other tasks"));
 }
 
 TEST(ModuleInspectionTest, RefusesOtherFiles) {
