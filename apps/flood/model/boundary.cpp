@@ -8,7 +8,22 @@
 namespace flood {
 namespace {
 
-/// Returns the samples between the two times, and interpolated samples at both.
+int count_inflow_cells(const Boundary& boundary, double discharge_m3_per_s) {
+  const std::vector<float>& minima = boundary.min_discharges_m3_per_s;
+  return static_cast<int>(std::ranges::upper_bound(minima, static_cast<float>(discharge_m3_per_s)) - minima.begin());
+}
+
+/// A fixed-point iteration, because the bits of std::cbrt depend on the C library.
+double compute_cube_root(double value) {
+  double root = 1;
+  for (int iteration = 0; iteration < 8; ++iteration) {
+    root = std::sqrt(std::sqrt(value * root));
+  }
+  return root;
+}
+
+}  // namespace
+
 std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples, double start_s, double end_s) {
   const auto find_next = [&](double time_s) {
     return std::ranges::upper_bound(samples, time_s, {}, &BoundarySample::time_s);
@@ -27,17 +42,6 @@ std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples,
   return clipped;
 }
 
-/// A fixed-point iteration, because the bits of std::cbrt depend on the C library.
-double compute_cube_root(double value) {
-  double root = 1;
-  for (int iteration = 0; iteration < 8; ++iteration) {
-    root = std::sqrt(std::sqrt(value * root));
-  }
-  return root;
-}
-
-}  // namespace
-
 BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
                            double end_s) {
   const std::vector<BoundarySample> samples = clip_series(boundary.samples, start_s, end_s);
@@ -49,9 +53,11 @@ BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Mem
     volume_m3 +=
         (samples[index].time_s - samples[index - 1].time_s) * (samples[index].value + samples[index - 1].value) / 2;
   }
-  const double area_m2 = boundary.cell_count * grid.cell_width_m * grid.cell_height_m;
-  return {.cell_inflow =
-              static_cast<int64_t>(std::round(member.inflow_factor * volume_m3 / area_m2 * kQuantaPerMetre))};
+  volume_m3 *= member.inflow_factor;
+  const int cell_count = count_inflow_cells(boundary, volume_m3 / (end_s - start_s));
+  const double area_m2 = cell_count * grid.cell_width_m * grid.cell_height_m;
+  return {.inflow_cell_count = cell_count,
+          .cell_inflow = static_cast<int64_t>(std::round(volume_m3 / area_m2 * kQuantaPerMetre))};
 }
 
 double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
@@ -60,7 +66,8 @@ double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, con
   if (boundary.is_stage) {
     return peak - boundary.min_bed_m;
   }
-  const double width_m = boundary.cell_count * std::min(grid.cell_width_m, grid.cell_height_m);
+  const double width_m =
+      count_inflow_cells(boundary, member.inflow_factor * peak) * std::min(grid.cell_width_m, grid.cell_height_m);
   const double discharge_m2_per_s = member.inflow_factor * peak / width_m;
   const double critical_depth_m = compute_cube_root(discharge_m2_per_s * discharge_m2_per_s / kGravityMPerS2);
   return std::min(2 * critical_depth_m, kMaxDepthM);

@@ -8,10 +8,14 @@ namespace flood {
 
 struct BoundaryPlan {
   bool is_stage = false;
-  int64_t cell_inflow = 0;  ///< Quanta for each cell in the whole round.
+  int inflow_cell_count = 0;  ///< The cells of a lower rank receive the inflow.
+  int64_t cell_inflow = 0;    ///< Quanta for each of them in the whole round.
   double start_level_m = 0;
   double end_level_m = 0;
 };
+
+/// Returns the samples between the two times, and interpolated samples at both.
+std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples, double start_s, double end_s);
 
 BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
                            double end_s);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "model/geometry.h"
@@ -14,14 +15,27 @@ enum class Axis : uint32_t { kX, kY };
 struct Outlet {
   Cell cell;
   Axis axis = Axis::kX;
-  float bed_rise = 0;  ///< In quanta.
+  float bed_rise = 0;  ///< In quanta. The water surface is parallel to it, which gives normal depth.
 };
 
 struct BoundaryCell {
   Cell cell;
   uint32_t boundary_index = 0;
   float bed_m = 0;
+  int rank = 0;  ///< Of an inflow's cell: its index in Boundary::min_discharges_m3_per_s.
 };
+
+/// Adjacent cells that are submerged and connected to a stage boundary. Lists of them are in row-major order.
+struct WaterRun {
+  int row = 0;
+  Interval columns;
+  uint32_t boundary_index = 0;
+};
+
+inline std::span<const WaterRun> select_runs(std::span<const WaterRun> runs, Interval rows) {
+  return {std::ranges::lower_bound(runs, rows.begin, {}, &WaterRun::row),
+          std::ranges::lower_bound(runs, rows.end, {}, &WaterRun::row)};
+}
 
 /// A gauge has one series for each, with a sample at the end of every output interval.
 enum class GaugeQuantity : uint32_t {
@@ -51,6 +65,8 @@ struct PatchFeatures {
   std::vector<float> rain_cell_indexes;  ///< Into RoundPlan::grid_rain.
   std::vector<BoundaryCell> boundary_cells;
   std::vector<Probe> probes;
+  std::vector<Outlet> outlets;
+  std::vector<WaterRun> initial_water;  ///< It is at rest, at the level that its boundary has at time 0.
 };
 
 }  // namespace flood

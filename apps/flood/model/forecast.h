@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "model/features.h"
 #include "model/geometry.h"
 
 namespace flood {
@@ -38,13 +39,14 @@ struct BoundarySample {
   double value = 0;  ///< A discharge in m^3/s, or a water level in metres above the terrain's lowest cell.
 };
 
-/// Cells that share a river's inflow equally, or whose water level is prescribed.
+/// Cells that share a river's inflow, or whose water level is prescribed.
 struct Boundary {
   bool is_stage = false;
-  Box box;  ///< Contains the cells.
-  int cell_count = 0;
-  double min_bed_m = 0;
+  Box box;               ///< Contains the cells, and a stage's initial water.
+  double min_bed_m = 0;  ///< Of the same cells.
   std::vector<BoundarySample> samples;
+  /// For each cell of an inflow, the discharge from which it gets an equal share. They increase from 0.
+  std::vector<float> min_discharges_m3_per_s;
 };
 
 struct Forecast {
@@ -64,9 +66,14 @@ struct Forecast {
   double inflow_spread = 0;
   std::vector<Boundary> boundaries;
   int gauge_count = 0;
-  int rain_cell_count = 0;    ///< Of a rainfall grid, or 0.
-  int rain_member_count = 1;  ///< Member i gets rainfall i modulo this.
+  int rain_cell_count = 0;                ///< Of a rainfall grid, or 0.
+  int rain_member_count = 1;              ///< Member i gets rainfall i modulo this.
+  std::vector<WaterRun> permanent_water;  ///< What is submerged at the lowest level of a stage.
 
+  /// Returns the depth above which a cell counts as flooded.
+  [[nodiscard]] double get_flood_depth_m() const {
+    return warning_depths_m.empty() ? arrival_depth_m : std::min(arrival_depth_m, warning_depths_m.front());
+  }
   [[nodiscard]] size_t get_outflow_interval_count() const {
     return static_cast<size_t>(std::ceil(duration_s / outflow_interval_s));
   }

@@ -25,6 +25,7 @@ bool MemberProgress::record_round(const Forecast& forecast, TimeWindow round_win
   last_recorded_depth = report.max_depth;
   totals.rain_volume += report.rain_volume;
   totals.inflow_volume += report.inflow_volume;
+  totals.initial_volume += report.initial_volume;
   return true;
 }
 

@@ -40,6 +40,9 @@ std::vector<Interval> find_source_columns(const PatchRound& round, int strip, co
   for (const BoundaryCell& boundary : round.input.boundary_cells) {
     add_box(boundary.cell.get_box());
   }
+  for (const WaterRun& run : round.select_initial_water(window.rows)) {
+    add_columns(run.row, run.columns);
+  }
   return sources;
 }
 

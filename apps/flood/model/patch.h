@@ -30,6 +30,7 @@ struct PatchInput {
   std::span<const Outlet> outlets;
   std::span<const BoundaryCell> boundary_cells;
   std::span<const Probe> probes;
+  std::span<const WaterRun> initial_water;
 };
 
 /// Describes the patch's own cells. Volumes are in quanta times cells.
@@ -37,7 +38,8 @@ struct RoundReport {
   Depth max_depth = 0;  ///< At any step. Depths of at most kDryDepth are reported as 0.
   uint64_t rain_volume = 0;
   uint64_t inflow_volume = 0;  ///< From inflow and stage boundaries.
-  Box wet_box;                 ///< Contains the cells that can change without rain, at the end of the round.
+  uint64_t initial_volume = 0;
+  Box wet_box;  ///< Contains the cells that can change without rain, at the end of the round.
 };
 
 /// Numbers of steps of single cells.
@@ -76,6 +78,10 @@ struct PatchRound {
   std::span<SentHalo> sent_halos = {};
 
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
+  /// Returns the water that the round adds to the dry old state, if it is the first.
+  [[nodiscard]] std::span<const WaterRun> select_initial_water(Interval rows) const {
+    return plan.window.start_s == 0 ? select_runs(input.initial_water, rows) : std::span<const WaterRun>();
+  }
 };
 
 /// Cells that cannot change are skipped.

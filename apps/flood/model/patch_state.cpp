@@ -68,9 +68,10 @@ void StateView::copy_row(Plane plane, Interval columns, int row, Word* __restric
   } else if (plane == Plane::kDischargeY) {
     assign_words(
         [&](int index) { return Word{cells.discharges_y[index]} << 16 | (cells.discharges_x[index] & 0xff) << 8; });
+  } else if (plane == Plane::kDepth) {
+    assign_words([&](int index) { return cells.depths[index]; });
   } else {
-    assign_words(
-        [depths = plane == Plane::kDepth ? cells.depths : cells.peak_depths](int index) { return depths[index]; });
+    assign_words([&](int index) { return cells.peak_depths[index] & ~kFroudeLimitedFlag; });
   }
 }
 

@@ -40,6 +40,49 @@ float round_to_layer_resolution(double depth_m) {
 
 }  // namespace
 
+void MemberTotals::add_final_state(const MemberTotals& patch) {
+  max_depth = std::max(max_depth, patch.max_depth);
+  max_flood_depth = std::max(max_flood_depth, patch.max_flood_depth);
+  froude_limited_cell_count += patch.froude_limited_cell_count;
+  stored_volume += patch.stored_volume;
+}
+
+MemberTotals summarize_final_state(const StateView& state, const Box& cells, std::span<const WaterRun> permanent_water,
+                                   double flood_depth_m) {
+  const Depth flagged_flood_depth = static_cast<Depth>(flood_depth_m * kQuantaPerMetre) | kFroudeLimitedFlag;
+  MemberTotals totals;
+  for (int row = cells.rows.begin; row < cells.rows.end; ++row) {
+    Interval remaining = intersect(state.get_stored_columns(row), cells.columns);
+    const auto add_cells_before = [&](int column, bool is_permanent) {
+      const int count = intersect(remaining, {0, column}).get_length();
+      const StoredCells stored = count > 0 ? state.get_cells(remaining.begin, row) : StoredCells{};
+      MemberTotals part;
+      for (int index = 0; index < count; ++index) {
+        part.stored_volume += stored.depths[index];
+        part.max_depth = std::max(part.max_depth, stored.peak_depths[index] & ~kFroudeLimitedFlag);
+        part.froude_limited_cell_count += stored.peak_depths[index] > flagged_flood_depth ? 1 : 0;
+      }
+      part.max_flood_depth = is_permanent ? 0 : part.max_depth;
+      totals.add_final_state(part);
+      remaining.begin += count;
+    };
+    for (const WaterRun& run : select_runs(permanent_water, {row, row + 1})) {
+      add_cells_before(run.columns.begin, false);
+      add_cells_before(run.columns.end, true);
+    }
+    add_cells_before(remaining.end, false);
+  }
+  return totals;
+}
+
+double get_permanent_water_area_m2(const Forecast& forecast) {
+  double cell_count = 0;
+  for (const WaterRun& run : forecast.permanent_water) {
+    cell_count += run.columns.get_length();
+  }
+  return cell_count * forecast.grid.cell_width_m * forecast.grid.cell_height_m;
+}
+
 size_t get_layer_count(const Forecast& forecast) {
   return 2 + forecast.percentiles.size() + forecast.warning_depths_m.size();
 }

@@ -20,6 +20,9 @@ inline constexpr int64_t kOutflowShareCount = 256;
 /// Volumes are in quanta times cells.
 struct MemberTotals {
   Depth max_depth = 0;
+  Depth max_flood_depth = 0;               ///< Outside permanent water.
+  uint64_t froude_limited_cell_count = 0;  ///< Of flooded cells that have kFroudeLimitedFlag.
+  uint64_t initial_volume = 0;
   uint64_t rain_volume = 0;
   uint64_t inflow_volume = 0;
   uint64_t stored_volume = 0;  ///< At the end.
@@ -28,8 +31,15 @@ struct MemberTotals {
   std::vector<int64_t> outflow_volumes;  ///< For each interval of `outflow_interval_s`, times kOutflowShareCount.
   std::vector<int64_t> gauge_samples;    ///< For each get_series_index in turn, a sample for each interval.
 
+  /// Adds a result of summarize_final_state.
+  void add_final_state(const MemberTotals& patch);
   bool operator==(const MemberTotals&) const = default;
 };
+
+/// Returns the totals that follow from the last state of the patch `cells`: all depths, the cell count and the stored
+/// volume.
+MemberTotals summarize_final_state(const StateView& state, const Box& cells, std::span<const WaterRun> permanent_water,
+                                   double flood_depth_m);
 
 /// The size of a computation on tiles. Unlike the results, it depends slightly on the tiling.
 struct Measurement {
@@ -41,6 +51,8 @@ struct Measurement {
 /// `percentiles`, the fraction of members that exceed each of its `warning_depths_m`, and the earliest arrival time in
 /// seconds, which is 0 where there is none.
 using Layer = std::vector<float>;
+
+double get_permanent_water_area_m2(const Forecast& forecast);
 
 size_t get_layer_count(const Forecast& forecast);
 inline size_t get_exceedance_layer_index(const Forecast& forecast, size_t warning_index) {

@@ -123,6 +123,22 @@ void predict_x_faces(StepCoefficients step, RowBuffer& row, Interval columns) {
   }
 }
 
+/// Replaces the prediction of an outlet by that for a water surface parallel to the bed.
+void predict_x_outlet(StepCoefficients step, RowBuffer& row, int index) {
+  if (const float flow_depth = row.flow_depth_x[index]; flow_depth > kDryDepth) {
+    row.predicted_x[index] = 2 * row.discharge_x[index] - 2 * step.x.gravity * row.bed_rise_x[index] * flow_depth;
+  }
+}
+
+/// Passes the buffer index of each of the centre row's outlets along `axis`.
+void visit_outlets(const RowStep& rows, Axis axis, const auto& visit_index) {
+  for (size_t i = 0; i < rows.features->outlet_count; ++i) {
+    if (const Outlet& outlet = rows.features->outlets[i]; outlet.axis == axis) {
+      visit_index(outlet.cell.column - rows.features->first_column);
+    }
+  }
+}
+
 template <bool kHasRoughness>
 void advance_y_faces(StepCoefficients step, RowStep rows, const char*& prefetch_address) {
   const RowBuffer& north = *rows.north;
@@ -182,18 +198,20 @@ template <bool kHasRoughness>
   for (size_t i = 0; i < rows.features->boundary_cell_count; ++i) {
     rows.centre->divergence[rows.features->boundary_cells[i].cell.column - rows.features->first_column] = 0;
   }
-  for (size_t i = 0; i < rows.features->outlet_count; ++i) {
-    if (const int index = rows.features->outlets[i].cell.column - rows.features->first_column;
-        rows.centre->rain[index] == kNoCell) {
-      rows.centre->divergence[index] = 0;
-    } else if (rows.features->outlets[i].axis == Axis::kX) {
-      rows.centre->divergence[index - 1] = 0;
-    } else {
-      rows.north->divergence[index] = 0;
-    }
-  }
   predict_x_faces(step, *rows.centre, rows.centre_columns);
+  visit_outlets(rows, Axis::kX, [&](int index) { predict_x_outlet(step, *rows.centre, index); });
+  // While its y face advances, an outside cell is a copy of the cell in the domain.
+  const auto get_outside_row = [&](int index) {
+    return rows.centre->rain[index] == kNoCell ? rows.centre : rows.north;
+  };
+  visit_outlets(rows, Axis::kY, [&](int index) {
+    RowBuffer* outside = get_outside_row(index);
+    const RowBuffer* inside = outside == rows.north ? rows.centre : rows.north;
+    outside->depth[index] = inside->depth[index];
+    outside->divergence[index] = inside->divergence[index];
+  });
   advance_y_faces<kHasRoughness>(step, rows, prefetch_address);
+  visit_outlets(rows, Axis::kY, [&](int index) { get_outside_row(index)->depth[index] = 0; });
   correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns, prefetch_address);
   update_depths(step, rows.step, *rows.north, *rows.centre, rows.north_columns);
 }
@@ -259,8 +277,18 @@ void load_flow(RowBuffer& row, Interval columns, StoredCells cells) {
   }
 }
 
-PeakSummary store_cells(RowBuffer& row, Interval columns, StoredCells cells, const Depth* earlier_peaks,
-                        Depth arrival_depth) {
+/// Returns whether the cells from `index` are wet, within 10% of `peak_depth`, and drain at a Froude number over 0.95.
+Integers is_froude_limited(const RowBuffer& row, const RowBuffer& south, ptrdiff_t index, Words peak_depth) {
+  constexpr auto kSquaredLimit = static_cast<float>(0.95 * 0.95 * kGravityMPerS2 / kQuantaPerMetre);
+  const Floats depth = load_depths(row.depth + index);
+  const Floats x = max(max_positive(load(row.discharge_x + index + 1)), -load(row.discharge_x + index));
+  const Floats y = max(max_positive(load(south.discharge_y + index)), -load(row.discharge_y + index));
+  return (x * x + y * y > kSquaredLimit * depth * (depth * depth)) &
+         (depth > max_positive(0.9F * to_floats(cast_bits<Integers>(peak_depth)), kDry));
+}
+
+PeakSummary store_cells(RowBuffer& row, const RowBuffer& south, Interval columns, StoredCells cells,
+                        const Depth* earlier_peaks, Depth arrival_depth) {
   constexpr uint32_t kHalfUnit = 1 << (kDischargeZeroBitCount - 1);
   Words max_depths{};
   uint64_t arrival_flags = 0;
@@ -270,10 +298,13 @@ PeakSummary store_cells(RowBuffer& row, Interval columns, StoredCells cells, con
     store(cells.depths + offset, load<Words>(row.depth + i));
     store(cells.discharges_x + offset, (x_bits & ~0xffU) | (y_bits >> 8 & 0xff));
     store(cells.discharges_y + offset, __builtin_convertvector(y_bits >> 16, HalfWords));
-    const auto earlier = load<Words>(earlier_peaks + offset);
+    const auto flagged_earlier = load<Words>(earlier_peaks + offset);
+    const Words earlier = flagged_earlier & ~kFroudeLimitedFlag;
     const auto current = load<Words>(row.peak_depth + i);
     const Integers has_arrived = (earlier <= arrival_depth) & (current > arrival_depth);
-    store(cells.peak_depths + offset, max(earlier, current));
+    const Words peak = current > earlier ? current : flagged_earlier;
+    store(cells.peak_depths + offset,
+          is_froude_limited(row, south, i, max(earlier, current)) ? peak | kFroudeLimitedFlag : peak);
     store(row.peak_depth + i, has_arrived);
     max_depths = max(max_depths, current);
     arrival_flags |= static_cast<uint64_t>(is_any_set(has_arrived)) << static_cast<size_t>(i) / kBlockWidth;

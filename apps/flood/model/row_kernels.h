@@ -31,6 +31,8 @@ inline constexpr int32_t kNoCell = -1;
 /// After each round, this many low bits of a discharge are 0, which shortens states and halos. The rounding error is
 /// 1/50 of that of the friction term.
 inline constexpr int kDischargeZeroBitCount = 8;
+/// In a stored peak depth, this says that the cell's outflow was at the Froude limit when it was about that deep.
+inline constexpr Depth kFroudeLimitedFlag = 1U << 31;
 
 inline Interval align_to_blocks(Interval columns) {
   if (columns.is_empty()) {
@@ -127,8 +129,8 @@ struct RowKernels {
   void (*load_flow)(RowBuffer&, Interval columns, StoredCells cells);
   /// Stores the depths, the rounded discharges, and the larger of `earlier_peaks` and the buffer's peak depths. It
   /// replaces each of the latter by whether it crossed `arrival_depth`.
-  PeakSummary (*store_cells)(RowBuffer&, Interval columns, StoredCells cells, const Depth* earlier_peaks,
-                             Depth arrival_depth);
+  PeakSummary (*store_cells)(RowBuffer&, const RowBuffer& south, Interval columns, StoredCells cells,
+                             const Depth* earlier_peaks, Depth arrival_depth);
   /// Removes from both ends the blocks in which no cell is deeper than kDryDepth or has a discharge.
   Interval (*trim_dry_blocks)(const RowBuffer&, Interval columns);
 };

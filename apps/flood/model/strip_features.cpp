@@ -10,13 +10,16 @@ namespace {
 /// Keeps a boundary's depth within the kernel's range. A round that reaches it fails its stability check.
 constexpr double kSaturatedDepth = (kMaxDepthM + 1) * kQuantaPerMetre;
 
+Depth saturate_depth(double quanta) { return static_cast<Depth>(std::clamp(quanta, 0.0, kSaturatedDepth)); }
+
 Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, int step, Depth depth) {
   const BoundaryPlan& boundary = plan.boundaries[cell.boundary_index];
   const double level_m = std::lerp(boundary.start_level_m, boundary.end_level_m, (step + 1.0) / plan.window.step_count);
-  const int64_t inflow = (boundary.cell_inflow + step) / plan.window.step_count;
+  const int64_t inflow =
+      cell.rank < boundary.inflow_cell_count ? (boundary.cell_inflow + step) / plan.window.step_count : 0;
   const double quanta =
       boundary.is_stage ? (level_m - cell.bed_m) * kQuantaPerMetre : static_cast<double>(depth + inflow);
-  return static_cast<Depth>(std::clamp(quanta, 0.0, kSaturatedDepth));
+  return saturate_depth(quanta);
 }
 
 /// `features` are sorted by row and column.
@@ -29,6 +32,20 @@ std::span<const Feature> select_features(std::span<const Feature> features, Inte
 }
 
 }  // namespace
+
+void StripPass::load_initial_water(int row, Interval columns) {
+  const Row& entry = get_row(row);
+  for (const WaterRun& run : round_.select_initial_water({row, row + 1})) {
+    const double level_m = round_.plan.boundaries[run.boundary_index].start_level_m;
+    const Interval part = intersect(run.columns, columns);
+    for (int column = part.begin; column < part.end; ++column) {
+      const Depth depth =
+          saturate_depth((level_m - round_.input.bed_m[bed_box_.get_offset(column, row)]) * kQuantaPerMetre);
+      entry.buffer->depth[get_index(column)] = depth;
+      result_.report.initial_volume += entry.changed_columns.contains(column) ? depth : 0;
+    }
+  }
+}
 
 void StripPass::set_rain_weights(int row) {
   const RoundPlan& plan = round_.plan;
@@ -77,17 +94,26 @@ void StripPass::load_terrain(int row) {
     // The terms of the other probes are 0: their cells are dry, and their peak depths do not rise.
     entry.probes = select_features(input.probes, entry.changed_columns, row);
   }
-  for (const Outlet& outlet : entry.outlets) {
-    (outlet.axis == Axis::kX ? buffer.bed_rise_x : buffer.bed_rise_y)[get_index(outlet.cell.column)] = outlet.bed_rise;
-  }
 }
 
 void StripPass::set_bank_factors(int row) {
-  if (const Interval columns = strip_.get_active_columns(row); !columns.is_empty()) {
-    round_.kernels.set_bank_factors(*get_row(row - 1).buffer, *get_row(row).buffer, *get_row(row + 1).buffer,
-                                    get_indexes(columns), &round_.input.bed_m[bed_box_.get_offset(columns.begin, row)],
-                                    bed_box_.columns.get_length());
-    get_row(row).buffer->bank_factor[get_index(columns.begin - 1)] = 1;
+  const Interval columns = strip_.get_active_columns(row);
+  if (columns.is_empty()) {
+    return;
+  }
+  const RowBuffer& north = *get_row(row - 1).buffer;
+  RowBuffer& buffer = *get_row(row).buffer;
+  round_.kernels.set_bank_factors(north, buffer, *get_row(row + 1).buffer, get_indexes(columns),
+                                  &round_.input.bed_m[bed_box_.get_offset(columns.begin, row)],
+                                  bed_box_.columns.get_length());
+  buffer.bank_factor[get_index(columns.begin - 1)] = 1;  // Beyond the west edge.
+  // No bank hides a part of an outlet, so its slope cancels the factor of its friction.
+  for (const Outlet& outlet : get_row(row).outlets) {
+    if (const int index = get_index(outlet.cell.column); outlet.axis == Axis::kX) {
+      buffer.bed_rise_x[index] = outlet.bed_rise * (buffer.bank_factor[index - 1] * buffer.bank_factor[index]);
+    } else {
+      buffer.bed_rise_y[index] = outlet.bed_rise * (north.bank_factor[index] * buffer.bank_factor[index]);
+    }
   }
 }
 

@@ -97,6 +97,7 @@ void StripPass::load_row(int row, RowBuffer& buffer) {
     std::ranges::fill(buffer.bank_factor, 1);
   }
   load_flow(row, dilate(read_columns, kBlockWidth), buffer);
+  load_initial_water(row, intersect(dilate(read_columns, kBlockWidth), bed_box_.columns));
   if (!active_columns.is_empty()) {
     load_terrain(row);
     sample_probes(0, get_row(row));
@@ -188,7 +189,7 @@ void StripPass::store_row(int row) {
   RowBuffer& buffer = *get_row(row).buffer;
   const Interval indexes = get_indexes(columns);
   const PeakSummary peaks =
-      round_.kernels.store_cells(buffer, indexes, state.get_cells(columns.begin, row),
+      round_.kernels.store_cells(buffer, *get_row(row + 1).buffer, indexes, state.get_cells(columns.begin, row),
                                  earlier_state.get_cells(columns.begin, row).peak_depths, round_.plan.arrival_depth);
   result_.report.max_depth = std::max(result_.report.max_depth, peaks.max_depth);
   for (uint64_t flags = peaks.arrival_block_flags; flags != 0; flags &= flags - 1) {

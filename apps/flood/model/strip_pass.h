@@ -71,6 +71,7 @@ class StripPass {
   void save_overwritten_cells(int row);
 
   // In strip_features.cpp.
+  void load_initial_water(int row, Interval columns);
   /// Sets the bed rises, the rain and the roughness of the active columns.
   void load_terrain(int row);
   /// Requires the rows on both sides, before any step has changed their depths.

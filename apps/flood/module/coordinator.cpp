@@ -75,6 +75,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
     total.max_depth = std::max(total.max_depth, report.max_depth);
     total.rain_volume += report.rain_volume;
     total.inflow_volume += report.inflow_volume;
+    total.initial_volume += report.initial_volume;
     sources.push_back(report.wet_box);
   }
   if (const TimeWindow window = state.rounds.front().window; window.step_count > 0 && !state.is_unstable) {
@@ -99,7 +100,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
     report_progress(context, forecast, state.job);
   } else if (state.active_tiles.empty() &&
              std::ranges::all_of(std::span(state.rounds).subspan(1), std::ranges::empty, &OrderedRound::tiles)) {
-    return end_attempt(context, items, state.job, state.is_unstable);
+    return end_attempt(context, forecast, items, state.job, state.is_unstable);
   }
   send_orders(context, items, round, state, plan, next_tiles);
 

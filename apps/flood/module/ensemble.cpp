@@ -10,8 +10,7 @@ namespace flood {
 namespace {
 
 struct TileTotals {
-  Depth max_depth = 0;
-  uint64_t stored_volume = 0;
+  MemberTotals final_state;
   uint64_t state_bytes = 0;
 };
 
@@ -51,18 +50,17 @@ void emit_description(neap::Context& context, neap::Read<char> description) {
 }
 
 /// Reduces the tile to its BandPeaks, which are all that the statistics fetch.
-TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells) {
+TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells, const std::vector<WaterRun>& permanent_water,
+                       double flood_depth_m) {
   const StateView state(cells, get_state_words(item.get_old_elements()));
   const int width = cells.columns.get_length();
   Layer arrival_times_s(cells.get_cell_count());
   merge_arrivals(state.get_arrivals(), arrival_times_s);
   std::vector<BandPeaks> bands;
-  TileTotals totals{.state_bytes = item.get_old_elements().size() * sizeof(Word)};
+  TileTotals totals{summarize_final_state(state, cells, permanent_water, flood_depth_m),
+                    item.get_old_elements().size() * sizeof(Word)};
   for (const Interval rows : list_bands(cells.rows)) {
-    std::vector<Depth> depths = state.copy_plane(Plane::kDepth, {cells.columns, rows});
-    totals.stored_volume = std::accumulate(depths.begin(), depths.end(), totals.stored_volume);
-    depths = state.copy_plane(Plane::kPeakDepth, {cells.columns, rows});
-    totals.max_depth = std::max(totals.max_depth, std::ranges::max(depths));
+    const std::vector<Depth> depths = state.copy_plane(Plane::kPeakDepth, {cells.columns, rows});
     Layer peaks_m(depths.size());
     std::ranges::transform(depths, peaks_m.begin(), round_peak_depth_m);
     const std::span times_s(&arrival_times_s[cells.get_offset(cells.columns.begin, rows.begin)], depths.size());
@@ -77,8 +75,7 @@ MemberPeaks emit_member_totals(neap::Context& context, int member_index, MemberT
                                Measurement measurement, uint32_t interval_count, neap::Write<int64_t> series,
                                neap::Tokens<TileTotals> tiles) {
   for (const TileTotals tile : tiles) {
-    totals.max_depth = std::max(totals.max_depth, tile.max_depth);
-    totals.stored_volume += tile.stored_volume;
+    totals.add_final_state(tile.final_state);
     measurement.state_bytes += tile.state_bytes;
   }
   assign_series(series, interval_count, totals);
@@ -156,7 +153,8 @@ void report_progress(neap::Context& context, const Forecast& forecast, MemberJob
   }
 }
 
-void end_attempt(neap::Context& context, const MemberItems& items, const MemberJob& job, bool is_unstable) {
+void end_attempt(neap::Context& context, const Forecast& forecast, const MemberItems& items, const MemberJob& job,
+                 bool is_unstable) {
   if (is_unstable) {
     for (const TileIndex tile : job.existing_tiles) {
       context.update<free_item<Word>>(items.tiles[tile]);
@@ -169,7 +167,10 @@ void end_attempt(neap::Context& context, const MemberItems& items, const MemberJ
       Measurement{job.update_counts}, items.interval_count, items.series, neap::SlotCount(job.existing_tiles.size()));
   for (size_t index = 0; index < tile_slots.size(); ++index) {
     const TileIndex tile = job.existing_tiles[index];
-    context.update<finish_tile>(tile_slots[index], items.tiles[tile], items.tiling.get_cells(tile));
+    const Box cells = items.tiling.get_cells(tile);
+    const std::span<const WaterRun> runs = select_runs(forecast.permanent_water, cells.rows);
+    context.update<finish_tile>(tile_slots[index], items.tiles[tile], cells, std::vector(runs.begin(), runs.end()),
+                                forecast.get_flood_depth_m());
   }
 }
 
@@ -177,7 +178,9 @@ void end_attempt(neap::Context& context, const MemberItems& items, const MemberJ
 
 void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
   auto input = context.read_input<flood::ForecastInput>(flood::kForecastInputKey);
-  input.forecast.boundaries.clear();  // Their series would be copied into each frame of the statistics.
+  // These would be copied into each frame of the statistics.
+  input.forecast.boundaries.clear();
+  input.forecast.permanent_water.clear();
   context.spawn<flood::emit_description>(context.get_input(flood::kDescriptionKey));
   const int member_count = input.forecast.member_count;
   context.add_progress(0, member_count * flood::kProgressUnitsPerMember);

@@ -107,7 +107,8 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
 /// Reports the progress up to the last planned round.
 void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job);
 /// Starts the next attempt, or outputs the member's totals and fills its result slot. No tile may have a pending round.
-void end_attempt(neap::Context& context, const MemberItems& items, const MemberJob& job, bool is_unstable);
+void end_attempt(neap::Context& context, const Forecast& forecast, const MemberItems& items, const MemberJob& job,
+                 bool is_unstable);
 
 /// Returns the state slot and the report slots of a round's coordinate_round. Its anchor is the element after the last
 /// tile, so that it stays with the tiles: an unanchored frame would be the first that an idle site steals.

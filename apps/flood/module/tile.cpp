@@ -108,7 +108,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   if (is_stable && progress.has_more_rounds(forecast)) {
     context.send(get_member_slot(context, items, task_index + 1), job);
   } else {
-    end_attempt(context, items, job, !is_stable);
+    end_attempt(context, forecast, items, job, !is_stable);
   }
 }
 

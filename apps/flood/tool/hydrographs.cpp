@@ -45,15 +45,22 @@ FloodWarning evaluate_warning(const Forecast& forecast, const EnsembleSeries& pe
   return warning;
 }
 
-FloodedAreas measure_flooded_areas(const Grid& grid, const ResultRaster& exceedance) {
+/// Permanent water is not counted.
+FloodedAreas measure_flooded_areas(const Forecast& forecast, const ResultRaster& exceedance) {
+  const Grid& grid = forecast.grid;
   const double cell_area_m2 = grid.cell_width_m * grid.cell_height_m;
   RasterReader reader(exceedance);
   FloodedAreas areas;
+  std::vector<float> fractions(grid.column_count);
   for (int row = 0; row < grid.row_count; ++row) {
+    std::ranges::copy(reader.read_next_row(), fractions.begin());
+    for (const WaterRun& run : select_runs(forecast.permanent_water, {row, row + 1})) {
+      std::fill_n(&fractions[run.columns.begin], run.columns.get_length(), 0);
+    }
     int any_count = 0;
     int half_count = 0;
     int all_count = 0;
-    for (const float fraction : reader.read_next_row()) {
+    for (const float fraction : fractions) {
       any_count += static_cast<int>(fraction > 0);
       half_count += static_cast<int>(fraction >= 0.5F);
       all_count += static_cast<int>(fraction >= 1);
@@ -117,13 +124,13 @@ std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const Fo
   }
   EnsembleSeries peaks_m;
   for (const MemberTotals& member : result.members) {
-    peaks_m.push_back({convert_to_metres(member.max_depth)});
+    peaks_m.push_back({convert_to_metres(member.max_flood_depth)});
   }
   for (size_t index = forecast.warning_depths_m.size(); index-- > 0;) {
     FloodWarning& warning =
         warnings.emplace_back(evaluate_warning(forecast, peaks_m, forecast.warning_depths_m[index]));
     warning.earliest_time_s.reset();
-    warning.areas = measure_flooded_areas(forecast.grid, result.layers[get_exceedance_layer_index(forecast, index)]);
+    warning.areas = measure_flooded_areas(forecast, result.layers[get_exceedance_layer_index(forecast, index)]);
   }
   std::erase_if(warnings, [](const FloodWarning& warning) { return warning.probability == 0; });
   return warnings;

@@ -1,6 +1,7 @@
 #include "tool/location.h"
 
 #include <cmath>
+#include <set>
 
 #include "model/units.h"
 
@@ -112,13 +113,20 @@ Location read_location(const TomlReader& reader, const Terrain& terrain) {
   }
   Location location = table.contains("edge") ? locate_edge(reader, terrain) : locate_vertices(reader, terrain);
   std::vector<Cell>& cells = location.cells;
-  std::erase_if(cells, [&](Cell cell) { return !is_domain_bed(terrain.get_bed_m(cell)); });
-  std::ranges::sort(cells, {}, [](Cell cell) { return std::pair(cell.row, cell.column); });
-  cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
+  std::set<std::pair<int, int>> seen_cells;
+  std::erase_if(cells, [&](Cell cell) {
+    return !is_domain_bed(terrain.get_bed_m(cell)) || !seen_cells.emplace(cell.column, cell.row).second;
+  });
   if (cells.empty()) {
     throw_error("{}: the terrain is NODATA at this location", source);
   }
   return location;
+}
+
+std::string describe_cell(const Terrain& terrain, Cell cell) {
+  const std::array<double, 6>& transform = terrain.georeference.transform;
+  return fmt::format("[{:.10g}, {:.10g}] (row {}, column {})", transform[0] + (cell.column + 0.5) * transform[1],
+                     transform[3] + (cell.row + 0.5) * transform[5], cell.row + 1, cell.column + 1);
 }
 
 std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance) {

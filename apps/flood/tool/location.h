@@ -12,13 +12,16 @@
 namespace flood {
 
 struct Location {
-  std::vector<Cell> cells;  ///< Distinct and in the domain. There is at least one.
+  std::vector<Cell> cells;  ///< Distinct, in the domain, and in their order along a line. There is at least one.
   /// For a line, the faces along it. Discharge is positive if the line runs from the left bank to the right bank.
   std::vector<Probe> section;
 };
 
 /// Reads whichever of the keys `point`, `line` and `edge` the table has.
 Location read_location(const TomlReader& reader, const Terrain& terrain);
+
+/// Returns the coordinates, the row and the column of a cell, for a message.
+std::string describe_cell(const Terrain& terrain, Cell cell);
 
 /// Returns the raster's outermost cells on the side `name`, such as "west", or the cells `distance` beyond them.
 std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance = 0);

@@ -10,15 +10,19 @@ class PatchData {
   PatchData(const Scenario& scenario, const Box& cells);
 
   [[nodiscard]] PatchInput get_input() const {
-    return {
-        cells_,          bed_m_, features_.roughness, features_.rain_cell_indexes, outlets_, features_.boundary_cells,
-        features_.probes};
+    return {cells_,
+            bed_m_,
+            features_.roughness,
+            features_.rain_cell_indexes,
+            features_.outlets,
+            features_.boundary_cells,
+            features_.probes,
+            features_.initial_water};
   }
 
  private:
   Box cells_;
   std::vector<float> bed_m_;
-  std::vector<Outlet> outlets_;
   PatchFeatures features_;
 };
 

@@ -186,13 +186,19 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
   const std::string maps = format_maps(scenario, result);
   html += format_quality_warnings(list_quality_warnings(scenario, result));
   html += "<h2>Warnings</h2>\n" + format_warnings(scenario, warnings.get());
+  if (!forecast.permanent_water.empty()) {
+    html +=
+        fmt::format("<p>The areas exclude {:.2f} ha of permanent water, which is submerged at the lowest stage.</p>\n",
+                    get_permanent_water_area_m2(forecast) / 1e4);
+  }
   html += "<h2>Maps</h2>\n<section>\n" + maps + "</section>\n";
   html +=
       "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
       "are warning depths.</p>\n";
   html += "<section>\n" + format_plots(scenario, result) + "</section>\n";
   return html +
-         "<p>The local-inertial model starts from dry ground and has no infiltration or drains. It does not apply to "
+         "<p>The local-inertial model starts from dry ground, except below a stage, and has no infiltration or drains. "
+         "It does not apply to "
          "supercritical flow, hydraulic jumps or dam breaks.</p>\n</html>\n";
 }
 

@@ -23,9 +23,15 @@ uint64_t sum_outflow(const MemberTotals& member) {
 }
 
 double compute_volume_error(const MemberTotals& member) {
-  const uint64_t input_volume = member.rain_volume + member.inflow_volume;
+  const uint64_t input_volume = member.initial_volume + member.rain_volume + member.inflow_volume;
   const auto imbalance = static_cast<int64_t>(input_volume - member.stored_volume - sum_outflow(member));
   return static_cast<double>(std::abs(imbalance)) / static_cast<double>(std::max<uint64_t>(input_volume, 1));
+}
+
+/// Returns the largest of any member.
+double get_froude_limited_area_m2(const Grid& grid, const ForecastResult& result) {
+  const auto member = std::ranges::max_element(result.members, {}, &MemberTotals::froude_limited_cell_count);
+  return static_cast<double>(member->froude_limited_cell_count) * grid.cell_width_m * grid.cell_height_m;
 }
 
 std::vector<std::string> list_layer_file_names(const Forecast& forecast) {
@@ -49,6 +55,8 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
       {"column_count", grid.column_count},         {"row_count", grid.row_count},
       {"cell_width_m", grid.cell_width_m},         {"cell_height_m", grid.cell_height_m},
       {"rasters", list_layer_file_names(forecast)}};
+  summary["permanent_water_area_m2"] = get_permanent_water_area_m2(forecast);
+  summary["froude_limited_area_m2"] = get_froude_limited_area_m2(grid, result);
   summary["warnings"] = list_quality_warnings(scenario, result);
   if (scenario.start_time) {
     summary["start_time"] = format_timestamp(*scenario.start_time);
@@ -66,6 +74,7 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
                                   {"inflow_factor", member.inflow_factor},
                                   {scenario.has_roughness_raster ? "roughness_factor" : "manning_n", member.manning_n},
                                   {"max_depth_m", convert_to_metres(totals.max_depth)},
+                                  {"initial_volume_m3", convert_to_cubic_metres(grid, totals.initial_volume)},
                                   {"rain_volume_m3", convert_to_cubic_metres(grid, totals.rain_volume)},
                                   {"inflow_volume_m3", convert_to_cubic_metres(grid, totals.inflow_volume)},
                                   {"stored_volume_m3", convert_to_cubic_metres(grid, totals.stored_volume)},
@@ -97,8 +106,15 @@ double get_volume_error(const ForecastResult& result) {
   return compute_volume_error(*std::ranges::max_element(result.members, {}, compute_volume_error));
 }
 
-std::vector<std::string> list_quality_warnings(const Scenario& scenario, const ForecastResult& /*result*/) {
-  return scenario.warnings;
+std::vector<std::string> list_quality_warnings(const Scenario& scenario, const ForecastResult& result) {
+  std::vector<std::string> warnings = scenario.warnings;
+  if (const double area_m2 = get_froude_limited_area_m2(scenario.forecast.grid, result); area_m2 > 0) {
+    warnings.push_back(fmt::format(
+        "the Froude limit decides the peak depth of {:.0f} square metres that are flooded by over {} m; the "
+        "model gives critical depth there, and supercritical flow would be shallower and faster",
+        area_m2, scenario.forecast.get_flood_depth_m()));
+  }
+  return warnings;
 }
 
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,

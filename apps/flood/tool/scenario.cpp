@@ -3,6 +3,7 @@
 #include <bit>
 #include <limits>
 
+#include "tool/boundary_tables.h"
 #include "tool/map_image.h"
 #include "tool/raster_file.h"
 #include "tool/scenario_tables.h"
@@ -153,7 +154,7 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
       "rainfall", "rainfall_grid", "storms", "inflow", "stage", "closed_edges", "gauge", "start_time", "max_gap_s",
       "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
       "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
-      "steps_per_round", "task_ms", "tile_size"});
+      "accept_voids", "steps_per_round", "task_ms", "tile_size"});
   // clang-format on
   Scenario scenario{.name = path.stem(),
                     .forecast = read_settings(reader),

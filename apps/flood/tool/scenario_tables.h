@@ -9,9 +9,6 @@ namespace flood {
 /// Reads `rainfall` or `rainfall_grid`. With neither, the scenario has one dry series.
 void read_rain_inputs(const TomlReader& reader, TimeAxis& axis, Scenario& scenario);
 
-/// Reads `closed_edges`, [[inflow]] and [[stage]].
-void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenario);
-
 /// Reads [[gauge]].
 void read_gauges(const TomlReader& reader, Scenario& scenario);
 

@@ -13,14 +13,12 @@ namespace {
 
 constexpr std::align_val_t kStateAlignment{alignof(RowBuffer)};
 
-void read_final_state(const Grid& grid, const StateView& state, MemberRun& run) {
+void read_final_state(const Forecast& forecast, const StateView& state, MemberRun& run) {
+  const Grid& grid = forecast.grid;
   const Box raster = grid.get_raster_box();
-  for (int row = 0; row < grid.row_count; ++row) {
-    const Depth* depths = state.get_cells(0, row).depths;
-    run.totals.stored_volume = std::accumulate(depths, depths + grid.column_count, run.totals.stored_volume);
-  }
+  run.totals.add_final_state(
+      summarize_final_state(state, raster, forecast.permanent_water, forecast.get_flood_depth_m()));
   run.peak_depths = state.copy_plane(Plane::kPeakDepth, raster);
-  run.totals.max_depth = std::ranges::max(run.peak_depths);
   // A row of the model has one more column than a row of the raster.
   std::ranges::transform(state.get_arrivals(), std::back_inserter(run.arrivals), [&](Arrival arrival) {
     return Arrival{arrival.cell_offset - arrival.cell_offset / (grid.column_count + 1), arrival.time_s};
@@ -50,7 +48,7 @@ std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, 
   run.useful_cpu_s = (get_thread_cpu_s() - start_s) * (1 - run.update_counts.get_halo_fraction());
   run.totals = progress.totals;
   assign_series(series, forecast.get_outflow_interval_count(), run.totals);
-  read_final_state(forecast.grid, patch.get_state(), run);
+  read_final_state(forecast, patch.get_state(), run);
   return run;
 }
 

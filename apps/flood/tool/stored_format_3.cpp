@@ -102,6 +102,7 @@ MemberTotals decode_member_totals(std::string_view bytes) {
            totals.restart_count, totals.outflow_volumes, totals.gauge_samples) =
       neap::decode_value<std::tuple<uint32_t, uint64_t, uint64_t, uint64_t, uint64_t, uint64_t, std::vector<int64_t>,
                                     std::vector<int64_t>>>(bytes);
+  totals.max_flood_depth = totals.max_depth;
   return totals;
 }
 

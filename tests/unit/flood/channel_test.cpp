@@ -77,6 +77,21 @@ TEST_F(ChannelTest, NarrowChannelHasNormalDepthAtAnyAngle) {
   }
 }
 
+TEST_F(ChannelTest, ObliqueChannelKeepsNormalDepthAtAnOpenEdge) {
+  for (const double angle_degrees : {0, 7, 18, 27, 36, 45}) {
+    for (const double bank_width_m : {0, 20}) {
+      const Channel channel{angle_degrees, 35, bank_width_m, 0.0005};
+      write_raster("terrain.asc", kColumnCount, channel.get_row_count(),
+                   [&](double x_m, double y_m) { return channel.get_elevation_m(x_m, y_m); });
+      write_file("river.csv", fmt::format("time_s,discharge_m3_per_s\n0,{0}\n9000,{0}\n",
+                                          channel.compute_normal_discharge_m3_per_s()));
+      run_scenario("duration_s = 7000\nmanning_n = 0.04\ninflow = [{edge = 'west', file = 'river.csv'}]");
+      EXPECT_NEAR(get_peak_depth_m(905, channel.get_axis_y_m(905)), kNormalDepthM, 0.1 * kNormalDepthM)
+          << "angle_degrees " << angle_degrees << ", bank_width_m " << bank_width_m;
+    }
+  }
+}
+
 TEST_F(ChannelTest, HydrographDoesNotDependOnTheTimeStep) {
   for (const Channel& channel : {Channel{45}, Channel{27, 35, 20}}) {
     run_channel(channel, 2400);

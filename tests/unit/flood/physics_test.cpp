@@ -4,6 +4,7 @@
 
 #include "fixtures.h"
 #include "model/random.h"
+#include "tool/outline.h"
 #include "tool/result_files.h"
 #include "tool/sequential.h"
 
@@ -26,6 +27,7 @@ Scenario make_scenario(const Grid& grid, const ElevationFunction& get_elevation_
                     .terrain = {grid},
                     .rain = {{{0, 0}, {duration_s, rain_mm_per_h * duration_s / 3.6e6}}}};
   scenario.terrain.set_elevations(elevations_m);
+  scenario.features.outlets = Outline(scenario.terrain).list_outlets();
   return scenario;
 }
 

@@ -1,0 +1,139 @@
+#include "tool/boundary_tables.h"
+
+#include "tool/inflow_channel.h"
+#include "tool/location.h"
+#include "tool/series_file.h"
+#include "tool/stage_water.h"
+#include "tool/terrain_voids.h"
+
+namespace flood {
+namespace {
+
+constexpr size_t kMaxBoundaryCount = 64;
+/// Every round of a member decodes them.
+constexpr size_t kMaxBoundarySampleCount = 10'000;
+constexpr double kMaxDischargeM3PerS = 500'000;
+
+/// Returns the rows that the forecast needs, with `datum` subtracted from their values.
+std::vector<BoundarySample> select_boundary_samples(const SeriesFile& file, double duration_s, double datum) {
+  const std::vector<double>& times_s = file.get_times_s();
+  if (times_s.front() > 0) {
+    throw_error("{} is {} s after the start; a boundary's series must cover the forecast", file.describe_time(0),
+                times_s.front());
+  }
+  if (times_s.back() < duration_s) {
+    throw_error("{} is {} s before the end; a boundary's series must cover the forecast",
+                file.describe_time(times_s.size() - 1), duration_s - times_s.back());
+  }
+  std::vector<BoundarySample> samples;
+  for (size_t index = std::ranges::upper_bound(times_s, 0.0) - times_s.begin() - 1;
+       samples.empty() || samples.back().time_s < duration_s; ++index) {
+    if (samples.size() == kMaxBoundarySampleCount) {
+      throw_error("{} exceeds the limit of {} rows within the forecast", file.describe_time(index),
+                  kMaxBoundarySampleCount);
+    }
+    samples.push_back({times_s[index], file.get_values()[index] - datum});
+  }
+  return samples;
+}
+
+/// Returns the boundary's cells.
+std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis& axis, Outline& outline,
+                               Scenario& scenario) {
+  const TomlReader reader(table, {"file"}, {"point", "line", "edge"});
+  const Terrain& terrain = scenario.terrain;
+  Boundary boundary{.is_stage = is_stage, .min_bed_m = kWallBed};
+  std::vector<Cell> cells = read_location(reader, terrain).cells;
+  for (const Cell cell : cells) {
+    boundary.min_bed_m = std::min<double>(boundary.min_bed_m, terrain.get_bed_m(cell));
+    for (const size_t index : outline.find_faces(cell, 0)) {
+      outline.get_faces()[index].outlet_slope = 0;
+    }
+  }
+  const std::filesystem::path path = reader.get_path("file");
+  const double lowest_m = terrain.datum_m + boundary.min_bed_m;
+  const SeriesFile file = is_stage
+                              ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis)
+                              : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)", "discharge (m³/s)"}, 0,
+                                           kMaxDischargeM3PerS, axis);
+  std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
+  boundary.samples = select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0);
+  if (is_stage && std::ranges::max(boundary.samples, {}, &BoundarySample::value).value <= boundary.min_bed_m) {
+    scenario.warnings.push_back(
+        fmt::format("{}: level_m never exceeds the boundary's lowest elevation of {:.2f} m; it must be an elevation in "
+                    "the terrain's datum, not a depth",
+                    path.string(), lowest_m));
+  }
+  if (!is_stage) {
+    cells = select_inflow_cells(terrain, cells, TomlReader::describe_source(table.source()), boundary);
+  }
+  for (int rank = 0; const Cell cell : cells) {
+    scenario.features.boundary_cells.push_back(
+        {cell, static_cast<uint32_t>(scenario.forecast.boundaries.size()), terrain.get_bed_m(cell), rank++});
+    boundary.box = enclose(boundary.box, cell.get_box());
+  }
+  scenario.forecast.boundaries.push_back(std::move(boundary));
+  return cells;
+}
+
+void close_edges(const TomlReader& reader, Terrain& terrain) {
+  const toml::node* names = reader.get_table().get("closed_edges");
+  if (names == nullptr) {
+    return;
+  }
+  const std::string syntax = fmt::format("an array of {}", kEdgeSyntax);
+  if (!names->is_array()) {
+    reader.reject_value("closed_edges", syntax);
+  }
+  for (const toml::node& element : *names->as_array()) {
+    const std::string name = element.value_or("");
+    const std::optional<Box> box = find_edge(terrain, name, 1);
+    if (!box) {
+      reader.reject_value("closed_edges", syntax);
+    }
+    terrain.wall_boxes.push_back(*box);
+  }
+}
+
+bool accepts_voids(const TomlReader& reader) {
+  const auto value = reader.get_table()["accept_voids"];
+  if (value && !value.is_boolean()) {
+    reader.reject_value("accept_voids", "true or false");
+  }
+  return value.value_or(false);
+}
+
+}  // namespace
+
+void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenario) {
+  close_edges(reader, scenario.terrain);
+  if (!accepts_voids(reader)) {
+    check_voids(scenario.terrain, *reader.get_table().source().path, scenario.warnings);
+  }
+  Outline outline(scenario.terrain);
+  const std::vector<Boundary>& boundaries = scenario.forecast.boundaries;
+  const std::vector<const toml::table*> inflow_tables = reader.list_tables("inflow", kMaxBoundaryCount);
+  for (const toml::table* table : inflow_tables) {
+    add_boundary(*table, false, axis, outline, scenario);
+  }
+  std::vector<Stage> stages;
+  for (const toml::table* table : reader.list_tables("stage", kMaxBoundaryCount)) {
+    const auto index = static_cast<uint32_t>(boundaries.size());
+    stages.push_back(
+        {index, add_boundary(*table, true, axis, outline, scenario), TomlReader::describe_source(table->source())});
+  }
+  for (size_t index = 0; index < inflow_tables.size(); ++index) {
+    close_upstream_faces(boundaries[index], boundaries, outline);
+  }
+  add_stage_water(stages, outline, scenario);
+  for (size_t index = 0; index < inflow_tables.size(); ++index) {
+    if (const OutlineFace* face = find_adjacent_outlet(boundaries[index], outline)) {
+      scenario.warnings.push_back(fmt::format(
+          "{}: the terrain beside the inflow drains across the open edge at {}, so some water leaves at once",
+          TomlReader::describe_source(inflow_tables[index]->source()), describe_cell(scenario.terrain, face->cell)));
+    }
+  }
+  scenario.features.outlets = outline.list_outlets();
+}
+
+}  // namespace flood

@@ -1,0 +1,149 @@
+#include "tool/inflow_channel.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "model/units.h"
+#include "tool/error.h"
+#include "tool/location.h"
+
+namespace flood {
+namespace {
+
+/// A depression of a cross-section is a channel if both of its banks are this high.
+constexpr float kMinBankHeightM = 2 * kBedNoiseM;
+/// A river does not reach terrain that is higher above its bed.
+constexpr float kMaxFloodHeightM = 5;
+/// In cells.
+constexpr int kAdjacentDistance = 8;
+/// The largest Member::inflow_factor.
+constexpr double kMaxInflowFactor = 2;
+
+/// Returns the level at which water from a seed reaches each cell of a cross-section.
+std::vector<float> compute_spill_levels_m(std::span<const float> bed_m, const auto& is_seed) {
+  std::vector<float> levels_m(bed_m.size(), kWallBed);
+  for (const bool is_forward : {true, false}) {
+    float level_m = kWallBed;
+    for (size_t step = 0; step < bed_m.size(); ++step) {
+      const size_t index = is_forward ? step : bed_m.size() - 1 - step;
+      level_m = is_seed(index) ? bed_m[index] : std::max(level_m, bed_m[index]);
+      levels_m[index] = std::min(levels_m[index], level_m);
+    }
+  }
+  return levels_m;
+}
+
+/// Returns the level at which the river wets each cell of `path`. Channels with one bed level are arms of the river.
+std::vector<float> compute_wetting_levels_m(const Terrain& terrain, std::span<const Cell> path,
+                                            std::span<const float> bed_m, const std::string& source) {
+  const std::vector<float> bank_levels_m =
+      compute_spill_levels_m(bed_m, [&](size_t index) { return index == 0 || index + 1 == path.size(); });
+  const auto get_bank_height_m = [&](size_t index) { return bank_levels_m[index] - bed_m[index]; };
+  const size_t lowest = std::ranges::min_element(bed_m) - bed_m.begin();
+  const bool is_lowest_in_channel = get_bank_height_m(lowest) >= kMinBankHeightM;
+  std::vector<float> levels_m = compute_spill_levels_m(bed_m, [&](size_t index) {
+    return index == lowest || (is_lowest_in_channel && get_bank_height_m(index) >= kMinBankHeightM &&
+                               bed_m[index] < bed_m[lowest] + kBedNoiseM);
+  });
+  for (size_t index = 0; index < path.size(); ++index) {
+    if (levels_m[index] >= bed_m[index] + kMinBankHeightM && bed_m[index] < bed_m[lowest] + kMaxFloodHeightM &&
+        get_bank_height_m(index) > std::max(get_bank_height_m(lowest), kMinBankHeightM)) {
+      throw_error(
+          "{}: the inflow crosses a channel at {}, but its lowest cell is beyond that channel's bank, at {}; draw its "
+          "line across one channel only",
+          source, describe_cell(terrain, path[index]), describe_cell(terrain, path[lowest]));
+    }
+  }
+  return levels_m;
+}
+
+/// A slope this small may be the noise of a bed that is level or rises.
+bool is_falling_clearly(const OutlineFace& face) { return face.terrain_slope > kAssumedOutletSlope; }
+
+}  // namespace
+
+std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Cell> path, const std::string& source,
+                                      Boundary& inflow) {
+  std::vector<float> bed_m(path.size());
+  std::ranges::transform(path, bed_m.begin(), [&](Cell cell) { return terrain.get_bed_m(cell); });
+  const std::vector<float> levels_m = compute_wetting_levels_m(terrain, path, bed_m, source);
+  std::vector<size_t> order(path.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t index) { return levels_m[index]; });
+
+  const double max_m3_per_s = kMaxInflowFactor * std::ranges::max(inflow.samples, {}, &BoundarySample::value).value;
+  const double cell_size_m = std::min(terrain.grid.cell_width_m, terrain.grid.cell_height_m);
+  std::vector<Cell> cells;
+  double discharge_m3_per_s = 0;
+  for (float level_m = levels_m[order.front()]; const size_t index : order) {
+    if (levels_m[index] > level_m) {
+      level_m = levels_m[index];
+      discharge_m3_per_s = 0;
+      for (const size_t wet_index : std::span(order).first(cells.size())) {
+        const double depth_m = level_m - bed_m[wet_index];
+        discharge_m3_per_s += cell_size_m * depth_m * std::sqrt(kGravityMPerS2 * depth_m);
+      }
+    }
+    if (discharge_m3_per_s > max_m3_per_s) {
+      break;
+    }
+    cells.push_back(path[index]);
+    inflow.min_discharges_m3_per_s.push_back(static_cast<float>(discharge_m3_per_s));
+  }
+  return cells;
+}
+
+void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, Outline& outline) {
+  const std::span<OutlineFace> faces = outline.get_faces();
+  struct Exit {
+    double bed_m = 0;
+    int distance = 0;
+  };
+  std::vector<Exit> exits;
+  std::vector<size_t> low_points;
+  for (size_t index = 0; index < faces.size(); ++index) {
+    if (const OutlineFace& face = faces[index];
+        face.low_point_index == index && face.bed_m < inflow.min_bed_m + kMaxFloodHeightM) {
+      low_points.push_back(index);
+      exits.push_back({face.bed_m, measure_distance(face.cell, inflow.box)});
+    }
+  }
+  for (const Boundary& stage : boundaries) {
+    if (stage.is_stage) {
+      exits.push_back({stage.min_bed_m, measure_distance({stage.box.columns.begin, stage.box.rows.begin}, inflow.box)});
+    }
+  }
+  // A low point is upstream if it is not below the inflow, and the river has a farther exit that is not above either.
+  std::vector<bool> is_upstream(faces.size());
+  for (const size_t index : low_points) {
+    const OutlineFace& face = faces[index];
+    is_upstream[index] = face.bed_m > inflow.min_bed_m - kBedNoiseM && std::ranges::any_of(exits, [&](Exit exit) {
+                           return exit.bed_m <= std::min<double>(face.bed_m, inflow.min_bed_m + kBedNoiseM) &&
+                                  exit.distance > measure_distance(face.cell, inflow.box);
+                         });
+  }
+  const auto is_adjacent = [&](const OutlineFace& face) {
+    return measure_distance(face.cell, inflow.box) <= kAdjacentDistance;
+  };
+  // On a plain, the upstream and the downstream edge are one section.
+  const bool has_distant_outlet = std::ranges::any_of(faces, [&](const OutlineFace& face) {
+    return face.outlet_slope > 0 && face.bed_m <= inflow.min_bed_m &&
+           measure_distance(face.cell, inflow.box) > 4 * kAdjacentDistance;
+  });
+  for (OutlineFace& face : faces) {
+    if (!is_falling_clearly(face) && (is_upstream[face.low_point_index] || (has_distant_outlet && is_adjacent(face)))) {
+      face.outlet_slope = 0;
+    }
+  }
+}
+
+const OutlineFace* find_adjacent_outlet(const Boundary& inflow, Outline& outline) {
+  const auto face = std::ranges::find_if(outline.get_faces(), [&](const OutlineFace& candidate) {
+    return candidate.outlet_slope > 0 && candidate.bed_m < inflow.min_bed_m + kMinBankHeightM &&
+           measure_distance(candidate.cell, inflow.box) <= kAdjacentDistance;
+  });
+  return face == outline.get_faces().end() ? nullptr : &*face;
+}
+
+}  // namespace flood

@@ -1,0 +1,215 @@
+#include "tool/stage_water.h"
+
+#include <algorithm>
+
+#include "model/boundary.h"
+#include "tool/error.h"
+#include "tool/location.h"
+
+namespace flood {
+namespace {
+
+/// A stage within this many cells of the outline stands for that part of it.
+constexpr int kMaxEdgeDistance = 8;
+/// Stages on one body of water may start this far apart, as two tide gauges do.
+constexpr double kMaxInitialDifferenceM = 0.1;
+
+struct StageLevel {
+  const Stage* stage = nullptr;
+  double level_m = 0;
+};
+
+/// The cells that still water reaches from stages.
+class WaterBody {
+ public:
+  explicit WaterBody(const Terrain& terrain) : terrain_(terrain), is_filled_(terrain.bed_m.size()) {}
+
+  [[nodiscard]] bool contains(Cell cell) const { return is_filled_[get_offset(cell)]; }
+
+  /// Adds the cells below the level that are connected to the stage by cells that were not yet filled.
+  void fill_from_stage(StageLevel source) {
+    const auto is_fillable = [&](Cell cell) {
+      const float bed_m = sample_bed_m(terrain_, cell);
+      return is_domain_bed(bed_m) && source.level_m - bed_m > convert_to_metres(kDryDepth) && !contains(cell);
+    };
+    for (std::vector<Cell> pending = source.stage->cells; !pending.empty();) {
+      Cell cell = pending.back();
+      pending.pop_back();
+      if (!is_fillable(cell)) {
+        continue;
+      }
+      while (is_fillable({cell.column - 1, cell.row})) {
+        --cell.column;
+      }
+      WaterRun& run = runs_.emplace_back(WaterRun{cell.row, {cell.column, 0}, source.stage->boundary_index});
+      for (; is_fillable(cell); run.columns.end = ++cell.column) {
+        is_filled_[get_offset(cell)] = true;
+        for (const int row : {cell.row - 1, cell.row + 1}) {
+          if (is_fillable({cell.column, row}) &&
+              (cell.column == run.columns.begin || !is_fillable({cell.column - 1, row}))) {
+            pending.push_back({cell.column, row});
+          }
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<WaterRun> list_sorted_runs() const {
+    std::vector<WaterRun> runs = runs_;
+    std::ranges::sort(runs, {}, [](const WaterRun& run) { return std::pair(run.row, run.columns.begin); });
+    return runs;
+  }
+
+ private:
+  [[nodiscard]] size_t get_offset(Cell cell) const {
+    return terrain_.grid.get_raster_box().get_offset(cell.column, cell.row);
+  }
+
+  const Terrain& terrain_;
+  std::vector<bool> is_filled_;
+  std::vector<WaterRun> runs_;
+};
+
+WaterBody fill_to_highest_level(const Terrain& terrain, std::vector<StageLevel> levels) {
+  std::ranges::stable_sort(levels, std::greater(), &StageLevel::level_m);
+  WaterBody water(terrain);
+  for (const StageLevel& level : levels) {
+    water.fill_from_stage(level);
+  }
+  return water;
+}
+
+WaterBody fill_to_lowest_level(const Terrain& terrain, std::vector<StageLevel> levels) {
+  std::ranges::stable_sort(levels, {}, &StageLevel::level_m);
+  WaterBody water(terrain);
+  for (const StageLevel& level : levels) {
+    if (std::ranges::none_of(level.stage->cells, [&](Cell cell) { return water.contains(cell); })) {
+      water.fill_from_stage(level);
+    }
+  }
+  return water;
+}
+
+/// Returns the directions that lead from the stage into the domain. An edge in one of them is not a side of its water.
+std::vector<Cell> list_inland_directions(const Terrain& terrain, const Stage& stage, const Box& box) {
+  const int elongation = box.rows.get_length() - box.columns.get_length();
+  std::vector<Cell> directions;
+  std::ranges::copy_if(kDirections, std::back_inserter(directions),
+                       [&](Cell direction) { return direction.column != 0 ? elongation >= 0 : elongation <= 0; });
+  for (int distance = 1; distance <= kMaxEdgeDistance; ++distance) {
+    for (const Cell direction : directions) {
+      const auto is_at_edge = [&](Cell cell) {
+        return !is_domain_bed(sample_bed_m(terrain, move_cell(cell, direction, -distance)));
+      };
+      if (2 * std::ranges::count_if(stage.cells, is_at_edge) >= std::ssize(stage.cells)) {
+        return {direction};
+      }
+    }
+  }
+  return directions;
+}
+
+/// Closes the outline from the stage up to the shore at `level.level_m`.
+void close_sides(StageLevel level, std::span<const Cell> inland_directions, Outline& outline) {
+  const std::span<OutlineFace> faces = outline.get_faces();
+  const auto is_inland = [&](size_t index) { return std::ranges::count(inland_directions, faces[index].normal) > 0; };
+  // A ragged side has some faces in every direction.
+  const auto is_on_inland_edge = [&](size_t index) {
+    const std::vector<size_t> nearby = outline.find_faces(faces[index].cell, 1);
+    return is_inland(index) && std::ranges::count_if(nearby, is_inland) > 1;
+  };
+  std::vector<bool> is_visited(faces.size());
+  std::vector<size_t> pending;
+  const auto visit_faces = [&](Cell cell, int distance) {
+    for (const size_t index : outline.find_faces(cell, distance)) {
+      if (!is_visited[index] && faces[index].bed_m < level.level_m && !is_on_inland_edge(index)) {
+        pending.push_back(index);
+      }
+      is_visited[index] = true;
+    }
+  };
+  for (const Cell cell : level.stage->cells) {
+    visit_faces(cell, kMaxEdgeDistance);
+  }
+  while (!pending.empty()) {
+    OutlineFace& face = faces[pending.back()];
+    pending.pop_back();
+    face.outlet_slope = 0;
+    visit_faces(face.cell, 2);
+  }
+}
+
+/// Throws unless the initial water is at rest.
+void check_initial_water(std::span<const StageLevel> levels, Outline& outline, const Scenario& scenario) {
+  const Terrain& terrain = scenario.terrain;
+  const auto find_level = [&](Cell cell) -> const StageLevel* {
+    for (const WaterRun& run : select_runs(scenario.features.initial_water, cell.get_box().rows)) {
+      if (run.columns.contains(cell.column)) {
+        return &levels[run.boundary_index - levels.front().stage->boundary_index];
+      }
+    }
+    return nullptr;
+  };
+  for (const auto& [stage, level_m] : levels) {
+    for (const Cell cell : stage->cells) {
+      const StageLevel* source = find_level(cell);
+      if (source != nullptr &&
+          source->level_m > std::max<double>(level_m, terrain.get_bed_m(cell)) + kMaxInitialDifferenceM) {
+        throw_error(
+            "{}: the water of this stage starts at rest at {:.2f} m, and would drain through the stage of {}, which "
+            "starts at {:.2f} m, at {}; start both series at one level, or supply a river as an [[inflow]]",
+            source->stage->source, terrain.datum_m + source->level_m, stage->source, terrain.datum_m + level_m,
+            describe_cell(terrain, cell));
+      }
+    }
+  }
+  for (const OutlineFace& face : outline.get_faces()) {
+    if (const StageLevel* source = face.outlet_slope > 0 ? find_level(face.cell) : nullptr) {
+      throw_error(
+          "{}: the water of this stage starts at rest at {:.2f} m, and would drain through the open edge at {}; add a "
+          "[[stage]] there or the edge to closed_edges, or start the series below the bed",
+          source->stage->source, terrain.datum_m + source->level_m, describe_cell(terrain, face.cell));
+    }
+  }
+}
+
+}  // namespace
+
+void add_stage_water(std::span<const Stage> stages, Outline& outline, Scenario& scenario) {
+  if (stages.empty()) {
+    return;
+  }
+  const Terrain& terrain = scenario.terrain;
+  Forecast& forecast = scenario.forecast;
+  std::vector<StageLevel> initial_levels;
+  std::vector<StageLevel> min_levels;
+  std::vector<StageLevel> max_levels;
+  for (const Stage& stage : stages) {
+    const Boundary& boundary = forecast.boundaries[stage.boundary_index];
+    const std::vector<BoundarySample> samples = clip_series(boundary.samples, 0, forecast.duration_s);
+    const auto [lowest, highest] = std::ranges::minmax(samples, {}, &BoundarySample::value);
+    initial_levels.push_back({&stage, samples.front().value});
+    min_levels.push_back({&stage, lowest.value});
+    max_levels.push_back({&stage, highest.value});
+    close_sides(max_levels.back(), list_inland_directions(terrain, stage, boundary.box), outline);
+  }
+  // Where the terrain rises beyond the outline, as at the head of an estuary, a tide does not run off.
+  const WaterBody high_water = fill_to_highest_level(terrain, max_levels);
+  for (OutlineFace& face : outline.get_faces()) {
+    if (face.terrain_slope <= -kMinTerrainSlope && high_water.contains(face.cell)) {
+      face.outlet_slope = 0;
+    }
+  }
+  forecast.permanent_water = fill_to_lowest_level(terrain, min_levels).list_sorted_runs();
+  scenario.features.initial_water = fill_to_highest_level(terrain, initial_levels).list_sorted_runs();
+  check_initial_water(initial_levels, outline, scenario);
+  for (const auto& [row, columns, boundary_index] : scenario.features.initial_water) {
+    Boundary& boundary = forecast.boundaries[boundary_index];
+    boundary.box = enclose(boundary.box, {columns, {row, row + 1}});
+    for (int column = columns.begin; column < columns.end; ++column) {
+      boundary.min_bed_m = std::min<double>(boundary.min_bed_m, terrain.get_bed_m({column, row}));
+    }
+  }
+}
+
+}  // namespace flood

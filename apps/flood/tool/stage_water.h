@@ -1,0 +1,19 @@
+// The water that is connected to stage boundaries: where it starts, where it is permanent, and what keeps it in.
+#pragma once
+
+#include "tool/outline.h"
+#include "tool/scenario.h"
+
+namespace flood {
+
+struct Stage {
+  uint32_t boundary_index = 0;
+  std::vector<Cell> cells;
+  std::string source;  ///< The file and line of its table.
+};
+
+/// Sets the scenario's initial and permanent water, and closes the faces beyond which a stage's water continues. Throws
+/// if the initial water would drain through an open face or a lower stage.
+void add_stage_water(std::span<const Stage> stages, Outline& outline, Scenario& scenario);
+
+}  // namespace flood
