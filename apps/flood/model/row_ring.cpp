@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <cstdlib>
+#include <cstring>
 
 #include "model/round_plan.h"
 
@@ -24,8 +25,12 @@ RowRing::RowRing() : storage_(std::aligned_alloc(kHugePageBytes, kStorageBytes),
   madvise(storage_.get(), kStorageBytes, MADV_HUGEPAGE);
 }
 
-std::span<RowBuffer> RowRing::get_buffers(int step_count) const {
-  return {static_cast<RowBuffer*>(storage_.get()), get_buffer_count(step_count)};
+std::span<RowBuffer> RowRing::get_buffers(int step_count) {
+  const std::span buffers(static_cast<RowBuffer*>(storage_.get()), get_buffer_count(step_count));
+  for (; initialized_count_ < buffers.size(); ++initialized_count_) {
+    std::memset(&buffers[initialized_count_], 0, sizeof(RowBuffer));
+  }
+  return buffers;
 }
 
 }  // namespace flood

@@ -14,11 +14,13 @@ class RowRing {
  public:
   RowRing();
 
-  /// Their values are arbitrary.
-  [[nodiscard]] std::span<RowBuffer> get_buffers(int step_count) const;
+  /// Their values are left from earlier rounds, or are 0. The kernels multiply some such values by 0, so none may be
+  /// NaN.
+  [[nodiscard]] std::span<RowBuffer> get_buffers(int step_count);
 
  private:
   std::unique_ptr<void, void (*)(void*)> storage_;
+  size_t initialized_count_ = 0;
 };
 
 }  // namespace flood

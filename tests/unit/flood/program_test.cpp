@@ -11,7 +11,7 @@ namespace {
 using ForecastProgramTest = FileTest;
 
 /// Showers that wet no cell start at growing intervals, so the tiles are inactive for every small number of rounds.
-TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
+TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducible) {
   std::string rainfall = "time_s,rain_mm_per_h\n";
   for (int time_s = 0, interval_s = 30; interval_s < 50; time_s += interval_s, interval_s += 2) {
     rainfall += fmt::format("{},100\n{},0\n", time_s, time_s + 1);
@@ -32,8 +32,8 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRace) {
         .result;
   };
   const ForecastResult expected = run_forecast(make_sequential_backend(kDefaultKernels, 1));
-  const auto backend = make_runtime_backend(neap::Client::start_local({.checks_races = true, .is_in_process = true}),
-                                            FLOOD_MODULE, false);
+  const auto backend =
+      make_runtime_backend(neap::Client::start_local({.worker_count = 2, .checks_races = true}), FLOOD_MODULE, false);
   const ForecastResult actual = run_forecast(backend);
   EXPECT_TRUE(actual.members == expected.members);
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
