@@ -62,20 +62,31 @@ Buffer Buffer::join_parts(std::span<const Buffer> parts) {
                    part.data() == first.get() + size;
     size += part.size();
   }
-  if (are_adjacent) {
-    return {first, size};
+  Buffer joined = are_adjacent ? Buffer(first, size) : allocate(size);
+  if (!are_adjacent) {
+    std::byte* end = joined.get_mutable_data();
+    for (const Buffer& part : parts) {
+      end = std::copy_n(part.data(), part.size(), end);
+    }
   }
-  Buffer joined = allocate(size);
-  std::byte* end = joined.get_mutable_data();
-  for (const Buffer& part : parts) {
-    end = std::copy_n(part.data(), part.size(), end);
-  }
+  joined.join_checksums(parts);
   return joined;
 }
 
 Buffer Buffer::get_slice(size_t offset, size_t length) const {
   NEAP_ASSERT(offset <= size() && length <= size() - offset);
-  return {std::shared_ptr<std::byte>(data_, data_.get() + offset), length};
+  Buffer slice(std::shared_ptr<std::byte>(data_, data_.get() + offset), length);
+  if (has_checksums_) {
+    derive_slice_checksums(offset, slice);
+  }
+  return slice;
+}
+
+Buffer Buffer::clone_storage() const {
+  Buffer clone = copy_from(as_span());
+  clone.set_checksums(get_checksums());
+  clone.add_checksums();
+  return clone;
 }
 
 }  // namespace neap

@@ -8,7 +8,15 @@
 
 namespace neap {
 
+/// The checksum of each chunk of this size is extend_checksum(0, chunk). Part of the disk format and the wire protocol.
+inline constexpr size_t kChecksumChunkBytes = size_t{32} << 10U;
+
+constexpr size_t count_checksum_chunks(size_t size) { return (size + kChecksumChunkBytes - 1) / kChecksumChunkBytes; }
+
 /// An immutable, reference-counted byte string. Copies and slices share storage and may cross threads.
+///
+/// Its producer adds a checksum for each chunk. Copies, slices, joins, encodings, the network, the disk and the worker
+/// ring keep them. A buffer that is computed from a damaged one gets mismatching checksums, so it is damaged too.
 class Buffer {
  public:
   Buffer() = default;
@@ -35,6 +43,25 @@ class Buffer {
 
   /// Returns `length` bytes from `offset` without copying. The slice keeps the whole storage alive.
   Buffer get_slice(size_t offset, size_t length) const;
+  /// Returns a copy in storage of its own, with the same checksums, or with new ones if there are none.
+  Buffer clone_storage() const;
+
+  /// Returns one checksum for each chunk, or none.
+  std::span<const uint64_t> get_checksums() const {
+    return {checksum_table_ ? checksum_table_.get() : &single_checksum_,
+            has_checksums_ ? count_checksum_chunks(size()) : 0};
+  }
+  /// Computes the checksums, unless there are some. `is_source_intact` describes what the bytes were computed from.
+  void add_checksums(bool is_source_intact = true);
+  /// Adopts get_checksums() of a buffer with the same bytes.
+  void set_checksums(std::span<const uint64_t> checksums);
+  /// Returns the storage of new checksums, which the caller fills before it copies or moves the buffer.
+  std::span<uint64_t> allocate_checksums();
+  /// Recomputes the checksums of the chunks that overlap [`begin`, `end`), in a buffer that is not shared yet.
+  void update_checksums(size_t begin, size_t end, bool is_source_intact);
+  /// Returns false if a chunk that overlaps [`begin`, `end`) has a checksum and does not match it.
+  bool is_range_intact(size_t begin, size_t end) const;
+  bool is_intact() const { return is_range_intact(0, size()); }
 
   /// A label that copies of this object keep, and that slices and encodings drop. It is 0 unless set.
   uint64_t get_tag() const { return tag_; }
@@ -45,9 +72,15 @@ class Buffer {
   }
 
  private:
+  void derive_slice_checksums(size_t offset, Buffer& slice) const;
+  void join_checksums(std::span<const Buffer> parts);
+
   std::shared_ptr<std::byte> data_;
-  size_t size_ = 0;
+  size_t size_ : 63 = 0;
+  bool has_checksums_ : 1 = false;
   uint64_t tag_ = 0;
+  uint64_t single_checksum_ = 0;
+  std::shared_ptr<uint64_t[]> checksum_table_;  ///< Replaces `single_checksum_` if there are several chunks.
 };
 
 }  // namespace neap

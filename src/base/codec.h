@@ -27,7 +27,7 @@ namespace neap {
 /// Thrown by decode() for a truncated or malformed message.
 using DecodeError = cereal::Exception;
 
-/// A Buffer of at least this size becomes an attachment; a smaller one is copied into the header.
+/// A Buffer of at least this size becomes an attachment; a smaller one is copied into the header, with its checksum.
 inline constexpr size_t kMinAttachmentBytes = 1024;
 
 class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
@@ -41,8 +41,9 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
     std::copy_n(static_cast<const std::byte*>(data), size, std::exchange(next_, next_ + size));
   }
   void write_buffer(const Buffer& buffer);
+  /// The header has checksums, and is damaged if a buffer that was copied into it is.
   Message take_message();
-  /// As take_message(), but the header is not copied, and is valid only as long as the encoder.
+  /// As take_message(), but the header is not copied, has no checksums, and is valid only as long as the encoder.
   Message borrow_message();
 
  private:
@@ -54,6 +55,7 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   std::byte* next_ = begin_;
   std::byte* end_ = begin_ + inline_storage_.size();
   std::vector<Buffer> attachments_;
+  bool is_header_intact_ = true;
 };
 
 class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {

@@ -18,12 +18,13 @@ bool parse_word(std::string_view digits, uint64_t& word) {
 }  // namespace
 
 Uid hash_bytes(std::span<const std::byte> bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  const XXH128_hash_t hash = XXH3_128bits_dispatch(bytes.data(), bytes.size());
   return {hash.high64, hash.low64};
 }
 
 uint64_t extend_checksum(uint64_t checksum, std::span<const std::byte> bytes) {
-  return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), checksum);
+  return checksum == 0 ? XXH3_64bits_dispatch(bytes.data(), bytes.size())
+                       : XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), checksum);
 }
 
 Uid derive_uid(const Uid& parent, uint64_t counter) {

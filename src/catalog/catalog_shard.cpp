@@ -17,6 +17,15 @@ constexpr uint32_t kMaxWaitMs = 10'000;
 /// Ages advance in steps of this fraction of the shorter of the two limits. A failover loses at most one step.
 constexpr int kExpiryIntervalDivisor = 100;
 
+/// Returns nullopt if the reply to `request` holds no stored value.
+std::optional<std::string> describe_served_value(const catalog::Request& request) {
+  if (const auto* get = std::get_if<catalog::GetItem>(&request)) {
+    return fmt::format("item {:?}", get->name);
+  }
+  const auto* get = std::get_if<catalog::GetOutput>(&request);
+  return get == nullptr ? std::nullopt : std::optional("the output of program " + format_uid(get->program));
+}
+
 }  // namespace
 
 CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records)
@@ -207,7 +216,15 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
       NEAP_HAS_DEFECT("unconfirmed_read") && get != nullptr) {
     return names_.read_item(*get, std::move(send_reply));
   }
-  Responder responder = [this, send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
+  Responder responder = [this, value_description = describe_served_value(request),
+                         send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
+    if (value_description && !encode(reply).is_intact()) {
+      if (context_.shard.report_damage(*value_description)) {
+        return;  // The gateway repeats the request.
+      }
+      reply = Failure{Failure::Code::kLost,
+                      fmt::format("checksum mismatch in {}, which has no other copy", *value_description)};
+    }
     context_.shard.call_when_saved(
         [send_reply = std::move(send_reply), reply = std::move(reply)]() mutable { send_reply(std::move(reply)); });
     context_.platform.reach_fault_point("request.applied");

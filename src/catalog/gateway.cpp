@@ -57,6 +57,14 @@ void Gateway::send_request(OutgoingRequest& request) {
   if (config == shards.end()) {
     return;
   }
+  if (!request.message.is_intact()) {
+    platform_.logger.warn("checksum mismatch in a client's request");
+    request.timer.start({}, [this, id = request.id] {
+      complete_request(id, catalog::Failure{catalog::Failure::Code::kOutcomeUnknown,
+                                            "the request was damaged in the memory of a site: repeat it"});
+    });
+    return;
+  }
   request.receiver = config->second.primary;
   request.epoch = config->second.epoch;
   send_message(request.receiver.site, request.message);

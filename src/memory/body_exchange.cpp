@@ -13,10 +13,10 @@ Priority get_chunk_priority(const ChunkedBody& body) {
 
 }  // namespace
 
-BodyExchange::Handle::Handle(BodyExchange& exchange, const Uid& version, size_t size, Callback on_complete)
+BodyExchange::Handle::Handle(BodyExchange& exchange, const Uid& version, size_t size, Subscription subscription)
     : exchange_(exchange),
       entry_(exchange.entries_.try_emplace(version, version, size).first->second),
-      subscription_(entry_.subscriptions.insert(entry_.subscriptions.end(), std::move(on_complete))) {}
+      subscription_(entry_.subscriptions.insert(entry_.subscriptions.end(), std::move(subscription))) {}
 
 BodyExchange::Handle::~Handle() {
   entry_.subscriptions.erase(subscription_);
@@ -43,8 +43,8 @@ BodyExchange::BodyExchange(Platform& platform, const Membership& membership, Mes
   });
 }
 
-std::unique_ptr<BodyExchange::Handle> BodyExchange::offer_body(const Uid& version, Buffer body) {
-  auto handle = std::make_unique<Handle>(*this, version, body.size(), [] {});
+std::unique_ptr<BodyExchange::Handle> BodyExchange::offer_body(const Uid& version, Buffer body, Callback on_damaged) {
+  auto handle = std::make_unique<Handle>(*this, version, body.size(), Subscription{[] {}, std::move(on_damaged)});
   if (Entry& entry = handle->entry_; !entry.body.is_complete()) {
     entry.body = ChunkedBody(version, std::move(body));
     publish_progress(entry);
@@ -54,12 +54,15 @@ std::unique_ptr<BodyExchange::Handle> BodyExchange::offer_body(const Uid& versio
 
 std::unique_ptr<BodyExchange::Handle> BodyExchange::fetch_body(const Uid& version, uint32_t size,
                                                                const BodySources& sources, ShardId owner,
-                                                               Callback on_complete) {
-  auto handle = std::make_unique<Handle>(*this, version, size, std::move(on_complete));
+                                                               Callback on_complete, Callback on_damaged) {
+  auto handle =
+      std::make_unique<Handle>(*this, version, size, Subscription{std::move(on_complete), std::move(on_damaged)});
   if (Entry& entry = handle->entry_; entry.download) {
     entry.download->set_owner(owner);
   } else if (!entry.body.is_complete()) {
     entry.download = std::make_unique<BodyDownload>(context_, entry.body, sources, owner);
+  } else if (!entry.body.get_buffer().is_intact()) {
+    report_damage(entry);  // Otherwise another shard could keep supplying the damaged body to the caller.
   }
   return handle;
 }
@@ -85,7 +88,7 @@ void BodyExchange::handle_request(SiteId sender, const ChunkRequest& request, En
   if (entry == nullptr || index >= entry->body.get_chunk_count()) {
     context_.send_message(sender, Priority::kControl, ChunkMiss{request.chunk});
   } else if (entry->body.has_chunk(index)) {
-    context_.send_message(sender, get_chunk_priority(entry->body), entry->body.read_chunk(index));
+    send_chunk(sender, *entry, index);
   } else {
     entry->parked_requests.emplace(index, sender);
   }
@@ -122,18 +125,33 @@ void BodyExchange::handle_chunk(SiteId sender, const ChunkData& chunk, Entry& en
   publish_progress(entry);
 }
 
+void BodyExchange::send_chunk(SiteId receiver, Entry& entry, uint32_t index) const {
+  if (const ChunkData chunk = entry.body.read_chunk(index); chunk.data.is_intact()) {
+    context_.send_message(receiver, get_chunk_priority(entry.body), chunk);
+  } else {
+    context_.send_message(receiver, Priority::kControl, ChunkMiss{chunk.chunk});
+    report_damage(entry);
+  }
+}
+
+void BodyExchange::report_damage(Entry& entry) {
+  for (Subscription& subscription : entry.subscriptions) {
+    subscription.on_damaged();
+  }
+}
+
 void BodyExchange::publish_progress(Entry& entry) {
   std::erase_if(entry.parked_requests, [&](const std::pair<uint32_t, SiteId>& request) {
     const auto [index, requester] = request;
     if (entry.body.has_chunk(index)) {
-      context_.send_message(requester, get_chunk_priority(entry.body), entry.body.read_chunk(index));
+      send_chunk(requester, entry, index);
     }
     return entry.body.has_chunk(index);
   });
   if (entry.body.is_complete()) {
     entry.download.reset();
-    for (Callback& on_complete : entry.subscriptions) {
-      on_complete();
+    for (Subscription& subscription : entry.subscriptions) {
+      subscription.on_complete();
     }
   }
 }

@@ -3,7 +3,7 @@
 // A grant names a body by its random version, and suggests earlier holders as its sources (body_sources.h).
 //
 //   ChunkRequest -> ChunkData        At once, or when the source has the chunk itself. That pipelines the holders.
-//                -> ChunkMiss        The source has no such body.
+//                -> ChunkMiss        The source has no such body, or its chunk is damaged.
 //   ChunkProbe   -> ChunkProbeReply  For a slow request. It overtakes queued chunks, so only a dead source is silent.
 //                   and ChunkMiss    Unless the request still waits. It follows queued chunks, so it proves a loss.
 //
@@ -22,12 +22,16 @@ namespace neap {
 
 class BodyExchange {
   struct Entry;
+  struct Subscription {
+    Callback on_complete;
+    Callback on_damaged;
+  };
 
  public:
   /// Keeps a body available to other sites, and its download going. It must not outlive the exchange.
   class Handle {
    public:
-    Handle(BodyExchange& exchange, const Uid& version, size_t size, Callback on_complete);
+    Handle(BodyExchange& exchange, const Uid& version, size_t size, Subscription subscription);
     Handle(const Handle&) = delete;
     Handle& operator=(const Handle&) = delete;
     ~Handle();
@@ -40,15 +44,16 @@ class BodyExchange {
 
     BodyExchange& exchange_;
     Entry& entry_;
-    std::list<Callback>::iterator subscription_;
+    std::list<Subscription>::iterator subscription_;
   };
 
   BodyExchange(Platform& platform, const Membership& membership, Messenger& messenger);
 
-  std::unique_ptr<Handle> offer_body(const Uid& version, Buffer body);
+  /// `on_damaged` reports a checksum mismatch in the body, which all its handles share. It must not destroy any.
+  std::unique_ptr<Handle> offer_body(const Uid& version, Buffer body, Callback on_damaged);
   /// `on_complete` must not destroy any handle. It is not called if the body is already here.
   std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, const BodySources& sources, ShardId owner,
-                                     Callback on_complete);
+                                     Callback on_complete, Callback on_damaged);
 
  private:
   struct Entry {
@@ -56,7 +61,7 @@ class BodyExchange {
 
     ChunkedBody body;
     std::unique_ptr<BodyDownload> download;  ///< Null once the body is complete.
-    std::list<Callback> subscriptions;
+    std::list<Subscription> subscriptions;
     std::set<std::pair<uint32_t, SiteId>> parked_requests;  ///< The indexes of chunks that other sites wait for.
   };
 
@@ -65,6 +70,8 @@ class BodyExchange {
   void handle_request(SiteId sender, const ChunkRequest& request, Entry* entry);
   void handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry);
   void handle_chunk(SiteId sender, const ChunkData& chunk, Entry& entry);
+  void send_chunk(SiteId receiver, Entry& entry, uint32_t index) const;
+  static void report_damage(Entry& entry);
   void publish_progress(Entry& entry);
 
   BodyExchangeContext context_;

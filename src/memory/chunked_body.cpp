@@ -3,22 +3,19 @@
 #include <algorithm>
 
 #include "base/assert.h"
-#include "base/spill_allocator.h"
 
 namespace neap {
 namespace {
 
+/// Binds the checksums of `data` to their position in one body.
 uint64_t compute_checksum(const ChunkId& chunk, const Buffer& data) {
-  return derive_uid(chunk.version, chunk.index).low ^ hash_bytes(data.as_span()).low;
+  return extend_checksum(derive_uid(chunk.version, chunk.index).low, std::as_bytes(data.get_checksums()));
 }
 
 }  // namespace
 
 ChunkedBody::ChunkedBody(const Uid& version, size_t size)
-    : version_(version),
-      size_(size),
-      checksums_((size + kChunkBytes - 1) / kChunkBytes),
-      missing_count_(checksums_.size()) {}
+    : version_(version), size_(size), chunks_((size + kChunkBytes - 1) / kChunkBytes), missing_count_(chunks_.size()) {}
 
 ChunkedBody::ChunkedBody(const Uid& version, Buffer complete_body) : ChunkedBody(version, complete_body.size()) {
   buffer_ = std::move(complete_body);
@@ -28,32 +25,35 @@ ChunkedBody::ChunkedBody(const Uid& version, Buffer complete_body) : ChunkedBody
 ChunkData ChunkedBody::read_chunk(uint32_t index) {
   NEAP_ASSERT(has_chunk(index));
   const ChunkId chunk{version_, index};
-  Buffer data = buffer_.get_slice(index * kChunkBytes, get_chunk_size(index));
-  std::optional<uint64_t>& checksum = checksums_[index];
-  if (!checksum) {
-    count_buffer_read(data.size());
-    checksum = compute_checksum(chunk, data);
+  Buffer& data = chunks_[index];
+  if (data.empty()) {
+    data = buffer_.get_slice(index * kChunkBytes, get_chunk_size(index));
+    data.add_checksums();
   }
-  return {chunk, *checksum, std::move(data)};
+  return {chunk, compute_checksum(chunk, data), data};
 }
 
 bool ChunkedBody::add_chunk(const ChunkData& chunk) {
   const uint32_t index = chunk.chunk.index;
   NEAP_ASSERT(!has_chunk(index));
+  // The network has verified the bytes against the checksums of `chunk.data`.
   if (index >= get_chunk_count() || chunk.data.size() != get_chunk_size(index) ||
       chunk.checksum != compute_checksum(chunk.chunk, chunk.data)) {
     return false;
   }
   if (get_chunk_count() == 1) {
-    buffer_ = chunk.data;
+    chunks_[index] = chunk.data;
   } else {
     if (buffer_.empty()) {
       buffer_ = Buffer::allocate(size_);
     }
-    std::copy_n(chunk.data.data(), chunk.data.size(), buffer_.get_mutable_data() + index * kChunkBytes);
+    chunks_[index] = buffer_.get_slice(index * kChunkBytes, chunk.data.size());
+    std::copy_n(chunk.data.data(), chunk.data.size(), chunks_[index].get_mutable_data());
+    chunks_[index].set_checksums(chunk.data.get_checksums());
   }
-  checksums_[index] = chunk.checksum;
-  --missing_count_;
+  if (--missing_count_ == 0) {
+    buffer_ = Buffer::join_parts(chunks_);
+  }
   return true;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "memory/body_messages.h"
@@ -11,19 +10,22 @@ namespace neap {
 class ChunkedBody {
  public:
   static constexpr size_t kChunkBytes = size_t{256} << 10U;
+  static_assert(kChunkBytes % kChecksumChunkBytes == 0);
 
   /// Has no chunks yet. `size` is not 0.
   ChunkedBody(const Uid& version, size_t size);
   ChunkedBody(const Uid& version, Buffer complete_body);
 
   const Uid& get_version() const { return version_; }
-  uint32_t get_chunk_count() const { return checksums_.size(); }
+  uint32_t get_chunk_count() const { return chunks_.size(); }
   bool is_complete() const { return missing_count_ == 0; }
-  bool has_chunk(uint32_t index) const { return index < get_chunk_count() && (is_complete() || checksums_[index]); }
+  bool has_chunk(uint32_t index) const {
+    return index < get_chunk_count() && (is_complete() || !chunks_[index].empty());
+  }
   /// Requires is_complete().
   const Buffer& get_buffer() const { return buffer_; }
 
-  /// Requires has_chunk(`index`).
+  /// Requires has_chunk(`index`). The caller verifies the data.
   ChunkData read_chunk(uint32_t index);
   /// Adds a missing chunk. Returns false, and changes nothing, if its index, size or checksum is wrong.
   [[nodiscard]] bool add_chunk(const ChunkData& chunk);
@@ -34,7 +36,7 @@ class ChunkedBody {
   Uid version_;
   size_t size_;
   Buffer buffer_;
-  std::vector<std::optional<uint64_t>> checksums_;  ///< Of the chunks that were received or read.
+  std::vector<Buffer> chunks_;  ///< Slices of `buffer_` with their checksums. Empty until received or read.
   uint32_t missing_count_;
 };
 

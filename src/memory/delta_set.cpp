@@ -18,6 +18,7 @@ Buffer pad_to_chunks(AccessMode mode, size_t leading_bytes, const Buffer& operan
   Buffer padded = Buffer::allocate(size);
   fill_identity(mode, {padded.get_mutable_data(), size});
   std::copy_n(operand.data(), operand.size(), padded.get_mutable_data() + leading_bytes);
+  padded.add_checksums(operand.is_intact());
   return padded;
 }
 
@@ -47,9 +48,12 @@ void DeltaSet::accumulate_bytes(AccessMode mode, uint32_t offset, const Buffer& 
     } else {
       Buffer& data = run->second.data;
       if (!std::exchange(run->second.is_private, true)) {
-        data = Buffer::copy_from(data.as_span());
+        data = data.clone_storage();
       }
-      combine_elements(mode, {data.get_mutable_data() + (begin - run->first), part.size()}, part.as_span());
+      const size_t run_offset = begin - run->first;
+      const bool was_intact = data.is_range_intact(run_offset, run_offset + part.size());
+      combine_elements(mode, {data.get_mutable_data() + run_offset, part.size()}, part.as_span());
+      data.update_checksums(run_offset, run_offset + part.size(), was_intact && part.is_intact());
     }
     begin += part.size();
   }
@@ -101,18 +105,32 @@ void DeltaSet::load(Decoder& decoder) {
 }
 
 Buffer DeltaSet::apply_to(const Buffer& body, AccessMode mode) const {
-  Buffer result = Buffer::copy_from(body.as_span());
+  Buffer result = body.clone_storage();
   const std::span target(result.get_mutable_data(), result.size());
+  size_t changed_begin = target.size();
+  size_t changed_end = 0;
+  bool are_deltas_intact = true;
+  const auto record_change = [&](size_t offset, size_t length, const Buffer& source, size_t source_offset) {
+    changed_begin = std::min(changed_begin, offset);
+    changed_end = std::max(changed_end, offset + length);
+    are_deltas_intact = are_deltas_intact && source.is_range_intact(source_offset, source_offset + length);
+  };
   for (const auto& [begin, segment] : ranges_.segments) {
     NEAP_ASSERT(segment.end <= target.size());
     const RangeWrite& write = segment.value;
     std::ranges::copy(write.data.as_span().subspan(begin - write.offset, segment.end - begin), &target[begin]);
+    record_change(begin, segment.end - begin, write.data, begin - write.offset);
   }
   for (const auto& [offset, run] : runs_) {
     NEAP_ASSERT(offset < target.size());
     size_t length = std::min(run.data.size(), target.size() - offset);
     length -= length % get_element_size(mode);
     combine_elements(mode, target.subspan(offset, length), run.data.as_span().first(length));
+    record_change(offset, length, run.data, 0);
+  }
+  if (changed_begin < changed_end) {
+    result.update_checksums(changed_begin, changed_end,
+                            are_deltas_intact && body.is_range_intact(changed_begin, changed_end));
   }
   return result;
 }

@@ -150,7 +150,8 @@ void ItemSpace::mark_used(Item& item) {
 
 void ItemSpace::offer_body(Item& item) {
   if (item.state.shared_permission == Permission::kRead && item.body.size() > kMaxSmallBodyBytes && !item.body_handle) {
-    item.body_handle = services_.body_exchange.offer_body(item.state.value.version, item.body);
+    item.body_handle =
+        services_.body_exchange.offer_body(item.state.value.version, item.body, make_damage_reporter(item.id));
   }
 }
 

@@ -7,6 +7,7 @@ namespace neap {
 ItemSpace::ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host, std::string key_prefix,
                      const RecordMap& records)
     : services_(services),
+      shard_(shard),
       shard_id_(shard.get_id()),
       host_(host),
       table_(shard, std::move(key_prefix), records),
@@ -113,14 +114,19 @@ bool ItemSpace::load_copy_body(Item& item, const BodySources& sources) {
     return true;
   }
   if (!item.body_handle) {
-    item.body_handle = services_.body_exchange.fetch_body(value.version, value.size, sources, item.state.owner,
-                                                          [this, &item] { schedule_item(item); });
+    item.body_handle = services_.body_exchange.fetch_body(
+        value.version, value.size, sources, item.state.owner, [this, &item] { schedule_item(item); },
+        make_damage_reporter(item.id));
   }
   const Buffer* body = item.body_handle->get_body();
   if (body != nullptr) {
     item.body = *body;
   }
   return body != nullptr;
+}
+
+Callback ItemSpace::make_damage_reporter(const ItemId& id) {
+  return [this, id] { shard_.report_damage(describe_item(id)); };
 }
 
 void ItemSpace::add_waiter(Item& item, const Item::Wait& wait) {

@@ -193,6 +193,7 @@ class ItemSpace {
   void schedule_item(Item& item);
   void switch_permission(Item& item, Permission permission);
   bool load_copy_body(Item& item, const BodySources& sources = {});
+  Callback make_damage_reporter(const ItemId& id);
 
   void send_routed(OwnerMessage message);
   void route_message(OwnerMessage message);
@@ -253,6 +254,7 @@ class ItemSpace {
   void receive(ShardId sender, SalvageEnd& end);
 
   MemoryServices& services_;
+  Shard& shard_;
   ShardId shard_id_;
   ItemSpaceHost& host_;
   ItemTable table_;

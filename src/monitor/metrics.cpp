@@ -24,6 +24,8 @@ constexpr auto kSiteMetrics = std::to_array<SiteMetric>({
     {"audit_run_time_ns", "site_audit_seconds_total", "Run time of audits", 1e-9},
     {"audit_sent_bytes", "site_audit_bytes_total", "Bytes sent for audits"},
     {"audit_mismatch_count", "site_audit_mismatches_total", "Audits that gave another result"},
+    {"checksum_mismatch_count", "site_checksum_mismatches_total", "Checks that found a damaged value"},
+    {"repaired_record_count", "site_repaired_records_total", "Damaged records replaced by an intact copy"},
     {"frame_count", "site_frames", "Frames in the shards of which the site is the primary"},
     {"held_bytes", "site_held_bytes", "Bytes of replicas and recent task outputs, which a leave must move"},
 });

@@ -19,6 +19,10 @@ void NetworkHandlers::add_disconnect_handler(DisconnectHandler handler) {
 }
 
 std::optional<std::string> NetworkHandlers::dispatch_message(const Address& sender, Port port, Message message) {
+  if (!message.is_intact()) {
+    logger_.warn("checksum mismatch in a message from {}: it is dropped", sender);
+    return "checksum mismatch";
+  }
   try {
     if (const MessageHandler& handler = message_handlers_.at(static_cast<size_t>(port))) {
       handler(sender, std::move(message));

@@ -25,7 +25,7 @@ class NetworkHandlers : public Network {
   void add_disconnect_handler(DisconnectHandler handler) final;
 
  protected:
-  /// Drops the message if `port` has no handler. Returns a description if the handler found the message malformed.
+  /// Drops the message if `port` has no handler. Returns a description if the message is damaged or malformed.
   [[nodiscard]] std::optional<std::string> dispatch_message(const Address& sender, Port port, Message message);
   void dispatch_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
 

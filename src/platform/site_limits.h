@@ -39,6 +39,9 @@ struct SiteLimits {
   Duration blocked_write_timeout = std::chrono::seconds(10);
   /// The share of a site's task time that another site repeats, to find wrong results.
   double audit_fraction = 0.01;
+  /// The replicas of a site verify their records at this total rate, 4 MB/s, and each pauses between its passes.
+  Duration scrub_time_per_byte = std::chrono::nanoseconds(250);
+  Duration scrub_pause = std::chrono::seconds(10);
   /// How long after its end a program's record and output are kept.
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.

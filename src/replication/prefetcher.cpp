@@ -10,7 +10,7 @@ PrefetchReply answer_prefetch_request(const ReplicaStore& store, const PrefetchR
   size_t reply_bytes = 0;
   for (auto entry = records.upper_bound(request.previous_key); entry != records.end() && reply_bytes < kReplyBytes;
        ++entry) {
-    if (const auto& [key, record] = *entry; !record.value.attachments.empty()) {
+    if (const auto& [key, record] = *entry; !record.value.attachments.empty() && record.value.is_intact()) {
       reply.changes.push_back({{Mutation::Kind::kPut, key, record.value}, record.version});
       reply_bytes += record.value.get_byte_count();
     }

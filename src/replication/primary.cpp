@@ -88,12 +88,20 @@ void Primary::stop_state_machine() {
 }
 
 void Primary::cut_batch() {
+  if (context_.is_rolling_back()) {
+    return;
+  }
   std::vector<Outbox::Packet> packets = outbox_.form_packets();
   std::vector<Mutation> mutations;
   state_machine_->collect_changes(mutations);
   for (const auto& [kind, key, value] : mutations) {
     NEAP_ASSERT(!key.empty() && key.size() <= kMaxRecordKeyBytes && !key.starts_with(kReservedKeyByte));
     NEAP_ASSERT(value.get_byte_count() <= kMaxRecordBytes);
+  }
+  outbox_.collect_changes(mutations);
+  if (!std::ranges::all_of(mutations, &Message::is_intact, &Mutation::value)) {
+    context_.report_damage("a value of the next batch");
+    return;
   }
   UnsavedBatch& batch = unsaved_batches_.emplace_back();
   batch.cut_time = context_.get_platform().loop.get_time();
@@ -105,7 +113,6 @@ void Primary::cut_batch() {
   message_send_times_.clear();
   context_.get_platform().trace.add_time("message_batching_ns", batching_time);
   batch.packets = std::move(packets);
-  outbox_.collect_changes(mutations);
   batch.received_counts = inbox_.collect_changes(mutations);
   batch.callbacks = std::exchange(next_batch_callbacks_, {});
 

@@ -32,6 +32,11 @@ class Primary final : public Shard {
   void call_when_saved(Callback on_saved) override;
   std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations, Callback on_staged) override;
   Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
+  bool report_damage(std::string_view description) override {
+    context_.report_damage(description);
+    return true;
+  }
+  bool has_recent_damage() const override { return context_.has_recent_rollback(); }
   Duration get_congested_time() const override { return congested_time_; }
 
   /// Puts the last changes into the store and destroys the state machine, if it still runs.

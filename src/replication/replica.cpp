@@ -43,6 +43,7 @@ void Replica::handle_view_change(const ViewChange& change) {
   if (std::exchange(reset_view_number_, view.recovery.reset_view_number) != view.recovery.reset_view_number) {
     primary_.reset();
   }
+  rollback_.handle_view_change();
   update_primary_role(change, is_new_epoch);
   if (is_new_epoch) {
     fetcher_.reset();
@@ -79,6 +80,9 @@ void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
     return;
   }
   if (!primary_ || (is_new_epoch && primary_->is_stopped())) {
+    if (!rollback_.check_restorable()) {
+      return;
+    }
     if (store_.get_position() < LogPosition{context_.get_config().reset_epoch}) {
       reset_copy();
     }
@@ -113,8 +117,11 @@ void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
     recovery_.handle_disk_report(sender, *report);
   } else if (const auto* values = std::get_if<ValueRequest>(&payload)) {
     context_.send_payload(sender.site, context_.get_id(), Priority::kBackground, answer_value_request(store_, *values));
-  } else if (const auto* reply = std::get_if<ValueReply>(&payload); reply != nullptr && fetcher_) {
-    fetcher_->handle_reply(*reply);
+  } else if (const auto* reply = std::get_if<ValueReply>(&payload)) {
+    rollback_.get_repairer().handle_reply(*reply);
+    if (fetcher_) {
+      fetcher_->handle_reply(*reply);
+    }
   } else if (const auto* prefetch = std::get_if<PrefetchRequest>(&payload)) {
     context_.send_payload(sender.site, context_.get_id(), Priority::kBackground,
                           answer_prefetch_request(store_, *prefetch));
@@ -171,6 +178,7 @@ void Replica::handle_log_segment(const ProcessId& sender, const LogSegment& segm
 }
 
 void Replica::handle_disk_synced() {
+  rollback_.get_repairer().schedule_repair();
   if (receiver_) {
     receiver_->acknowledge_synced_entries();
   } else if (primary_) {

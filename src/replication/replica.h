@@ -10,6 +10,7 @@
 #include "replication/prefetcher.h"
 #include "replication/primary.h"
 #include "replication/recovery.h"
+#include "replication/rollback.h"
 #include "replication/value_fetcher.h"
 
 namespace neap::replication {
@@ -57,6 +58,7 @@ class Replica {
   ReplicaStore store_;
   Recovery recovery_;
   Prefetcher prefetcher_{context_};
+  Rollback rollback_{context_, store_, [this] { primary_.reset(); }, [this] { update_primary_role({}, false); }};
   /// The last epoch in which a proposal may have named this process.
   std::optional<uint64_t> promised_epoch_;
   uint64_t reset_view_number_ = 0;

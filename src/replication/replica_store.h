@@ -67,6 +67,10 @@ class ReplicaStore {
   void apply_batch(std::vector<Change> changes, const LogPosition& position);
   /// Replaces the copy. Only the records that differ are written.
   void install_snapshot(VersionedRecords&& records, const LogPosition& position);
+  /// Blocks to read the value of a current, synced record of a durable copy. Throws StorageError if that fails.
+  Message read_disk_value(const std::string& key) const;
+  /// Replaces the damaged value of a current record by an intact copy.
+  void replace_value(const std::string& key, Message value) { records_.at(key).value = std::move(value); }
   Buffer place_part(const ValuePart& part) { return part_assembler_.place_part(part); }
   /// Erases the copy from the disk. The store must be destroyed afterwards.
   void erase_from_disk();

@@ -20,6 +20,10 @@ struct ReplicationCounters {
   uint64_t retransmission_count = 0;
   uint64_t promotion_count = 0;  ///< State machines restored.
   uint64_t catch_up_count = 0;   ///< Copies received.
+  uint64_t checksum_mismatch_count = 0;
+  uint64_t repaired_record_count = 0;
+  uint64_t rollback_count = 0;
+  uint64_t scrubbed_bytes = 0;
 };
 
 }  // namespace neap

@@ -81,6 +81,11 @@ class Shard {
                                                                      Callback on_staged) = 0;
   /// Returns `part.data` in the storage in which this site's replica keeps the parts of the value.
   virtual Buffer place_part(const ValuePart& part) { return part.data; }
+  /// Reports a checksum mismatch in the value that `description` names. If it returns true, no further batch is cut,
+  /// and the StateMachine is replaced as in a failover (see rollback.h). Otherwise the value has no other copy.
+  virtual bool report_damage(std::string_view /*description*/) { return false; }
+  /// Returns whether the shard has had a checksum mismatch on this site in the last minutes.
+  virtual bool has_recent_damage() const { return false; }
   /// Returns the total time for which batches have been overdue: a measure of what the link has cost beyond its
   /// latency.
   virtual Duration get_congested_time() const { return {}; }

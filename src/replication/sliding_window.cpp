@@ -24,7 +24,11 @@ void SendWindow::send_entries() {
       segment.entries.push_back(entries_[next_index_++ - first_index_]);
       in_flight_bytes_ += segment.entries.back().get_byte_count();
     }
-    transmit_(std::move(segment));
+    if (std::ranges::all_of(segment.entries, &Message::is_intact)) {
+      transmit_(std::move(segment));
+    } else {
+      context_.report_damage("a value for another site");
+    }
     retry_timer_.start();
   }
 }

@@ -12,8 +12,8 @@ ValueReply answer_value_request(const ReplicaStore& store, const ValueRequest& r
   size_t reply_bytes = 0;
   for (const auto& [key, version] : request.records) {
     const Message* value = store.find_value(key, version);
-    reply.lacks_value = value == nullptr;
-    if (value == nullptr || reply_bytes >= kReplyBytes) {
+    reply.lacks_value = value == nullptr || (reply_bytes < kReplyBytes && !value->is_intact());
+    if (reply.lacks_value || reply_bytes >= kReplyBytes) {
       break;
     }
     reply.changes.push_back({{Mutation::Kind::kPut, key, *value}, version});

@@ -19,6 +19,7 @@ Buffer PartAssembler::place_part(const ValuePart& part) {
   }
   std::byte* target = allocation->buffer.get_mutable_data() + part.offset;
   Buffer slice({allocation, target}, part.data.size());
+  slice.set_checksums(part.data.get_checksums());
   if (auto next = allocation->part_ends.lower_bound(end);
       next != allocation->part_ends.begin() && (--next)->second > part.offset) {
     // Placed bytes never change, even for a client that contradicts itself.

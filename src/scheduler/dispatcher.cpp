@@ -155,6 +155,7 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
 void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
   replayed_tasks_[task.id] = &replay;
   task.is_recomputable = true;
+  task.must_copy_outputs = replay.get_link().get_shard().has_recent_damage();
   executor_.submit_task(std::move(task));
 }
 

@@ -111,9 +111,12 @@ struct Task {
   /// Whether the task runs in a recomputable shard.
   bool is_recomputable = false;
   std::vector<OutputBlock> output_blocks;  ///< Only an Executor sets them, for declared writes.
+  /// The task gets no output blocks, since a stale pointer into one may have damaged a value.
+  bool must_copy_outputs = false;
   Perturbation perturbation = Perturbation::kNone;
 
   bool is_fused() const { return fusion.microthreads != 0; }
+  bool may_use_output_blocks() const { return is_recomputable && !must_copy_outputs; }
 };
 
 struct Token {
@@ -200,6 +203,7 @@ struct TaskResult {
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
   LogTail log;                            ///< Also of a failed task. Its limits are not checked.
   FusionReport fusion;
+  bool is_damaged = false;  ///< `error` is a checksum mismatch, so another run may succeed.
 
   bool is_fused() const { return fusion.call_count > 0; }
   size_t get_call_count() const { return is_fused() ? fusion.call_count : 1 + followers.size(); }

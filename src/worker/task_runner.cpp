@@ -1,10 +1,30 @@
 #include "worker/task_runner.h"
 
 #include "base/assert.h"
+#include "task/task_checksums.h"
 #include "worker/fiber.h"
 #include "worker/task_host.h"
 
 namespace neap {
+namespace {
+
+bool are_answers_intact(std::span<const AccessAnswer> answers, InputSize selected) {
+  return std::ranges::all_of(
+      answers, [selected](const AccessAnswer& answer) { return is_snapshot_intact(answer.snapshot, selected); });
+}
+
+TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
+  TaskResult result = make_failed_result(task, get_microthread_names(module),
+                                         "checksum mismatch: a stray write or faulty memory changed an input");
+  result.is_damaged = true;
+  return result;
+}
+
+}  // namespace
+
+bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers) {
+  return are_inputs_intact(task, InputSize::kLarge) && are_answers_intact(answers, InputSize::kLarge);
+}
 
 struct TaskRunner::Execution {
   Execution(Task started_task, std::vector<AccessAnswer> earlier_answers)
@@ -24,6 +44,14 @@ struct TaskRunner::Execution {
     return answers[used_answer_count++].snapshot;
   }
 
+  /// An access request can fail the program, so it must not stem from a damaged input. Each is verified only once.
+  bool verify_before_request() {
+    const std::optional<size_t> first_index = std::exchange(verified_answer_count, answers.size());
+    return (first_index || are_inputs_intact(task, InputSize::kLarge)) &&
+           are_answers_intact(std::span(answers).subspan(std::min(first_index.value_or(0), answers.size())),
+                              InputSize::kLarge);
+  }
+
   /// A fiber that is resumed with no answer fails its task, so it cannot suspend again.
   void unwind_fiber() {
     if (fiber && !fiber->is_finished()) {
@@ -36,6 +64,7 @@ struct TaskRunner::Execution {
   Task task;
   std::vector<AccessAnswer> answers;
   size_t used_answer_count = 0;
+  std::optional<size_t> verified_answer_count;
   abi::Access pending_request;
   uint64_t run_time_ns = 0;
   std::optional<TaskResult> result;
@@ -47,12 +76,18 @@ TaskRunner::TaskRunner(const abi::Module& module, CallTimer measure_call, Suspen
 TaskRunner::~TaskRunner() = default;
 
 RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
+  if (!are_inputs_intact(task, InputSize::kSmall) || !are_answers_intact(answers, InputSize::kSmall)) {
+    return make_damaged_result(module_, task);
+  }
   return run_execution(std::make_unique<Execution>(std::move(task), std::move(answers)));
 }
 
 RunOutcome TaskRunner::resume_task(TaskId task, ItemSnapshot snapshot) {
   std::unique_ptr<Execution> execution = take_suspended_execution(task);
   NEAP_ASSERT(execution != nullptr);
+  if (!is_snapshot_intact(snapshot, InputSize::kSmall)) {
+    return make_damaged_result(module_, execution->task);
+  }
   execution->answers.push_back({execution->pending_request, std::move(snapshot)});
   return run_execution(std::move(execution));
 }
@@ -81,8 +116,16 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
   running_call.perturbation = execution->task.perturbation;
   execution->fiber->resume();
   if (execution->fiber->is_finished()) {
+    if (!are_large_inputs_intact(execution->task, execution->answers) ||
+        !are_fused_reads_intact(execution->task.fusion, execution->result->fusion.reads)) {
+      return make_damaged_result(module_, execution->task);
+    }
+    add_output_checksums(*execution->result);
     execution->result->run_time_ns = execution->run_time_ns;
     return std::move(*execution->result);
+  }
+  if (!execution->verify_before_request()) {
+    return make_damaged_result(module_, execution->task);
   }
   if (suspended_fiber_count_ < kMaxSuspendedFiberCount) {
     ++suspended_fiber_count_;

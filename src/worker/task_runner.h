@@ -28,6 +28,8 @@ struct AccessAnswer {
   ItemSnapshot snapshot;
 };
 
+bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers);
+
 using RunOutcome = std::variant<TaskResult, AccessRequest>;
 
 /// Runs on the fiber of a task, and calls `suspend`, which returns once the task is resumed or cancelled.

@@ -120,6 +120,7 @@ Task FrameRunner::make_task(const Run& run) const {
       run.id, memory_.program, header.id, link_.get_shard().get_id(), header.spec.microthread, header.spec.arguments};
   task.slots = list_slot_values(run.frame);
   task.is_recomputable = !memory_.is_durable;
+  task.must_copy_outputs = link_.get_shard().has_recent_damage();
   task.items = run.declared_items;
   if (is_batchable(header)) {
     task.followers.reserve(run.followers.size());

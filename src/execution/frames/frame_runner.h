@@ -6,6 +6,7 @@
 #include <deque>
 #include <optional>
 
+#include "execution/damage_handler.h"
 #include "execution/frames/fan_out_budget.h"
 #include "execution/frames/frame_graph.h"
 #include "execution/frames/fusion_planner.h"
@@ -114,6 +115,7 @@ class FrameRunner {
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
+  static LoggedTask take_inputs(Run& run);
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
@@ -132,6 +134,7 @@ class FrameRunner {
   size_t fetching_count_ = 0;
   size_t split_blocker_count_ = 0;
   std::optional<Duration> mean_run_time_;
+  DamageHandler damage_handler_{link_};
   BatchSizer batch_sizer_;
   FanOutBudget fan_out_budget_;
   FusionPlanner fusion_{link_.get_platform().limits->max_fused_call_time};

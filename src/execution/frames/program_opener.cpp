@@ -1,6 +1,7 @@
 #include "execution/frames/program_opener.h"
 
 #include "base/assert.h"
+#include "execution/damage_handler.h"
 #include "execution/task_dispatcher.h"
 
 namespace neap {
@@ -26,6 +27,10 @@ void ProgramOpener::install_module(Transaction::Status status) {
   module_read_.reset();
   if (!module.exists) {
     link_.fail_program("the program was started without a module");
+    return;
+  }
+  if (!module.body.is_intact()) {
+    repair_value(link_, "the module");
     return;
   }
   dispatcher_.get_executor().add_module(digest, module.body);

@@ -5,6 +5,19 @@
 #include "execution/task_dispatcher.h"
 
 namespace neap {
+namespace {
+
+/// Returns LogKey::output_checksum as disk format 1 defines it.
+uint64_t compute_format_1_checksum(std::span<Buffer* const> outputs) {
+  uint64_t checksum = 0;
+  for (const Buffer* output : outputs) {
+    const uint64_t body_checksum = extend_checksum(0, output->as_span());
+    checksum = extend_checksum(checksum, std::as_bytes(std::span(&body_checksum, 1)));
+  }
+  return checksum;
+}
+
+}  // namespace
 
 AttemptReplay::AttemptReplay(TaskDispatcher& dispatcher, AttemptLink& link, ItemSpace& shared_items, ReplayPlan plan,
                              Callback on_complete)
@@ -59,8 +72,11 @@ void AttemptReplay::handle_access_request(TaskId task, const abi::Access& access
 void AttemptReplay::handle_task_result(TaskResult result) {
   const Run run = std::move(runs_.extract(result.id).mapped());
   const std::vector<Buffer*> outputs = list_output_bodies(result);
-  if (!result.error.empty() ||
-      dispatcher_.get_executor().compute_checksum(outputs) != plan_.get_checksum(run.step_index)) {
+  const uint64_t checksum = plan_.get_checksum(run.step_index);
+  if (!result.error.empty() && damage_handler_.handle_failure(run.task, result)) {
+    plan_.return_ready_index(run.step_index);
+  } else if (!result.error.empty() || (dispatcher_.get_executor().compute_checksum(outputs) != checksum &&
+                                       compute_format_1_checksum(outputs) != checksum)) {
     reject_run(run);
   } else {
     plan_.complete_task(run.step_index, outputs);

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "execution/damage_handler.h"
 #include "execution/frames/program_opener.h"
 #include "execution/lineage/replay_plan.h"
 
@@ -48,6 +49,7 @@ class AttemptReplay {
   Callback on_complete_;
   ProgramMemory memory_;
   ProgramOpener opener_;
+  DamageHandler damage_handler_{link_};
   absl::btree_map<TaskId, Run> runs_;
   bool is_abandoned_ = false;
   Timer completion_timer_;

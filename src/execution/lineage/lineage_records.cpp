@@ -36,7 +36,7 @@ uint64_t count_body_bytes(std::span<Buffer* const> bodies) {
   return byte_count;
 }
 
-Buffer make_body_reference(BodyId id) { return Buffer::copy_from(std::as_bytes(std::span(&id, 1))); }
+Buffer make_body_reference(BodyId id) { return Buffer::borrow_from(std::as_bytes(std::span(&id, 1))).clone_storage(); }
 
 std::optional<BodyId> parse_body_reference(const Buffer& attachment) {
   if (attachment.size() != sizeof(BodyId)) {

@@ -126,6 +126,10 @@ class LmdbStore::Transaction {
     const auto record = reserve_value(key, stream_size + sizeof(uint64_t));
     writer_.take_bytes(record.first(stream_size));
     const uint64_t checksum = compute_checksum(mutation.key, record.first(stream_size));
+    if (!mutation.value.is_intact()) {
+      throw StorageError(fmt::format("cannot write {}: checksum mismatch in memory for key {:?}", store_.path_.string(),
+                                     mutation.key));
+    }
     std::memcpy(record.data() + stream_size, &checksum, sizeof(checksum));
   }
 

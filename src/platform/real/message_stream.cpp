@@ -1,7 +1,6 @@
 #include "platform/real/message_stream.h"
 
 #include <bit>
-#include <numeric>
 
 #include "base/assert.h"
 #include "base/codec.h"
@@ -9,13 +8,19 @@
 #include "platform/network_handlers.h"
 
 namespace neap {
+namespace {
 
 static_assert(std::endian::native == std::endian::little);
+constexpr uint32_t kChecksumFlag = 1U << 31U;
+
+}  // namespace
 
 void MessageStreamWriter::append_message(Port port, Message message) {
   const size_t byte_count = message.get_byte_count();
   NEAP_ASSERT(byte_count <= kMaxMessageBytes && message.attachments.size() <= kMaxAttachmentCount);
   pending_byte_count_ += sizeof(MessagePrefix) + message.attachments.size() * sizeof(uint32_t) + byte_count;
+  message.add_checksums();
+  message.visit_parts([this](const Buffer& part) { pending_byte_count_ += part.get_checksums().size_bytes(); });
   messages_.push_back({port, std::move(message)});
 }
 
@@ -41,15 +46,21 @@ void MessageStreamWriter::take_bytes(std::span<std::byte> destination) {
 }
 
 std::span<const std::byte> MessageStreamWriter::get_current_part() {
-  const auto& [port, message] = messages_.front();
+  auto& [port, message] = messages_.front();
   if (part_index_ > 0) {
     return (part_index_ == 1 ? message.header : message.attachments[part_index_ - 2]).as_span();
   }
-  prefix_words_ = {static_cast<uint32_t>(port), static_cast<uint32_t>(message.header.size()),
+  prefix_words_ = {static_cast<uint32_t>(port) | kChecksumFlag, static_cast<uint32_t>(message.header.size()),
                    static_cast<uint32_t>(message.attachments.size())};
   for (const Buffer& attachment : message.attachments) {
     prefix_words_.push_back(static_cast<uint32_t>(attachment.size()));
   }
+  message.visit_parts([this](const Buffer& part) {
+    for (const uint64_t checksum : part.get_checksums()) {
+      prefix_words_.push_back(static_cast<uint32_t>(checksum));
+      prefix_words_.push_back(static_cast<uint32_t>(checksum >> 32U));
+    }
+  });
   return std::as_bytes(std::span(prefix_words_));
 }
 
@@ -60,34 +71,50 @@ std::optional<PortMessage> MessageStreamReader::commit_bytes(size_t byte_count) 
     if (completed_part_count_ == 1) {
       start_sizes();
     } else if (completed_part_count_ == 2) {
-      const size_t total_bytes =
-          std::accumulate(attachment_sizes_.begin(), attachment_sizes_.end(), size_t{prefix_.header_size});
-      if (total_bytes > kMaxMessageBytes) {
-        throw DecodeError(fmt::format("message of {} bytes exceeds the limit of {}", total_bytes, kMaxMessageBytes));
-      }
+      start_checksums();
+    } else if (completed_part_count_ == 3) {
       start_buffer(message_.header, prefix_.header_size);
     } else if (const size_t index = message_.attachments.size(); index < attachment_sizes_.size()) {
       start_buffer(message_.attachments.emplace_back(), attachment_sizes_[index]);
     } else {
       completed_part_count_ = 0;
       destination_ = std::as_writable_bytes(std::span(&prefix_, 1));
-      return PortMessage{static_cast<Port>(prefix_.port), std::exchange(message_, {})};
+      message_.add_checksums();
+      return PortMessage{static_cast<Port>(prefix_.port & ~kChecksumFlag), std::exchange(message_, {})};
     }
   }
   return std::nullopt;
 }
 
 void MessageStreamReader::start_sizes() {
-  if (prefix_.port >= kPortCount || prefix_.attachment_count > kMaxAttachmentCount) {
-    throw DecodeError(fmt::format("message has an invalid port ({}) or attachment count ({})", prefix_.port,
-                                  prefix_.attachment_count));
+  if ((prefix_.port & ~kChecksumFlag) >= kPortCount || prefix_.attachment_count > kMaxAttachmentCount) {
+    throw DecodeError(fmt::format("message has an invalid port ({}) or attachment count ({})",
+                                  prefix_.port & ~kChecksumFlag, prefix_.attachment_count));
   }
   attachment_sizes_.resize(prefix_.attachment_count);
   destination_ = std::as_writable_bytes(std::span(attachment_sizes_));
 }
 
+void MessageStreamReader::start_checksums() {
+  size_t total_bytes = prefix_.header_size;
+  size_t chunk_count = count_checksum_chunks(total_bytes);
+  for (const uint32_t size : attachment_sizes_) {
+    total_bytes += size;
+    chunk_count += count_checksum_chunks(size);
+  }
+  if (total_bytes > kMaxMessageBytes) {
+    throw DecodeError(fmt::format("message of {} bytes exceeds the limit of {}", total_bytes, kMaxMessageBytes));
+  }
+  checksums_.resize((prefix_.port & kChecksumFlag) != 0 ? chunk_count : 0);
+  unassigned_checksums_ = checksums_;
+  destination_ = std::as_writable_bytes(std::span(checksums_));
+}
+
 void MessageStreamReader::start_buffer(Buffer& buffer, size_t size) {
   buffer = Buffer::allocate(size);
+  const size_t chunk_count = std::min(count_checksum_chunks(size), unassigned_checksums_.size());
+  buffer.set_checksums(unassigned_checksums_.first(chunk_count));
+  unassigned_checksums_ = unassigned_checksums_.subspan(chunk_count);
   destination_ = {buffer.get_mutable_data(), size};
 }
 

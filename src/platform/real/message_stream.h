@@ -1,6 +1,9 @@
 // Messages as a byte stream, on the wire and on disk. Integers are little-endian.
 //
-//   u32 port, u32 header size, u32 attachment count, u32 size of each attachment, the header, the attachments
+//   u32 port, u32 header size, u32 attachment count, u32 size of each attachment,
+//   u64 checksum of each chunk of the header and of each attachment, the header, the attachments
+//
+// The top bit of the port says that the checksums are present. Disk format 1 has none.
 #pragma once
 
 #include <deque>
@@ -32,7 +35,7 @@ class MessageStreamWriter {
   void take_bytes(std::span<std::byte> destination);
 
  private:
-  /// The parts of the first message are its prefix with the sizes, its header, and its attachments.
+  /// The parts of the first message are its prefix with the sizes and checksums, its header, and its attachments.
   std::span<const std::byte> get_current_part();
 
   std::deque<PortMessage> messages_;
@@ -57,10 +60,13 @@ class MessageStreamReader {
 
  private:
   void start_sizes();
+  void start_checksums();
   void start_buffer(Buffer& buffer, size_t size);
 
   MessagePrefix prefix_;
   std::vector<uint32_t> attachment_sizes_;
+  std::vector<uint64_t> checksums_;
+  std::span<const uint64_t> unassigned_checksums_;
   Message message_;
   size_t completed_part_count_ = 0;
   std::span<std::byte> destination_ = std::as_writable_bytes(std::span(&prefix_, 1));

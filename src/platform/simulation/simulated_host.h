@@ -45,6 +45,8 @@ struct HostOptions {
   TradeOffs trade_offs;  ///< Read when a process starts. The simulated network compresses nothing.
   bool is_under_memory_pressure = false;
   bool is_full = false;  ///< See MemoryUsage.
+  /// The network and the disk copy this host's buffers instead of sharing them, so that a test can damage one copy.
+  bool has_private_memory = false;
 };
 
 /// Totals over all processes of a host.

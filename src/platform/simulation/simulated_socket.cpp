@@ -184,6 +184,9 @@ bool SimulatedSocket::try_delivery(Stream& stream) {
     }
     if (const auto peer = find_open_peer()) {
       Packet& packet = stream.in_flight.front();
+      if (host_.get_options().has_private_memory || peer_host_->get_options().has_private_memory) {
+        packet.message = packet.message.clone_storage();
+      }
       peer_host_->get_network().receive_message(peer, packet.port, std::move(packet.message));
     }
     stream.in_flight.pop_front();

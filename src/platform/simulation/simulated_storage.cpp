@@ -15,7 +15,7 @@ void SimulatedStorage::scan_prefix(std::string_view prefix, const Visitor& visit
     if (disk.is_corrupt) {
       throw StorageError(fmt::format("checksum mismatch on the disk of {}", host_.get_address()));
     }
-    visitor(record->first, record->second);
+    visitor(record->first, host_.get_options().has_private_memory ? record->second.clone_storage() : record->second);
   }
 }
 
@@ -28,9 +28,17 @@ void SimulatedStorage::write_batch(std::vector<Mutation> mutations, Callback on_
 void SimulatedStorage::apply_random_prefix() {
   const size_t batch_count = simulator_.generate_random() % (unsynced_.size() + 1);
   size_t index = 0;
-  while (index < batch_count && host_.get_disk().apply_batch(unsynced_[index].mutations)) {
+  while (index < batch_count && copy_values(unsynced_[index]) &&
+         host_.get_disk().apply_batch(unsynced_[index].mutations)) {
     ++index;
   }
+}
+
+bool SimulatedStorage::copy_values(Batch& batch) const {
+  return !host_.get_options().has_private_memory || std::ranges::all_of(batch.mutations, [](Mutation& mutation) {
+    mutation.value = mutation.value.clone_storage();
+    return mutation.value.is_intact();
+  });
 }
 
 void SimulatedStorage::start_sync() {
@@ -53,6 +61,9 @@ void SimulatedStorage::start_sync() {
 void SimulatedStorage::finish_sync(size_t batch_count) {
   for (; batch_count > 0; --batch_count) {
     Batch& batch = unsynced_.front();
+    if (!copy_values(batch)) {
+      throw StorageError(fmt::format("checksum mismatch in a value for the disk of {}", host_.get_address()));
+    }
     if (!host_.get_disk().apply_batch(batch.mutations)) {
       throw StorageError(fmt::format("no space left on the disk of {}", host_.get_address()));
     }

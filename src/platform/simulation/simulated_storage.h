@@ -22,6 +22,8 @@ class SimulatedStorage final : public Storage {
     Callback on_synced;
   };
 
+  /// Gives the values of `batch` storage of their own if the host has private memory. Returns false if one is damaged.
+  bool copy_values(Batch& batch) const;
   void start_sync();
   void finish_sync(size_t batch_count);
 

@@ -27,6 +27,7 @@ struct TaskState {
   /// The run time discarded so far by moving the task between workers.
   uint64_t replay_time_ns = 0;
   uint32_t kill_count = 0;
+  uint32_t observation_count = 0;  ///< See ReportCollector::verify_long_run().
   bool is_cancelled = false;
 };
 

@@ -1,7 +1,9 @@
 #include "worker/pool/report_collector.h"
 
+#include <bit>
 #include <ranges>
 
+#include "task/task_checksums.h"
 #include "worker/module_loader.h"
 #include "worker/task_host.h"
 
@@ -17,32 +19,34 @@ void accept_load_report(Worker& worker, LoadReport report) {
   }
 }
 
-std::vector<HashedBody> attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_writes,
-                                            const Task& task, BodyArena& arena) {
+void attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_writes, const Task& task,
+                         BodyArena& arena) {
   // Of two blocks for an item that is declared twice, the task uses the last.
   const auto blocks = std::views::reverse(task.output_blocks);
-  std::vector<HashedBody> hashed_bodies;
-  for (const auto& [write_index, size, checksum] : block_writes) {
+  for (const auto& [write_index, size, checksums] : block_writes) {
     ItemWrite& write = result.writes.at(write_index);
     const auto block = std::ranges::find(blocks, write.item, &OutputBlock::item);
-    if (block == blocks.end() || size > block->storage.size()) {
+    if (block == blocks.end() || size > block->storage.size() || checksums.size() != count_checksum_chunks(size)) {
       throw TaskError("it reported {} bytes of {} outside its output blocks", size, describe_item(write.item));
     }
     write.body = arena.truncate_block(block->storage, size);
-    if (checksum) {
-      hashed_bodies.push_back({*write.body, *checksum});
-    }
+    write.body->set_checksums(checksums);
   }
-  return hashed_bodies;
 }
 
 /// Checks `result`, and replaces the parts that the site knows better than the worker.
 void validate_result(TaskResult& result, const Task& task, const Program& program) {
+  // The next task can change an output until the site has copied it. A rollback must not be repeated for that.
+  if (task.must_copy_outputs && !are_outputs_intact(result)) {
+    result = make_failed_result(task, program.microthread_names, "checksum mismatch: a stray write changed an output");
+    result.is_damaged = true;
+  }
   if (!result.error.empty()) {
     result = {.id = result.id,
               .error = std::move(result.error),
               .run_time_ns = result.run_time_ns,
-              .log = std::move(result.log)};
+              .log = std::move(result.log),
+              .is_damaged = result.is_damaged};
     return;
   }
   check_task_result(result, program.microthread_names.size());
@@ -95,9 +99,8 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
     return;
   }
   TaskState& task = *worker.runs.front().task;
-  std::vector<HashedBody> hashed_bodies;
   if (result != nullptr) {
-    hashed_bodies = attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
+    attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
     worker.program.estimator.record_run_time(task.start.task.microthread,
                                              result->run_time_ns / result->get_call_count());
@@ -112,7 +115,7 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
   }
   Run run = dispatcher_.finish_run(worker);
   if (!task.is_cancelled) {
-    events_.push_back({std::move(run.task), std::move(outcome), std::move(hashed_bodies)});
+    events_.push_back({std::move(run.task), std::move(outcome)});
   } else if (request != nullptr) {
     dispatcher_.queue_run(std::move(run.task));
   }
@@ -123,6 +126,14 @@ void ReportCollector::collect_exit(Worker& worker) {
   collect_reports(worker, SIZE_MAX);
   if (!reference.expired()) {
     fail_worker(worker, worker.connection.classify_exit());
+  }
+}
+
+void ReportCollector::verify_long_run(Worker& worker) {
+  TaskState& task = *worker.runs.front().task;
+  if (++task.observation_count > 1 && std::has_single_bit(task.observation_count) && worker.has_loaded_module &&
+      !are_large_inputs_intact(task.start.task, task.start.answers)) {
+    fail_worker(worker, {.description = "has a damaged input"});
   }
 }
 

@@ -7,15 +7,9 @@ namespace neap::pool {
 /// How often a task is run again after its worker is killed from outside, for example for lack of memory.
 inline constexpr uint32_t kMaxRetryCount = 4;
 
-struct HashedBody {
-  Buffer body;
-  uint64_t checksum = 0;
-};
-
 struct TaskEvent {
   std::shared_ptr<TaskState> task;
   RunOutcome outcome;
-  std::vector<HashedBody> hashed_bodies;
 };
 
 /// Turns the untrusted reports and the deaths of workers into validated events.
@@ -27,6 +21,9 @@ class ReportCollector {
   bool collect_reports(Worker& worker, size_t max_count);
   /// Reads the last reports of a `worker` whose process has ended, and destroys it.
   void collect_exit(Worker& worker);
+  /// To be called periodically. A damaged input can keep a task from ending, and so from detecting the damage. This
+  /// destroys `worker` if it runs such a task. It verifies the inputs of one task at doubling intervals.
+  void verify_long_run(Worker& worker);
   void fail_task(std::shared_ptr<TaskState> task, std::string_view reason);
 
   /// The caller removes the events that it delivers. An event's task may have been cancelled since.

@@ -47,7 +47,7 @@ void assign_output_blocks(TaskState& state, BodyArena& arena) {
   Task& task = state.start.task;
   std::ranges::move(task.output_blocks, std::back_inserter(state.abandoned_blocks));
   task.output_blocks.clear();
-  if (!task.is_recomputable || !task.followers.empty() || !state.abandoned_blocks.empty()) {
+  if (!task.may_use_output_blocks() || !task.followers.empty() || !state.abandoned_blocks.empty()) {
     return;
   }
   for (const auto& [access, exists, body] : task.items) {

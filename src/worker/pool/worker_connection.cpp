@@ -17,10 +17,6 @@ namespace {
 
 /// The slack covers a result's fixed fields and the microthread names.
 constexpr uint64_t kMaxReportBytes = kMaxTaskEffectBytes + (16U << 20U);
-/// A worker hashes a body that is still in its L2 cache. The site's thread hashes larger ones while the next task runs,
-/// unless it has so many workers that it would become the bottleneck.
-constexpr uint32_t kMaxCachedBodyBytes = 256U << 10U;
-constexpr uint32_t kMinHashingWorkerCount = 4;
 
 /// Returns simultaneous readings of the clock and the time-stamp counter: of several, the least interrupted.
 std::pair<TimePoint, uint64_t> read_clock_and_counter() {
@@ -70,7 +66,6 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
       report_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd") {
   static const double kTimestampTickNs = measure_timestamp_tick_ns();
   shared_state_.timestamp_tick_ns = kTimestampTickNs;
-  shared_state_.max_hashed_bytes = options.worker_count >= kMinHashingWorkerCount ? UINT32_MAX : kMaxCachedBodyBytes;
 
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const FileDescriptor site_arena_file = get_site_arena().get_file().reopen_read_only();

@@ -93,19 +93,6 @@ class WorkerPool final : public Executor {
     }
   }
 
-  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {
-    uint64_t checksum = 0;
-    for (const Buffer* output : outputs) {
-      const auto hashed = std::ranges::find_if(hashed_bodies_, [output](const pool::HashedBody& candidate) {
-        return candidate.body.data() == output->data() && candidate.body.size() == output->size();
-      });
-      const uint64_t body_checksum =
-          hashed != hashed_bodies_.end() ? hashed->checksum : extend_checksum(0, output->as_span());
-      checksum = extend_checksum(checksum, std::as_bytes(std::span(&body_checksum, 1)));
-    }
-    return checksum;
-  }
-
  private:
   void handle_report_event(pool::Worker& worker) {
     collect_reports(worker);
@@ -174,16 +161,14 @@ class WorkerPool final : public Executor {
 
   void deliver_events() {
     is_delivering_ = true;
-    for (auto& [task, outcome, hashed_bodies] : collector_.get_events()) {
+    for (auto& [task, outcome] : collector_.get_events()) {
       if (task->is_cancelled || listener_ == nullptr) {
         continue;
       }
       if (auto* result = std::get_if<TaskResult>(&outcome)) {
         tasks_.erase(result->id);
         task.reset();  // The listener may then hold the only references to the task's buffers.
-        hashed_bodies_ = std::move(hashed_bodies);
         listener_->handle_task_result(std::move(*result));
-        hashed_bodies_.clear();
       } else {
         const auto& request = std::get<AccessRequest>(outcome);
         listener_->handle_access_request(request.task, request.access);
@@ -205,7 +190,17 @@ class WorkerPool final : public Executor {
       }
     }
     workers_.remove_unused_workers(kIdleProcessTimeout);
-    cleanup_timer_.start(kCleanupInterval, [this] { release_unused_resources(); });
+    cleanup_timer_.start(kCleanupInterval, [this] {
+      verify_long_runs();
+      release_unused_resources();
+    });
+  }
+
+  void verify_long_runs() {
+    for (pool::Worker* worker : std::vector(dispatcher_.get_busy_workers())) {
+      collector_.verify_long_run(*worker);
+      schedule_dispatch();
+    }
   }
 
   uint32_t worker_count_;
@@ -217,8 +212,6 @@ class WorkerPool final : public Executor {
   pool::WorkerSet workers_;
   pool::RunDispatcher dispatcher_;
   pool::ReportCollector collector_;
-  /// Of the result that the listener is handling.
-  std::vector<pool::HashedBody> hashed_bodies_;
   bool is_delivering_ = false;
   /// What has_capacity() returned when the listener last had control.
   bool had_capacity_ = false;

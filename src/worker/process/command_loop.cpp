@@ -72,10 +72,8 @@ std::vector<BlockWrite> CommandLoop::take_block_writes(TaskResult& result) const
     std::optional<Buffer>& body = result.writes[index].body;
     if (body && reinterpret_cast<uintptr_t>(body->data()) - reinterpret_cast<uintptr_t>(body_arena_.data()) <
                     body_arena_.size()) {
-      block_writes.push_back({index, static_cast<uint32_t>(body->size())});
-      if (body->size() <= shared_state_.max_hashed_bytes) {
-        block_writes.back().checksum = extend_checksum(0, body->as_span());
-      }
+      const std::span<const uint64_t> checksums = body->get_checksums();
+      block_writes.push_back({index, static_cast<uint32_t>(body->size()), {checksums.begin(), checksums.end()}});
       body = Buffer();
     }
   }

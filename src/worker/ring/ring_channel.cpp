@@ -16,8 +16,10 @@ struct RecordHeader {
   uint64_t check_word = 0;
 };
 
+/// Followed by the checksums, and then by the bytes of an inline part.
 struct PartHeader {
-  uint64_t size = 0;
+  uint64_t size : 63 = 0;
+  bool has_checksums : 1 = false;
   uint64_t arena_offset = kInlineOffset;
 };
 
@@ -71,7 +73,7 @@ std::optional<uint64_t> RingChannel::find_offset(const Buffer& part) const {
 
 void RingChannel::queue_message(const Message& message) {
   const auto get_encoded_size = [this](const Buffer& part) {
-    return sizeof(PartHeader) + (find_offset(part) ? 0 : part.size());
+    return sizeof(PartHeader) + part.get_checksums().size_bytes() + (find_offset(part) ? 0 : part.size());
   };
   uint64_t size = get_encoded_size(message.header);
   for (const Buffer& attachment : message.attachments) {
@@ -93,8 +95,11 @@ void RingChannel::queue_bytes(std::span<const std::byte> bytes) {
 }
 
 void RingChannel::queue_part(const Buffer& part, bool may_retain) {
-  const PartHeader header{part.size(), find_offset(part).value_or(kInlineOffset)};
+  const PartHeader header{part.size(), !part.get_checksums().empty(), find_offset(part).value_or(kInlineOffset)};
   queue_bytes(std::as_bytes(std::span(&header, 1)));
+  if (header.has_checksums) {
+    queue_bytes(std::as_bytes(part.get_checksums()));
+  }
   if (header.arena_offset != kInlineOffset) {
     referenced_buffers_.emplace_back(sent_message_count_, part);
   } else if (may_retain && part.size() >= kMinSpilledBufferBytes) {
@@ -173,6 +178,9 @@ void RingChannel::parse_record(std::span<const std::byte> record) {
   uint64_t message_bytes = 0;
   for (bool is_header = true; is_header || !record.empty(); is_header = false) {
     const auto part = take_header<PartHeader>(record);
+    const auto checksums =
+        get_range(record, 0, part.has_checksums ? count_checksum_chunks(part.size) * sizeof(uint64_t) : 0);
+    record = record.subspan(checksums.size());
     const bool is_inline = part.arena_offset == kInlineOffset;
     const auto bytes =
         is_inline ? get_range(record, 0, part.size) : get_range(peer_.arena, part.arena_offset, part.size);
@@ -184,6 +192,9 @@ void RingChannel::parse_record(std::span<const std::byte> record) {
     const bool may_borrow = is_inline ? is_header : peer_.is_trusted;
     Buffer& buffer = is_header ? received_message_.header : received_message_.attachments.emplace_back();
     buffer = may_borrow ? Buffer::borrow_from(bytes) : Buffer::copy_from(bytes);
+    if (!checksums.empty()) {
+      std::memcpy(buffer.allocate_checksums().data(), checksums.data(), checksums.size());
+    }
   }
 }
 

@@ -78,7 +78,7 @@ struct CommandHeader {
 struct BlockWrite {
   uint32_t write_index = 0;
   uint32_t size = 0;
-  std::optional<uint64_t> checksum;  ///< extend_checksum(0, body)
+  std::vector<uint64_t> checksums;  ///< Buffer::get_checksums()
 };
 
 struct LoadReport {
@@ -110,8 +110,6 @@ struct SharedWorkerState {
   std::atomic<WaitState> wait_state;
   /// Set by the site. A worker has no clock, and measures run time with the CPU's time-stamp counter.
   double timestamp_tick_ns;
-  /// Set by the site: the largest BlockWrite for which the worker computes the checksum.
-  uint32_t max_hashed_bytes;
   FaultReport fault;
   /// Set by the site: the gate to wait for before the next command, and the one to open after the last.
   std::atomic<GateIndex> own_gate;

@@ -3,4 +3,4 @@ target_include_directories(dataflow_simulation_test PRIVATE ${PROJECT_SOURCE_DIR
 target_compile_definitions(dataflow_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
 add_dependencies(dataflow_simulation_test fibonacci stencil random_program edge_cases invalid_programs named_item_programs grid_stencil)
 add_dependencies(dataflow_simulation_test accumulation_rounds contended_writers)
-add_dependencies(dataflow_simulation_test memory_load element_reuse fast_producer hashed_ring)
+add_dependencies(dataflow_simulation_test memory_load element_reuse fast_producer hashed_ring patterned_item)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "faults/site_supervisor.h"
+#include "simulation_support/memory_corruptor.h"
 
 namespace neap::faults {
 
@@ -16,6 +17,8 @@ class FaultInjector {
   /// Cuts off both replicas of a recomputable shard that holds a copy of a named item. Returns false if there is none.
   bool isolate_reader(Duration duration);
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
+  /// Damages `value` if a fault waits for a value with `role`.
+  void handle_task_value(TaskValueObserver::Role role, const Buffer& value);
   /// Returns when the last fault so far will be undone.
   TimePoint get_last_undo_time() const { return last_undo_time_; }
   /// Returns false if the faults so far must not cost a recomputable shard: none was a crash, or seemed to last
@@ -77,6 +80,8 @@ class FaultInjector {
   void exhaust_memory(size_t index);
   void fill_disk(size_t index);
   void corrupt_disk(size_t index);
+  void corrupt_records(size_t index);
+  void corrupt_task_value(size_t index);
   void restore_old_disk(size_t index);
   void lose_disk(size_t index);
   void swap_addresses(size_t index);
@@ -98,6 +103,7 @@ class FaultInjector {
   uint32_t max_aimed_count_;
   /// By the first part of a fault point's name, so that the layers with many fault points do not get all the faults.
   Counters aimed_counts_by_group_;
+  std::set<TaskValueObserver::Role> corrupted_roles_;
   bool is_shard_loss_permitted_ = false;
   TimePoint last_undo_time_;
   bool is_healed_ = false;

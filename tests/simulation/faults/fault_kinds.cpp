@@ -33,6 +33,9 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"memory_pressure", kNone, &Self::exhaust_memory},
       {"full_disk", kCrash, &Self::fill_disk},
       {"corrupt_disk", kCrash, &Self::corrupt_disk},
+      // Damage in both replicas can lose a recomputable shard, and damage on the way to the disk ends the site.
+      {"record_corruption", kCrash, &Self::corrupt_records},
+      {"task_value_corruption", kCrash, &Self::corrupt_task_value},
       {"old_disk", kCrash, &Self::restore_old_disk},
       {"disk_loss", kCrash, &Self::lose_disk},
       {"address_swap", kCrash, &Self::swap_addresses},
@@ -268,6 +271,28 @@ void FaultInjector::fill_disk(size_t index) {
 void FaultInjector::corrupt_disk(size_t index) {
   cluster_.get_host(index).get_disk().is_corrupt = true;
   cut_power(index);
+}
+
+void FaultInjector::corrupt_records(size_t index) {
+  std::vector<Buffer> parts =
+      cluster_.is_running(index) ? list_record_parts(cluster_.get_site(index)) : std::vector<Buffer>();
+  const size_t min_size = random_.draw_value({1, 32, 1024, 1024});
+  std::erase_if(parts, [min_size](const Buffer& part) { return part.size() < min_size; });
+  for (size_t count = parts.empty() ? 0 : random_.draw_value({1, 1, 4, 50}); count > 0; --count) {
+    const Buffer& part = parts[random_.draw_index(parts.size())];
+    flip_bit(part, random_.draw_bits());
+  }
+}
+
+void FaultInjector::corrupt_task_value(size_t /*index*/) {
+  using enum TaskValueObserver::Role;
+  corrupted_roles_.insert(random_.draw_value({kArguments, kToken, kItem, kWrittenItem, kSentToken, kDelta, kOutput}));
+}
+
+void FaultInjector::handle_task_value(TaskValueObserver::Role role, const Buffer& value) {
+  if (corrupted_roles_.erase(role) > 0 && !is_healed_ && is_effect_covered(ProcessEffect::kCrash)) {
+    flip_bit(value, random_.draw_bits());
+  }
 }
 
 void FaultInjector::restore_old_disk(size_t index) {

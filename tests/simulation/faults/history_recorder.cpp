@@ -92,6 +92,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
       run.operations.push_back(std::move(operation));
     }
     result.outputs.push_back({kRunNumberKey, Buffer::copy_from(std::to_string(runs->second.size()))});
+    result.outputs.back().value.add_checksums();
     runs->second.push_back(std::move(run));
   }
 

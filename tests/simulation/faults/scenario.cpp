@@ -17,7 +17,8 @@ constexpr Duration kCompletionTimeout = 10min;
 /// How long answers are collected from a cluster that need not make progress.
 constexpr Duration kObservationPeriod = 10s;
 
-SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder) {
+SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder,
+                                             TaskValueObserver& observer) {
   SimulatedClusterOptions options{.seed = random.draw_bits(),
                                   .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 13})};
   if (random.draw_chance(0.005)) {
@@ -60,8 +61,10 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.max_fused_call_time =
       options.executor.max_task_duration * trade_off_random.draw_value({1, 97, 100, 400}) / 100;
   options.host.handshake_cpu_time = trade_off_random.draw_value<Duration>({0ms, 0ms, 4ms, 40ms});
-  options.wrap_executor = [&recorder](Executor& executor, EventLoop& /*loop*/) {
-    return recorder.wrap_executor(executor);
+  options.host.has_private_memory = true;
+  options.host.limits.scrub_pause = trade_off_random.draw_value<Duration>({1s, 10s, 1h});
+  options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
+    return observer.wrap_executor(recorder.wrap_executor(executor));
   };
   return options;
 }
@@ -101,7 +104,7 @@ class Scenario {
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        cluster_(draw_cluster_options(random_, recorder_)),
+        cluster_(draw_cluster_options(random_, recorder_, task_values_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
@@ -115,6 +118,7 @@ class Scenario {
       options.is_under_memory_pressure |= options.trade_offs.offloads_before_spilling;
       cluster_.get_host(index).set_options(options);
     }
+    task_values_.on_value = std::bind_front(&FaultInjector::handle_task_value, &injector_);
     simulator_.set_fault_point_hook([this](const SimulatedHost& host, std::string_view name) {
       monitor_.handle_fault_point(host, name);
       if (is_injecting_) {
@@ -253,6 +257,7 @@ class Scenario {
   bool is_injecting_ = false;
   uint32_t key_count_;
   HistoryRecorder recorder_;
+  TaskValueObserver task_values_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
   InvariantMonitor monitor_;

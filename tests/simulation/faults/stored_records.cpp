@@ -63,7 +63,7 @@ void scan_item_states(
     const ReplicaManager& replicas, ShardId shard,
     const std::function<void(std::string_view key, const ItemId& id, const ItemState& state)>& visitor) {
   replicas.scan_records(shard, "", [&visitor](std::string_view key, const Message& value) {
-    if (const auto id = parse_item_key(key); id && key.back() == ItemTable::kState) {
+    if (const auto id = parse_item_key(key); id && key.back() == ItemTable::kState && value.is_intact()) {
       visitor(key, *id, decode<ItemState>(value));
     }
   });
@@ -72,7 +72,7 @@ void scan_item_states(
 std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard) {
   std::string leak;
   replicas.scan_records(shard, "", [&leak](std::string_view key, const Message& value) {
-    if (leak.empty()) {
+    if (leak.empty() && value.header.is_intact()) {
       leak = describe_leak(key, value);
     }
   });

@@ -73,10 +73,13 @@ class BodyExchangeTest : public testing::Test {
   }
 
   MockSite& get_site(ShardId shard) { return sites.at(shard - 1); }
-  void offer_body(ShardId shard) { get_site(shard).handle = get_site(shard).exchange->offer_body(kVersion, body); }
+  void offer_body(ShardId shard) {
+    get_site(shard).handle = get_site(shard).exchange->offer_body(kVersion, body, [] { ADD_FAILURE(); });
+  }
 
   void fetch_body(ShardId shard, const BodySources& sources) {
-    get_site(shard).handle = get_site(shard).exchange->fetch_body(kVersion, body.size(), sources, kOwner, [] {});
+    get_site(shard).handle = get_site(shard).exchange->fetch_body(
+        kVersion, body.size(), sources, kOwner, [] {}, [] { ADD_FAILURE(); });
   }
 
   bool wait_for_body(ShardId shard, Duration timeout) {

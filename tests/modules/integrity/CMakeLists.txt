@@ -1,0 +1,1 @@
+neap_add_module(patterned_item SOURCES patterned_item.cpp OPTIONS -Wall -Wextra -Wshadow)
