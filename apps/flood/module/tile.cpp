@@ -11,8 +11,7 @@ constexpr double kRowCost = 100;
 constexpr size_t kMaxNeighbourCount = 8;
 
 RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
-                      const neap::Accumulate<int64_t>& series) {
-  RowRing ring;
+                      const neap::Accumulate<int64_t>& series, RowRing& ring) {
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
   RoundResult result = advance_patch(round, ring);
   accumulate_series(round.plan, items.interval_count, result,
@@ -43,8 +42,9 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   }
   const StateView old_state(input.cells, get_state_words(state.get_old_elements()));
   StateWriter new_state(input.cells, state_words);
-  const RoundResult result =
-      run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, series);
+  RowRing ring;
+  const RoundResult result = run_round(
+      context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, series, ring);
   state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
   WordPacker packer;
@@ -81,6 +81,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   const std::span<Word> item_words = state.allocate_uninitialized_elements(get_item_capacity(items.tiling));
   const std::span<Word> state_words = unpack_halos({}, {}, item_words).state_words;
   std::span<const Word> words = get_state_words(state.get_old_elements());
+  RowRing ring;
   bool is_stable = true;
   double cost = 0;
   double round_cost = 0;
@@ -92,7 +93,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     StateWriter new_state(input.cells, is_in_item ? spare_words : state_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series);
+        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series, ring);
     words = new_state.get_words();
     is_stable = progress.record_round(forecast, plan.window, result.report);
     job.update_counts.add_counts(result.update_counts);
