@@ -32,7 +32,9 @@ the same guard calls. Keeping every result leaks the first. Keeping none repeats
 result is kept only after its repetitions have cost 10 ms and have all changed memory in the same way. A slow initializer
 whose argument changes later still leaks. For `--check`, one run keeps results at once and the others only after 1 s.
 
-A pure table whose padding varies is never kept, which is slow but right; the program's log then says what to do.
+A pure value whose unused bytes vary is never kept, which is slow but right; the program's log then says what to do. In
+1,000 tasks, a table of 100,000 padded structs was built 9 or 10 times, and a hash map 3 or 4 times. A small `std::regex`
+was built 415 times, and by every task if the tasks suspended.
 
 ### Several threads in one task
 
@@ -49,6 +51,10 @@ reach no output but break a replay, so it compares each task's effects. It uses 
 is a tiny float that a sum absorbs, a NaN can be ignored by a maximum, and two nonzero bytes are the same `bool`.
 Address space randomization changes neither the order of heap blocks nor the low bits of a stack address, so both are
 varied explicitly.
+
+Its first finding was a bug of this change. The flood's row buffers had moved from a static mapping to the heap, on the
+wrong guess that "values left from earlier rounds" meant any values, and three large runs still gave equal output. But the
+kernels multiply stale values by 0, so a NaN reached a tile's state. Each task now zeroes the buffers that it uses.
 
 ## Padding
 
@@ -97,5 +103,6 @@ alternating runs. The last four rows are differences from the same program with 
 | A call that fills a `static` vector | | 0.9 µs more |
 
 A fused call costs about 27 ns more by the means, although a profile gives `ModuleState::run_call` only 1.9%, or 5 ns.
-The flood's difference is within the noise, so these runs cannot show a cost of 1%. Its row buffers now come from the heap,
-and are still in a huge page.
+The flood's times are too noisy to show a cost of 1%, and precede the zeroing of its row buffers, which are still in a huge
+page. With it, three profiles of a worker with tasks of about 24 ms have 0.27 to 0.31% of their samples in `memset`, and 0.23
+to 0.32% in allocation and `ModuleState`. Both include what 0.1.0 spent there. Zeroing padding and `--check` were not timed.

@@ -105,8 +105,10 @@ consteval bool may_have_padding() {
     return may_have_padding<typename T::value_type>();
   } else if constexpr (std::has_unique_object_representations_v<T>) {
     return has_alternatives<T>();
-  } else if constexpr (sizeof(T) <= kMaxInspectedBytes && alignof(T) < alignof(long double)) {
-    return !requires { typename std::bool_constant<read_all_bytes<T>()>; };
+  } else if constexpr (sizeof(T) <= kMaxInspectedBytes) {
+    // A long double field has unused bytes of its own.
+    return std::alignment_of_v<T> >= alignof(long double) ||
+           !requires { typename std::bool_constant<read_all_bytes<T>()>; };
   } else {
     return true;
   }

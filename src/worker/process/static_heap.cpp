@@ -58,7 +58,7 @@ void* StaticHeap::allocate_block(size_t size, size_t alignment) {
   State& state = get_state();
   std::byte* chunk = state.free_chunks[size_class];
   if (chunk != nullptr) {
-    std::memcpy(&state.free_chunks[size_class], chunk, sizeof chunk);
+    state.free_chunks[size_class] = *reinterpret_cast<std::byte**>(chunk);
   } else {
     const std::span<std::byte> unused = get_bytes().subspan(sizeof(State) + state.used_bytes);
     const ModuleCodeScope host_code(false);

@@ -35,7 +35,7 @@ const CaseTable kCases = {
        task.context.spawn<write_all_but_last>(task.items[task.index]);
        return 0;
      }},
-    {"heap_address", [](const CaseTask&) { return reinterpret_cast<uint64_t>(std::make_unique<int>().get()); }},
+    {"heap_address", [](const CaseTask&) { return std::hash<std::unique_ptr<int>>()(std::make_unique<int>()); }},
     {"stack_address", [](const CaseTask& task) { return reinterpret_cast<uint64_t>(&task) % 4096; }},
     {"code_address", [](const CaseTask&) { return reinterpret_cast<uint64_t>(&add_results); }},
     {"address_order",
