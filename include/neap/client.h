@@ -166,6 +166,8 @@ struct ClusterStatus {
   std::vector<HotItem> hot_items;  ///< At most 10, the most requested first.
 };
 
+struct ClusterHistory;  // In <neap/history.h>.
+
 /// What it takes to continue without the sites that do not answer. See docs/recovery.md.
 struct RecoveryPlan {
   std::vector<std::string> excluded_addresses = {};  ///< These sites can never rejoin with their data directories.
@@ -237,6 +239,12 @@ class NEAP_CLIENT_API Client {
 
   /// Answers without a quorum too.
   ClusterStatus get_status();
+  /// Returns the events from `since` on, and the open programs. After the timeout, it returns the parts that have
+  /// answered. It is for monitoring: a crash can undo the last moment of what it shows.
+  ClusterHistory get_history(std::chrono::system_clock::time_point since);
+  /// Adds a failed program to the history, so that operators also see a job that failed outside the cluster, such as on
+  /// its input files. It retries for at most 2 s.
+  void report_failure(std::string_view name, std::string_view error);
   /// Asks the site that advertises `address` to leave gracefully. Returns once it has begun to.
   void request_leave(std::string_view address);
   /// Ends the quarantine of the site that advertises `address`, if it has one, and forgets its wrong results.

@@ -15,6 +15,7 @@
 namespace neap::catalog {
 
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;
+inline constexpr size_t kMaxEventErrorBytes = size_t{16} << 10;
 
 /// Identifies a write across retries. A client has at most one write in flight for each name.
 struct WriteId {
@@ -133,9 +134,22 @@ struct ReportAudit {  // -> Done
   int64_t verdict_timeout_ns = 0;  ///< For kDisputed: the result counts as wrong if no verdict follows in this time.
 };
 
+/// The reply is not confirmed by a backup, so that it is available during an outage.
+struct GetHistory {  // -> History
+  ShardId catalog_shard = kNoShard;
+  int64_t since_unix_ms = 0;
+};
+
+/// Adds a failed program to the history only.
+struct ReportFailure {  // -> Done
+  ProgramUid program;
+  std::string program_name;
+  std::string error;
+};
+
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
                              CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart,
-                             GetModule, ReportAudit>;
+                             GetModule, ReportAudit, GetHistory, ReportFailure>;
 
 struct Done {};
 
@@ -209,7 +223,43 @@ struct ProgramList {
   std::vector<ProgramStatus> programs;
 };
 
-using Reply =
-    std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage, ProgramList>;
+enum class EventKind : uint8_t {
+  kProgramEnded,
+  kProgramRestarted,
+  kSiteJoined,
+  kSiteLeft,
+  kSiteFailed,
+  kSiteQuarantined,
+  kSiteReadmitted
+};
+
+/// See ClusterEvent in <neap/history.h>.
+struct Event {
+  EventKind kind = EventKind::kProgramEnded;
+  int64_t unix_ms = 0;
+  std::string address;
+  std::string detail;
+  std::optional<ProgramStatus> program;
+};
+
+struct ProgressSample {
+  int64_t unix_ms = 0;
+  uint64_t run_time_ns = 0;
+  uint64_t completed_units = 0;
+};
+
+struct OpenProgram {
+  ProgramStatus status;
+  std::vector<ProgressSample> samples;
+};
+
+struct History {
+  int64_t unix_ms = 0;  ///< Now, by the clock of the samples.
+  std::vector<Event> events;
+  std::vector<OpenProgram> open_programs;
+};
+
+using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,
+                           ProgramList, History>;
 
 }  // namespace neap::catalog

@@ -30,7 +30,8 @@ std::optional<std::string> describe_served_value(const catalog::Request& request
 
 CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records)
     : journal_(shard),
-      context_{services.platform, membership, shard, journal_},
+      history_(services.platform.loop, journal_, records),
+      context_{services.platform, membership, shard, journal_, history_},
       ended_programs_(journal_, records),
       parts_(services.platform, shard, records),
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
@@ -93,6 +94,9 @@ void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
 }
 
 void CatalogShard::handle_view_change() {
+  if (context_.shard.get_id() == EventHistory::kSiteEventShard) {
+    history_.record_site_changes(context_.membership.get_view());
+  }
   for (auto& [program, coordinator] : programs_) {
     coordinator.handle_view_change();
   }
@@ -216,6 +220,9 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
       NEAP_HAS_DEFECT("unconfirmed_read") && get != nullptr) {
     return names_.read_item(*get, std::move(send_reply));
   }
+  if (const auto* get = std::get_if<catalog::GetHistory>(&request)) {
+    return send_reply(get_history(get->since_unix_ms));
+  }
   Responder responder = [this, value_description = describe_served_value(request),
                          send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
     if (value_description && !encode(reply).is_intact()) {
@@ -248,6 +255,8 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                           }
                           responder(std::move(list));
                         },
+                        [&](catalog::ReportFailure& report) { responder(record_failure(std::move(report))); },
+                        [](catalog::GetHistory& /*answered*/) {},
                         [&](auto& other) { handle_program_request(other, std::move(responder)); }},
              request);
 }
@@ -257,6 +266,27 @@ catalog::Reply CatalogShard::create_program(const catalog::CreateProgram& reques
     return Failure{Failure::Code::kNotFound, fmt::format("program {} has been removed", format_uid(request.program))};
   }
   return programs_.try_emplace(request.program, context_, request).first->second.get_status();
+}
+
+catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {
+  std::vector<catalog::ProgramStatus> open_programs;
+  for (const auto& [program, coordinator] : programs_) {
+    if (!coordinator.has_ended()) {
+      open_programs.push_back(coordinator.get_status());
+    }
+  }
+  return history_.get_history(since_unix_ms, std::move(open_programs));
+}
+
+catalog::Reply CatalogShard::record_failure(catalog::ReportFailure request) {
+  const int64_t unix_ms = context_.platform.loop.get_unix_time_ms();
+  history_.add_program_event(catalog::EventKind::kProgramEnded, {.program = request.program,
+                                                                 .name = std::move(request.program_name),
+                                                                 .phase = catalog::ProgramPhase::kFailed,
+                                                                 .error = std::move(request.error),
+                                                                 .submit_unix_ms = unix_ms,
+                                                                 .end_unix_ms = unix_ms});
+  return catalog::Done{};
 }
 
 catalog::Reply CatalogShard::put_input(catalog::PutInput& request) {

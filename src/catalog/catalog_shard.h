@@ -30,6 +30,8 @@ class CatalogShard : public StateMachine {
   void handle_item_message(ShardId sender, ItemMessage& message);
   void handle_report(ShardId sender, AttemptReport& report);
   catalog::Reply create_program(const catalog::CreateProgram& request);
+  catalog::Reply get_history(int64_t since_unix_ms) const;
+  catalog::Reply record_failure(catalog::ReportFailure request);
   catalog::Reply put_input(catalog::PutInput& request);
   catalog::Reply read_module(const ProgramUid& program);
   catalog::Reply remove_program(const ProgramUid& program);
@@ -41,6 +43,7 @@ class CatalogShard : public StateMachine {
   void handle_program_request(const Request& request, Responder responder);
 
   RecordJournal journal_;
+  EventHistory history_;
   ProgramCoordinator::Context context_;
   TombstoneSet ended_programs_;
   PartTable parts_;

@@ -166,10 +166,11 @@ void ProgramCoordinator::recompute_program(const std::string& reason) {
     return;
   }
   context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
-  start_next_attempt();
+  start_next_attempt(reason);
 }
 
-void ProgramCoordinator::start_next_attempt() {
+void ProgramCoordinator::start_next_attempt(const std::string& reason) {
+  context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
   end_attempt();
   if (!NEAP_HAS_DEFECT("mixed_attempts")) {
     output_.clear();
@@ -233,6 +234,8 @@ void ProgramCoordinator::advance_progress() {
     progress_.*count = std::max(progress_.*count, detector_.get_totals().*count);
   }
   context_.journal.put_record(make_record_key(kProgressKeyPrefix, record_.status.program), encode(progress_));
+  context_.history.record_progress(record_.status.program, progress_.run_time_ns,
+                                   std::min(progress_.completed_units, progress_.total_units));
 }
 
 uint64_t ProgramCoordinator::probe_participants() {
@@ -333,6 +336,7 @@ void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) 
   record_.age_ns = 0;
   record_.status.error = std::move(error);
   record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
+  context_.history.add_program_event(catalog::EventKind::kProgramEnded, record_.status);
   end_attempt();
   if (phase != ProgramPhase::kSucceeded) {
     output_.clear();

@@ -13,6 +13,7 @@
 #include <list>
 #include <memory>
 
+#include "catalog/event_history.h"
 #include "catalog/program_output.h"
 #include "catalog/responder.h"
 #include "catalog/termination_detector.h"
@@ -38,6 +39,7 @@ class ProgramCoordinator {
     Membership& membership;
     Shard& shard;
     RecordJournal& journal;
+    EventHistory& history;
   };
 
   struct Record {
@@ -102,7 +104,7 @@ class ProgramCoordinator {
   /// Discards the attempt and computes the program again, or fails it with `reason` if that is impossible. Every lost
   /// or wrong result leads here.
   void recompute_program(const std::string& reason);
-  void start_next_attempt();
+  void start_next_attempt(const std::string& reason);
   void send_entry_frame();
   void end_attempt();
   void advance_progress();

@@ -86,7 +86,7 @@ bool ProgramCoordinator::verify_output() {
   const size_t run_count = verification->runs.size();
   const std::string reason = fmt::format("no two of {} runs on disjoint sets of sites gave the same output", run_count);
   if (run_count == 1) {
-    start_next_attempt();
+    start_next_attempt("a second run verifies the first");
   } else if (run_count < Verification::kMaxRunCount) {
     recompute_program(reason);
   } else {

@@ -46,6 +46,9 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
                    check_size("the argument list", byte_count, 0, catalog::kMaxArgumentBytes);
                    check_size("the program name", create.spec.name.size(), 0, abi::kMaxNameBytes);
                  },
+                 [&](const catalog::ReportFailure& report) {
+                   check_size("the program name", report.program_name.size(), 0, abi::kMaxNameBytes);
+                 },
                  [](const auto& /*other*/) {}},
       request);
   if (const ShardId shard = get_request_shard(request); shard == kNoShard || shard > kCatalogShardCount) {

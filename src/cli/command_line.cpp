@@ -34,6 +34,7 @@ struct Invocation {
   Submission submission;
   bool is_local = false;
   bool shows_all_sites = false;
+  uint32_t history_hour_count = 24;
   LocalOptions local;
   std::string operand;  ///< An item name, a program id or a site address.
   std::string input_path;
@@ -313,6 +314,11 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   add_client_command(app, client, "status", "Show the sites, the health of the shards and the running programs", [&] {
     print_status(client, invocation.shows_all_sites);
   }).add_flag("--all", invocation.shows_all_sites, "List every site of a large cluster");
+  add_client_command(app, client, "history", "Show recent events and programs, also those that were removed",
+                     [&] { print_history(client, invocation.history_hour_count); })
+      .add_option("--hours", invocation.history_hour_count, "How far to go back")
+      ->check(CLI::Range(1, 100'000))
+      ->capture_default_str();
   add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
     recover_cluster(client, invocation.operand);
   }).add_option("--confirm", invocation.operand, "Execute the plan with this code; without it, only print the plan");

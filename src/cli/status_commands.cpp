@@ -44,6 +44,9 @@ std::string format_summary(const ClusterStatus& status) {
                              escape_text(site.address), count->second);
     }
   }
+  for (const std::string& warning : list_cluster_warnings(status)) {
+    summary += fmt::format("Warning: {}\n", warning);
+  }
   return summary;
 }
 
@@ -78,15 +81,35 @@ std::string format_sites(std::vector<SiteStatus> sites, bool shows_all_sites) {
   return format_table(std::move(rows)) + note;
 }
 
-std::string format_programs(const std::vector<ProgramProgress>& programs) {
-  std::vector<TableRow> rows = {{"PROGRAM", "PROGRESS", "EXPECTED FINISH", "DEADLINE", "NAME"}};
-  for (const auto& [program, expected_finish_unix_ms, is_late] : programs) {
-    if (!program.has_ended()) {
-      rows.push_back({program.id, format_progress(program), format_time(expected_finish_unix_ms),
-                      format_time(program.deadline_unix_ms) + (is_late ? " (late)" : ""), program.name});
+std::string format_finish(const ProgramProgress& progress) {
+  return progress.latest_finish_unix_ms == 0 ? format_time(progress.program.end_unix_ms)
+                                             : fmt::format("{} to {}", format_time(progress.earliest_finish_unix_ms),
+                                                           format_time(progress.latest_finish_unix_ms));
+}
+
+std::string format_programs(const StatusReport& report, bool shows_ended_programs) {
+  std::vector<TableRow> rows = {{"PROGRAM", "OUTLOOK", "PROGRESS", "FINISH", "DEADLINE", "NAME"}};
+  std::map<Outlook, size_t> omitted_counts;
+  for (const ProgramProgress& progress : report.programs) {
+    const ProgramInfo& program = progress.program;
+    if (program.has_ended() && !shows_ended_programs) {
+      ++omitted_counts[progress.outlook];
+    } else {
+      rows.push_back({program.id, std::string(get_outlook_name(progress.outlook)), format_progress(program),
+                      format_finish(progress), format_time(program.deadline_unix_ms),
+                      program.name + (progress.note.empty() ? "" : ": " + progress.note)});
     }
   }
-  return rows.size() == 1 ? "" : '\n' + format_table(std::move(rows));
+  std::string text = rows.size() == 1 ? "" : '\n' + format_table(std::move(rows));
+  std::vector<std::string> counts;
+  counts.reserve(omitted_counts.size());
+  for (const auto& [outlook, count] : omitted_counts) {
+    counts.push_back(fmt::format("{} {}", count, get_outlook_name(outlook)));
+  }
+  if (!counts.empty()) {
+    text += fmt::format("\nEnded in the last 24 hours: {} (see `neap history`)\n", fmt::join(counts, ", "));
+  }
+  return text + (report.is_history_complete ? "" : "\nPrograms and events may be missing: some sites do not answer.\n");
 }
 
 std::string format_hot_items(const std::vector<HotItem>& items) {
@@ -107,8 +130,7 @@ void print_address(const ClientOptions& options, const std::string& address) {
 
 std::string format_status(const StatusReport& report, bool shows_all_sites) {
   return format_summary(report.status) + '\n' + format_sites(report.status.sites, shows_all_sites) +
-         (report.programs ? format_programs(*report.programs) : "\nThe list of programs is unavailable.\n") +
-         format_hot_items(report.status.hot_items);
+         format_programs(report, /*shows_ended_programs=*/false) + format_hot_items(report.status.hot_items);
 }
 
 void print_status(const ClientOptions& options, bool shows_all_sites) {
@@ -117,6 +139,18 @@ void print_status(const ClientOptions& options, bool shows_all_sites) {
   } else {
     std::cout << format_status(StatusReader(options.connection).read_report(), shows_all_sites);
   }
+}
+
+void print_history(const ClientOptions& options, uint32_t hour_count) {
+  const StatusReport report = StatusReader(options.connection).read_report(std::chrono::hours(hour_count));
+  if (options.is_json) {
+    return print_json(describe_history(report));
+  }
+  std::vector<TableRow> rows = {{"TIME", "EVENT"}};
+  for (const ClusterEvent& event : report.events) {
+    rows.push_back({format_time(event.unix_ms), format_event(event)});
+  }
+  std::cout << format_table(std::move(rows)) << format_programs(report, /*shows_ended_programs=*/true);
 }
 
 void request_leave(const ClientOptions& options, const std::string& address) {

@@ -23,8 +23,8 @@ constexpr Duration kMemberSearchDuration = std::chrono::milliseconds(500);
 bool is_mutation(const Request& request) {
   return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
          is_catalog_request_of<catalog::PutItem, catalog::DeleteItem, catalog::OpenUpload, catalog::CreateProgram,
-                               catalog::PutInput, catalog::StartProgram, catalog::CancelProgram,
-                               catalog::RemoveProgram>(request);
+                               catalog::PutInput, catalog::StartProgram, catalog::CancelProgram, catalog::RemoveProgram,
+                               catalog::ReportFailure>(request);
 }
 
 /// Returns the name and the id of an item write, or null pointers.

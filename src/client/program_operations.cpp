@@ -21,26 +21,6 @@ constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
 /// Smaller inputs overlap each other well enough.
 constexpr size_t kMinPartedInputBytes = size_t{8} << 20;
 
-ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
-  static_assert(static_cast<int>(ProgramInfo::State::kCancelled) ==
-                static_cast<int>(catalog::ProgramPhase::kCancelled));
-  return {.id = format_uid(status.program),
-          .name = status.name,
-          .state = static_cast<ProgramInfo::State>(status.phase),
-          .error = status.error,
-          .attempt_number = status.attempt_number,
-          .deadline_unix_ms = status.deadline_unix_ms,
-          .submit_unix_ms = status.submit_unix_ms,
-          .end_unix_ms = status.end_unix_ms,
-          .task_count = status.task_count,
-          .run_time_ns = status.run_time_ns,
-          .completed_units = status.completed_units,
-          .total_units = status.total_units,
-          .shard_count = status.shard_count,
-          .dropped_log_line_count = status.log.dropped_line_count,
-          .log_lines = status.log.lines};
-}
-
 void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
   if (byte_count > max_byte_count) {
     throw ClientError(Code::kInvalid,
@@ -114,6 +94,26 @@ void discard_submission(RequestChannel& channel, const ProgramUid& program) {
 }
 
 }  // namespace
+
+ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
+  static_assert(static_cast<int>(ProgramInfo::State::kCancelled) ==
+                static_cast<int>(catalog::ProgramPhase::kCancelled));
+  return {.id = format_uid(status.program),
+          .name = status.name,
+          .state = static_cast<ProgramInfo::State>(status.phase),
+          .error = status.error,
+          .attempt_number = status.attempt_number,
+          .deadline_unix_ms = status.deadline_unix_ms,
+          .submit_unix_ms = status.submit_unix_ms,
+          .end_unix_ms = status.end_unix_ms,
+          .task_count = status.task_count,
+          .run_time_ns = status.run_time_ns,
+          .completed_units = status.completed_units,
+          .total_units = status.total_units,
+          .shard_count = status.shard_count,
+          .dropped_log_line_count = status.log.dropped_line_count,
+          .log_lines = status.log.lines};
+}
 
 Buffer read_module_file(const std::filesystem::path& path) {
   const std::string subject = fmt::format("module {}", path.string());

@@ -5,6 +5,8 @@
 
 namespace neap {
 
+ProgramInfo make_program_info(const catalog::ProgramStatus& status);
+
 /// Returns the contents of a module file. Throws kInvalid if it cannot be read or is not an acceptable module.
 Buffer read_module_file(const std::filesystem::path& path);
 

@@ -65,6 +65,8 @@ void add_program_samples(MetricSet& metrics, const ProgramProgress& progress) {
   const std::string labels = format_label("id", program.id) + ',' + format_label("name", program.name);
   metrics.add_sample("program_tasks_total", "Tasks of the current attempt", program.task_count, labels);
   metrics.add_sample("program_late", "1 if the deadline is missed or is expected to be", progress.is_late, labels);
+  metrics.add_sample("program_stalled", "1 if the program makes no progress", progress.outlook == Outlook::kStalled,
+                     labels);
   if (program.total_units != 0) {
     metrics.add_sample("program_progress_ratio", "Completed fraction, as the program reports it",
                        static_cast<double>(program.completed_units) / program.total_units, labels);
@@ -104,11 +106,13 @@ std::string format_metrics(const StatusReport& report) {
       }
     }
   }
-  for (const ProgramProgress& progress : report.programs.value_or(std::vector<ProgramProgress>())) {
+  for (const ProgramProgress& progress : report.programs) {
     if (!progress.program.has_ended()) {
       add_program_samples(metrics, progress);
     }
   }
+  metrics.add_sample("failed_programs", "Programs that failed in the last 24 hours",
+                     std::ranges::count(report.programs, Outlook::kFailed, &ProgramProgress::outlook));
   return metrics.format_text();
 }
 

@@ -14,13 +14,7 @@ Json describe_dashboard(const StatusReport& report, const CoreHistory& history) 
   for (Json& site : result["sites"]) {
     site.erase("counters");
   }
-  result["unix_ms"] = report.unix_ms;
-  result["programs"] = report.programs ? Json::array() : Json();
-  for (const ProgramProgress& progress : report.programs.value_or(std::vector<ProgramProgress>())) {
-    Json& program = result["programs"].emplace_back(describe_program(progress.program));
-    program["expected_finish_unix_ms"] = progress.expected_finish_unix_ms;
-    program["is_late"] = progress.is_late;
-  }
+  result.update(describe_history(report));
   for (const CoreHistory::Sample& sample : history.get_samples()) {
     result["history"].push_back(
         {{"unix_ms", sample.unix_ms}, {"busy_core_count", sample.busy_core_count}, {"core_count", sample.core_count}});

@@ -1,27 +1,17 @@
 #include "monitor/status_report.h"
 
 #include <absl/time/clock.h>
+#include <fmt/format.h>
 
 #include <algorithm>
-#include <span>
 
 namespace neap {
 namespace {
 
 constexpr std::chrono::milliseconds kProgramListTimeout = std::chrono::seconds(3);
-constexpr size_t kMaxEndedProgramCount = 5;
-/// Keeps an extrapolation from tiny progress within the range of a time stamp.
-constexpr double kMaxRemainingMs = 1e12;
 
 uint64_t count_site_cores(const SiteStatus& site) {
   return site.state == SiteStatus::State::kActive && !site.is_quarantined ? site.worker_count : 0;
-}
-
-std::optional<double> estimate_remaining_run_time_ms(const ProgramInfo& program) {
-  if (program.has_ended() || program.completed_units == 0) {
-    return std::nullopt;
-  }
-  return program.run_time_ns / 1e6 * (program.total_units - program.completed_units) / program.completed_units;
 }
 
 }  // namespace
@@ -31,16 +21,22 @@ StatusReader::StatusReader(const ConnectOptions& options)
       program_client_(
           Client::connect({options.addresses, options.key_file, std::min(options.timeout, kProgramListTimeout)})) {}
 
-StatusReport StatusReader::read_report() {
+StatusReport StatusReader::read_report(std::chrono::hours history_duration) {
   StatusReport report{.status = status_client_.get_status()};
-  report.unix_ms = absl::ToUnixMillis(absl::Now());
+  ClusterHistory history;
   try {
-    if (report.status.has_quorum) {
-      report.programs = estimate_progress(program_client_.list_programs(), report.status, report.unix_ms);
-    }
+    history = program_client_.get_history(std::chrono::system_clock::now() - history_duration);
   } catch (const ClientError&) {
-    report.programs.reset();
+    history.is_complete = false;
   }
+  report.unix_ms = absl::ToUnixMillis(absl::Now());
+  report.programs = assess_programs(history, report.status, report.unix_ms);
+  report.events = std::move(history.events);
+  report.is_history_complete = history.is_complete;
+  if (!history.is_complete) {
+    add_unavailable_programs(last_programs_, report.programs);
+  }
+  last_programs_ = report.programs;
   return report;
 }
 
@@ -78,45 +74,16 @@ std::map<SiteStatus::State, size_t> count_sites_by_state(const ClusterStatus& st
   return counts;
 }
 
-std::vector<ProgramProgress> estimate_progress(std::vector<ProgramInfo> programs, const ClusterStatus& status,
-                                               int64_t unix_ms) {
-  std::ranges::sort(programs, {}, [](const ProgramInfo& program) {
-    return std::tuple(program.has_ended(), -program.end_unix_ms, program.deadline_unix_ms == 0,
-                      program.deadline_unix_ms, program.submit_unix_ms);
+std::vector<std::string> list_cluster_warnings(const ClusterStatus& status) {
+  const auto count = std::ranges::count_if(status.sites, [](const SiteStatus& site) {
+    return site.is_always_on && site.state == SiteStatus::State::kActive;
   });
-  const size_t open_count = programs.size() - std::ranges::count_if(programs, &ProgramInfo::has_ended);
-  programs.resize(std::min(programs.size(), open_count + kMaxEndedProgramCount));
-
-  // The busy cores are one sample, which may fall between two rounds of a program. Its mean use is the lower bound.
-  double mean_core_count = 0;
-  for (const ProgramInfo& program : std::span(programs).first(open_count)) {
-    mean_core_count += program.run_time_ns / 1e6 / std::max<int64_t>(unix_ms - program.submit_unix_ms, 1);
+  if (count >= 3) {
+    return {};
   }
-  const double core_count = std::clamp<double>(mean_core_count, count_busy_cores(status), count_cores(status));
-
-  std::vector<ProgramProgress> result;
-  for (const ProgramInfo& program : programs) {
-    ProgramProgress& progress = result.emplace_back(ProgramProgress{program});
-    if (const std::optional<double> run_time_ms = estimate_remaining_run_time_ms(program);
-        run_time_ms && core_count > 0) {
-      // Earlier deadlines run first, and programs with the same one share the cores equally.
-      double queued_run_time_ms = 0;
-      for (const ProgramInfo& other : programs) {
-        const double other_run_time_ms = estimate_remaining_run_time_ms(other).value_or(0);
-        if (other.deadline_unix_ms == program.deadline_unix_ms) {
-          queued_run_time_ms += std::min(other_run_time_ms, *run_time_ms);
-        } else if (&other < &program) {
-          queued_run_time_ms += other_run_time_ms;
-        }
-      }
-      progress.expected_finish_unix_ms =
-          unix_ms + std::llround(std::min(queued_run_time_ms / core_count, kMaxRemainingMs));
-    }
-    const int64_t finish_unix_ms =
-        program.has_ended() ? program.end_unix_ms : std::max(unix_ms, progress.expected_finish_unix_ms);
-    progress.is_late = program.deadline_unix_ms != 0 && finish_unix_ms > program.deadline_unix_ms;
-  }
-  return result;
+  return {
+      fmt::format("{}, so results may be unavailable while the other machines are off. Run 3 sites with --always-on.",
+                  count < 2 ? "No always-on sites hold the data" : "Only 2 always-on sites are active")};
 }
 
 Json describe_program(const ProgramInfo& program) {
@@ -133,6 +100,33 @@ Json describe_program(const ProgramInfo& program) {
           {"completed_units", program.completed_units},
           {"total_units", program.total_units},
           {"shard_count", program.shard_count}};
+}
+
+Json describe_history(const StatusReport& report) {
+  constexpr std::array kKindNames = {"program_ended", "program_restarted", "site_joined",    "site_left",
+                                     "site_failed",   "site_quarantined",  "site_readmitted"};
+  Json programs = Json::array();
+  for (const ProgramProgress& progress : report.programs) {
+    programs.emplace_back(describe_program(progress.program))
+        .update(Json{{"outlook", get_outlook_name(progress.outlook)},
+                     {"note", progress.note},
+                     {"earliest_finish_unix_ms", progress.earliest_finish_unix_ms},
+                     {"expected_finish_unix_ms", progress.expected_finish_unix_ms},
+                     {"latest_finish_unix_ms", progress.latest_finish_unix_ms},
+                     {"is_late", progress.is_late}});
+  }
+  Json events = Json::array();
+  for (const ClusterEvent& event : report.events) {
+    events.push_back({{"unix_ms", event.unix_ms},
+                      {"kind", kKindNames.at(static_cast<size_t>(event.kind))},
+                      {"address", event.address},
+                      {"program_id", event.program ? event.program->id : ""},
+                      {"text", format_event(event)}});
+  }
+  return {{"unix_ms", report.unix_ms},
+          {"is_history_complete", report.is_history_complete},
+          {"programs", programs},
+          {"events", events}};
 }
 
 Json describe_cluster(const ClusterStatus& status) {
@@ -165,6 +159,7 @@ Json describe_cluster(const ClusterStatus& status) {
           {"awaited_addresses", status.awaited_addresses},
           {"core_count", count_cores(status)},
           {"busy_core_count", count_busy_cores(status)},
+          {"warnings", list_cluster_warnings(status)},
           {"hot_items", hot_items},
           {"sites", sites}};
 }

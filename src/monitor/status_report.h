@@ -4,21 +4,18 @@
 #include <neap/client.h>
 #include <nlohmann/json.hpp>
 
+#include "monitor/program_outlook.h"
+
 namespace neap {
 
 using Json = nlohmann::ordered_json;
 
-struct ProgramProgress {
-  ProgramInfo program;
-  int64_t expected_finish_unix_ms = 0;  ///< 0 if the program is not running or has reported no progress.
-  bool is_late = false;                 ///< It has missed its deadline, or is expected to.
-};
-
 struct StatusReport {
   int64_t unix_ms = 0;
   ClusterStatus status;
-  /// Absent if a catalog shard did not answer in time.
-  std::optional<std::vector<ProgramProgress>> programs;
+  std::vector<ProgramProgress> programs;  ///< From assess_programs().
+  std::vector<ClusterEvent> events;
+  bool is_history_complete = true;  ///< Otherwise a catalog shard did not answer in time.
 };
 
 /// Keeps its connections between reports.
@@ -27,11 +24,12 @@ class StatusReader {
   explicit StatusReader(const ConnectOptions& options);
 
   /// Throws ClientError if no site answers.
-  StatusReport read_report();
+  StatusReport read_report(std::chrono::hours history_duration = std::chrono::hours(24));
 
  private:
   Client status_client_;
   Client program_client_;  ///< Has a short timeout, since a status must be available during an outage.
+  std::vector<ProgramProgress> last_programs_;
 };
 
 /// Returns 0 if the site did not report.
@@ -44,12 +42,11 @@ uint64_t count_busy_cores(const ClusterStatus& status);
 /// Has an entry for every state.
 std::map<SiteStatus::State, size_t> count_sites_by_state(const ClusterStatus& status);
 
-/// Returns the programs that have not ended, in order of priority, and then the few that ended last. The estimates
-/// assume that the remaining units cost as much run time as the completed ones, and that the load stays as it is.
-std::vector<ProgramProgress> estimate_progress(std::vector<ProgramInfo> programs, const ClusterStatus& status,
-                                               int64_t unix_ms);
+/// Returns what is unsafe about the cluster's configuration.
+std::vector<std::string> list_cluster_warnings(const ClusterStatus& status);
 
 Json describe_program(const ProgramInfo& program);
+Json describe_history(const StatusReport& report);
 Json describe_cluster(const ClusterStatus& status);
 /// Returns `object` as one line of ASCII. Invalid UTF-8 in a string becomes U+FFFD.
 std::string format_json(const Json& object);

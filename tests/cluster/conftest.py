@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from browser import start_browser
 from commands import NEAP
 from local_cluster import LocalCluster, become_child_subreaper
 
@@ -39,3 +40,9 @@ def start_cluster(tmp_path):
 def cluster(start_cluster):
     """A new cluster of four one-worker sites."""
     return start_cluster(4)
+
+
+@pytest.fixture
+def browser(tmp_path):
+    with start_browser(tmp_path / "profile") as driver:
+        yield driver

@@ -2,14 +2,10 @@
 
 import http.client
 import json
-import os
-import shutil
 import socket
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from commands import NEAP, get_module_path, run_command, wait_until
@@ -18,32 +14,6 @@ from ports import HOST, reserve_address
 
 MARKUP = '<img src=x onerror="document.title=1"></td><script>document.title=2</script>'
 TOKEN = "0123456789abcdef"
-BROWSER_FLAGS = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--no-proxy-server",
-    f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {HOST}",
-    "--window-size=1200,1000",
-]
-
-
-def start_browser(profile_directory):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for flag in [*BROWSER_FLAGS, f"--user-data-dir={profile_directory}"] + ["--no-sandbox"] * (os.geteuid() == 0):
-        options.add_argument(flag)
-    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
-
-
-@pytest.fixture
-def browser(tmp_path):
-    with start_browser(tmp_path / "profile") as browser:
-        yield browser
 
 
 def get_text(browser, element_id):

@@ -19,7 +19,7 @@ struct ForecastRun {
   UpdateCounts update_counts;           ///< Counted by the sequential driver only.
   double useful_cpu_s = 0;              ///< Likewise. See MemberRun.
   std::optional<Deadline> finish_time;  ///< When the command learned that its program had ended.
-  std::string program_id;      ///< Empty for the sequential driver.
+  std::string program_id;               ///< Empty for the sequential driver.
 };
 
 class Backend {
@@ -32,6 +32,8 @@ class Backend {
                                    const ProgressCallback& on_progress) = 0;
   /// Calls `write_files`, and only if that succeeds, deletes the backend's copy of the result.
   virtual void save_result(const ForecastRun& /*run*/, const std::function<void()>& write_files) { write_files(); }
+  /// Makes a failure outside run_forecast known to the cluster's operators.
+  virtual void report_failure(const std::string& /*name*/, const std::string& /*error*/) {}
 };
 
 /// Runs each member with the sequential driver, `job_count` members at a time.

@@ -152,24 +152,34 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
 }  // namespace
 
 int run_forecasts(const CommandOptions& options, Backend& backend) {
-  std::map<std::string, std::optional<OutputDirectory>> outputs;
-  for (const std::string& path : options.arguments) {
-    outputs.try_emplace(fs::path(path).stem());
-  }
-  // An earlier result must not pass for this one, even if the scenario is invalid or the command ends before its turn.
-  const auto open_output = [&](BatchJob& job) {
-    job.prepare = [&, name = job.name] { outputs.at(name).emplace(get_output_path(options, name)); };
+  struct Job {
+    std::optional<OutputDirectory> output;
+    bool is_program_running = false;  ///< If so, the cluster knows of a failure.
+  };
+  std::map<std::string, Job> jobs;
+  const auto configure_job = [&](BatchJob& batch_job) {
+    Job& job = jobs[batch_job.name];
+    // An earlier result must not pass for this one, even if the scenario is invalid or never has its turn.
+    batch_job.prepare = [&, name = batch_job.name] { job.output.emplace(get_output_path(options, name)); };
+    batch_job.on_failure = [&, name = batch_job.name](const std::string& error) {
+      if (!job.is_program_running) {
+        backend.report_failure(name, error);
+      }
+    };
   };
   const auto run_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const fs::path output_path = get_output_path(options, scenario.name);
-    const OutputDirectory& output = *outputs.at(scenario.name);
+    Job& job = jobs.at(scenario.name);
+    const OutputDirectory& output = *job.output;
     Json times = {{"upload", get_unix_time_ms()}};
     const auto record_submission = [&] {
+      job.is_program_running = true;
       times["submit"] = get_unix_time_ms();
       on_submitted();
     };
     const ForecastRun run =
         backend.run_forecast(scenario, record_submission, [&](double fraction) { batch.add_progress(fraction); });
+    job.is_program_running = false;
     backend.save_result(run, [&] {
       write_result_files(output.get_staging_path(), scenario, run.result);
       output.publish_files();
@@ -181,7 +191,7 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
     }
     return report;
   };
-  return run_scenario_jobs(options, open_output, run_scenario);
+  return run_scenario_jobs(options, configure_job, run_scenario);
 }
 
 int detach_forecasts(const CommandOptions& options, neap::Client client, const fs::path& module_path) {
@@ -198,6 +208,7 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const f
   const auto record_failure = [&](BatchJob& job) {
     job.on_failure = [&, name = job.name](const std::string& error) {
       update_attempt_record(client, name, {.start_time = attempt.start_time, .error = error});
+      client.report_failure(std::string(kDetachedPrefix) + name, error);
     };
   };
   try {

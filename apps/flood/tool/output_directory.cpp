@@ -22,7 +22,7 @@ std::vector<fs::path> list_data_files(const fs::path& directory) {
   // GDAL keeps overviews, statistics, and a projection that GeoTIFF cannot express, in files beside a raster.
   static const std::regex kPattern(
       R"((depth_max|depth_p[-\d.e]+|exceedance_[\d.]+m|arrival_time)\.tif(\.aux\.xml|\.ovr)?)"
-      R"(|(outflow|gauges|warnings)\.csv|report\.html)");
+      R"(|(outflow|gauges|warnings)\.csv|gauges\.nc|report\.html)");
   std::vector<fs::path> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (std::regex_match(entry.path().filename().string(), kPattern)) {

@@ -18,11 +18,12 @@ class RuntimeBackend : public Backend {
     on_submitted();
     try {
       const neap::ProgramInfo program = wait_for_success(client_, program_id, on_progress);
-const Deadline finish_time = Deadline::clock::now();
+      const Deadline finish_time = Deadline::clock::now();
       return {.result = read_result(client_, program_id, [&](std::string_view) -> const Scenario& { return scenario; }),
               .cpu_s = static_cast<double>(program.run_time_ns) / 1e9,
               .task_count = program.task_count,
-              .finish_time = finish_time, .program_id = program_id};
+              .finish_time = finish_time,
+              .program_id = program_id};
     } catch (const std::exception& error) {
       if (discard_unless_succeeded(client_, program_id)) {
         throw;
@@ -38,6 +39,10 @@ const Deadline finish_time = Deadline::clock::now();
       throw_with_program_id(error, run.program_id);
     }
     discard_program(client_, run.program_id);
+  }
+
+  void report_failure(const std::string& name, const std::string& error) override {
+    client_.report_failure(name, error);
   }
 
  private:

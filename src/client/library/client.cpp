@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "client/history_operations.h"
 #include "client/item_operations.h"
 #include "client/library/item_streams.h"
 #include "client/library/local_site.h"
@@ -174,6 +175,14 @@ std::vector<ProgramInfo> Client::list_programs() { return neap::list_programs(im
 
 std::vector<std::string> Client::explain_program(std::string_view program_id) {
   return neap::explain_program(implementation_->channel, parse_program_id(program_id));
+}
+
+ClusterHistory Client::get_history(std::chrono::system_clock::time_point since) {
+  return neap::get_history(implementation_->channel, since.time_since_epoch() / std::chrono::milliseconds(1));
+}
+
+void Client::report_failure(std::string_view name, std::string_view error) {
+  neap::report_failure(implementation_->channel, generate_uid(), name, error);
 }
 
 ClusterStatus Client::get_status() { return implementation_->channel.get_status(); }

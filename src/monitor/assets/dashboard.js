@@ -4,11 +4,21 @@ const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
 const MAP_ASPECT_RATIO = 2.6;
 const MIN_MAP_COLUMN_COUNT = 8;
+const MAX_EVENT_ROW_COUNT = 500;
+const TIME_FORMAT = new Intl.DateTimeFormat([], {
+  month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23",
+});
+const OUTLOOK_CLASSES = {
+  failed: "error", stalled: "error", late: "error", "at risk": "warning", cancelled: "warning", unavailable: "warning",
+  "on track": "good", succeeded: "good",
+};
+const EVENT_CLASSES = { site_failed: "error", site_quarantined: "error", program_restarted: "warning" };
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 
 let sites = [];
+let events = [];
 let selectedAddress = null;
 
 function createElement(tag, className, ...children) {
@@ -24,9 +34,8 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-function formatTime(unixMs, options = { weekday: "short" }) {
-  const format = { hour: "2-digit", minute: "2-digit", hourCycle: "h23", ...options };
-  return unixMs ? new Date(unixMs).toLocaleString([], format) : "–";
+function formatTime(unixMs) {
+  return unixMs ? TIME_FORMAT.format(unixMs) : "";
 }
 
 function formatDuration(durationMs) {
@@ -42,21 +51,36 @@ function formatBytes(byteCount) {
 function renderTable(id, headings, rows, emptyText) {
   const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   const table = createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
-  table.querySelectorAll("td").forEach((cell) => (cell.title = cell.textContent));
-  getElement(id).replaceChildren(rows.length ? table : createElement("p", "muted", emptyText));
+  table.querySelectorAll("td").forEach((cell) => (cell.dataset.heading = headings[cell.cellIndex]));
+  renderContent(id, rows.length ? table : createElement("p", "muted", emptyText));
 }
 
-function renderHealth(className, textContent) {
-  Object.assign(getElement("health"), { className, textContent });
+// Unchanged content is kept, and with it the user's selection.
+function renderContent(id, content) {
+  const node = typeof content === "string" ? document.createTextNode(content) : content;
+  if (!node.isEqualNode(getElement(id).firstChild)) getElement(id).replaceChildren(node);
+}
+
+function renderHealth(className, text) {
+  getElement("health").className = className;
+  renderContent("health", text);
 }
 
 function describeHealth(status) {
   const awaited = status.awaited_addresses;
-  const more = awaited.length > 3 ? ` and ${awaited.length - 3} more` : "";
-  const wait = awaited.length ? `: waiting for ${awaited.slice(0, 3).join(", ")}${more}` : "";
+  const wait = awaited.length > 3 ? `: waiting for ${awaited.length} machines`
+    : awaited.length ? `: waiting for ${awaited.join(", ")}` : "";
   if (!status.has_quorum) return ["error", `No quorum${wait}`];
   if (status.unavailable_shard_count) return ["error", `${status.unavailable_shard_count} shards unavailable${wait}`];
-  if (status.under_replicated_shard_count) return ["warning", "Under-replicated: a crash could stall work"];
+  const countPrograms = (outlook) => status.programs.filter((program) => program.outlook === outlook).length;
+  const outlooks = ["failed", "stalled", "late", "at risk"].filter(countPrograms);
+  const problems = [
+    outlooks.length && `Programs: ${outlooks.map((outlook) => `${countPrograms(outlook)} ${outlook}`).join(", ")}`,
+    !status.core_count && "The pool has 0 cores",
+    sites.some((site) => site.is_quarantined) && "A site is quarantined",
+    status.under_replicated_shard_count && "Under-replicated: a crash could stall work",
+  ].filter(Boolean);
+  if (problems.length) return [OUTLOOK_CLASSES[outlooks[0]] ?? "warning", problems.join(" · ")];
   return ["good", "Healthy: any one site may fail"];
 }
 
@@ -66,12 +90,12 @@ function renderTotals(status) {
   const renderRatio = (id, count, total, className) =>
     renderTotal(id, formatCount(count), `of ${formatCount(total)}`, className);
   const shardCount = status.under_replicated_shard_count;
-  const running = status.programs?.filter((program) => program.state === "running");
-  const lateCount = running?.filter((program) => program.is_late).length;
+  const running = status.programs.filter((program) => program.state === "running");
+  const lateCount = running.filter((program) => program.is_late).length;
   renderRatio("site-total", sites.filter((site) => site.state === "active").length, sites.length);
   renderRatio("core-total", status.busy_core_count, status.core_count);
   renderRatio("shard-total", shardCount, status.shard_count, shardCount ? "warning" : "");
-  renderTotal("program-total", running?.length ?? "?", lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
+  renderTotal("program-total", running.length, lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
 }
 
 function renderSiteDetail() {
@@ -79,16 +103,38 @@ function renderSiteDetail() {
   const parts = site
     ? [site.address, site.zone, site.state, site.is_quarantined && "quarantined", site.is_voter && "voter",
        `${site.busy_core_count} of ${site.worker_count} cores busy`, `data: ${formatBytes(site.held_bytes)}`]
-    : ["Point at a site for details."];
-  getElement("site-detail").textContent = parts.filter(Boolean).join(" · ");
+    : ["Point at a site, tap it, or use the arrow keys."];
+  renderContent("site-detail", parts.filter(Boolean).join(" · "));
+}
+
+function matchesFilter(site) {
+  return `${site.address} ${site.zone}`.toLowerCase().includes(getElement("filter").value.toLowerCase());
+}
+
+function renderSiteList() {
+  const getState = (site) => (site.is_quarantined ? "quarantined" : site.state);
+  const listed = getElement("site-disclosure").open ? sites.filter(matchesFilter) : [];
+  const rows = listed.sort((first, second) => (getState(first) === "active") - (getState(second) === "active"))
+    .map((site) => [site.address, getState(site), `${site.busy_core_count} of ${site.worker_count}`, site.zone]);
+  renderTable("site-list", ["Address", "State", "Busy cores", "Zone"], rows, "No site matches.");
+}
+
+function moveSelection(event) {
+  const columnCount = Number(getElement("map").style.getPropertyValue("--column-count"));
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount }[event.key];
+  if (!step) return;
+  event.preventDefault();
+  const index = sites.findIndex((site) => site.address === selectedAddress);
+  selectedAddress = sites[index < 0 ? 0 : index + step]?.address ?? selectedAddress;
+  renderMap();
 }
 
 function renderMap() {
-  const filter = getElement("filter").value.toLowerCase();
   const counts = { busy: 0, idle: 0, joining: 0, leaving: 0, suspect: 0, offline: 0 };
   const cells = sites.map((site) => {
     const cell = createElement("div", site.state);
-    cell.classList.toggle("filtered", !`${site.address} ${site.zone}`.toLowerCase().includes(filter));
+    cell.classList.toggle("filtered", !matchesFilter(site));
+    cell.classList.toggle("selected", site.address === selectedAddress);
     cell.style.setProperty("--load", `${(100 * site.busy_core_count) / Math.max(site.worker_count, 1)}%`);
     cell.onpointerenter = () => {
       selectedAddress = site.address;
@@ -103,6 +149,7 @@ function renderMap() {
   getElement("legend").replaceChildren(...Object.entries(counts).map(([name, count]) =>
     createElement("span", name === "busy" ? "active" : name, `${formatCount(count)} ${name}`)));
   renderSiteDetail();
+  renderSiteList();
 }
 
 function renderChart(samples) {
@@ -119,8 +166,7 @@ function renderChart(samples) {
   ]);
   const timeAxis = ["start", "middle", "end"].map((anchor, index) => {
     const unixMs = startMs + (spanMs * index) / 2;
-    const label = formatTime(unixMs, spanMs < 6e5 ? { second: "2-digit" } : {});
-    return createShape("text", { x: getX(unixMs), y: bottom + 17, "text-anchor": anchor }, label);
+    return createShape("text", { x: getX(unixMs), y: bottom + 17, "text-anchor": anchor }, formatTime(unixMs));
   });
   const busyPoints = listPoints("busy_core_count");
   getElement("chart").replaceChildren(
@@ -133,40 +179,68 @@ function renderChart(samples) {
 }
 
 function createProgressBar(program) {
-  if (!program.total_units) return "–";
+  if (!program.total_units) return program.task_count ? `${formatCount(program.task_count)} tasks` : "";
   const percentage = `${Math.floor((100 * program.completed_units) / program.total_units)}%`;
   const bar = createElement("span", "progress", percentage);
   bar.style.setProperty("--fraction", percentage);
   return bar;
 }
 
+function describeFinish(program) {
+  if (program.end_unix_ms) return formatTime(program.end_unix_ms);
+  if (program.latest_finish_unix_ms) {
+    return TIME_FORMAT.formatRange(program.earliest_finish_unix_ms, program.latest_finish_unix_ms);
+  }
+  return !program.total_units || ["stalled", "unavailable"].includes(program.outlook) ? "unknown" : "too early to tell";
+}
+
+function describeMargin(program) {
+  const [finishMs, qualifier] = program.end_unix_ms ? [program.end_unix_ms, ""]
+    : [program.outlook === "late" ? program.earliest_finish_unix_ms : program.latest_finish_unix_ms, "at least "];
+  if (!finishMs || !program.deadline_unix_ms || !["late", "on track", "succeeded"].includes(program.outlook)) return "";
+  const margin = formatDuration(Math.abs(program.deadline_unix_ms - finishMs));
+  return `${qualifier}${margin} ${program.outlook === "late" ? "late" : "early"}`;
+}
+
 function createProgramRow(program) {
-  const finishMs = program.end_unix_ms || program.expected_finish_unix_ms;
-  const deadlineMs = program.deadline_unix_ms;
-  const margin = finishMs && deadlineMs ? formatDuration(Math.abs(deadlineMs - finishMs)) : "";
-  const [className, marginText] = program.is_late ? ["error", `${margin} late`] : ["good", `${margin} early`];
+  const outlook = program.state === "uploading" && program.outlook === "running" ? program.state : program.outlook;
+  const verdict = createElement("b", OUTLOOK_CLASSES[outlook] ?? "", outlook);
   return [
     program.name,
-    program.error ? createElement("span", "error", `${program.state}: ${program.error}`) : program.state,
+    createElement("div", "", verdict, createElement("small", "", program.note)),
     createProgressBar(program),
-    formatCount(program.task_count),
-    formatTime(finishMs),
-    formatTime(deadlineMs),
-    margin || program.is_late ? createElement("span", className, marginText) : "–",
+    describeFinish(program),
+    formatTime(program.deadline_unix_ms),
+    describeMargin(program),
   ];
+}
+
+function renderEvents() {
+  const filter = getElement("event-filter").value.toLowerCase();
+  const matches = events.filter((event) => event.text.toLowerCase().includes(filter));
+  const rows = matches.slice(-MAX_EVENT_ROW_COUNT).reverse().map((event) =>
+    [formatTime(event.unix_ms), createElement("span", EVENT_CLASSES[event.kind] ?? "", event.text)]);
+  if (matches.length > rows.length) rows.push(["", `The filter also searches ${matches.length - rows.length} earlier events.`]);
+  renderTable("events", ["Time", "Event"], rows, "No events.");
 }
 
 function renderStatus(status) {
   const { compare } = new Intl.Collator("en", { numeric: true });
   sites = status.sites.sort((first, second) => compare(first.zone, second.zone) || compare(first.address, second.address));
   getElement("identity").textContent =
-    `Cluster ${status.cluster_id.slice(0, 8)} · updated ${formatTime(status.unix_ms, { second: "2-digit" })}`;
+    `Cluster ${status.cluster_id.slice(0, 8)} · updated ${formatTime(status.unix_ms)}`;
   renderHealth(...describeHealth(status));
   renderTotals(status);
   renderMap();
   renderChart(status.history);
-  renderTable("programs", ["Name", "State", "Progress", "Tasks", "Finish", "Deadline", "Margin"],
-    status.programs?.map(createProgramRow) ?? [], status.programs ? "No programs." : "The list is unavailable.");
+  getElement("outage").hidden = !status.awaited_addresses.length;
+  renderContent("awaited", status.awaited_addresses.sort(compare).join("\n"));
+  renderContent("warnings", status.warnings.join(" "));
+  getElement("incomplete").hidden = status.is_history_complete;
+  renderTable("programs", ["Name", "Outlook", "Progress", "Finish", "Deadline", "Margin"],
+    status.programs.map(createProgramRow), "No programs.");
+  events = status.events;
+  renderEvents();
   const leaves = sites.filter((site) => site.state === "leaving").map((site) =>
     [site.address, site.primary_shard_count + site.backup_shard_count, formatBytes(site.held_bytes)]);
   renderTable("leaves", ["Site", "Replicas remaining", "Data remaining"], leaves, "No site is leaving.");
@@ -193,5 +267,11 @@ async function pollStatus() {
   setTimeout(pollStatus, REFRESH_INTERVAL_MS);
 }
 
-getElement("filter").oninput = renderMap;
+getElement("filter").oninput = () => {
+  getElement("site-disclosure").open = true;
+  renderMap();
+};
+getElement("site-disclosure").ontoggle = renderSiteList;
+getElement("map").onkeydown = moveSelection;
+getElement("event-filter").oninput = renderEvents;
 pollStatus();

@@ -43,6 +43,9 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
   types.add_decoded_type<DeltaSet>("DeltaSet");
   types.add_decoded_type<ElementRanges::Range>("ElementRange");
+  types.add_decoded_type<catalog::Event>("Event");
+  types.add_decoded_type<std::vector<catalog::ProgressSample>>("EventHistoryProgress");
+  types.add_decoded_type<EventHistory::SiteRecord>("EventHistorySite");
   types.add_decoded_type<FiredKeys>("FiredKeys");
   types.add_decoded_type<FrameHeader>("FrameHeader");
   types.add_decoded_type<ItemState>("ItemState");

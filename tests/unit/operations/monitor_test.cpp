@@ -22,43 +22,93 @@ ClusterStatus make_busy_cluster(size_t site_count) {
   return status;
 }
 
-/// The program was submitted an hour ago, and has 300 s of run time left.
-ProgramInfo make_running_program(const std::string& name, int64_t deadline_unix_ms) {
-  return {.name = name,
-          .state = ProgramInfo::State::kRunning,
-          .deadline_unix_ms = deadline_unix_ms,
-          .submit_unix_ms = kNowUnixMs - 3'600'000,
-          .run_time_ns = 100'000'000'000,
-          .completed_units = 1,
-          .total_units = 4};
+/// The program has run on `core_count` cores for 100 s, and has `remaining_run_time_s` left.
+OpenProgram make_running_program(const std::string& name, int64_t deadline_s, uint64_t core_count,
+                                 uint64_t remaining_run_time_s) {
+  OpenProgram open{{.id = name,
+                    .name = name,
+                    .state = ProgramInfo::State::kRunning,
+                    .deadline_unix_ms = deadline_s == 0 ? 0 : kNowUnixMs + 1000 * deadline_s,
+                    .submit_unix_ms = kNowUnixMs - 3'600'000,
+                    .task_count = 1000}};
+  for (uint64_t time_s = 0; time_s <= (core_count == 0 ? 0 : 100); time_s += 5) {
+    const uint64_t run_time_s = 100 + core_count * time_s;
+    open.samples.push_back({static_cast<int64_t>(100 - time_s) * 1000, run_time_s * 1'000'000'000, run_time_s});
+  }
+  open.program.run_time_ns = open.samples.back().run_time_ns;
+  open.program.completed_units = open.samples.back().completed_units;
+  open.program.total_units = open.program.completed_units + remaining_run_time_s;
+  return open;
 }
 
-TEST(StatusReportTest, ProgramsAreExpectedToFinishInDeadlineOrder) {
-  const auto programs =
-      estimate_progress({make_running_program("none", 0), make_running_program("second", kNowUnixMs + 50'000),
-                         make_running_program("first", kNowUnixMs + 40'000)},
-                        make_busy_cluster(5), kNowUnixMs);
-  const auto has_estimate = [](const char* name, int64_t remaining_ms, bool is_late) {
-    return testing::FieldsAre(testing::Field(&ProgramInfo::name, name), kNowUnixMs + remaining_ms, is_late);
-  };
-  EXPECT_THAT(programs, testing::ElementsAre(has_estimate("first", 30'000, false), has_estimate("second", 60'000, true),
-                                             has_estimate("none", 90'000, false)));
+std::vector<ProgramProgress> assess_on_ten_cores(std::vector<OpenProgram> programs) {
+  return assess_programs({.open_programs = std::move(programs)}, make_busy_cluster(5), kNowUnixMs);
 }
 
-TEST(StatusReportTest, ProgramsWithOneDeadlineShareTheCores) {
-  ProgramInfo advanced_program = make_running_program("advanced", 0);
-  advanced_program.completed_units = 2;
-  ++advanced_program.submit_unix_ms;
-  const auto programs =
-      estimate_progress({make_running_program("", 0), advanced_program}, make_busy_cluster(5), kNowUnixMs);
-  EXPECT_EQ(programs.at(0).expected_finish_unix_ms, kNowUnixMs + 40'000);
-  EXPECT_EQ(programs.at(1).expected_finish_unix_ms, kNowUnixMs + 20'000);
+MATCHER_P3(HasEstimate, name, remaining_s, outlook, "") {
+  *result_listener << arg.program.name << " is " << get_outlook_name(arg.outlook) << ", "
+                   << arg.expected_finish_unix_ms - kNowUnixMs << " ms";
+  return arg.program.name == name && arg.outlook == outlook && arg.is_late == (outlook == Outlook::kLate) &&
+         arg.expected_finish_unix_ms == kNowUnixMs + 1000 * remaining_s;
 }
 
-TEST(StatusReportTest, ClusterWithoutCoresGivesNoEstimate) {
-  const auto programs = estimate_progress({make_running_program("", kNowUnixMs - 1)}, {}, kNowUnixMs);
-  EXPECT_EQ(programs.at(0).expected_finish_unix_ms, 0);
-  EXPECT_TRUE(programs.at(0).is_late);
+TEST(ProgramOutlookTest, ProgramsAreExpectedToFinishInDeadlineOrderAndProblemsComeFirst) {
+  EXPECT_THAT(
+      assess_on_ten_cores({make_running_program("third", 92, 0, 300), make_running_program("second", 70, 0, 300),
+                           make_running_program("fourth", 100, 0, 300), make_running_program("first", 31, 10, 300)}),
+      testing::ElementsAre(HasEstimate("fourth", 120, Outlook::kLate), HasEstimate("first", 30, Outlook::kAtRisk),
+                           HasEstimate("second", 60, Outlook::kQueued), HasEstimate("third", 90, Outlook::kQueued)));
+}
+
+TEST(ProgramOutlookTest, ProgramsWithOneDeadlineShareTheCoresOfABusyPoolOnly) {
+  EXPECT_THAT(
+      assess_on_ten_cores({make_running_program("long", 999, 5, 300), make_running_program("short", 999, 5, 100)}),
+      testing::UnorderedElementsAre(HasEstimate("long", 40, Outlook::kOnTrack),
+                                    HasEstimate("short", 20, Outlook::kOnTrack)));
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("long", 0, 1, 300), make_running_program("short", 0, 1, 100)}),
+              testing::Contains(HasEstimate("long", 300, Outlook::kRunning)));
+}
+
+TEST(ProgramOutlookTest, EstimateFollowsALossOfSitesAtOnce) {
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("only", 20, 100, 300)}),
+              testing::ElementsAre(HasEstimate("only", 30, Outlook::kLate)));
+}
+
+TEST(ProgramOutlookTest, ProgramThatHasBarelyStartedIsNeverOnTrack) {
+  const ProgramProgress progress = assess_on_ten_cores({make_running_program("only", 999'999, 10, 100'000)}).at(0);
+  EXPECT_EQ(progress.outlook, Outlook::kTooEarlyToTell);
+  EXPECT_EQ(progress.expected_finish_unix_ms, 0);
+  EXPECT_EQ(assess_on_ten_cores({make_running_program("only", 999, 10, 100'000)}).at(0).outlook, Outlook::kLate);
+}
+
+TEST(ProgramOutlookTest, ProgramBehindALateOneIsStalled) {
+  const OpenProgram unstarted{
+      {.name = "unstarted", .state = ProgramInfo::State::kRunning, .submit_unix_ms = kNowUnixMs}};
+  const ProgramProgress progress = assess_on_ten_cores({make_running_program("first", 10, 10, 300), unstarted}).at(0);
+  EXPECT_EQ(progress.outlook, Outlook::kStalled);
+  EXPECT_EQ(progress.note, "waits for first, which is late");
+}
+
+TEST(ProgramOutlookTest, ProgramWithoutCoresOrWithoutTasksIsStalledAndHasNoEstimate) {
+  ProgramProgress progress =
+      assess_programs({.open_programs = {make_running_program("", -1, 10, 300)}}, make_busy_cluster(0), kNowUnixMs)
+          .at(0);
+  EXPECT_EQ(progress.expected_finish_unix_ms, 0);
+  EXPECT_TRUE(progress.is_late);
+  EXPECT_EQ(progress.note, "the pool has 0 cores");
+  progress = assess_on_ten_cores({make_running_program("", 0, 0, 300)}).at(0);
+  EXPECT_EQ(progress.outlook, Outlook::kStalled);
+  EXPECT_THAT(progress.note, HasSubstr("no task has finished for 1m40s"));
+}
+
+TEST(StatusReportTest, WarnsUnlessThreeAlwaysOnSitesAreActive) {
+  ClusterStatus status = make_busy_cluster(3);
+  EXPECT_THAT(cli::format_status({.status = status}, /*shows_all_sites=*/false), HasSubstr("No always-on sites"));
+  for (SiteStatus& site : status.sites) {
+    EXPECT_EQ(list_cluster_warnings(status).size(), 1);
+    site.is_always_on = true;
+  }
+  EXPECT_TRUE(list_cluster_warnings(status).empty());
 }
 
 TEST(StatusReportTest, TextOfAThousandSitesFitsOneScreen) {

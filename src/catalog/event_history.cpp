@@ -1,0 +1,134 @@
+#include "catalog/event_history.h"
+
+#include "base/codec.h"
+#include "membership/quarantine.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+using catalog::EventKind;
+
+constexpr size_t kKeyPrefixLength = 2;
+constexpr const char* kSiteKeyPrefix = "hs";
+constexpr const char* kProgressKeyPrefix = "hp";
+constexpr int64_t kMinSampleIntervalMs = 1000;
+/// Samples are further apart than this fraction of the run time, so that the retained ones cover most of it.
+constexpr uint64_t kSampleSpacingDivisor = 24;
+
+bool is_running(const EventHistory::SiteRecord& site) {
+  return site.state == SiteState::kActive || site.state == SiteState::kLeaving;
+}
+
+}  // namespace
+
+EventHistory::EventHistory(EventLoop& loop, RecordJournal& journal, const RecordMap& records)
+    : loop_(loop), journal_(journal) {
+  for (EventLog* log : {&program_events_, &site_events_}) {
+    for (const auto& [key, value] : select_records(records, log->key_prefix)) {
+      log->events[read_key_part<uint64_t>(key, kKeyPrefixLength)] = decode<catalog::Event>(value);
+    }
+  }
+  for (const auto& [key, value] : select_records(records, kSiteKeyPrefix)) {
+    sites_[read_key_part<SiteId>(key, kKeyPrefixLength)] = decode<SiteRecord>(value);
+  }
+  for (const auto& [key, value] : select_records(records, kProgressKeyPrefix)) {
+    const auto samples = decode<std::vector<catalog::ProgressSample>>(value);
+    progress_[read_key_part<ProgramUid>(key, kKeyPrefixLength)] = {samples, samples.back()};
+  }
+}
+
+void EventHistory::add_event(EventLog& log, catalog::Event event) {
+  const uint64_t sequence_number = log.events.empty() ? 0 : log.events.rbegin()->first + 1;
+  event.unix_ms = loop_.get_unix_time_ms();
+  journal_.put_record(make_record_key(log.key_prefix, sequence_number), encode(event));
+  log.events[sequence_number] = std::move(event);
+  if (log.events.size() > log.max_event_count) {
+    journal_.erase_record(make_record_key(log.key_prefix, log.events.extract(log.events.begin()).key()));
+  }
+}
+
+void EventHistory::add_program_event(EventKind kind, catalog::ProgramStatus status, std::string detail) {
+  if (progress_.erase(status.program) > 0) {
+    journal_.erase_record(make_record_key(kProgressKeyPrefix, status.program));
+  }
+  const auto is_end_of_program = [&](const catalog::Event& event) {
+    return event.kind == EventKind::kProgramEnded && event.program && event.program->program == status.program;
+  };
+  if (std::ranges::none_of(program_events_.events | std::views::values, is_end_of_program)) {
+    status.error.resize(std::min(status.error.size(), catalog::kMaxEventErrorBytes));
+    add_event(program_events_, {.kind = kind, .detail = std::move(detail), .program = std::move(status)});
+  }
+}
+
+void EventHistory::record_progress(const ProgramUid& program, uint64_t run_time_ns, uint64_t completed_units) {
+  auto& [samples, latest] = progress_[program];
+  if (!samples.empty() && run_time_ns <= latest.run_time_ns) {
+    return;
+  }
+  latest = {loop_.get_unix_time_ms(), run_time_ns, completed_units};
+  if (samples.empty() || (latest.unix_ms - samples.back().unix_ms >= kMinSampleIntervalMs &&
+                          run_time_ns - samples.back().run_time_ns >= run_time_ns / kSampleSpacingDivisor)) {
+    samples.push_back(latest);
+    if (samples.size() > kMaxSampleCount) {
+      samples.erase(samples.begin());
+    }
+    journal_.put_record(make_record_key(kProgressKeyPrefix, program), encode(samples));
+  }
+}
+
+void EventHistory::add_site_events(const SiteRecord& previous, const SiteRecord& current) {
+  const auto add_site_event = [&](EventKind kind, std::string detail = "") {
+    add_event(site_events_, {.kind = kind, .address = current.address, .detail = std::move(detail)});
+  };
+  if (is_running(current) && current.incarnation != previous.incarnation) {
+    add_site_event(EventKind::kSiteJoined, is_running(previous) ? "its process restarted" : "");
+  } else if (is_running(current) && !is_running(previous)) {
+    add_site_event(EventKind::kSiteJoined, "it answers again");
+  } else if (!is_running(current) && is_running(previous)) {
+    add_site_event(current.state == SiteState::kSuspect ? EventKind::kSiteFailed : EventKind::kSiteLeft);
+  }
+  if (current.is_quarantined != previous.is_quarantined) {
+    add_site_event(current.is_quarantined ? EventKind::kSiteQuarantined : EventKind::kSiteReadmitted);
+  }
+}
+
+void EventHistory::record_site_changes(const View& view) {
+  std::erase_if(sites_, [&](const auto& entry) {
+    const auto& [site, previous] = entry;
+    if (view.sites.contains(site)) {
+      return false;
+    }
+    add_site_events(previous, {previous.incarnation, previous.address, SiteState::kOffline, previous.is_quarantined});
+    journal_.erase_record(make_record_key(kSiteKeyPrefix, site));
+    return true;
+  });
+  for (const auto& [site, info] : view.sites) {
+    const SiteRecord current{info.process.incarnation, info.address, info.state, is_quarantined(view, site)};
+    // The first site of a new cluster has no address until it is admitted.
+    if (!info.address.empty() && sites_[site] != current) {
+      add_site_events(std::exchange(sites_[site], current), current);
+      journal_.put_record(make_record_key(kSiteKeyPrefix, site), encode(current));
+    }
+  }
+}
+
+catalog::History EventHistory::get_history(int64_t since_unix_ms,
+                                           std::vector<catalog::ProgramStatus> open_programs) const {
+  catalog::History history{.unix_ms = loop_.get_unix_time_ms()};
+  for (const EventLog* log : {&program_events_, &site_events_}) {
+    std::ranges::copy_if(log->events | std::views::values, std::back_inserter(history.events),
+                         [&](const catalog::Event& event) { return event.unix_ms >= since_unix_ms; });
+  }
+  for (catalog::ProgramStatus& status : open_programs) {
+    std::vector<catalog::ProgressSample> samples;
+    if (const auto progress = progress_.find(status.program); progress != progress_.end()) {
+      samples = progress->second.samples;
+      samples.push_back(progress->second.latest);
+    }
+    history.open_programs.push_back({std::move(status), std::move(samples)});
+  }
+  return history;
+}
+
+}  // namespace neap

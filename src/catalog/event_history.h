@@ -1,0 +1,67 @@
+// What one catalog shard remembers for operators: recent events, and how its running programs have progressed.
+//
+// A program's events are in its own catalog shard. Those of sites are in the first catalog shard, which compares each
+// view with the states that it recorded last, so a failover neither repeats nor drops one. There is no timer or
+// message.
+#pragma once
+
+#include <map>
+
+#include "catalog/catalog_protocol.h"
+#include "membership/view.h"
+#include "platform/event_loop.h"
+#include "program/record_journal.h"
+
+namespace neap {
+
+class EventHistory {
+ public:
+  /// Programs and sites have separate limits, so that a join storm does not displace a failure.
+  static constexpr size_t kMaxProgramEventCount = 64;
+  static constexpr size_t kMaxSiteEventCount = 4096;
+  static constexpr size_t kMaxSampleCount = 32;
+  static constexpr ShardId kSiteEventShard = 1;
+
+  struct SiteRecord {
+    uint64_t incarnation = 0;
+    Address address;
+    SiteState state = SiteState::kOffline;
+    bool is_quarantined = false;
+
+    bool operator==(const SiteRecord&) const = default;
+  };
+
+  EventHistory(EventLoop& loop, RecordJournal& journal, const RecordMap& records);
+
+  /// Forgets the program's progress. An end is recorded only once.
+  void add_program_event(catalog::EventKind kind, catalog::ProgramStatus status, std::string detail = "");
+  void record_progress(const ProgramUid& program, uint64_t run_time_ns, uint64_t completed_units);
+  void record_site_changes(const View& view);
+
+  /// `open_programs` are those of the shard that have not ended.
+  catalog::History get_history(int64_t since_unix_ms, std::vector<catalog::ProgramStatus> open_programs) const;
+
+ private:
+  struct EventLog {
+    const char* key_prefix;
+    size_t max_event_count;
+    std::map<uint64_t, catalog::Event> events;  ///< By sequence number.
+  };
+
+  struct Progress {
+    std::vector<catalog::ProgressSample> samples;
+    catalog::ProgressSample latest;  ///< It is not saved.
+  };
+
+  void add_event(EventLog& log, catalog::Event event);
+  void add_site_events(const SiteRecord& previous, const SiteRecord& current);
+
+  EventLoop& loop_;
+  RecordJournal& journal_;
+  EventLog program_events_{"he", kMaxProgramEventCount};
+  EventLog site_events_{"hf", kMaxSiteEventCount};
+  std::map<SiteId, SiteRecord> sites_;
+  std::map<ProgramUid, Progress> progress_;
+};
+
+}  // namespace neap

@@ -1,0 +1,170 @@
+#include "monitor/finish_estimate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace neap {
+namespace {
+
+constexpr double kUnknown = std::numeric_limits<double>::infinity();
+/// The cost of a unit is measured over this fraction of the run time so far.
+constexpr double kCostWindowFraction = 0.4;
+/// The use of cores is measured over this fraction of the time that the samples cover.
+constexpr double kUseWindowFraction = 0.2;
+constexpr double kMinUseWindowMs = 10'000;
+constexpr double kMaxUseWindowMs = 600'000;
+constexpr double kUseWindowMsPerSite = 30;  // Three intervals of a shard's progress reports.
+/// The remaining time is uncertain by this fraction once kSettledFraction of the work is done, and by more before.
+constexpr double kSettledUncertainty = 0.1;
+constexpr double kSettledFraction = 0.2;
+constexpr double kMaxUncertainty = 1;
+/// Below this use of the pool, programs are limited by their own parallelism, and gain nothing from free cores.
+constexpr double kBusyPoolFraction = 0.6;
+
+struct RemainingWork {
+  double run_time_ms = kUnknown;
+  double uncertainty = 0;
+};
+
+RemainingWork estimate_remaining_work(const OpenProgram& open) {
+  const ProgramInfo& program = open.program;
+  if (program.completed_units == 0 || program.run_time_ns == 0) {
+    return {};
+  }
+  ProgressSample start;
+  for (const ProgressSample& sample : open.samples) {
+    if (sample.run_time_ns <= (1 - kCostWindowFraction) * program.run_time_ns &&
+        sample.completed_units < program.completed_units) {
+      start = sample;
+    }
+  }
+  const double remaining_ms = (program.run_time_ns - start.run_time_ns) / 1e6 *
+                              (program.total_units - program.completed_units) /
+                              (program.completed_units - start.completed_units);
+  const double done_fraction = 1 / (1 + remaining_ms * 1e6 / program.run_time_ns);
+  return {remaining_ms, kSettledUncertainty * std::max(1.0, kSettledFraction / done_fraction)};
+}
+
+double select_use_window_ms(const OpenProgram& open, const PoolLoad& pool) {
+  const double sampled_ms = open.samples.empty() ? 0 : open.samples.front().age_ms;
+  return std::max(std::clamp(kUseWindowFraction * sampled_ms, kMinUseWindowMs, kMaxUseWindowMs),
+                  kUseWindowMsPerSite * pool.site_count);
+}
+
+double measure_core_count(std::span<const ProgressSample> samples, double window_ms) {
+  const auto first =
+      std::ranges::find_if(samples, [&](const ProgressSample& sample) { return sample.age_ms < window_ms; });
+  if (first == samples.end()) {
+    return 0;
+  }
+  double run_time_ms = (samples.back().run_time_ns - first->run_time_ns) / 1e6;
+  if (first == samples.begin()) {
+    return run_time_ms / std::max<int64_t>(first->age_ms, 1);
+  }
+  const ProgressSample& earlier = first[-1];
+  run_time_ms +=
+      (first->run_time_ns - earlier.run_time_ns) / 1e6 * (window_ms - first->age_ms) / (earlier.age_ms - first->age_ms);
+  return run_time_ms / window_ms;
+}
+
+struct SimulatedProgram {
+  size_t index = 0;
+  int64_t deadline_unix_ms = 0;
+  double core_count = 0;
+  double run_time_ms = 0;  ///< That remains.
+
+  double get_remaining_ms() const { return run_time_ms <= 0 ? 0 : run_time_ms / core_count; }
+};
+
+/// Adds `core_count` to the programs with the earliest deadline, in proportion to what they have.
+void distribute_cores(std::span<SimulatedProgram> programs, double core_count) {
+  const auto get_weight = [&](const SimulatedProgram& program) {
+    return program.deadline_unix_ms == programs.front().deadline_unix_ms ? program.core_count + 1e-6 : 0;
+  };
+  double total_weight = 0;
+  for (const SimulatedProgram& program : programs) {
+    total_weight += get_weight(program);
+  }
+  for (SimulatedProgram& program : programs) {
+    program.core_count += core_count * get_weight(program) / total_weight;
+  }
+}
+
+/// Reduces the programs' total to `core_count`, from the latest deadline on. Returns the total.
+double limit_cores(std::span<SimulatedProgram> programs, double core_count) {
+  double free_core_count = core_count;
+  for (auto first = programs.begin(); first != programs.end();) {
+    const auto last = std::find_if(first, programs.end(), [&](const SimulatedProgram& other) {
+      return other.deadline_unix_ms != first->deadline_unix_ms;
+    });
+    double demand = 0;
+    std::for_each(first, last, [&](const SimulatedProgram& program) { demand += program.core_count; });
+    for (; first != last; ++first) {
+      first->core_count *= demand > free_core_count ? free_core_count / demand : 1;
+    }
+    free_core_count -= std::min(demand, free_core_count);
+  }
+  return core_count - free_core_count;
+}
+
+/// Returns the time until each program ends.
+std::vector<double> simulate_pool(std::vector<SimulatedProgram> programs, bool is_pool_busy) {
+  std::vector<double> remaining_ms(programs.size(), kUnknown);
+  for (double time_ms = 0; !programs.empty();) {
+    const auto next = std::ranges::min_element(programs, {}, &SimulatedProgram::get_remaining_ms);
+    const SimulatedProgram ended = *next;
+    if (ended.get_remaining_ms() == kUnknown) {
+      break;
+    }
+    programs.erase(next);
+    time_ms += ended.get_remaining_ms();
+    remaining_ms[ended.index] = time_ms;
+    for (SimulatedProgram& program : programs) {
+      program.run_time_ms -= program.core_count * ended.get_remaining_ms();
+    }
+    distribute_cores(programs, is_pool_busy ? ended.core_count : 0);
+  }
+  return remaining_ms;
+}
+
+}  // namespace
+
+std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> programs, const PoolLoad& pool) {
+  std::vector<SimulatedProgram> simulated;
+  std::vector<RemainingWork> work;
+  bool has_recent_end = false;
+  for (const OpenProgram& open : programs) {
+    const double window_ms = select_use_window_ms(open, pool);
+    simulated.push_back({simulated.size(), open.program.deadline_unix_ms, measure_core_count(open.samples, window_ms)});
+    work.push_back(estimate_remaining_work(open));
+    has_recent_end |= pool.last_end_age_ms < window_ms;
+  }
+  // The windows may cover sites that have left since.
+  double used_core_count = limit_cores(simulated, pool.core_count);
+  // They may also cover a program that has ended, whose cores the others have taken since.
+  if (has_recent_end && pool.busy_core_count > used_core_count) {
+    distribute_cores(simulated, pool.busy_core_count - used_core_count);
+    used_core_count = pool.busy_core_count;
+  }
+  const auto simulate_case = [&](const auto& get_run_time_ms) {
+    for (SimulatedProgram& program : simulated) {
+      program.run_time_ms = get_run_time_ms(work[program.index]);
+    }
+    return simulate_pool(simulated, used_core_count >= kBusyPoolFraction * pool.core_count);
+  };
+  const std::vector<double> min_ms = simulate_case(
+      [](RemainingWork rest) { return rest.run_time_ms == kUnknown ? 0 : rest.run_time_ms / (1 + rest.uncertainty); });
+  const std::vector<double> expected_ms = simulate_case([](RemainingWork rest) { return rest.run_time_ms; });
+  const std::vector<double> max_ms = simulate_case([](RemainingWork rest) {
+    return rest.uncertainty > kMaxUncertainty ? kUnknown : rest.run_time_ms * (1 + rest.uncertainty);
+  });
+  std::vector<FinishEstimate> estimates(programs.size());
+  for (size_t index = 0; index < programs.size(); ++index) {
+    estimates[index] = {min_ms[index] == kUnknown ? 0 : min_ms[index], expected_ms[index], max_ms[index],
+                        simulated[index].core_count};
+  }
+  return estimates;
+}
+
+}  // namespace neap

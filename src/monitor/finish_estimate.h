@@ -1,0 +1,31 @@
+// Predicts when running programs end (journal/finish-estimates.md).
+//
+// A program's remaining work is its remaining units at the cost of its *recent* ones. It keeps the cores that it has
+// had recently, and in a busy pool, the cores of a program that ends pass to those with the earliest deadline.
+#pragma once
+
+#include <neap/history.h>
+
+#include <span>
+
+namespace neap {
+
+struct PoolLoad {
+  double core_count = 0;
+  double busy_core_count = 0;  ///< At one instant.
+  size_t site_count = 0;
+  int64_t last_end_age_ms = INT64_MAX;  ///< Since any program ended.
+};
+
+/// The times are from now. If unknown, the minimum is 0 and the others are infinite.
+struct FinishEstimate {
+  double min_remaining_ms = 0;
+  double expected_remaining_ms = 0;
+  double max_remaining_ms = 0;
+  double core_count = 0;  ///< The program's recent mean use.
+};
+
+/// Returns an estimate for each of `programs`, which are in order of priority.
+std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> programs, const PoolLoad& pool);
+
+}  // namespace neap

@@ -1,0 +1,138 @@
+"""The history of programs and sites, in `neap history` and on the dashboard."""
+
+import re
+import signal
+import time
+
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+from browser import emulate_phone, list_clipped_texts
+from commands import NEAP_FLOOD, get_module_path, wait_until
+from ports import reserve_address
+from test_dashboard import get_text
+from test_flood import format_generated_terrain, write_scenario, write_shaft_scenario
+
+
+def start_dashboard(start_cluster, browser, site_count, *site_options):
+    address = reserve_address()
+    cluster = start_cluster(site_count, "--http", address, *site_options)
+    cluster.wait_until_replicated()
+    browser.get(f"http://{address}/")
+    return cluster
+
+
+def list_rows(browser, element_id):
+    script = "return [...document.querySelectorAll(arguments[0])].map((row) => [...row.cells].map((c) => c.innerText))"
+    return browser.execute_script(script, f"#{element_id} tr")[1:]
+
+
+def submit_blocked_program(cluster, name):
+    module = get_module_path("scripted_actions")
+    return cluster.submit_program("--name", name, "--deadline", "18h", module, "--", "await", "x")
+
+
+def list_events(cluster):
+    def read_complete_history():
+        history = cluster.run_json("history")
+        return history["is_history_complete"] and history
+
+    return wait_until(read_complete_history, "every catalog shard answers")["events"]
+
+
+def test_every_forecast_of_a_night_is_listed_with_problems_first(start_cluster, browser, tmp_path):
+    cluster = start_dashboard(start_cluster, browser, 3)
+    settings = {"terrain": format_generated_terrain(16, 16), "members": 1}
+    scenarios = [write_shaft_scenario(tmp_path, 900), write_scenario(tmp_path, "invalid", rain_rows="0,-5", **settings)]
+    for index in range(20):
+        deadline = "2001-01-01T06:00:00Z" if index < 7 else "2100-01-01T06:00:00Z"
+        scenarios.append(write_scenario(tmp_path, f"river-{index}", deadline=deadline, **settings))
+    result = cluster.run_command(NEAP_FLOOD, "run", *scenarios, "--output-dir", tmp_path / "out", expected_exit_code=1)
+    assert cluster.run_json("programs")["programs"] == []
+    cluster.run_neap("cancel", submit_blocked_program(cluster, "cancelled"))
+
+    expected_outlooks = ["failed"] * 2 + ["late"] * 7 + ["cancelled"] + ["succeeded"] * 13
+    wait_until(
+        lambda: [row[1].split("\n")[0] for row in list_rows(browser, "programs")] == expected_outlooks, "all are listed"
+    )
+    rows = list_rows(browser, "programs")
+    for name, outlook, *_ in rows[:2]:
+        assert f"neap-flood: {name}: {outlook.partition(chr(10))[2]}\n" in re.sub(
+            r"program \w+ failed: ", "", result.stderr
+        )
+    assert ["early" in row[-1] for row in rows] == [False] * 10 + [True] * 13
+    assert all(re.fullmatch(r"\w+ \d+, \d\d:\d\d:\d\d", row[3]) for row in rows)
+    assert get_text(browser, "health") == "Programs: 2 failed, 7 late"
+    assert b"2 failed, 7 late, 1 cancelled, 13 succeeded" in cluster.run_neap("status").stdout
+    assert b"invalid failed: " in cluster.run_neap("history").stdout
+
+    emulate_phone(browser)
+    assert list_clipped_texts(browser, "#health, #programs td, #events td") == []
+
+
+def test_site_events_survive_the_loss_of_every_first_site(start_cluster):
+    first = start_cluster(3)
+    second = start_cluster(3, join=first)
+    first.wait_until_replicated()
+    start_ms = 1000 * time.time()
+    first.kill_site(0)
+    first.wait_until_replicated()
+    first.terminate_sites(1, 2)
+    expected = [("site_joined", address) for address in first.addresses + second.addresses]
+    expected += zip(["site_failed", "site_left", "site_left"], first.addresses)
+    wait_until(lambda: sum(event["kind"] == "site_left" for event in list_events(second)) == 2, "both have left")
+    events = list_events(second)
+    # On a busy machine, a site may also be suspected and return.
+    assert {(event["kind"], event["address"]) for event in events} >= set(expected)
+    assert sum(event["text"].endswith(" joined") for event in events) == 6
+    assert start_ms < events[-1]["unix_ms"] <= 1000 * time.time()
+
+
+def test_history_is_bounded(cluster, tmp_path):
+    scenarios = [tmp_path / f"absent-{index}.toml" for index in range(250)]
+    for _ in range(12):
+        cluster.run_command(NEAP_FLOOD, "run", *scenarios, "--output-dir", tmp_path / "out", expected_exit_code=1)
+    kinds = [event["kind"] for event in list_events(cluster)]
+    assert 1900 < kinds.count("program_ended") <= 2048 and kinds.count("site_joined") >= 4
+
+
+def test_outage_lists_the_machines_to_start_and_the_programs_and_then_the_restart(start_cluster, browser):
+    cluster = start_dashboard(start_cluster, browser, 12)
+    for index in range(20):
+        submit_blocked_program(cluster, f"program-{index}")
+    wait_until(lambda: len(list_rows(browser, "programs")) == 20, "the programs are listed")
+    for index in range(1, 11):
+        cluster.signal_site(index, signal.SIGSTOP)  # So that no shard is copied between two kills.
+    for index in range(1, 11):
+        cluster.kill_site(index)
+
+    def lists_awaited_addresses():
+        awaited = cluster.get_status()["awaited_addresses"]
+        return len(awaited) > 3 and sorted(browser.find_element(By.ID, "awaited").text.split()) == awaited
+
+    wait_until(lists_awaited_addresses, "the machines to start are listed")
+    wait_until(browser.find_element(By.ID, "incomplete").is_displayed, "the list is marked as incomplete")
+    assert len(list_rows(browser, "programs")) == 20
+    browser.find_element(By.ID, "awaited").click()
+    update_time = get_text(browser, "identity")
+    wait_until(lambda: get_text(browser, "identity") != update_time, "the page is refreshed")
+    assert browser.execute_script("return getSelection().toString()").split() == get_text(browser, "awaited").split()
+
+    cluster.restart_stopped_sites()
+    wait_until(lambda: "restarted: " in get_text(browser, "programs"), "a restart is shown")
+    assert "restarted: " in get_text(browser, "events")
+
+
+def test_pool_without_cores_is_stalled_and_its_sites_need_no_mouse(start_cluster, browser):
+    cluster = start_dashboard(start_cluster, browser, 3, "--workers", 0)
+    submit_blocked_program(cluster, "night")
+    wait_until(lambda: get_text(browser, "health") == "Programs: 1 stalled · The pool has 0 cores", "it is stalled")
+    assert "No always-on sites" in get_text(browser, "warnings")
+
+    selected_addresses = set()
+    for _ in range(3):
+        browser.find_element(By.ID, "map").send_keys(Keys.ARROW_RIGHT)
+        selected_addresses.add(get_text(browser, "site-detail").split()[0])
+    assert selected_addresses == set(cluster.addresses)
+    browser.find_element(By.ID, "filter").send_keys(cluster.addresses[1])
+    assert [row[0] for row in list_rows(browser, "site-list")] == [cluster.addresses[1]]
