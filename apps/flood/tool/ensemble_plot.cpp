@@ -3,14 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <utility>
 
 namespace flood {
 namespace {
 
 // The plot area, within an image of 520 by 250.
-constexpr double kLeft = 52;
-constexpr double kRight = 505;
+constexpr double kLeft = 64;
+constexpr double kRight = 490;
 constexpr double kTop = 10;
 constexpr double kBottom = 208;
 constexpr size_t kMaxPointCount = 450;
@@ -28,7 +30,7 @@ struct Axes {
   }
 };
 
-std::string render_axes(const Axes& axes) {
+std::string render_value_axis(const Axes& axes) {
   std::string svg;
   for (int64_t index = std::lround(axes.minimum / axes.tick); index <= std::lround(axes.maximum / axes.tick); ++index) {
     const double value = static_cast<double>(index) * axes.tick;
@@ -36,6 +38,34 @@ std::string render_axes(const Axes& axes) {
                        R"(<text x="{0}" y="{2:.1f}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)",
                        kLeft, kRight, axes.get_y(value), value);
   }
+  return svg;
+}
+
+/// Ticks are at round times of day. The first, and each that starts a new day, has the date.
+std::string render_clock_axis(const Axes& axes, const Timestamp& start) {
+  constexpr auto kTickMinutes = std::to_array({1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880, 7200});
+  const absl::Duration tick =
+      absl::Minutes(*std::lower_bound(kTickMinutes.begin(), kTickMinutes.end() - 1, axes.duration_s / 60 / 6));
+  const auto format_time = [](const char* format, absl::Time time) {
+    return absl::FormatTime(format, time, absl::UTCTimeZone());
+  };
+  std::string svg = start.has_offset ? R"(<text x="0" y="245">UTC</text>)" : "";
+  std::string last_date;
+  for (absl::Time time = absl::UnixEpoch() + absl::Ceil(start.time - absl::UnixEpoch(), tick);
+       time <= start.time + absl::Seconds(axes.duration_s); time += tick) {
+    const double x = axes.get_x(absl::ToDoubleSeconds(time - start.time));
+    svg += fmt::format(
+        R"(<path class="grid" d="M{0:.1f} {1}V{2}"/><text x="{0:.1f}" y="227" text-anchor="middle">{3}</text>)", x,
+        kTop, kBottom, format_time("%H:%M", time));
+    if (const std::string date = format_time("%d %b", time); date != std::exchange(last_date, date)) {
+      svg += fmt::format(R"(<text x="{:.1f}" y="245" text-anchor="middle">{}</text>)", x, date);
+    }
+  }
+  return svg;
+}
+
+std::string render_elapsed_time_axis(const Axes& axes) {
+  std::string svg;
   const TimeScale scale = select_time_scale(axes.duration_s);
   const double tick = round_up_to_tick(axes.duration_s / scale.unit_s / 8);
   for (int index = 0; index * tick * scale.unit_s <= axes.duration_s; ++index) {
@@ -49,7 +79,10 @@ std::string render_axes(const Axes& axes) {
 /// A long series is reduced to the value of largest magnitude in each group of intervals, which keeps its peaks.
 std::vector<std::string> list_points(const Forecast& forecast, const Axes& axes, std::span<const double> values) {
   const size_t group_size = (values.size() - 1) / kMaxPointCount + 1;
-  std::vector<std::string> points = {fmt::format("{},{:.1f}", kLeft, axes.get_y(0))};
+  std::vector<std::string> points;
+  if (values.size() == 1) {  // A line needs two points.
+    points.push_back(fmt::format("{},{:.1f}", kLeft, axes.get_y(values.front())));
+  }
   for (size_t first = 0; first < values.size(); first += group_size) {
     const auto group = values.subspan(first, std::min(group_size, values.size() - first));
     const size_t index =
@@ -76,8 +109,8 @@ double round_up_to_tick(double value) {
   }
 }
 
-std::string render_ensemble_plot(const Forecast& forecast, const EnsembleSeries& series,
-                                 std::span<const double> thresholds) {
+std::string render_ensemble_plot(const Forecast& forecast, const std::optional<Timestamp>& start_time,
+                                 const EnsembleSeries& series, std::span<const double> thresholds) {
   std::vector<double> minima;
   std::vector<double> medians;
   std::vector<double> maxima;
@@ -99,7 +132,9 @@ std::string render_ensemble_plot(const Forecast& forecast, const EnsembleSeries&
   const Axes axes{forecast.duration_s, std::floor(minimum / tick) * tick, (std::floor(maximum / tick) + 1) * tick,
                   tick};
 
-  std::string svg = R"(<svg class="plot" viewBox="0 0 520 250">)" + render_axes(axes);
+  std::string svg =
+      R"(<svg class="plot" viewBox="0 0 520 250">)" + render_value_axis(axes) +
+      (start_time && axes.duration_s >= 60 ? render_clock_axis(axes, *start_time) : render_elapsed_time_axis(axes));
   const std::vector<std::string> lower_points = list_points(forecast, axes, minima);
   svg += fmt::format(R"(<polygon class="range" points="{} {}"/>)", fmt::join(list_points(forecast, axes, maxima), " "),
                      fmt::join(lower_points.rbegin(), lower_points.rend(), " "));

@@ -20,8 +20,9 @@ TimeScale select_time_scale(double duration_s);
 double round_up_to_tick(double value);
 
 /// Returns an SVG element with the members' range and median, the members themselves if they are few, and a line at
-/// each of `thresholds` that is near the values. The report's style sheet styles it.
-std::string render_ensemble_plot(const Forecast& forecast, const EnsembleSeries& series,
-                                 std::span<const double> thresholds);
+/// each of `thresholds` that is near the values. With `start_time`, it shows clock times. The report's style sheet
+/// styles it.
+std::string render_ensemble_plot(const Forecast& forecast, const std::optional<Timestamp>& start_time,
+                                 const EnsembleSeries& series, std::span<const double> thresholds);
 
 }  // namespace flood

@@ -1,10 +1,12 @@
 #include "tool/report.h"
 
 #include <absl/strings/escaping.h>
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include "tool/coordinates.h"
 #include "tool/ensemble_plot.h"
+#include "tool/html_text.h"
+#include "tool/map_frame.h"
 #include "tool/map_image.h"
 #include "tool/result_files.h"
 
@@ -22,17 +24,30 @@ body { font: 15px/1.45 system-ui, sans-serif; color: #1c2733; background: #fff; 
 h1 { margin-bottom: 0 }
 h2 { margin-top: 32px; border-bottom: 1px solid #ccd3da }
 p, .legend { color: #4a5866 }
-table { border-collapse: collapse; font-variant-numeric: tabular-nums; display: block; overflow-x: auto }
-th, td { padding: 4px 14px; text-align: right; border-bottom: 1px solid #e3e8ec }
+table { border-collapse: collapse; font-variant-numeric: tabular-nums; margin-bottom: 20px }
+th, td { padding: 4px 0 4px 28px; text-align: right; vertical-align: top; border-bottom: 1px solid #e3e8ec }
+th { vertical-align: bottom }
 tr > :first-child { text-align: left; padding-left: 0 }
+td:first-child, .legend { overflow-wrap: anywhere }
+td small { display: block; color: #4a5866 }
 section { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(420px, 100%), 1fr)); gap: 24px }
 figure { margin: 0; break-inside: avoid }
 figcaption { font-weight: 600; margin-bottom: 6px }
-.map { position: relative; outline: 1px solid #ccd3da }
+.map { position: relative; outline: 1px solid #ccd3da; margin: 0 0 22px 18px }
 .map img { position: absolute; width: 100%; height: 100%; image-rendering: pixelated }
-.map b { position: absolute; transform: translate(-50%, -50%); width: 18px; font: 600 11px/18px sans-serif;
-  text-align: center; background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
-.legend { display: flex; flex-wrap: wrap; gap: 0 14px; font-size: 13px; margin-top: 8px }
+.marker { display: inline-block; width: 18px; font: 600 11px/18px sans-serif; text-align: center; color: #1c2733;
+  background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
+.map .marker { position: absolute; transform: translate(-50%, -50%) }
+.coordinate, .coordinate span { position: absolute; font-size: 11px; color: #4a5866; white-space: nowrap }
+.from-left { left: var(--position); height: 100%; border-left: 1px solid #0002 }
+.from-left span { top: 100%; translate: calc(-1 * var(--position)) }
+.from-bottom { bottom: var(--position); width: 100%; border-top: 1px solid #0002 }
+.from-bottom span { right: 100%; writing-mode: vertical-rl; rotate: 180deg; translate: 0 calc(var(--position) - 100%) }
+.legend { display: flex; flex-wrap: wrap; align-items: center; gap: 2px 14px; font-size: 13px; margin: 4px 0 0 18px }
+.scale { gap: 6px }
+.scale-bar { box-sizing: border-box; height: 7px; border: solid; border-width: 0 2px 2px }
+.north { margin-left: 20px; font-weight: 600 }
+.north svg { width: 18px; fill: currentColor; vertical-align: -4px }
 .legend i { display: inline-block; width: 12px; height: 12px; margin-right: 4px; vertical-align: -1px }
 .quality { background: #fff4d6; border-left: 4px solid #d98e04; padding: 8px 8px 8px 28px }
 .plot { font-size: 12px; fill: #4a5866 }
@@ -41,18 +56,28 @@ figcaption { font-weight: 600; margin-bottom: 6px }
 .member { fill: none; stroke: #4292c6; stroke-width: .6 }
 .median { fill: none; stroke: #08306b; stroke-width: 2 }
 .threshold { stroke: #c2261d; stroke-dasharray: 5 4 }
+@media (max-width: 520px) {
+  h1 { font-size: 24px }
+  table { width: 100%; font-size: 12px }
+  th, td { padding-left: 6px }
+  td:first-child { min-width: 60px }
+  td small { display: none }
+  .plot { font-size: 16px }
+}
 </style>
 )";
 
-std::string escape_html(const std::string& text) {
-  return absl::StrReplaceAll(text, {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}, {"'", "&#39;"}});
+std::string format_clock_time(const Timestamp& start, double elapsed_s) {
+  return absl::FormatTime(start.has_offset ? "%d %b %Y %H:%M&nbsp;UTC" : "%d %b %Y %H:%M",
+                          start.time + absl::Seconds(elapsed_s), absl::UTCTimeZone());
 }
 
 std::string format_time(const Scenario& scenario, double time_s) {
   const auto minutes = static_cast<int>(time_s / 60);
   const std::string elapsed = fmt::format("{} h {:02} min", minutes / 60, minutes % 60);
-  return scenario.start_time ? fmt::format("{} ({})", elapsed, format_timestamp(*scenario.start_time, time_s))
-                             : elapsed;
+  return scenario.start_time
+             ? fmt::format("{} <small>after {}</small>", format_clock_time(*scenario.start_time, time_s), elapsed)
+             : elapsed;
 }
 
 std::string format_quality_warnings(std::span<const std::string> warnings) {
@@ -87,27 +112,14 @@ std::string format_warnings(const Scenario& scenario, std::span<const FloodWarni
          format_table("<th>Area deeper than<th>In all members<th>In at least half<th>In at least one", area_rows);
 }
 
-/// The legend shows the bounds of `style` divided by `legend_unit`. North is up.
-std::string format_map(const Scenario& scenario, const std::string& caption, const ResultRaster& layer,
-                       const MapStyle& style, double legend_unit) {
-  const Grid& grid = scenario.forecast.grid;
-  const double aspect = grid.column_count * grid.cell_width_m / (grid.row_count * grid.cell_height_m);
-  const int x_sign = scenario.terrain.georeference.transform[1] > 0 ? 1 : -1;
-  const int y_sign = scenario.terrain.georeference.transform[5] > 0 ? -1 : 1;
-  constexpr double kMaxHeightPx = 640;
+/// The legend shows the bounds of `style` divided by `legend_unit`.
+std::string format_map(const Scenario& scenario, const MapFrame& frame, const std::string& caption,
+                       const ResultRaster& layer, const MapStyle& style, double legend_unit) {
   std::string html = fmt::format(
-      R"(<figure><figcaption>{0}</figcaption><div class="map" style="aspect-ratio:{1:.5f};max-width:{2:.0f}px">)"
-      R"(<img alt="{0}" style="scale:{3} {4}" src="data:image/png;base64,{5}">)",
-      caption, aspect, kMaxHeightPx * aspect, x_sign, y_sign,
-      absl::Base64Escape(render_map(grid, scenario.shading, layer, style)));
-  for (size_t index = 0; index < scenario.gauges.size(); ++index) {
-    const Gauge& gauge = scenario.gauges[index];
-    html += fmt::format(R"(<b style="left:{:.2f}%;top:{:.2f}%" title="{}">{}</b>)",
-                        50 + x_sign * (100 * (gauge.cell.column + 0.5) / grid.column_count - 50),
-                        50 + y_sign * (100 * (gauge.cell.row + 0.5) / grid.row_count - 50), escape_html(gauge.name),
-                        index + 1);
-  }
-  html += R"(</div><div class="legend">)";
+      R"(<figure><figcaption>{0}</figcaption><div class="map" style="{1}">)"
+      R"(<img alt="{0}" style="{2}" src="data:image/png;base64,{3}">{4}</div><div class="legend">)",
+      caption, frame.size_style, frame.image_style,
+      absl::Base64Escape(render_map(scenario.forecast.grid, scenario.shading, layer, style)), frame.overlay);
   for (size_t index = 0; index < kMapClassCount; ++index) {
     const double bound = style.lower_bounds[index] / legend_unit;
     html += fmt::format(R"(<span><i style="background:#{:06x}"></i>{}</span>)", style.colors[index],
@@ -115,7 +127,7 @@ std::string format_map(const Scenario& scenario, const std::string& caption, con
                             ? fmt::format("{:g}–{:g}", bound, style.lower_bounds[index + 1] / legend_unit)
                             : fmt::format("over {:g}", bound));
   }
-  return html + "</div></figure>\n";
+  return html + "</div>" + frame.key + "</figure>\n";
 }
 
 std::string format_maps(const Scenario& scenario, const ForecastResult& result) {
@@ -127,11 +139,12 @@ std::string format_maps(const Scenario& scenario, const ForecastResult& result) 
   const MapStyle arrival_style{
       {0, tick_s, 2 * tick_s, 3 * tick_s, 4 * tick_s}, {0x440154, 0x3b528b, 0x21918c, 0x5ec962, 0xfde725}, true};
 
+  const MapFrame frame = make_map_frame(scenario);
   std::vector<std::future<std::string>> figures;
   const auto start_map = [&](const std::string& caption, const ResultRaster& layer, const MapStyle& style,
                              double legend_unit) {
-    figures.push_back(
-        std::async(std::launch::async, format_map, std::cref(scenario), caption, std::cref(layer), style, legend_unit));
+    figures.push_back(std::async(std::launch::async, format_map, std::cref(scenario), std::cref(frame), caption,
+                                 std::cref(layer), style, legend_unit));
   };
   start_map("Largest depth in any member (m)", result.layers.front(), kDepthStyle, 1);
   start_map(fmt::format("Earliest arrival of {} m of water ({})", forecast.arrival_depth_m, scale.unit_name),
@@ -153,7 +166,7 @@ std::string format_plots(const Scenario& scenario, const ForecastResult& result)
   const auto add_plot = [&](const std::string& caption, const EnsembleSeries& series,
                             std::span<const double> thresholds) {
     html += fmt::format("<figure><figcaption>{}</figcaption>{}</figure>\n", escape_html(caption),
-                        render_ensemble_plot(forecast, series, thresholds));
+                        render_ensemble_plot(forecast, scenario.start_time, series, thresholds));
   };
   for (size_t index = 0; index < scenario.gauges.size(); ++index) {
     const Gauge& gauge = scenario.gauges[index];
@@ -180,7 +193,7 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
   html += fmt::format(
       "<p>{} member{} over {:.4g} {}{}. The terrain spans {:.4g} × {:.4g} km in cells of {:.4g} × {:.4g} m.</p>\n",
       forecast.member_count, forecast.member_count == 1 ? "" : "s", forecast.duration_s / scale.unit_s, scale.unit_name,
-      scenario.start_time ? " from " + format_timestamp(*scenario.start_time) : "",
+      scenario.start_time ? " from " + format_clock_time(*scenario.start_time, 0) : "",
       grid.column_count * grid.cell_width_m / 1000, grid.row_count * grid.cell_height_m / 1000, grid.cell_width_m,
       grid.cell_height_m);
   const std::string maps = format_maps(scenario, result);
@@ -191,7 +204,11 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
         fmt::format("<p>The areas exclude {:.2f} ha of permanent water, which is submerged at the lowest stage.</p>\n",
                     get_permanent_water_area_m2(forecast) / 1e4);
   }
-  html += "<h2>Maps</h2>\n<section>\n" + maps + "</section>\n";
+  const std::string system_name = get_coordinate_system_name(scenario.terrain.georeference);
+  html += fmt::format("<h2>Maps</h2>\n<p>{}.</p>\n<section>\n{}</section>\n",
+                      system_name.empty() ? "The terrain names no coordinate system, so its y axis is taken as north"
+                                          : "The coordinates are in " + escape_html(system_name),
+                      maps);
   html +=
       "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
       "are warning depths.</p>\n";

@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "tool/error.h"
+#include "tool/gauge_netcdf.h"
 #include "tool/output_directory.h"
 #include "tool/raster_file.h"
 #include "tool/report.h"
@@ -135,6 +136,9 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
   write_text(directory / "warnings.csv", format_warnings_csv(scenario, warnings.get()));
   if (!scenario.gauges.empty()) {
     write_text(directory / "gauges.csv", format_gauges_csv(scenario, result));
+    if (scenario.start_time) {
+      write_gauge_netcdf(directory / "gauges.nc", scenario, result);
+    }
   }
   for (std::future<void>& write : writes) {
     write.get();

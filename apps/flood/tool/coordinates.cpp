@@ -1,0 +1,43 @@
+#include "tool/coordinates.h"
+
+#include "tool/gdal_support.h"
+
+namespace flood {
+
+Coordinates get_coordinates(const Georeference& georeference, double column, double row) {
+  const std::array<double, 6>& transform = georeference.transform;
+  return {transform[0] + column * transform[1], transform[3] + row * transform[5]};
+}
+
+std::optional<std::vector<Coordinates>> convert_to_degrees(const Georeference& georeference,
+                                                           std::span<const Coordinates> points) {
+  if (georeference.projection_wkt.empty()) {
+    return std::nullopt;
+  }
+  initialize_gdal();
+  std::array systems = {OGRSpatialReference(georeference.projection_wkt.c_str()),
+                        OGRSpatialReference(SRS_WKT_WGS84_LAT_LONG)};
+  for (OGRSpatialReference& system : systems) {
+    system.StripVertical();
+    system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  }
+  const std::unique_ptr<OGRCoordinateTransformation> transformation(
+      OGRCreateCoordinateTransformation(&systems.front(), &systems.back()));
+  std::vector<Coordinates> degrees(points.begin(), points.end());
+  for (Coordinates& point : degrees) {
+    if (transformation == nullptr || transformation->Transform(1, &point.x, &point.y) == FALSE) {
+      return std::nullopt;
+    }
+  }
+  return degrees;
+}
+
+std::string get_coordinate_system_name(const Georeference& georeference) {
+  if (georeference.projection_wkt.empty()) {
+    return "";
+  }
+  const OGRSpatialReference system(georeference.projection_wkt.c_str());
+  return system.GetName() == nullptr ? "" : system.GetName();
+}
+
+}  // namespace flood
