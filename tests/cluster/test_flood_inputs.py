@@ -82,6 +82,42 @@ def test_boundaries_roughness_and_gauges_do_not_depend_on_the_tiling(tmp_path):
         assert max(abs(float(row["discharge_m3_per_s"])) for row in rows) > 1
 
 
+def test_initial_water_and_reported_areas_do_not_depend_on_the_tiling(tmp_path, cluster):
+    """A bay with islands spans many tiles, most of them far from its stage. A steep stream enters it."""
+    generator = random.Random(1)
+
+    def get_elevation_m(column, row):
+        if column >= 150:
+            return (column - 150) + (0 if row == 20 else 5) + 0.25
+        return 3 if column % 9 == 4 and row % 7 == 3 else -1 - generator.random()
+
+    (tmp_path / "bay.csv").write_text("time_s,discharge_m3_per_s,level_m\n0,20,0.2\n600,20,0\n")
+    scenario = write_scenario(
+        tmp_path,
+        "tide",
+        rain_rows="0,0\n600,0",
+        terrain=write_terrain(tmp_path / "bay.asc", 170, 42, get_elevation_m),
+        duration_s=600,
+        members=2,
+        manning_n=0.03,
+        tile_size=16,
+        steps_per_round=8,
+        inflow="[{edge = 'east', file = 'bay.csv'}]",
+        stage="[{edge = 'west', file = 'bay.csv'}]",
+    )
+    run_forecasts([scenario], tmp_path / "sequential", *SEQUENTIAL)
+    cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach")
+    cluster.run_command(NEAP_FLOOD, "collect", "tide", "--output-dir", tmp_path / "collected")
+    assert_same_files(tmp_path / "sequential", tmp_path / "collected")
+    summary = json.loads((tmp_path / "collected" / "summary.json").read_text())
+    assert summary["volume_error"] == 0
+    assert summary["permanent_water_area_m2"] == (150 * 42 - 17 * 6) * 100
+    assert summary["froude_limited_area_m2"] == 20 * 100
+    assert {row["area_m2"] for row in read_rows(tmp_path / "collected" / "warnings.csv")} == {"2000"}
+    report = (tmp_path / "collected" / "report.html").read_text()
+    assert "61.98 ha of permanent water" in report and "peak depth of 2000 square metres" in report
+
+
 def test_restarted_member_counts_its_inflow_and_gauge_samples_once(tmp_path):
     (tmp_path / "river.csv").write_text("time_s,discharge_m3_per_s\n0,2\n1200,2\n")
     scenario = write_shaft_scenario(tmp_path, 30)

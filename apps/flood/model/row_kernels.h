@@ -6,7 +6,8 @@
 //      steady flow;
 //   3. correct: implicit Manning friction, a Froude number of at most 1, and the allowance of the upstream cell;
 //   4. update: the transfers across the four faces, and rain.
-// A step of a cell and its four faces depends only on the eight adjacent cells and their faces.
+// A step of a cell and its four faces depends only on the eight adjacent cells and their faces. The bank factors,
+// which a round sets once, depend on one cell more.
 //
 // Lengths in the vertical are in quanta (units.h), and discharges in quanta * m/s. The loops use only operations that
 // IEEE 754 rounds exactly, so every instruction set gives the same bits.

@@ -132,10 +132,28 @@ std::optional<Slope> measure_valley_slope(const Terrain& terrain, std::span<cons
     if (thalweg.size() >= kProfileLength / 3 && middle.bed_m < lowest_m && has_bank(terrain, middle, tangent) &&
         has_bank(terrain, middle, move_cell({}, tangent, -1))) {
       lowest_m = middle.bed_m;
-      slope = measure_slope(terrain.grid, thalweg);
+      // Its first cells may cross the channel along the outline.
+      slope = measure_slope(terrain.grid, std::span(thalweg).subspan(thalweg.size() / 6));
     }
   }
   return slope;
+}
+
+/// Where a river crosses a staircase of the outline obliquely, some of the water that leaves through one face would
+/// enter again through the next. Returns the factor of the slope that gives only the net discharge.
+double compute_reentry_factor(Slope slope, std::span<const OutlineFace> faces) {
+  constexpr double kTypicalDepthM = 2;
+  double net_sum = 0;
+  double outward_sum = 0;
+  for (const OutlineFace& face : faces) {
+    const double term =
+        slope.get_component(face.normal) * std::max(faces.front().bed_m + kTypicalDepthM - face.bed_m, 0.0);
+    net_sum += term;
+    outward_sum += std::max(term, 0.0);
+  }
+  const double fraction = outward_sum > 0 ? std::max(net_sum / outward_sum, 0.5) : 1;
+  // The exponent is 2 for flow across a face, and 1 for flow almost along it.
+  return fraction * std::sqrt(fraction);
 }
 
 }  // namespace
@@ -212,13 +230,15 @@ void Outline::assign_slopes(std::span<const size_t> section) {
   const auto is_near = [&](const OutlineFace& face) {
     return measure_distance(face.cell, low_point.cell.get_box()) < kProfileLength;
   };
-  std::vector<OutlineFace> low_faces;
+  std::vector<OutlineFace> near_faces;
   for (const size_t index : section) {
-    if (is_low(faces_[index]) && is_near(faces_[index])) {
-      low_faces.push_back(faces_[index]);
+    if (is_near(faces_[index])) {
+      near_faces.push_back(faces_[index]);
     }
   }
-  const std::optional<Slope> valley_slope = measure_valley_slope(terrain_, low_faces);
+  const std::optional<Slope> valley_slope =
+      measure_valley_slope(terrain_, {near_faces.begin(), std::ranges::find_if_not(near_faces, is_low)});
+  const double reentry_factor = compute_reentry_factor(valley_slope.value_or(Slope{}), near_faces);
   bool is_drained = false;
   for (const size_t index : section) {
     OutlineFace& face = faces_[index];
@@ -228,12 +248,18 @@ void Outline::assign_slopes(std::span<const size_t> section) {
     face.low_point_index = section.front();
     face.terrain_slope = slope.get_component(face.normal);
     face.outlet_slope = face.terrain_slope < kMinTerrainSlope ? 0 : compute_outlet_slope(slope, face.normal);
+    face.outlet_slope *= is_in_valley ? reentry_factor : 1;
     is_drained = is_drained || (is_low(face) && face.outlet_slope > 0);
   }
   for (const size_t index : section) {
     OutlineFace& face = faces_[index];
     if (!is_drained && (is_low(face) || (valley_slope && face.normal == low_point.normal))) {
-      face.outlet_slope = std::max(face.outlet_slope, kAssumedOutletSlope);
+      // Terrain that rises steeply may still fall in its last cells, behind a low ridge.
+      Profile profile = trace_profile(terrain_, face, 0);
+      profile.resize(std::min<size_t>(profile.size(), kProfileLength / 6));
+      const double last_slope =
+          std::min(measure_slope(terrain_.grid, profile).get_component(face.normal), -face.terrain_slope);
+      face.outlet_slope = std::max({face.outlet_slope, last_slope, kAssumedOutletSlope});
     }
   }
 }

@@ -164,6 +164,9 @@ bool is_obstructing_channel(const Terrain& terrain, std::span<const Cell> void_c
 }  // namespace
 
 void check_voids(const Terrain& terrain, const std::string& source, std::vector<std::string>& warnings) {
+  if (std::ranges::count(terrain.bed_m, kWallBed) + std::ranges::count(terrain.bed_m, kOutsideBed) == 0) {
+    return;
+  }
   const Box raster = terrain.grid.get_raster_box();
   std::vector<bool> is_visited(terrain.bed_m.size());
   std::vector<Cell> cells;
