@@ -32,6 +32,8 @@ class CounterSeries {
  public:
   /// Sample times become relative to `origin_s`. A missing file, or a truncated last line, adds no samples.
   CounterSeries(const std::filesystem::path& path, double origin_s);
+  CounterSeries(std::vector<std::string> column_names, std::vector<CounterSample> samples)
+      : column_names_(std::move(column_names)), samples_(std::move(samples)) {}
 
   const std::vector<CounterSample>& get_samples() const { return samples_; }
   const std::vector<std::string>& get_column_names() const { return column_names_; }

@@ -68,12 +68,21 @@ const ForecastReference* ReferenceSet::find_reference(size_t index) const {
 }
 
 void ReferenceSet::compute_on_all_hosts(HostGroup& hosts) {
+  const auto gather_references = [&](double timeout_s) {
+    std::vector<ForecastReference> local_references;
+    for (size_t index = 0; index < scenarios_.size(); ++index) {
+      if (const ForecastReference* reference = find_reference(index)) {
+        local_references.push_back(*reference);
+      }
+    }
+    for (const auto& references : hosts.gather_values(local_references, timeout_s)) {
+      std::ranges::for_each(references, std::bind_front(&ReferenceSet::add_reference, this));
+    }
+  };
+  gather_references(options_.timeout_s);
   const std::vector<uint32_t> missing_indexes = hosts.broadcast_value(select_missing(list_indexes()));
-  const double timeout_s = options_.timeout_s + 2 * sum_nominal_work_s(scenarios_);
-  for (const auto& references :
-       hosts.gather_values(compute_references(select_local_share(missing_indexes)), timeout_s)) {
-    std::ranges::for_each(references, std::bind_front(&ReferenceSet::add_reference, this));
-  }
+  compute_references(select_local_share(missing_indexes));
+  gather_references(options_.timeout_s + 2 * sum_nominal_work_s(scenarios_));
   if (hosts.is_leader() && !select_missing(missing_indexes).empty()) {
     throw std::runtime_error("the hosts have different flood models or options");
   }
@@ -106,9 +115,8 @@ std::vector<uint32_t> ReferenceSet::list_indexes() const {
   return indexes;
 }
 
-std::vector<ForecastReference> ReferenceSet::compute_references(const std::vector<uint32_t>& indexes) {
+void ReferenceSet::compute_references(const std::vector<uint32_t>& indexes) {
   print_progress(fmt::format("computing {} expected outputs on this host", indexes.size()));
-  std::vector<ForecastReference> references(indexes.size());
   std::counting_semaphore<> free_cores(options_.core_count);
   std::mutex reservation_mutex;
   run_in_parallel(indexes.size(), options_.core_count, [&](size_t job) {
@@ -124,16 +132,11 @@ std::vector<ForecastReference> ReferenceSet::compute_references(const std::vecto
                                {is_sequential ? "--sequential" : "--local",
                                 fmt::format("{}={}", is_sequential ? "--jobs" : "--workers", core_count)}};
     const Json forecast = command.run_forecast(scenario);
-    references[job] = {get_reference_key(scenario, sample_digests_),
-                       hash_forecast_output(forecast),
-                       sample_digests_.reports,
-                       get_update_count(forecast, "cell_update_count"),
-                       get_update_count(forecast, "owned_update_count"),
-                       forecast.value("useful_cpu_s", 0.0)};
-    add_reference(references[job]);
+    add_reference({get_reference_key(scenario, sample_digests_), hash_forecast_output(forecast),
+                   sample_digests_.reports, get_update_count(forecast, "cell_update_count"),
+                   get_update_count(forecast, "owned_update_count"), forecast.value("useful_cpu_s", 0.0)});
     std::filesystem::remove_all(command.directory);
   });
-  return references;
 }
 
 void ReferenceSet::add_reference(const ForecastReference& reference) {

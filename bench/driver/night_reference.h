@@ -31,7 +31,7 @@ class ReferenceSet {
 
   /// Returns null if the reference of the scenario with `index` is unknown.
   const ForecastReference* find_reference(size_t index) const;
-  /// Divides the references that host 0 lacks among all hosts, and gathers them on host 0.
+  /// Divides the references that no host knows among all hosts, and gathers all references on host 0.
   void compute_on_all_hosts(HostGroup& hosts);
   /// Computes the missing references in this host's share of all scenarios. The shares depend only on the options.
   void compute_local_share();
@@ -40,7 +40,7 @@ class ReferenceSet {
   std::vector<uint32_t> select_local_share(const std::vector<uint32_t>& indexes) const;
   std::vector<uint32_t> select_missing(std::vector<uint32_t> indexes) const;
   std::vector<uint32_t> list_indexes() const;
-  std::vector<ForecastReference> compute_references(const std::vector<uint32_t>& indexes);
+  void compute_references(const std::vector<uint32_t>& indexes);
   void add_reference(const ForecastReference& reference);
 
   const Options& options_;

@@ -10,7 +10,6 @@
 namespace neap::bench {
 namespace {
 
-constexpr int kCellSizeM = 5;
 constexpr int kRainIntervalCount = 6;
 constexpr double kStateBytesPerCell = kFullStateBytes / kFullNightSize.cell_count;
 
@@ -60,15 +59,21 @@ ForecastScenario generate_forecast(std::string name, const NightSize& size, std:
   }
   const double side = std::sqrt(size.cell_count);
   const double aspect = size.has_storms ? draw_number(0.8, 1.25) : 1;
+  scenario.catchment = {.column_count = static_cast<int>(std::ceil(side * aspect)),
+                        .row_count = static_cast<int>(std::ceil(side / aspect)),
+                        .seed = generator() >> 32,
+                        .simulated_s = size.simulated_s,
+                        .storm_count = size.has_storms ? 3 : 0,
+                        .storm_radius_m = std::ceil(side * kCellSizeM / 4),
+                        .storm_speed_m_per_s = std::min(100.0, side * kCellSizeM / size.simulated_s)};
+  const Catchment& catchment = scenario.catchment;
   scenario.settings = fmt::format(
-      "duration_s = {}\nmembers = {}\nseed = {}\n"
-      "terrain.columns = {:.0f}\nterrain.rows = {:.0f}\nterrain.cell_size_m = {}\n",
-      size.simulated_s, size.member_count, generator() >> 32, std::ceil(side * aspect), std::ceil(side / aspect),
+      "duration_s = {}\nmembers = {}\nseed = {}\nterrain.columns = {}\nterrain.rows = {}\nterrain.cell_size_m = {}\n",
+      catchment.simulated_s, size.member_count, catchment.seed, catchment.column_count, catchment.row_count,
       kCellSizeM);
-  if (size.has_storms) {
-    scenario.settings +=
-        fmt::format("storms.count = 3\nstorms.radius_m = {:.0f}\nstorms.speed_m_per_s = {:.4f}\n",
-                    std::ceil(side * kCellSizeM / 4), std::min(100.0, side * kCellSizeM / size.simulated_s));
+  if (catchment.storm_count > 0) {
+    scenario.settings += fmt::format("storms.count = {}\nstorms.radius_m = {:.0f}\nstorms.speed_m_per_s = {:.4f}\n",
+                                     catchment.storm_count, catchment.storm_radius_m, catchment.storm_speed_m_per_s);
   }
   if (size.task_ms > kMaxTileMs && size.cell_count > kMaxTileCellCount) {
     scenario.settings += "steps_per_round = 32\n";

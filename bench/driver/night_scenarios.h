@@ -17,6 +17,19 @@ inline constexpr double kMemberBytesPerCell = 16;
 /// Measured with `neap-flood run --local` on these scenarios. Dry cells are not counted.
 inline constexpr double kNominalUpdatesPerS = 550e6;
 
+inline constexpr int kCellSizeM = 5;
+
+/// A generated terrain and its weather.
+struct Catchment {
+  int column_count = 0;
+  int row_count = 0;
+  uint64_t seed = 0;
+  int simulated_s = 0;
+  int storm_count = 0;
+  double storm_radius_m = 0;
+  double storm_speed_m_per_s = 0;
+};
+
 struct ForecastScenario {
   std::string name;
   double cell_count = 0;
@@ -25,6 +38,7 @@ struct ForecastScenario {
   double task_ms = 10;   ///< It does not affect the output.
   uint32_t member_count = 1;
   double nominal_work_s = 0;  ///< An estimate of the sequential time of all members that is the same on every machine.
+  Catchment catchment;        ///< What `settings` state.
 };
 
 struct NightSize {

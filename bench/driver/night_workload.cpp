@@ -78,7 +78,7 @@ class NightWorkload final : public Workload {
     size_ = options.has_fixed_forecasts() ? get_fixed_size(options) : fit_size(resources);
     scenarios_ = generate_night(size_, options.seed);
     references_.emplace(options, context_.directory, scenarios_, sample_digests_,
-                        hosts.is_leader() ? options.cache_file : "");
+                        hosts.is_leader() || exists(options.cache_file) ? options.cache_file : "");
     if (!options.allows_unverified) {
       references_->compute_on_all_hosts(hosts);
     }

@@ -192,6 +192,17 @@ def test_eighth_uses_references_that_were_computed_in_parts(tmp_path):
         assert times_s == sorted(times_s) and 0 < times_s[0] and times_s[-1] <= report["makespan_s"]
 
 
+def test_references_of_any_host_are_used(start_hosts, tmp_path):
+    run_command(NEAP, "bench", *SMALL_MEMBER, "--plan-only", "--cache-file", tmp_path / "cache-2")
+    for index in range(3):
+        hosts = start_hosts(
+            *SMALL_MEMBER, "--client-host", "--cache-file", tmp_path / f"cache-{index}", indexes=[index]
+        )
+    assert json.loads([finish_command(host).stdout for host in hosts][0])["correct"]
+    # A line holds a measured time, so a second computation would give another.
+    assert (tmp_path / "cache-0").read_text() == (tmp_path / "cache-2").read_text()
+
+
 def test_reference_outlives_a_change_of_the_report_format(tmp_path):
     cache_file = tmp_path / "cache"
     arguments = (*SMALL_MEMBER, "--allow-unverified", "--scenario-setting=tile_size=100", "--cache-file", cache_file)

@@ -63,6 +63,13 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
 
 }  // namespace
 
+void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job) {
+  const auto units = static_cast<uint64_t>(job.progress.window.end_s / forecast.duration_s * kProgressUnitsPerMember);
+  if (units > job.completed_units) {
+    context.add_progress(units - std::exchange(job.completed_units, units));
+  }
+}
+
 void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
                       neap::Tokens<TileReport> reports) {

@@ -146,13 +146,6 @@ void start_statistics(neap::Context& context, const ForecastInput& input, neap::
 
 }  // namespace
 
-void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job) {
-  const auto units = static_cast<uint64_t>(job.progress.window.end_s / forecast.duration_s * kProgressUnitsPerMember);
-  if (units > job.completed_units) {
-    context.add_progress(units - std::exchange(job.completed_units, units));
-  }
-}
-
 void end_attempt(neap::Context& context, const Forecast& forecast, const MemberItems& items, const MemberJob& job,
                  bool is_unstable) {
   if (is_unstable) {

@@ -91,6 +91,8 @@ struct CoordinatorState {
 };
 
 // coordinator.cpp
+/// Reports the progress up to the last planned round.
+void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job);
 void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t round,
                       neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, CoordinatorState state,
                       neap::Tokens<TileReport> reports);
@@ -104,8 +106,6 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
                     neap::Read<std::byte> forecast_input, neap::Read<RainSample> rain, MemberJob job);
 
 // ensemble.cpp
-/// Reports the progress up to the last planned round.
-void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job);
 /// Starts the next attempt, or outputs the member's totals and fills its result slot. No tile may have a pending round.
 void end_attempt(neap::Context& context, const Forecast& forecast, const MemberItems& items, const MemberJob& job,
                  bool is_unstable);

@@ -1,7 +1,7 @@
 // The tasks that compute rounds. Their buffers cause no page faults, because a worker's heap keeps freed memory.
 #include <algorithm>
 
-#include "module/microthreads.h"
+#include "module/tile_tokens.h"
 
 namespace flood {
 namespace {
@@ -24,9 +24,8 @@ RoundResult run_round(neap::Context& context, const PatchRound& round, const Mem
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
                   const TileOrder& order, HaloHistory history, neap::Tokens<PackedHalo> packed_halos) {
-  const auto [state_slot, report_slots] = get_coordinator_slots(context, items, round + kPlanLag, order.report_count);
   if (!order.plan) {
-    return context.send(report_slots[order.report_index], TileReport{});
+    return finish_round(context, items, tile, round, order, packed_halos.size(), {});
   }
   const Tiling& tiling = items.tiling;
   const auto input = neap::decode_value<PatchInput>(tile_input);
@@ -55,18 +54,9 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
     }
     const PackedHalo packed{sent->box, new_state.bound_wet_cells(sent->box), is_change, pack_halo(*sent, packer)};
     ++sent;
-    const std::vector<TileIndex> senders = tiling.list_neighbours(receiver);
-    const auto [order_slot, history_slot, halo_slots] =
-        get_tile_slots(context, items, receiver, round + 1, senders.size());
-    context.send(halo_slots[std::ranges::find(senders, tile) - senders.begin()], packed);
+    send_halo(context, items, tile, receiver, round, packed);
   }
-  if (order.stays_active) {
-    history.receivers = order.halo_receivers;
-    const auto [order_slot, history_slot, halo_slots] =
-        get_tile_slots(context, items, tile, round + 1, packed_halos.size());
-    context.send(history_slot, history);
-  }
-  context.send(report_slots[order.report_index], TileReport{result.report, result.update_counts});
+  finish_round(context, items, tile, round, order, packed_halos.size(), {result.report, result.update_counts});
 }
 
 void advance_member(neap::Context& context, const MemberItems& items, uint64_t task_index, neap::Rewrite<Word> state,

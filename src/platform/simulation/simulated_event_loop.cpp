@@ -30,6 +30,7 @@ void SimulatedEventLoop::set_paused(bool is_paused) {
 
 void SimulatedEventLoop::charge_cpu_time(Duration cpu_time) {
   busy_end_time_ = std::max(busy_end_time_, simulator_.get_time()) + cpu_time;
+  cpu_time_ += cpu_time;
 }
 
 TimePoint SimulatedEventLoop::get_time() const {

@@ -22,6 +22,8 @@ class SimulatedEventLoop final : public EventLoop {
   bool is_paused() const { return is_paused_; }
   /// Delays all later callbacks by `cpu_time`.
   void charge_cpu_time(Duration cpu_time);
+  /// Returns the sum of the charged times.
+  Duration get_cpu_time() const { return cpu_time_; }
 
   TimePoint get_time() const override;
   int64_t get_unix_time_ms() const override;
@@ -40,6 +42,7 @@ class SimulatedEventLoop final : public EventLoop {
   double rate_ = 1;
   Duration wall_offset_{};
   bool is_paused_ = false;
+  Duration cpu_time_{};
   TimePoint busy_end_time_;  ///< On the simulator's clock.
   TimePoint wakeup_deadline_;
   Timer wakeup_;

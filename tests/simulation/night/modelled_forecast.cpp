@@ -1,0 +1,125 @@
+#include "night/modelled_forecast.h"
+
+#include <neap/value.h>
+
+#include <cstring>
+
+#include "model/member.h"
+#include "module/submission_format.h"
+#include "night/module/tile_model.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBaseTaskDuration = 20us;
+constexpr Duration kTokenDuration = 1us;
+constexpr double kRainMPerS = 0.1 / 3600;
+constexpr int kTimeSampleCount = 500;
+
+float find_wetting_time_s(const flood::Forecast& forecast, const flood::Member& member, const flood::Box& cells) {
+  const double x_m = (cells.columns.begin + cells.columns.end) * forecast.grid.cell_width_m / 2;
+  const double y_m = (cells.rows.begin + cells.rows.end) * forecast.grid.cell_height_m / 2;
+  for (int sample = 0; sample < kTimeSampleCount; ++sample) {
+    const double time_s = forecast.duration_s * sample / kTimeSampleCount;
+    const auto covers_centre = [&](const flood::StormTrack& storm) {
+      const flood::Position position = storm.get_position(time_s);
+      return std::pow(position.x_m - x_m, 2) + std::pow(position.y_m - y_m, 2) < std::pow(forecast.storms.radius_m, 2);
+    };
+    if (member.storms.empty() || std::ranges::any_of(member.storms, covers_centre)) {
+      return static_cast<float>(time_s);
+    }
+  }
+  return INFINITY;
+}
+
+/// The storms of member 0 wet the cells of all members.
+std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& cells) {
+  const flood::Member member = flood::draw_member(forecast, 0);
+  flood::WettingTimes times_s;
+  for (int index = 0; index < std::ssize(times_s); ++index) {
+    times_s[index] = find_wetting_time_s(forecast, member, flood::get_part_cells(cells, index));
+  }
+  std::string input = encode_value(times_s);
+  input.resize(flood::get_bed_box(cells, forecast.steps_per_round).get_cell_count() * sizeof(float));
+  return input;
+}
+
+Buffer copy_visible_bytes(const Buffer& body) {
+  return body.size() > flood::kVisibleBodyBytes ? Buffer::copy_from(body.as_span().first(flood::kVisibleBodyBytes))
+                                                : body;
+}
+
+}  // namespace
+
+Submission make_modelled_submission(const bench::ForecastScenario& scenario, const ForecastModel& model,
+                                    bool is_in_batch) {
+  const bench::Catchment& catchment = scenario.catchment;
+  // The stable time step is proportional to the cell size.
+  const double scale = model.round_stride;
+  const flood::Forecast forecast{
+      .grid = {catchment.column_count, catchment.row_count, bench::kCellSizeM * scale, bench::kCellSizeM * scale},
+      .duration_s = static_cast<double>(catchment.simulated_s),
+      .member_count = static_cast<int>(scenario.member_count),
+      .seed = catchment.seed,
+      .storms = {catchment.storm_count, catchment.storm_radius_m * scale, catchment.storm_speed_m_per_s * scale}};
+  const flood::Tiling tiling = flood::make_tiling(
+      forecast, {.task_ms = scenario.task_ms, .tile_size = model.tile_size, .is_in_batch = is_in_batch});
+  const std::vector<flood::RainSample> rain = {{0, 0}, {forecast.duration_s, forecast.duration_s * kRainMPerS}};
+  Submission submission{.module_path = MODELLED_FLOOD_PATH, .name = scenario.name};
+  submission.inputs = {{std::string(flood::kForecastInputKey), encode_value(flood::ForecastInput{forecast, tiling})},
+                       {flood::get_rain_input_key(0), encode_value(rain)}};
+  for (flood::TileIndex tile = 0; tile < tiling.get_tile_count(); ++tile) {
+    submission.inputs.push_back({.key = flood::get_tile_input_key(tile),
+                                 .produce_value = std::bind_front(make_tile_input, forecast, tiling.get_cells(tile))});
+  }
+  return submission;
+}
+
+double get_useful_work_s(const ForecastModel& model, std::string_view key, std::string_view value) {
+  if (!key.starts_with(flood::kMeasurementOutputPrefix)) {
+    return 0;
+  }
+  return static_cast<double>(decode_value<flood::Measurement>(value).update_counts.owned) * model.round_stride *
+         flood::kSequentialUpdateNs / 1e9;
+}
+
+void PlaceholderExecutor::shrink_inputs(Task& task) {
+  for (Buffer& slot : task.slots) {
+    // The module does not decode the halos, and no other token starts like a modelled body.
+    slot = slot.as_string_view().starts_with("\1\1\1\1\1\1\1\1") ? Buffer() : slot;
+  }
+  for (ItemSnapshot& item : task.items) {
+    item.body = copy_visible_bytes(item.body);
+  }
+}
+
+Duration PlaceholderExecutor::expand_result(TaskResult& result) {
+  Duration duration = kBaseTaskDuration;
+  for (KeyedToken& token : result.keyed_tokens) {
+    duration += kTokenDuration + expand_body(token.value, round_stride_);
+  }
+  for (ItemWrite& write : result.writes) {
+    duration += write.body ? expand_body(*write.body) : Duration();
+  }
+  duration *= round_stride_;
+  for (TaskOutput& output : result.outputs) {
+    duration += expand_body(output.value);
+  }
+  return duration;
+}
+
+Duration PlaceholderExecutor::expand_body(Buffer& body, size_t size_factor) {
+  flood::Placeholder placeholder{.marker = 0};
+  if (body.size() >= sizeof placeholder) {
+    std::memcpy(&placeholder, body.data(), sizeof placeholder);
+  }
+  if (placeholder.marker != flood::Placeholder::kMarker) {
+    return {};
+  }
+  body = bodies_.make_body(placeholder.byte_count * size_factor);
+  return std::chrono::microseconds(placeholder.duration_us);
+}
+
+}  // namespace neap

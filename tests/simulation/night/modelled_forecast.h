@@ -1,0 +1,44 @@
+// The client's and the executor's side of the module modelled_flood.
+#pragma once
+
+#include <neap/client.h>
+
+#include "driver/night_scenarios.h"
+#include "simulation_support/modelled_executor.h"
+
+namespace neap {
+
+struct ForecastModel {
+  int tile_size = 0;  ///< 0 selects the tiles of neap-flood.
+  /// Each simulated round stands for this many, with their task time and their halo bytes. A value of 4 makes a
+  /// simulation about three times as fast, but the runtime then sees longer tasks than a real night has, so confirm
+  /// results with 1 (journal/night-simulation.md).
+  int round_stride = 1;
+};
+
+/// Returns the submission of `scenario`, whose inputs have their real sizes. For `is_in_batch`, see
+/// flood::TilingOptions.
+Submission make_modelled_submission(const bench::ForecastScenario& scenario, const ForecastModel& model,
+                                    bool is_in_batch);
+
+/// Returns the sequential CPU seconds that one output of a modelled forecast accounts for.
+double get_useful_work_s(const ForecastModel& model, std::string_view key, std::string_view value);
+
+/// Expands the placeholders of module/tile_model.h.
+class PlaceholderExecutor final : public ModelledExecutor {
+ public:
+  PlaceholderExecutor(Executor& executor, EventLoop& loop, const WorkerModel& model, ModelledBodies& bodies,
+                      int round_stride)
+      : ModelledExecutor(executor, loop, model), bodies_(bodies), round_stride_(round_stride) {}
+
+ private:
+  void shrink_inputs(Task& task) override;
+  Duration expand_result(TaskResult& result) override;
+  /// Gives `body` `size_factor` times its modelled size, and returns the duration that it stands for.
+  Duration expand_body(Buffer& body, size_t size_factor = 1);
+
+  ModelledBodies& bodies_;
+  int round_stride_;
+};
+
+}  // namespace neap

@@ -1,0 +1,132 @@
+// The flood program with no arithmetic. It has the real coordinator, time steps, storms, tiling and tokens, and
+// replaces tile.cpp and ensemble.cpp by a model whose constants journal/night-simulation.md derives.
+#include <cmath>
+#include <cstring>
+#include <utility>
+
+#include "module/tile_tokens.h"
+#include "tile_model.h"
+
+namespace flood {
+namespace {
+
+/// A task's time for each computed cell update, halo cells included, relative to the sequential program's.
+constexpr double kTaskSlowdown = 1.19;
+constexpr double kRowUs = 0.2;
+constexpr double kFinishNsPerCell = 40;
+constexpr double kStateBytesPerCell = 16;
+constexpr double kHaloBytesPerCell = 4;
+constexpr double kOutputBytesPerCell = 4.5;
+
+double compute_max_depth_m(double time_s) { return std::min(1.1 * std::pow(time_s / 1200, 0.68), 4.5); }
+
+Placeholder make_placeholder(double byte_count, double duration_us) {
+  return {.byte_count = static_cast<int32_t>(byte_count), .duration_us = static_cast<int32_t>(duration_us)};
+}
+
+std::vector<Box> list_wet_parts(const Box& cells, std::span<const std::byte> tile_input, double time_s) {
+  const auto times_s = neap::decode_value<WettingTimes>(tile_input.first(sizeof(WettingTimes)));
+  std::vector<Box> parts;
+  parts.reserve(times_s.size());
+  for (int index = 0; index < std::ssize(times_s); ++index) {
+    if (times_s[index] < time_s) {
+      parts.push_back(get_part_cells(cells, index));
+    }
+  }
+  return parts;
+}
+
+double count_cells_in(const Box& box, std::span<const Box> parts) {
+  size_t count = 0;
+  for (const Box& part : parts) {
+    count += intersect(part, box).get_cell_count();
+  }
+  return static_cast<double>(count);
+}
+
+void emit_tile(neap::Context& context, neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, TileIndex tile,
+               const Box& cells) {
+  const double cell_count = count_cells_in(cells, list_wet_parts(cells, tile_input, INFINITY));
+  context.emit_value({kPartOutputPrefix, tile},
+                     make_placeholder(cell_count * kOutputBytesPerCell, cell_count * kFinishNsPerCell / 1e3));
+  context.free(state.get_item());
+}
+
+void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, int member_index) {
+  const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
+  const auto interval_count = static_cast<uint32_t>(forecast.get_outflow_interval_count());
+  const MemberItems items{.tiling = tiling,
+                          .tiles = context.create_collection<Word>(),
+                          .series = context.create_item<int64_t>(interval_count),
+                          .interval_count = interval_count,
+                          .duration_s = forecast.duration_s};
+  const MemberJob job{.member_index = member_index,
+                      .progress = MemberProgress::start_attempt(draw_member(forecast, member_index), {})};
+  context.send(std::get<0>(get_coordinator_slots(context, items, 0, 0)), CoordinatorState{job});
+}
+
+}  // namespace
+
+void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
+                  neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
+                  const TileOrder& order, HaloHistory /*history*/, neap::Tokens<PackedHalo> packed_halos) {
+  const Tiling& tiling = items.tiling;
+  const TimeWindow window = order.plan.value().window;
+  const Box cells = tiling.get_cells(tile);
+  const std::vector<Box> wet_parts = list_wet_parts(cells, tile_input, window.end_s);
+  const double wet_cell_count = count_cells_in(cells, wet_parts);
+  const double halo_factor = static_cast<double>(dilate(cells, window.step_count).get_cell_count()) /
+                             static_cast<double>(cells.get_cell_count());
+  const Placeholder placeholder =
+      make_placeholder((wet_cell_count + cells.rows.get_length()) * kStateBytesPerCell,
+                       wet_cell_count * halo_factor * window.step_count * kSequentialUpdateNs * kTaskSlowdown / 1e3 +
+                           cells.rows.get_length() * kRowUs);
+  std::memcpy(state.allocate_elements(sizeof placeholder / sizeof(Word)).data(), &placeholder, sizeof placeholder);
+  context.set_anchor_progress(window.end_s / items.duration_s);
+
+  for (const TileIndex receiver : order.halo_receivers) {
+    const double byte_count =
+        sizeof(PackedHalo) + count_cells_in(tiling.get_cells_with_halo(receiver), wet_parts) * kHaloBytesPerCell;
+    // The encoding of this box is a Placeholder.
+    send_halo(context, items, tile, receiver, round, {.box = {{Placeholder::kMarker, static_cast<int>(byte_count)}}});
+  }
+  TileReport report;
+  report.round.max_depth = static_cast<Depth>(compute_max_depth_m(window.end_s) * kQuantaPerMetre);
+  for (const Box& part : wet_parts) {
+    report.round.wet_box = enclose(report.round.wet_box, part);
+  }
+  report.update_counts.owned = static_cast<uint64_t>(wet_cell_count) * window.step_count;
+  // Water flows out at the edge of the terrain.
+  if (const Box reached = dilate(report.round.wet_box, 1);
+      intersect(reached, tiling.model_box).get_cell_count() < reached.get_cell_count()) {
+    series.apply(static_cast<size_t>(window.start_s / order.plan->outflow_interval_s), std::array<int64_t, 1>{1});
+  }
+  finish_round(context, items, tile, round, order, packed_halos.size(), report);
+}
+
+void advance_member(neap::Context&, const MemberItems&, uint64_t, neap::Rewrite<Word>, neap::Read<std::byte>,
+                    neap::Accumulate<int64_t>, neap::Read<std::byte>, neap::Read<RainSample>, MemberJob) {
+  throw std::logic_error("a modelled member has a coordinator even if it has only one tile");
+}
+
+void end_attempt(neap::Context& context, const Forecast& /*forecast*/, const MemberItems& items, const MemberJob& job,
+                 bool is_unstable) {
+  if (is_unstable) {
+    throw std::logic_error("compute_max_depth_m rises too fast for the planned time steps");
+  }
+  context.emit_value({kMeasurementOutputPrefix, job.member_index}, Measurement{job.update_counts});
+  for (const TileIndex tile : job.existing_tiles) {
+    context.update<emit_tile>(items.tiles[tile], context.get_input<std::byte>(get_tile_input_key(tile)), tile,
+                              items.tiling.get_cells(tile));
+  }
+}
+
+}  // namespace flood
+
+void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
+  const int member_count = context.read_input<flood::ForecastInput>(flood::kForecastInputKey).forecast.member_count;
+  context.add_progress(0, member_count * flood::kProgressUnitsPerMember);
+  for (int index = 0; index < member_count; ++index) {
+    context.spawn<flood::start_member>(context.get_input<std::byte>(flood::kForecastInputKey), index);
+  }
+}

@@ -1,0 +1,7 @@
+add_executable(simulate_night main.cpp)
+set_target_properties(simulate_night PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
+target_link_libraries(simulate_night PRIVATE neap_night CLI11::CLI11 neap_warnings)
+if(NOT NEAP_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(simulate_night PRIVATE PkgConfig::jemalloc)
+endif()

@@ -1,0 +1,169 @@
+// The command simulate_night (docs/testing.md).
+#include <fmt/format.h>
+#include <CLI/CLI.hpp>
+
+#include "night/simulated_night.h"
+
+namespace neap {
+namespace {
+
+using cli::Json;
+
+constexpr size_t kListedForecastCount = 4;
+
+struct CommandOptions {
+  NightOptions night;
+  std::optional<int> simulated_s;
+  uint32_t member_count = 1;
+  double cell_fraction = 1;
+  double daemon_cost_factor = 1;
+  std::vector<std::string> timeline_patterns;
+  bool is_json = false;
+};
+
+void add_options(CLI::App& app, CommandOptions& options) {
+  app.option_defaults()->always_capture_default();
+  bench::Options& benchmark = options.night.benchmark;
+  app.add_option("WORKLOAD", benchmark.workload, "As for neap bench")->check(CLI::IsMember({"night", "member"}));
+  app.add_option("--sites", benchmark.site_count, "Peak number of sites")->check(CLI::Range(3, 4096));
+  app.add_option("--workers", benchmark.worker_count, "Workers and cores of each site")->check(CLI::Range(1, 1024));
+  app.add_option("--seed", benchmark.seed, "Generates the forecasts, the schedule and the simulation");
+  app.add_flag("!--no-churn", benchmark.has_churn, "All sites start before the run, and none leaves or crashes");
+  app.add_option("--crash-interval", benchmark.crash_interval_s, "Seconds between crashes; 0 means none")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--time-scale", benchmark.time_scale, "Multiplies the times of the churn")->check(CLI::PositiveNumber);
+  app.add_option("--run-timeout", benchmark.run_timeout_s, "Report after this many simulated seconds of the pool")
+      ->check(CLI::PositiveNumber);
+
+  app.add_option("--length", options.simulated_s, "Seconds of weather (default: the long night, or that of member)")
+      ->check(CLI::Range(60, 1'000'000));
+  app.add_option("--members", options.member_count, "Of each forecast")->check(CLI::Range(1, 100));
+  app.add_option("--cell-fraction", options.cell_fraction, "Multiplies the catchments' areas")
+      ->check(CLI::Range(1e-3, 1.0));
+  app.add_option("--tile-size", options.night.forecast.tile_size, "As in a scenario (default: as neap-flood chooses)")
+      ->check(CLI::Range(16, 1664));
+  app.add_option("--round-stride", options.night.forecast.round_stride,
+                 "Rounds that each simulated round stands for; faster, but less exact")
+      ->check(CLI::Range(1, 10));
+
+  MachineModel& machine = options.night.machine;
+  app.add_option("--link-mbit", machine.link_mbit, "Bandwidth of each machine")->check(CLI::NonNegativeNumber);
+  app.add_option("--link-rtt-ms", machine.link_rtt_ms, "Round trip")->check(CLI::NonNegativeNumber);
+  app.add_option("--speed-ratio", machine.speed_ratio, "Fastest to slowest machine")->check(CLI::Range(1.0, 100.0));
+  app.add_option("--daemon-cost-factor", options.daemon_cost_factor, "Multiplies all CPU costs of a daemon")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--daemon-interference", machine.daemon_interference,
+                 "Time that busy workers lose for each second of their daemon; 0 models a spare core")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--timeline", options.timeline_patterns,
+                 "Adds the counters whose names contain one of these to the timeline");
+  app.add_flag("--json", options.is_json, "Print one JSON object");
+}
+
+NightOptions complete_options(const CommandOptions& options) {
+  NightOptions night = options.night;
+  const bool is_member = night.benchmark.workload == "member";
+  night.size = is_member ? bench::kLoneMemberSize : bench::kFullNightSize;
+  night.size.simulated_s =
+      options.simulated_s.value_or(is_member ? night.size.simulated_s : bench::kLongNightSimulatedS);
+  night.size.member_count = options.member_count;
+  night.size.cell_count *= options.cell_fraction;
+  for (const auto cost_us : {&MachineModel::message_cpu_us, &MachineModel::kibibyte_cpu_us, &MachineModel::task_cpu_us,
+                             &MachineModel::token_cpu_us}) {
+    night.machine.*cost_us *= options.daemon_cost_factor;
+  }
+  return night;
+}
+
+/// Returns `value` with three digits and a metric prefix. If `name` is that of nanoseconds, it returns seconds.
+std::string format_figure(std::string_view name, double value) {
+  value /= name.ends_with("_ns") || name.ends_with("_ns_per_s") ? 1e9 : 1;
+  constexpr std::array kPrefixes = {"", "k", "M", "G", "T"};
+  size_t index = 0;
+  for (; value >= 999.5 && index + 1 < kPrefixes.size(); ++index) {
+    value /= 1e3;
+  }
+  return fmt::format("{:.3g}{}", value, kPrefixes[index]);
+}
+
+void print_figures(std::string_view title, const Json& figures) {
+  fmt::print("{}:", title);
+  for (const auto& figure : figures.items()) {
+    if (const double value = figure.value().is_object() ? figure.value().at("peak") : figure.value(); value > 0) {
+      fmt::print(" {}={}{}", figure.key(), format_figure(figure.key(), value),
+                 figure.key().ends_with("_ns") ? "s" : "");
+    }
+  }
+  fmt::print("\n");
+}
+
+void print_timeline(const Json& timeline, std::vector<std::string> patterns) {
+  patterns.insert(patterns.end(),
+                  {"end_s", "online_cores", "run_time_ns", "network_sent_bytes", "migrated_item_count"});
+  for (const auto& series : timeline.items()) {
+    if (std::ranges::any_of(patterns,
+                            [&](const std::string& text) { return series.key().find(text) != std::string::npos; })) {
+      fmt::print("{:28}", series.key());
+      for (size_t index = 1; index < series.value().size(); index += 2) {
+        const double value = series.value()[index];
+        const double mean = (series.value()[index - 1].get<double>() + value) / 2;
+        fmt::print(" {:>5}", format_figure(series.key(), series.key() == "end_s" ? value : mean));
+      }
+      fmt::print("\n");
+    }
+  }
+}
+
+void print_forecasts(std::string_view title, std::span<const Json> forecasts) {
+  fmt::print("{} forecasts (submit/finish/collect s, shards):", title);
+  for (const Json& forecast : forecasts.first(std::min(forecasts.size(), kListedForecastCount))) {
+    fmt::print(" {} {:.0f}/{:.0f}/{:.0f} {};", forecast.value("name", ""), forecast.value("submit_s", NAN),
+               forecast.value("finish_s", NAN), forecast.value("collect_s", NAN), forecast.value("shard_count", 0));
+  }
+  fmt::print("\n");
+}
+
+void print_report(const Json& report, const std::vector<std::string>& timeline_patterns) {
+  const auto get_figure = [&](const char* name) { return report.at(name).get<double>(); };
+  const double work_s = get_figure("sequential_cpu_s");
+  fmt::print(
+      "simulated: efficiency {:.1f}% in {:.1f} s; busy {:.1f}%; useful {:.0f} s; task/sequential {:.2f}; daemon {:.0f} "
+      "s; "
+      "sent {:.1f} GB, {:.1f} MB a useful s; moved {} items\n",
+      100 * get_figure("efficiency"), get_figure("makespan_s"),
+      100 * get_figure("worker_busy_s") / get_figure("online_core_s"), work_s, get_figure("worker_busy_s") / work_s,
+      get_figure("daemon_cpu_s"), get_figure("sent_bytes") / 1e9, get_figure("sent_bytes") / 1e6 / work_s,
+      report.at("counters").value("migrated_item_count", 0));
+  for (const Json& error : report.at("errors")) {
+    fmt::print("error: {}\n", error.get<std::string>());
+  }
+  print_figures("counters", report.at("counters"));
+  print_figures("gauge peaks", report.at("gauges"));
+  print_timeline(report.at("coarse_timeline"), timeline_patterns);
+  std::vector<Json> forecasts = report.at("forecasts");
+  print_forecasts("largest", forecasts);
+  std::ranges::sort(forecasts, std::greater(),
+                    [](const Json& forecast) { return forecast.value("collect_s", INFINITY); });
+  print_forecasts("last", forecasts);
+  fmt::print("median collect {:.0f} s\n", forecasts[forecasts.size() / 2].value("collect_s", NAN));
+}
+
+}  // namespace
+}  // namespace neap
+
+int main(int argc, char** argv) try {
+  CLI::App app("Simulates the night of neap bench: by default, an eighth of the long night.");
+  neap::CommandOptions options;
+  neap::add_options(app, options);
+  CLI11_PARSE(app, argc, argv);
+  const neap::cli::Json report = neap::simulate_night(neap::complete_options(options));
+  if (options.is_json) {
+    fmt::print("{}\n", report.dump());
+  } else {
+    neap::print_report(report, options.timeline_patterns);
+  }
+  return report.at("correct") ? EXIT_SUCCESS : EXIT_FAILURE;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "simulate_night: {}\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,283 @@
+#include "night/simulated_night.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "driver/counter_totals.h"
+#include "simulation_support/simulated_cluster.h"
+#include "site/cluster_status.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using bench::Action;
+using cli::Json;
+
+constexpr Duration kSampleInterval = 500ms;
+constexpr Duration kPollInterval = 250ms;
+constexpr double kDefaultRunTimeoutS = 4000;
+/// neap-flood uploads this many of the night's smallest forecasts first, and then the others by decreasing size.
+constexpr size_t kEarlyForecastCount = 5;
+/// It is coprime to kSpeedStride, so that consecutive sites have a mixture of all speeds.
+constexpr uint32_t kSpeedCount = 7;
+constexpr uint32_t kSpeedStride = 3;
+
+Duration convert_seconds(double time_s) { return Duration(std::llround(time_s * 1e9)); }
+
+double get_relative_speed(const MachineModel& machine, uint32_t site) {
+  return std::pow(machine.speed_ratio, static_cast<double>(site * kSpeedStride % kSpeedCount) / (kSpeedCount - 1));
+}
+
+struct SiteProcess {
+  size_t host_index = 0;
+  const SimulatedEventLoop* loop = nullptr;  ///< Valid while the process runs.
+  TrafficCounters initial_traffic;
+  bench::Window lifetime;
+  std::vector<bench::CounterSample> samples = {};
+};
+
+class SimulatedNight {
+ public:
+  explicit SimulatedNight(const NightOptions& options)
+      : options_(options),
+        schedule_(options.benchmark),
+        scenarios_(bench::generate_night(options.size, options.benchmark.seed)),
+        cluster_(make_cluster_options()),
+        client_(cluster_.add_client()) {}
+
+  Json run_night() {
+    if (!cluster_.wait_until_stable()) {
+      throw std::runtime_error("the initial sites did not form a stable cluster");
+    }
+    start_time_ = simulator_.get_time();
+    for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
+      add_process(index);
+    }
+    const double time_scale = schedule_.choose_time_scale(
+        bench::sum_nominal_work_s(scenarios_), options_.benchmark.site_count * options_.benchmark.worker_count);
+    for (const bench::Event& event : schedule_.generate_events(time_scale, {}, {0, 1, 2})) {
+      simulator_.schedule_timer(convert_seconds(event.time_s), [this, event] { apply_event(event); });
+    }
+    sample_periodically();
+    try {
+      submit_forecasts();
+      collect_forecasts();
+    } catch (const std::runtime_error& error) {
+      errors_.emplace_back(error.what());
+    }
+    sample_counters();
+    return build_report();
+  }
+
+ private:
+  double get_elapsed_s() const { return std::chrono::duration<double>(simulator_.get_time() - start_time_).count(); }
+
+  SimulatedClusterOptions make_cluster_options() {
+    const MachineModel& machine = options_.machine;
+    sites_.resize(schedule_.get_initial_site_count());
+    std::iota(sites_.begin(), sites_.end(), 0);
+    return {.seed = options_.benchmark.seed,
+            .site_count = sites_.size(),
+            .host = {.latency = convert_seconds(machine.link_rtt_ms * 0.225e-3),
+                     .jitter = convert_seconds(machine.link_rtt_ms * 0.05e-3),
+                     .link_mbit = machine.link_mbit,
+                     .message_cpu_time = convert_seconds(machine.message_cpu_us / 1e6),
+                     .kibibyte_cpu_time = convert_seconds(machine.kibibyte_cpu_us / 1e6),
+                     .handshake_cpu_time = 4ms},
+            .executor = {.worker_count = options_.benchmark.worker_count},
+            .configure_site = [this](size_t index, MembershipOptions&) { starting_host_index_ = index; },
+            .wrap_executor = std::bind_front(&SimulatedNight::wrap_executor, this)};
+  }
+
+  std::unique_ptr<Executor> wrap_executor(Executor& executor, EventLoop& loop) {
+    const MachineModel& machine = options_.machine;
+    double mean_speed = 0;
+    for (uint32_t site = 0; site < options_.benchmark.site_count; ++site) {
+      mean_speed += get_relative_speed(machine, site) / options_.benchmark.site_count;
+    }
+    loops_[starting_host_index_] = &dynamic_cast<SimulatedEventLoop&>(loop);
+    const WorkerModel model{.slowdown = mean_speed / get_relative_speed(machine, sites_.at(starting_host_index_)),
+                            .task_count_per_worker = 2,
+                            .task_cpu_time = convert_seconds(machine.task_cpu_us / 1e6),
+                            .token_cpu_time = convert_seconds(machine.token_cpu_us / 1e6),
+                            .daemon_interference = machine.daemon_interference};
+    return std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, options_.forecast.round_stride);
+  }
+
+  void add_process(size_t host_index) {
+    processes_.push_back(
+        {host_index, loops_.at(host_index), cluster_.get_host(host_index).get_traffic(), {get_elapsed_s(), INFINITY}});
+  }
+
+  void apply_event(const bench::Event& event) {
+    const size_t host_index = std::ranges::find(sites_, event.site) - sites_.begin();
+    if (event.action == Action::kJoin) {
+      sites_.push_back(event.site);
+      add_process(cluster_.add_site());
+    } else if (event.action == Action::kRestart) {
+      cluster_.restart_site(host_index);
+      add_process(host_index);
+    } else if (!cluster_.is_running(host_index)) {
+      errors_.push_back(fmt::format("site {} exited by itself before {:.1f} s", event.site, event.time_s));
+    } else if (event.action == Action::kLeave) {
+      cluster_.stop_site(host_index);
+    } else if (event.action == Action::kKill) {
+      cluster_.kill_site(host_index);
+    } else if (event.action == Action::kFreeze) {
+      cluster_.get_host(host_index).pause_process();
+    } else {
+      cluster_.get_host(host_index).resume_process();
+    }
+  }
+
+  void sample_periodically() {
+    sample_counters();
+    simulator_.schedule_timer(kSampleInterval, [this] { sample_periodically(); });
+  }
+
+  void sample_counters() {
+    for (SiteProcess& process : processes_) {
+      if (!cluster_.is_running(process.host_index)) {
+        process.lifetime.end_s = std::min(process.lifetime.end_s, get_elapsed_s());
+      }
+      if (std::isfinite(process.lifetime.end_s)) {
+        continue;
+      }
+      const TrafficCounters& traffic = cluster_.get_host(process.host_index).get_traffic();
+      std::map<std::string, uint64_t> counters = name_counters(cluster_.get_site(process.host_index).get_report());
+      counters.insert(
+          {{"daemon_cpu_ns", process.loop->get_cpu_time().count()},
+           {"network_sent_bytes", traffic.sent_byte_count - process.initial_traffic.sent_byte_count},
+           {"network_sent_message_count", traffic.sent_message_count - process.initial_traffic.sent_message_count}});
+      bench::CounterSample& sample = process.samples.emplace_back(bench::CounterSample{.time_s = get_elapsed_s()});
+      for (const auto& [name, value] : counters) {
+        sample.columns.push_back(static_cast<double>(value));
+        if (counter_names_.size() < counters.size()) {
+          counter_names_.push_back(name);
+        }
+      }
+    }
+  }
+
+  void submit_forecasts() {
+    const size_t early_count = std::min(kEarlyForecastCount, scenarios_.size());
+    for (size_t position = 0; position < scenarios_.size(); ++position) {
+      const size_t index = position < early_count ? scenarios_.size() - 1 - position : position - early_count;
+      forecasts_[index] = {{"name", scenarios_[index].name}, {"upload_s", get_elapsed_s()}};
+      const Submission submission =
+          make_modelled_submission(scenarios_[index], options_.forecast, scenarios_.size() > 1);
+      const ProgramUid program = client_.submit_program(submission);
+      pending_programs_[format_uid(program)] = {program, index};
+      forecasts_[index]["submit_s"] = get_elapsed_s();
+    }
+  }
+
+  void collect_forecasts() {
+    while (!pending_programs_.empty()) {
+      if (get_elapsed_s() > options_.benchmark.run_timeout_s.value_or(kDefaultRunTimeoutS)) {
+        throw std::runtime_error(fmt::format("{} forecasts are unfinished at the timeout", pending_programs_.size()));
+      }
+      simulator_.run_for(kPollInterval);
+      for (const ProgramInfo& info : list_programs(client_)) {
+        if (info.has_ended()) {
+          collect_forecast(info);
+        }
+      }
+    }
+  }
+
+  void collect_forecast(const ProgramInfo& info) {
+    const auto [program, index] = pending_programs_.at(info.id);
+    if (info.state != ProgramInfo::State::kSucceeded) {
+      throw std::runtime_error(fmt::format("{} failed: {}", info.name, info.error));
+    }
+    const double finish_s =
+        get_elapsed_s() - static_cast<double>(simulator_.get_unix_time_ms() - info.end_unix_ms) / 1e3;
+    double work_s = 0;
+    read_output(client_, program, [&](std::string_view key, std::string_view value) {
+      work_s += get_useful_work_s(options_.forecast, key, value);
+    });
+    forecasts_[index].update(Json{{"finish_s", finish_s},
+                                  {"collect_s", get_elapsed_s()},
+                                  {"task_count", info.task_count},
+                                  {"sequential_cpu_s", work_s},
+                                  {"shard_count", info.shard_count},
+                                  {"attempt_number", info.attempt_number}});
+    remove_program(client_, program);
+    pending_programs_.erase(info.id);
+  }
+
+  double compute_online_core_s(bench::Window window) const {
+    double online_s = 0;
+    for (const SiteProcess& process : processes_) {
+      online_s += std::max(
+          0.0, std::min(window.end_s, process.lifetime.end_s) - std::max(window.begin_s, process.lifetime.begin_s));
+    }
+    return online_s * options_.benchmark.worker_count;
+  }
+
+  Json build_report() const {
+    const double makespan_s = get_elapsed_s();
+    Json report = {{"correct", errors_.empty()}, {"errors", errors_}, {"makespan_s", makespan_s}};
+    const double interval_s = makespan_s / bench::kCoarseIntervalCount;
+    for (size_t index = 0; index < bench::kCoarseIntervalCount; ++index) {
+      const double begin_s = static_cast<double>(index) * interval_s;
+      report["coarse_timeline"]["end_s"].push_back(begin_s + interval_s);
+      report["coarse_timeline"]["online_cores"].push_back(compute_online_core_s({begin_s, begin_s + interval_s}) /
+                                                          interval_s);
+    }
+    bench::CounterTotals totals;
+    for (const SiteProcess& process : processes_) {
+      totals.add_series({counter_names_, process.samples}, process.lifetime, makespan_s);
+    }
+    totals.add_figures(report);
+    double work_s = errors_.empty() ? 0 : NAN;
+    for (size_t index = 0; errors_.empty() && index < forecasts_.size(); ++index) {
+      work_s += forecasts_[index].at("sequential_cpu_s").get<double>();
+    }
+    const auto get_counter = [&](const char* name) { return report["counters"].value(name, 0.0); };
+    const double online_core_s = compute_online_core_s({0, makespan_s});
+    report.update(Json{{"efficiency", work_s / online_core_s},
+                       {"sequential_cpu_s", work_s},
+                       {"online_core_s", online_core_s},
+                       {"worker_busy_s", get_counter("run_time_ns") / 1e9},
+                       {"daemon_cpu_s", get_counter("daemon_cpu_ns") / 1e9},
+                       {"sent_bytes", get_counter("network_sent_bytes")},
+                       {"fault_points", simulator_.get_fault_point_counts()},
+                       {"forecasts", forecasts_}});
+    return report;
+  }
+
+  const NightOptions& options_;
+  bench::Schedule schedule_;
+  std::vector<bench::ForecastScenario> scenarios_;
+  ModelledBodies bodies_{abi::kMaxItemBytes};
+  std::vector<uint32_t> sites_;                        ///< For each host of `cluster_`, its site in `schedule_`.
+  std::map<size_t, const SimulatedEventLoop*> loops_;  ///< Of each host's latest process.
+  size_t starting_host_index_ = 0;
+  SimulatedCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  SimulatedClient& client_;
+  TimePoint start_time_;
+  std::vector<SiteProcess> processes_;
+  std::vector<std::string> counter_names_;
+  /// By ProgramInfo::id, each program that has not been collected, and its index in `scenarios_`.
+  std::map<std::string, std::pair<ProgramUid, size_t>> pending_programs_;
+  std::vector<Json> forecasts_ = std::vector<Json>(scenarios_.size(), Json::object());
+  std::vector<std::string> errors_;
+};
+
+}  // namespace
+
+Json simulate_night(NightOptions options) {
+  // Each round pays these once.
+  for (const auto cost : {&MachineModel::link_rtt_ms, &MachineModel::message_cpu_us, &MachineModel::task_cpu_us,
+                          &MachineModel::token_cpu_us}) {
+    options.machine.*cost *= options.forecast.round_stride;
+  }
+  return SimulatedNight(options).run_night();
+}
+
+}  // namespace neap

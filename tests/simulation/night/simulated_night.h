@@ -1,0 +1,36 @@
+// The workloads `night` and `member` of `neap bench` in the simulator: real sites and a real client, with modelled
+// tasks, links and CPU costs (docs/testing.md).
+#pragma once
+
+#include "cli/json_output.h"
+#include "driver/options.h"
+#include "night/modelled_forecast.h"
+
+namespace neap {
+
+/// The defaults are those of the virtual machines of docs/performance.md.
+struct MachineModel {
+  double link_mbit = 711;
+  double link_rtt_ms = 2.7;
+  /// The ratio of the fastest machine's speed to the slowest one's.
+  double speed_ratio = 1.7;
+  // The daemon's CPU time: for each message that it sends or receives, each KiB of those, each task and each token.
+  double message_cpu_us = 60;
+  double kibibyte_cpu_us = 4;
+  double task_cpu_us = 130;
+  double token_cpu_us = 5;
+  double daemon_interference = 1;  ///< See WorkerModel.
+};
+
+struct NightOptions {
+  /// The simulation uses the workload, the seed, the numbers of sites and workers, the churn and `run_timeout_s`.
+  bench::Options benchmark{.workload = "night", .variant = "mixed", .site_count = 52, .worker_count = 7};
+  bench::NightSize size;
+  ForecastModel forecast;
+  MachineModel machine;
+};
+
+/// Returns a report with fields of `neap bench --json`. `correct` means that every program succeeded.
+cli::Json simulate_night(NightOptions options);
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_test(night_simulation_test USES neap_night)

@@ -1,0 +1,47 @@
+#include "night/simulated_night.h"
+
+#include <gtest/gtest.h>
+
+namespace neap {
+namespace {
+
+NightOptions make_small_night() {
+  NightOptions options{.size = {.cell_count = 20e6, .simulated_s = 3000, .member_count = 1, .forecast_count = 6}};
+  options.benchmark.site_count = 6;
+  options.benchmark.worker_count = 2;
+  options.benchmark.has_churn = false;
+  return options;
+}
+
+double get_figure(const cli::Json& report, const char* name) {
+  EXPECT_EQ(report.at("errors"), cli::Json::array());
+  return report.at(name);
+}
+
+TEST(SimulatedNight, UsefulWorkIsTheSameUnderChurn) {
+  NightOptions options = make_small_night();
+  const cli::Json steady = simulate_night(options);
+  EXPECT_DOUBLE_EQ(get_figure(steady, "online_core_s"), 12 * get_figure(steady, "makespan_s"));
+  EXPECT_GT(get_figure(steady, "sequential_cpu_s"), 0);
+  EXPECT_GT(get_figure(steady, "worker_busy_s"), get_figure(steady, "sequential_cpu_s"));
+  EXPECT_LT(get_figure(steady, "worker_busy_s"), get_figure(steady, "online_core_s"));
+
+  options.benchmark.has_churn = true;
+  const cli::Json churned = simulate_night(options);
+  EXPECT_GT(churned.at("counters").at("promotion_count"), 0);
+  EXPECT_LT(get_figure(churned, "online_core_s"), 11 * get_figure(churned, "makespan_s"));
+  EXPECT_EQ(get_figure(churned, "sequential_cpu_s"), get_figure(steady, "sequential_cpu_s"));
+}
+
+TEST(SimulatedNight, ADaemonWithNoSpareCoreLengthensTasks) {
+  NightOptions options = make_small_night();
+  options.machine.speed_ratio = 1;
+  const cli::Json confined = simulate_night(options);
+  options.machine.daemon_interference = 0;
+  const double added_s = get_figure(confined, "worker_busy_s") - get_figure(simulate_night(options), "worker_busy_s");
+  EXPECT_GT(added_s, get_figure(confined, "daemon_cpu_s") / 10);
+  EXPECT_LT(added_s, get_figure(confined, "daemon_cpu_s"));
+}
+
+}  // namespace
+}  // namespace neap

@@ -1,0 +1,87 @@
+// Workers whose task durations and data sizes come from a model, so that a simulation can have the load of a large
+// program without its arithmetic or its memory.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "platform/simulation/simulated_event_loop.h"
+#include "task/forwarding_executor.h"
+
+namespace neap {
+
+/// Bodies filled with the byte 1. They overlap in one buffer, so that 40 GB of simulated state need little memory.
+class ModelledBodies {
+ public:
+  explicit ModelledBodies(size_t max_size);
+
+  Buffer make_body(size_t size);
+
+ private:
+  uint64_t get_chunk_checksum(size_t size);
+
+  Buffer storage_;
+  std::vector<std::optional<uint64_t>> chunk_checksums_;  ///< By size.
+  size_t body_count_ = 0;
+};
+
+struct WorkerModel {
+  /// Multiplies each task's modelled duration.
+  double slowdown = 1;
+  /// The executor has capacity until each worker has this many tasks, of which it runs one.
+  size_t task_count_per_worker = 1;
+  /// Each result occupies the site's event loop for this long, plus `token_cpu_time` for each of its tokens.
+  Duration task_cpu_time{};
+  Duration token_cpu_time{};
+  /// While all workers run tasks, they together lose this multiple of the event loop's CPU time. It is 0 if the daemon
+  /// has a spare core, 1 if it has none, and more if the network stack has none either.
+  double daemon_interference = 0;
+};
+
+/// Wraps an executor whose tasks take no time, and holds each result for as long as a worker would compute it.
+class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
+ public:
+  /// `loop` is that of a SimulatedHost.
+  ModelledExecutor(Executor& executor, EventLoop& loop, const WorkerModel& model);
+
+  void set_listener(ExecutorListener* listener) override;
+  bool has_capacity() const override;
+  void submit_task(Task task) override;
+  void resume_task(TaskId task, ItemSnapshot snapshot) override;
+  void cancel_task(TaskId task) override;
+  void close_program(const ProgramUid& program) override;
+  /// The bodies differ only in their sizes.
+  uint64_t compute_checksum(std::span<Buffer* const> outputs) const override;
+
+ private:
+  struct Run {
+    TaskResult result;
+    TimePoint time;  ///< When it became ready, or, once it runs, when it will end.
+  };
+
+  /// Replaces the large bodies of `task` by those that its module expects.
+  virtual void shrink_inputs(Task& task) = 0;
+  /// Gives the bodies of `result` their modelled sizes, and returns the modelled duration of its task.
+  virtual Duration expand_result(TaskResult& result) = 0;
+
+  void handle_task_result(TaskResult result) override;
+  void handle_access_request(TaskId task, const abi::Access& access) override;
+  void handle_capacity_change() override;
+  void apply_interference();
+  /// `free_time` is the time at which the idle workers became idle.
+  void start_runs(TimePoint free_time);
+  void finish_runs();
+
+  SimulatedEventLoop& loop_;
+  WorkerModel model_;
+  ExecutorListener* listener_ = nullptr;
+  std::map<TaskId, ProgramUid> active_tasks_;
+  std::map<TaskId, ProgramUid> suspended_tasks_;
+  std::deque<Run> waiting_runs_;
+  std::deque<Run> running_runs_;  ///< By increasing end time.
+  Duration applied_cpu_time_{};
+  bool has_freed_capacity_ = false;
+  Timer timer_;
+};
+
+}  // namespace neap
