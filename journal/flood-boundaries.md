@@ -23,8 +23,9 @@ What the first version got wrong:
 - A river that met a NODATA outline at a grazing angle was 22% too shallow, because a staircase lets water out that would
   have entered again. With the net discharge it is 6%. A channel of five cells with vertical banks is still up to 14% too deep
   near a diagonal outline.
-- With a fixed 0.0001 at low points that rise, a strip behind a gully on real terrain ponded 0.26 m deep. Mirroring the
-  slope cured that, but let 5% of the rain out of a bowl. Such a point now gets the slope of its last six cells, if they fall.
+- With a fixed 0.0001 at low points that rise, a strip behind a gully on real terrain ponded 0.26 m deep. Such a point
+  now gets the slope of its last six cells, if they fall.
+- A profile that crossed a bowl and climbed its far side looked like a falling valley, and let 5% of the rain out.
 
 ## Initial and permanent water
 

@@ -101,7 +101,11 @@ Slope measure_slope(const Grid& grid, std::span<const ProfilePoint> profile) {
   }
   const size_t count = std::max<size_t>(profile.size() / 3, 1);
   const ProfilePoint outer = std::ranges::min(profile.first(count), {}, &ProfilePoint::bed_m);
-  const ProfilePoint inner = std::ranges::min(profile.last(count), {}, &ProfilePoint::bed_m);
+  const ProfilePoint lowest = std::ranges::min(profile, {}, &ProfilePoint::bed_m);
+  // Terrain beyond a basin does not drain to the face.
+  const ProfilePoint inner = lowest.bed_m < outer.bed_m - 2 * kBedNoiseM
+                                 ? lowest
+                                 : std::ranges::min(profile.last(count), {}, &ProfilePoint::bed_m);
   const double x_m = (outer.cell.column - inner.cell.column) * grid.cell_width_m;
   const double y_m = (outer.cell.row - inner.cell.row) * grid.cell_height_m;
   const double scale = (inner.bed_m - outer.bed_m) / (x_m * x_m + y_m * y_m);
@@ -132,8 +136,9 @@ std::optional<Slope> measure_valley_slope(const Terrain& terrain, std::span<cons
     if (thalweg.size() >= kProfileLength / 3 && middle.bed_m < lowest_m && has_bank(terrain, middle, tangent) &&
         has_bank(terrain, middle, move_cell({}, tangent, -1))) {
       lowest_m = middle.bed_m;
-      // Its first cells may cross the channel along the outline.
-      slope = measure_slope(terrain.grid, std::span(thalweg).subspan(thalweg.size() / 6));
+      // The first cells of a thalweg that falls to the face may cross the channel along the outline.
+      const size_t skipped_count = middle.bed_m > face->bed_m ? thalweg.size() / 6 : 0;
+      slope = measure_slope(terrain.grid, std::span(thalweg).subspan(skipped_count));
     }
   }
   return slope;
