@@ -39,24 +39,35 @@ TEST(Accumulation, BatchesHideNoError) {
   }
 }
 
-TEST(Accumulation, EachDeltaCountsOnceWhenAnySiteOfTheTreeIsKilled) {
-  const std::string expected_output = run_without_batches("none");
-  std::map<std::string, uint64_t> reached_counts{
-      {"permission.redirected", 0}, {"permission.released_early", 0}, {"revocation.relayed", 0}};
+void kill_each_site(std::string_view module, const std::vector<std::string>& arguments,
+                    const std::string& expected_output, std::map<std::string, uint64_t>& reached_counts) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     DataflowFixture fixture({.seed = seed,
                              .site_count = 12,
                              .host = {.limits = {.permission_fan_out = 2}},
                              .executor = {.max_task_duration = 3ms}});
-    const ProgramUid program = fixture.submit_module("accumulation_rounds", {"1", "4", "300", "none"});
+    const ProgramUid program = fixture.submit_module(module, arguments);
     Simulator& simulator = fixture.cluster.get_simulator();
     simulator.run_for(60ms + 13ms * seed);
     fixture.cluster.kill_site(seed % 12);
-    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << "seed " << seed;
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << module << ", seed " << seed;
     for (auto& [name, count] : reached_counts) {
       count += simulator.get_fault_point_count(name);
     }
   }
+}
+
+TEST(Accumulation, EachDeltaCountsOnceWhenAnySiteOfTheTreeIsKilled) {
+  std::map<std::string, uint64_t> reached_counts{
+      {"permission.redirected", 0}, {"permission.released_early", 0}, {"revocation.relayed", 0}};
+  kill_each_site("accumulation_rounds", {"1", "4", "300", "none"}, run_without_batches("none"), reached_counts);
+
+  // Requests for the elements of a collection go straight to a relay. Those for a single item are redirected.
+  const std::vector<std::string> arguments{"1", "8", "64", "64"};
+  DataflowFixture fixture({});
+  const std::string expected_output = fixture.wait_for_output(fixture.submit_module("hot_items", arguments));
+  ASSERT_THAT(expected_output, testing::Not(HasSubstr("error")));
+  kill_each_site("hot_items", arguments, expected_output, reached_counts);
   EXPECT_THAT(reached_counts, testing::Each(testing::Pair(testing::_, testing::Gt(0))));
 }
 
