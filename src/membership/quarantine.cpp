@@ -3,7 +3,9 @@
 namespace neap {
 namespace {
 
-constexpr uint64_t kMinQuarantineCount = 3;
+/// A module that deviates rarely and at random makes either side of an audit lose, and a loss clears the counts of the
+/// other side. So the chance that such a module gives one site this many wrong runs in a row is 1 in 2^20.
+constexpr WrongResults kQuarantineThreshold{.task_count = 3, .run_count = 20};
 
 AuditRecord get_audit_record(const View& view, SiteId site) {
   const auto found = view.audit_records->find(site);
@@ -15,20 +17,12 @@ void propose_record(Membership& membership, SiteId site, AuditRecord record) {
   membership.propose_change(ReplaceAuditRecord{site, std::move(record)});
 }
 
-/// A module that is impure too rarely for an audit to notice causes wrong results on all sites alike. So the threshold
-/// rises with the mean count of the other sites in the modules of `record`.
-uint64_t compute_quarantine_threshold(const View& view, SiteId site, const AuditRecord& record) {
-  uint64_t site_count = 0;
-  uint64_t wrong_result_count = 0;
-  for (const auto& [other_site, info] : view.sites) {
-    if (other_site != site && info.worker_count > 0 && !is_quarantined(view, other_site)) {
-      ++site_count;
-      for (const auto& [module_digest, count] : get_audit_record(view, other_site).wrong_result_counts) {
-        wrong_result_count += record.wrong_result_counts.contains(module_digest) ? count : 0;
-      }
-    }
+WrongResults sum_wrong_results(const AuditRecord& record) {
+  WrongResults total;
+  for (const auto& [module_digest, counts] : record.wrong_results) {
+    total = {total.task_count + counts.task_count, total.run_count + counts.run_count};
   }
-  return kMinQuarantineCount + kMinQuarantineCount * wrong_result_count / std::max<uint64_t>(site_count, 1);
+  return total;
 }
 
 }  // namespace
@@ -39,11 +33,7 @@ bool is_quarantined(const View& view, SiteId site) {
 }
 
 uint64_t count_wrong_results(const View& view, SiteId site) {
-  uint64_t total_count = 0;
-  for (const auto& [module_digest, count] : get_audit_record(view, site).wrong_result_counts) {
-    total_count += count;
-  }
-  return total_count;
+  return sum_wrong_results(get_audit_record(view, site)).task_count;
 }
 
 SiteId find_quarantined_site(const View& view, const std::set<SiteId>& sites) {
@@ -55,23 +45,25 @@ SiteId find_quarantined_site(const View& view, const std::set<SiteId>& sites) {
   return kNoSite;
 }
 
-void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest) {
+void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest, uint32_t run_count) {
   const View& view = membership.get_view();
   AuditRecord record = get_audit_record(view, site);
   if (record.is_quarantined || !view.sites.contains(site)) {
     return;
   }
   record.address = view.sites.at(site).address;
-  ++record.wrong_result_counts[module_digest];
-  record.is_quarantined = count_wrong_results(view, site) + 1 >= compute_quarantine_threshold(view, site, record);
+  ++record.wrong_results[module_digest].task_count;
+  record.wrong_results[module_digest].run_count += run_count;
+  const WrongResults total = sum_wrong_results(record);
+  record.is_quarantined =
+      total.task_count >= kQuarantineThreshold.task_count && total.run_count >= kQuarantineThreshold.run_count;
   propose_record(membership, site, std::move(record));
 }
 
-void dismiss_wrong_results(Membership& membership, const Sha256Digest& module_digest) {
-  for (auto [site, record] : *membership.get_view().audit_records) {
-    if (!record.is_quarantined && record.wrong_result_counts.erase(module_digest) > 0) {
-      propose_record(membership, site, std::move(record));
-    }
+void dismiss_wrong_results(Membership& membership, SiteId site, const Sha256Digest& module_digest) {
+  AuditRecord record = get_audit_record(membership.get_view(), site);
+  if (!record.is_quarantined && record.wrong_results.erase(module_digest) > 0) {
+    propose_record(membership, site, std::move(record));
   }
 }
 

@@ -12,10 +12,10 @@ uint64_t count_wrong_results(const View& view, SiteId site);
 /// Returns kNoSite if none of `sites` is quarantined.
 SiteId find_quarantined_site(const View& view, const std::set<SiteId>& sites);
 
-/// Counts a wrong result of `site` in a task of `module_digest`, and quarantines the site if it has too many.
-void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest);
-/// Forgets the wrong results in tasks of a module that has proved impure, except those of quarantined sites.
-void dismiss_wrong_results(Membership& membership, const Sha256Digest& module_digest);
+/// Counts a task of `module_digest` that `site` got wrong in `run_count` runs, and quarantines it if it has too many.
+void record_wrong_result(Membership& membership, SiteId site, const Sha256Digest& module_digest, uint32_t run_count);
+/// Forgets the wrong results of `site` in a module that may have caused them, unless the site is quarantined.
+void dismiss_wrong_results(Membership& membership, SiteId site, const Sha256Digest& module_digest);
 /// Forgets the wrong results of `site` and ends its quarantine, unless its record changes first.
 void propose_readmission(Membership& membership, SiteId site);
 

@@ -91,11 +91,18 @@ struct RecoveryHistory {
   bool operator==(const RecoveryHistory&) const = default;
 };
 
+struct WrongResults {
+  uint32_t task_count = 0;
+  uint32_t run_count = 0;  ///< Of those tasks, including their repetitions.
+
+  bool operator==(const WrongResults&) const = default;
+};
+
 /// The wrong results that audits have attributed to one site: see quarantine.h.
 struct AuditRecord {
   uint64_t version = 0;  ///< Increases with every change, which happens only by compare-and-swap on it.
   Address address;       ///< Names the site while it is not a member.
-  std::map<Sha256Digest, uint32_t> wrong_result_counts;  ///< By module.
+  std::map<Sha256Digest, WrongResults> wrong_results;  ///< By module.
   bool is_quarantined = false;
 
   bool operator==(const AuditRecord&) const = default;

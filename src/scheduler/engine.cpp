@@ -1,5 +1,6 @@
 #include "scheduler/engine.h"
 
+#include "audit/auditor.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "catalog/catalog_shard.h"
@@ -38,8 +39,11 @@ class SiteEngine final : public Engine {
   SiteEngine(Platform& platform, Membership& membership, Messenger& messenger, Executor& executor)
       : membership_(membership),
         memory_{platform, membership, {platform, membership, messenger}},
-        executor_(executor, membership),
+        checking_executor_(executor, membership),
+        executor_(checking_executor_, platform.loop, counters_, send_request_,
+                  [this] { return dispatcher_.has_idle_worker(); }),
         audit_sender_(platform, membership, messenger, counters_),
+        auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_}, messenger),
         dispatcher_(
             platform, executor_, audit_sender_, [this] { victim_.place_frames(); },
             [this] {
@@ -94,8 +98,11 @@ class SiteEngine final : public Engine {
   std::string explain_request(RequestId request) const override { return gateway_.explain_request(request); }
   void stop_workers() override {
     dispatcher_.stop_workers();
+    auditor_.stop_audits();
     victim_.begin_leave();
   }
+
+  void set_replica_reader(ReplicaReader read_replica) override { auditor_.set_replica_reader(std::move(read_replica)); }
 
   EngineCounters get_counters() const override {
     EngineCounters counters = counters_;
@@ -175,8 +182,11 @@ class SiteEngine final : public Engine {
   std::map<ShardId, CatalogShard*> catalog_shards_;
   std::map<ShardId, WorkShard*> work_shards_;
   size_t lost_shard_count_ = 0;
-  ShardCheckingExecutor executor_;
+  CatalogRequester send_request_ = std::bind_front(&SiteEngine::submit_request, this);
+  ShardCheckingExecutor checking_executor_;
+  RepeatingExecutor executor_;
   AuditSender audit_sender_;
+  Auditor auditor_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
   Thief thief_;

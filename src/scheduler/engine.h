@@ -29,6 +29,8 @@ class Engine : public StateMachineFactory {
 
   /// Stops the workers at once and for good. Frames stay in their shards, where other sites can steal them.
   virtual void stop_workers() = 0;
+  /// Gives audits the records of this site's replicas: `read_replica` returns that of a shard and a key, if it exists.
+  virtual void set_replica_reader(std::function<std::optional<Message>(ShardId, const std::string&)> read_replica) = 0;
   virtual EngineCounters get_counters() const = 0;
 };
 

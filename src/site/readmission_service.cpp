@@ -30,7 +30,7 @@ bool ReadmissionService::advance_readmission(Readmission& readmission) {
         (member != nullptr ? member->address : record.address) != readmission.address) {
       continue;
     }
-    if (!record.wrong_result_counts.empty()) {
+    if (!record.wrong_results.empty()) {
       propose_readmission(membership_, site);
       return false;
     }

@@ -26,6 +26,12 @@ Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Ca
       client_service_(platform, *engine_, status_service_, *this),
       leave_timer_(platform.loop),
       wait_log_timer_(platform.loop) {
+  engine_->set_replica_reader([this](ShardId shard, const std::string& key) {
+    std::optional<Message> record;
+    replica_manager_.scan_records(shard, key,
+                                  [&record](std::string_view /*rest*/, const Message& value) { record = value; });
+    return record;
+  });
   membership_service_.set_exclusion_handler([this] { finish_leave("excluded from the cluster"); });
   schedule_wait_log();
 }

@@ -114,9 +114,12 @@ struct Task {
   /// The task gets no output blocks, since a stale pointer into one may have damaged a value.
   bool must_copy_outputs = false;
   Perturbation perturbation = Perturbation::kNone;
+  bool is_audit = false;  ///< It repeats a task of any site, and commits nothing.
 
   bool is_fused() const { return fusion.microthreads != 0; }
   bool may_use_output_blocks() const { return is_recomputable && !must_copy_outputs; }
+  /// Returns the id under which the Executor must have opened the module. Audits have workers of their own.
+  ProgramUid get_worker_group() const { return is_audit ? derive_uid(program, 0) : program; }
 };
 
 struct Token {

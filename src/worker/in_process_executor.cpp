@@ -104,8 +104,8 @@ class TimerDrivenExecutor final : public InProcessExecutor {
   bool has_capacity() const override { return running_count_ + queued_tasks_.size() < options_.worker_count; }
 
   void submit_task(Task task) override {
-    NEAP_ASSERT(programs_.contains(task.program));
-    const auto [entry, is_new] = tasks_.try_emplace(task.id, loop_, task.program);
+    NEAP_ASSERT(programs_.contains(task.get_worker_group()));
+    const auto [entry, is_new] = tasks_.try_emplace(task.id, loop_, task.get_worker_group());
     NEAP_ASSERT(is_new);
     entry->second.input = std::move(task);
     queued_tasks_.push_back(entry->first);
@@ -165,9 +165,9 @@ class TimerDrivenExecutor final : public InProcessExecutor {
   }
 
   Duration draw_task_duration(const Task& task) {
-    return task.is_fused()
-               ? Duration()
-               : draw_call_duration(programs_.at(task.program), task.microthread) * (1 + std::ssize(task.followers));
+    return task.is_fused() ? Duration()
+                           : draw_call_duration(programs_.at(task.get_worker_group()), task.microthread) *
+                                 (1 + std::ssize(task.followers));
   }
 
   void start_queued_tasks() {

@@ -44,6 +44,7 @@ struct Program {
   /// If not empty, every task of the program fails with it.
   std::string error;
   std::vector<std::string> microthread_names;
+  uint32_t abi_version = 0;  ///< 0 until a worker has loaded the module.
   RunTimeEstimator estimator;
   std::deque<Run> waiting_runs;
   std::vector<Worker*> workers;

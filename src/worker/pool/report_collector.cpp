@@ -13,6 +13,7 @@ namespace {
 void accept_load_report(Worker& worker, LoadReport report) {
   if (report.error.empty()) {
     worker.has_loaded_module = true;
+    worker.program.abi_version = report.abi_version;
     worker.program.microthread_names = std::move(report.microthread_names);
   } else {
     worker.program.error = std::move(report.error);  // The worker exits next.

@@ -65,9 +65,13 @@ class WorkerPool final : public Executor {
     schedule_dispatch();
   }
 
+  bool is_auditable(const ProgramUid& program) const override {
+    return programs_.at(program).abi_version >= abi::kFirstVersionWithZeroPadding;
+  }
+
   void submit_task(Task task) override {
     auto state = std::make_shared<pool::TaskState>();
-    state->program = &programs_.at(task.program);
+    state->program = &programs_.at(task.get_worker_group());
     const bool is_new = tasks_.emplace(task.id, state).second;
     NEAP_ASSERT(is_new);
     state->start.task = std::move(task);

@@ -47,7 +47,8 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
     ::_exit(EXIT_FAILURE);
   }
   try {
-    command_loop.send_report(encode(LoadReport{.microthread_names = get_microthread_names(*module)}));
+    command_loop.send_report(
+        encode(LoadReport{.microthread_names = get_microthread_names(*module), .abi_version = module->abi_version}));
     command_loop.run_commands(*module);
   } catch (const DecodeError&) {
     exit_with_fault(FaultKind::kCorruptRing);

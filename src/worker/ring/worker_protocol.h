@@ -84,6 +84,7 @@ struct BlockWrite {
 struct LoadReport {
   std::string error;
   std::vector<std::string> microthread_names;
+  uint32_t abi_version = 0;
 };
 
 enum class WaitState : uint32_t { kRunning, kWaitingForCommands, kWaitingForSpace };

@@ -212,6 +212,19 @@ ProgramCase ProgramGenerator::draw_stencil() {
   return compare_with_single_machine(make_case("stencil", tile_count, cell_count, random_.draw_count(2, 12)));
 }
 
+ProgramCase ProgramGenerator::draw_verified_program() {
+  is_durable_ = false;
+  ProgramCase program = draw_stencil();
+  std::get<catalog::CreateProgram>(program.submission.front()).is_verified = true;
+  program.check_result = [check_output = program.check_result](const ProgramResult& result) {
+    // Faults may leave too few sites to outvote the faulty one.
+    const bool is_undecided =
+        expect_error(result, "no third site").empty() || expect_error(result, "no two of").empty();
+    return is_undecided ? "" : check_output(result);
+  };
+  return program;
+}
+
 ProgramCase ProgramGenerator::draw_named_operations() {
   const random_plan::Plan plan{random_.draw_bits(), random_.draw_count(2, 10), random_.draw_count(1, 5)};
   ProgramCase program =

@@ -63,6 +63,8 @@ class ProgramGenerator {
     is_durable_ = false;
     return draw_named_operations();
   }
+  /// Returns a verified program, which may fail if its runs disagree but may never publish a wrong output.
+  ProgramCase draw_verified_program();
 
  private:
   using Generator = ProgramCase (ProgramGenerator::*)();

@@ -2,6 +2,7 @@
 
 #include "faults/check_failure.h"
 #include "faults/fault_injector.h"
+#include "faults/faulty_site.h"
 #include "faults/item_workload.h"
 #include "faults/leak_check.h"
 #include "faults/program_workload.h"
@@ -18,7 +19,7 @@ constexpr Duration kCompletionTimeout = 10min;
 constexpr Duration kObservationPeriod = 10s;
 
 SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder,
-                                             TaskValueObserver& observer) {
+                                             TaskValueObserver& observer, FaultySite& faulty_site) {
   SimulatedClusterOptions options{.seed = random.draw_bits(),
                                   .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 13})};
   if (random.draw_chance(0.005)) {
@@ -63,6 +64,10 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.handshake_cpu_time = trade_off_random.draw_value<Duration>({0ms, 0ms, 4ms, 40ms});
   options.host.has_private_memory = true;
   options.host.limits.scrub_pause = trade_off_random.draw_value<Duration>({1s, 10s, 1h});
+  options.host.limits.audit_fraction = RandomSource(options.seed + 1).draw_value({0.01, 0.01, 0.2});
+  options.select_error = [&faulty_site](size_t index, const Task& task) {
+    return faulty_site.select_error(index, task);
+  };
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
@@ -104,7 +109,8 @@ class Scenario {
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        cluster_(draw_cluster_options(random_, recorder_, task_values_)),
+        faulty_site_(~seed),
+        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
@@ -135,6 +141,9 @@ class Scenario {
     if (cluster_.get_site_count() >= 5 && random_.draw_chance(0.3)) {
       run_isolated_reader();
     }
+    if (faulty_site_.is_enabled()) {
+      run_with_faulty_site();
+    }
     injector_.heal_cluster();
     if (is_progress_promised_) {
       demand_completion();
@@ -148,6 +157,7 @@ class Scenario {
                  "a shard was lost although no site crashed, was away for minutes or blocked a write");
     }
     check_history();
+    faulty_site_.check_attribution(monitor_.get_newest_view());
     report_.trace_hash = simulator_.get_trace_hash();
     report_.reached_counts = simulator_.get_fault_point_counts();
     report_.counters["scenario.simulated_ms"] = simulator_.get_time().time_since_epoch() / 1ms;
@@ -205,6 +215,21 @@ class Scenario {
     }
   }
 
+  /// Runs after the other programs, since a quarantine would fail the durable ones.
+  void run_with_faulty_site() {
+    if (!simulator_.run_until([this] { return programs_.is_idle(); }, kObservationPeriod)) {
+      return;
+    }
+    ProgramCase program = generator_.draw_verified_program();
+    faulty_site_.begin_errors(cluster_, program.id);
+    programs_.start_program(std::move(program));
+    for (size_t count = random_.draw_count(0, 4); count > 0; --count) {
+      simulator_.run_for(random_.draw_duration(5ms, 2s));
+      injector_.inject_random_fault();
+    }
+    ++report_.counters["scenario.faulty_site"];
+  }
+
   void finish_item_operations(Duration timeout) {
     const auto wait_until_idle = [this] {
       if (!simulator_.run_until([this] { return items_.is_idle(); }, kCompletionTimeout)) {
@@ -258,6 +283,7 @@ class Scenario {
   uint32_t key_count_;
   HistoryRecorder recorder_;
   TaskValueObserver task_values_;
+  FaultySite faulty_site_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
   InvariantMonitor monitor_;

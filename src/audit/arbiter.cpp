@@ -1,0 +1,126 @@
+#include "audit/arbiter.h"
+
+#include <fmt/core.h>
+
+#include "catalog/explanation.h"
+#include "membership/quarantine.h"
+
+namespace neap {
+namespace {
+
+using catalog::AuditFinding;
+
+constexpr std::array kPerturbations{Perturbation::kNone, Perturbation::kLargeNumbers, Perturbation::kNans};
+constexpr uint64_t kMinRunCount = kPerturbations.size();
+constexpr uint64_t kMaxRunCount = 9;
+constexpr uint64_t kRepetitionTimeNs = 10'000'000'000;
+
+uint8_t count_runs(const RepeatableTask& task) {
+  return static_cast<uint8_t>(std::clamp(kRepetitionTimeNs / (task.run_time_ns + 1), kMinRunCount, kMaxRunCount));
+}
+
+Duration compute_reply_timeout(const RepeatableTask& task) {
+  return 2 * compute_repetition_timeout(task.run_time_ns * count_runs(task));
+}
+
+}  // namespace
+
+void Arbiter::open_dispute(SiteId origin, AuditRequest request, uint64_t local_digest) {
+  DigestsBySite digests{{origin, {request.result_digest}},
+                        {context_.membership.get_local_process().site, {local_digest}}};
+  dispute_ = Dispute{context_.platform.loop.generate_random(), origin, std::move(request), std::move(digests)};
+  const Duration verdict_timeout = 2 * compute_reply_timeout(dispute_->request.task);
+  // The verdict must not overtake this report.
+  context_.send_request(catalog::ReportAudit{.program = dispute_->request.attempt.program,
+                                             .attempt_number = dispute_->request.attempt.number,
+                                             .dispute_id = dispute_->id,
+                                             .verdict_timeout_ns = verdict_timeout.count()},
+                        [this](const catalog::Reply& /*reply*/) { request_repetitions(); });
+  context_.platform.reach_fault_point("audit.disputed");
+}
+
+void Arbiter::request_repetitions() {
+  Dispute& dispute = *dispute_;
+  dispute.awaited_sites = {context_.membership.get_local_process().site, dispute.origin,
+                           context_.sender.find_working_peer(dispute.origin)};
+  dispute.awaited_sites.erase(kNoSite);
+  for (const SiteId site : dispute.awaited_sites) {
+    context_.sender.send_message(site, RepeatRequest{dispute.id, dispute.request.task});
+  }
+  timeout_timer_.start(compute_reply_timeout(dispute.request.task), [this] { close_dispute(); });
+}
+
+void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
+  const auto reply = std::make_shared<RepeatReply>(RepeatReply{request.dispute_id});
+  for (uint8_t remaining_count = count_runs(request.task); remaining_count > 0; --remaining_count) {
+    const auto on_result = [this, sender, reply, remaining_count](std::optional<uint64_t> digest,
+                                                                  const TaskResult& /*result*/) {
+      if (digest) {
+        reply->result_digests.push_back(*digest);
+      }
+      if (remaining_count == 1) {
+        context_.sender.send_message(sender, *reply);
+      }
+    };
+    context_.executor.add_repetition(
+        {request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result});
+  }
+}
+
+void Arbiter::handle_reply(SiteId sender, const RepeatReply& reply) {
+  if (!dispute_ || dispute_->id != reply.dispute_id || dispute_->awaited_sites.erase(sender) == 0) {
+    return;
+  }
+  for (const uint64_t digest : reply.result_digests) {
+    dispute_->digests[sender].insert(digest);
+  }
+  if (reply.result_digests.size() < count_runs(dispute_->request.task)) {
+    dispute_->failed_sites.insert(sender);
+  }
+  if (dispute_->awaited_sites.empty()) {
+    close_dispute();
+  }
+}
+
+std::string Arbiter::describe_verdict(const Verdict& verdict) const {
+  const View& view = context_.membership.get_view();
+  const std::string& microthread = dispute_->request.microthread_name;
+  if (verdict.faulty_site != kNoSite) {
+    return fmt::format("{} computed a wrong result of {}", describe_site(view, verdict.faulty_site), microthread);
+  }
+  if (verdict.finding == AuditFinding::kImpureModule) {
+    return fmt::format(
+        "{} is impure: it gives different results for the same inputs on several sites; look for uninitialized memory "
+        "or addresses used as data with `neap run --local --check`",
+        microthread);
+  }
+  return fmt::format("{} and {} disagree on a result of {}, and no third site could run it",
+                     describe_site(view, dispute_->origin),
+                     describe_site(view, context_.membership.get_local_process().site), microthread);
+}
+
+void Arbiter::close_dispute() {
+  timeout_timer_.cancel();
+  const AuditRequest& request = dispute_->request;
+  const Verdict verdict = judge_results(dispute_->digests, request.result_digest);
+  const std::string description = describe_verdict(verdict);
+  context_.platform.logger.warn("audit of program {}: {}", format_uid(request.attempt.program), description);
+  // A run that fails on another site may have read garbage, so the module is not proved pure.
+  dispute_->failed_sites.erase(verdict.faulty_site);
+  if (verdict.faulty_site != kNoSite && dispute_->failed_sites.empty()) {
+    record_wrong_result(context_.membership, verdict.faulty_site, request.task.module_digest, verdict.wrong_run_count);
+  }
+  for (const auto& [site, digests] : dispute_->digests) {
+    if (site != verdict.faulty_site && verdict.finding != AuditFinding::kUndecided) {
+      dismiss_wrong_results(context_.membership, site, request.task.module_digest);
+    }
+  }
+  context_.send_request(
+      catalog::ReportAudit{request.attempt.program, request.attempt.number, dispute_->id, verdict.finding, description},
+      [](const catalog::Reply& /*reply*/) {});
+  dispute_.reset();
+  context_.platform.reach_fault_point("audit.judged");
+  on_idle_();
+}
+
+}  // namespace neap

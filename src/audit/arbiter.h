@@ -1,0 +1,54 @@
+// Resolves the mismatches of audits (see execution/sampling/audit_protocol.h), one *dispute* at a time.
+//
+//  1. The auditor reports the dispute to the program's coordinator, which then publishes no output.
+//  2. The auditor, the origin and a third site each run the task several times, in new processes on different garbage.
+//     A module that depends on addresses or uninitialized memory then disagrees with itself on healthy sites.
+//  3. The verdict (verdict.h) goes to the coordinator, and that of a faulty site to the view.
+#pragma once
+
+#include "audit/repeating_executor.h"
+#include "audit/verdict.h"
+#include "execution/sampling/audit_sender.h"
+
+namespace neap {
+
+struct AuditContext {
+  Platform& platform;
+  Membership& membership;
+  AuditSender& sender;
+  RepeatingExecutor& executor;
+  EngineCounters& counters;
+  CatalogRequester send_request;
+};
+
+class Arbiter {
+ public:
+  Arbiter(const AuditContext& context, Callback on_idle) : context_(context), on_idle_(std::move(on_idle)) {}
+
+  bool is_busy() const { return dispute_.has_value(); }
+  /// Requires !is_busy(). The inputs of `request` have no references.
+  void open_dispute(SiteId origin, AuditRequest request, uint64_t local_digest);
+  void handle_request(SiteId sender, const RepeatRequest& request);
+  void handle_reply(SiteId sender, const RepeatReply& reply);
+
+ private:
+  struct Dispute {
+    uint64_t id = 0;
+    SiteId origin = kNoSite;
+    AuditRequest request;
+    DigestsBySite digests;
+    std::set<SiteId> awaited_sites;
+    std::set<SiteId> failed_sites;  ///< Those on which a run has failed.
+  };
+
+  void request_repetitions();
+  void close_dispute();
+  std::string describe_verdict(const Verdict& verdict) const;
+
+  const AuditContext& context_;
+  Callback on_idle_;
+  std::optional<Dispute> dispute_;
+  Timer timeout_timer_{context_.platform.loop};
+};
+
+}  // namespace neap

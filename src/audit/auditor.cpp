@@ -1,0 +1,138 @@
+#include "audit/auditor.h"
+
+#include "base/overloaded.h"
+#include "membership/working_sites.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxAuditCount = 256;
+constexpr size_t kMaxRetainedBytes = size_t{256} << 20U;
+constexpr size_t kMaxRetainedBytesUnderPressure = size_t{16} << 20U;
+/// Two generations of a lineage log.
+constexpr Duration kInputTimeout = 20s;
+constexpr Duration kOutputLifetime = 2s;
+constexpr Duration kPollInterval = 50ms;
+
+}  // namespace
+
+Auditor::Auditor(AuditContext context, Messenger& messenger) : context_(std::move(context)) {
+  messenger.set_message_handler(Service::kAudit, [this](const ProcessId& sender, const Message& message) {
+    std::visit(Overloaded{[&](AuditRequest&& request) { add_audit(sender.site, std::move(request)); },
+                          [&](const RepeatRequest& request) {
+                            is_working() ? arbiter_.handle_request(sender.site, request)
+                                         : context_.sender.send_message(sender.site, RepeatReply{request.dispute_id});
+                          },
+                          [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); }},
+               decode<AuditMessage>(message));
+  });
+}
+
+bool Auditor::is_working() const {
+  return !is_stopped_ && is_working_site(context_.membership.get_view(), context_.membership.get_local_process().site);
+}
+
+void Auditor::stop_audits() {
+  is_stopped_ = true;
+  context_.executor.cancel_repetitions();
+}
+
+void Auditor::add_audit(SiteId origin, AuditRequest request) {
+  if (audits_.size() < kMaxAuditCount) {
+    audits_.push_back({origin, std::move(request), context_.platform.loop.get_time() + kInputTimeout});
+    advance_audits();
+  }
+}
+
+std::optional<Buffer> Auditor::find_body(const AuditRequest& request, BodyId id) const {
+  if (const auto output = outputs_.find(id); output != outputs_.end()) {
+    return output->second.body;
+  }
+  const std::optional<Message> record = read_replica_(request.shard, make_record_key(request.body_key_prefix, id));
+  return record ? std::optional(decode<Buffer>(*record)) : std::nullopt;
+}
+
+bool Auditor::resolve_references(AuditRequest& request) {
+  bool is_complete = true;
+  std::vector<BodyId> resolved_ids;
+  for (Buffer& input : request.task.inputs.attachments) {
+    const std::optional<BodyId> id = parse_body_reference(input);
+    if (const std::optional<Buffer> body = id ? find_body(request, *id) : std::nullopt) {
+      input = *body;
+      resolved_ids.push_back(*id);
+    } else if (id) {
+      is_complete = false;
+    }
+  }
+  for (const BodyId id : resolved_ids) {
+    outputs_.erase(id);
+  }
+  return is_complete;
+}
+
+size_t Auditor::count_retained_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& [id, output] : outputs_) {
+    byte_count += output.body.size();
+  }
+  for (const Audit& audit : audits_) {
+    byte_count += audit.request.task.inputs.get_byte_count();
+  }
+  return byte_count;
+}
+
+void Auditor::advance_audits() {
+  const TimePoint now = context_.platform.loop.get_time();
+  std::erase_if(outputs_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  // Each audit takes its bodies as early as possible, since the next checkpoint erases them from the replica.
+  audits_.remove_if(
+      [&](Audit& audit) { return !is_working() || (!resolve_references(audit.request) && audit.expiry_time <= now); });
+  const auto ready =
+      is_running_ || arbiter_.is_busy()
+          ? audits_.end()
+          : std::ranges::find_if(audits_, [this](Audit& audit) { return resolve_references(audit.request); });
+  if (ready != audits_.end()) {
+    is_running_ = true;
+    auto on_result = [this, audit = *ready](std::optional<uint64_t> digest, TaskResult result) mutable {
+      is_running_ = false;
+      if (digest) {
+        compare_result(std::move(audit), *digest, result);
+      }
+      advance_audits();
+    };
+    context_.executor.add_repetition({.task = ready->request.task, .on_result = std::move(on_result)});
+    audits_.erase(ready);
+  }
+  const size_t max_bytes =
+      context_.platform.is_under_memory_pressure() ? kMaxRetainedBytesUnderPressure : kMaxRetainedBytes;
+  while (count_retained_bytes() > max_bytes) {
+    outputs_.empty() ? audits_.pop_back() : outputs_.clear();
+  }
+  if (!audits_.empty() || !outputs_.empty()) {
+    poll_timer_.start(kPollInterval, [this] { advance_audits(); });
+  }
+}
+
+void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
+  AuditRequest& request = audit.request;
+  if (digest == request.result_digest) {
+    ++context_.counters.audited_task_count;
+    if (BodyId id = request.first_output_id; id != 0) {
+      for (const Buffer* output : list_output_bodies(result)) {
+        outputs_[id++] = {*output, context_.platform.loop.get_time() + kOutputLifetime};
+      }
+    }
+    context_.platform.reach_fault_point("audit.passed");
+  } else if (compute_digest(request.task.inputs) == request.input_digest) {
+    ++context_.counters.audited_task_count;
+    ++context_.counters.audit_mismatch_count;
+    arbiter_.open_dispute(audit.origin, std::move(request), digest);
+  } else {
+    context_.platform.logger.warn("an audit of program {} is void: this site's copy of its inputs is damaged",
+                                  format_uid(request.attempt.program));
+  }
+}
+
+}  // namespace neap

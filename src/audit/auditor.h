@@ -1,0 +1,56 @@
+// Serves the audit requests of other sites (see execution/sampling/audit_protocol.h).
+//
+// A request waits until the bodies that it refers to are here, since it may be ahead of their checkpoint. Its task then
+// runs, and a result that differs from the origin's goes to the Arbiter.
+#pragma once
+
+#include <list>
+
+#include "audit/arbiter.h"
+#include "execution/lineage/lineage_records.h"
+
+namespace neap {
+
+/// Returns the record with `key` in this site's replica of `shard`, if there is one.
+using ReplicaReader = std::function<std::optional<Message>(ShardId shard, const std::string& key)>;
+
+class Auditor {
+ public:
+  Auditor(AuditContext context, Messenger& messenger);
+
+  void set_replica_reader(ReplicaReader read_replica) { read_replica_ = std::move(read_replica); }
+  /// Runs no more tasks, because the site leaves.
+  void stop_audits();
+
+ private:
+  struct Audit {
+    SiteId origin = kNoSite;
+    AuditRequest request;
+    TimePoint expiry_time;
+  };
+
+  struct Output {
+    Buffer body;
+    TimePoint expiry_time;
+  };
+
+  bool is_working() const;
+  void add_audit(SiteId origin, AuditRequest request);
+  std::optional<Buffer> find_body(const AuditRequest& request, BodyId id) const;
+  /// Replaces the references whose bodies are here, and returns whether none remains.
+  bool resolve_references(AuditRequest& request);
+  size_t count_retained_bytes() const;
+  void advance_audits();
+  void compare_result(Audit audit, uint64_t digest, TaskResult& result);
+
+  AuditContext context_;
+  ReplicaReader read_replica_;
+  Arbiter arbiter_{context_, [this] { advance_audits(); }};
+  std::list<Audit> audits_;
+  std::map<BodyId, Output> outputs_;  ///< Of audited logged tasks, until a later audit takes them.
+  bool is_running_ = false;
+  bool is_stopped_ = false;
+  Timer poll_timer_{context_.platform.loop};
+};
+
+}  // namespace neap

@@ -1,0 +1,170 @@
+#include "audit/repeating_executor.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Repetitions take about one part in this many of a busy site's time, at most.
+constexpr int kDelayFactor = 10;
+constexpr Duration kMaxDelay = 1s;
+constexpr Duration kMinTimeout = 10s;
+constexpr int kMaxSlowdown = 20;
+constexpr Duration kIdleGroupTimeout = 3s;
+constexpr size_t kMaxOpenGroupCount = 4;
+
+}  // namespace
+
+Duration compute_repetition_timeout(uint64_t run_time_ns) { return kMinTimeout + kMaxSlowdown * Duration(run_time_ns); }
+
+RepeatingExecutor::RepeatingExecutor(Executor& executor, EventLoop& loop, EngineCounters& counters,
+                                     CatalogRequester send_request, std::function<bool()> has_idle_worker)
+    : ForwardingExecutor(executor),
+      loop_(loop),
+      counters_(counters),
+      send_request_(std::move(send_request)),
+      has_idle_worker_(std::move(has_idle_worker)) {}
+
+void RepeatingExecutor::set_listener(ExecutorListener* listener) {
+  listener_ = listener;
+  ForwardingExecutor::set_listener(this);
+}
+
+void RepeatingExecutor::add_repetition(Repetition repetition) {
+  queue_.push_back(std::move(repetition));
+  begin_next_run();
+}
+
+void RepeatingExecutor::cancel_repetitions() {
+  queue_.clear();
+  if (run_) {
+    run_->repetition.on_result = [](auto&&...) {};
+    finish_run(std::nullopt);
+  }
+}
+
+void RepeatingExecutor::begin_next_run() {
+  if (run_) {
+    return;
+  }
+  if (queue_.empty()) {
+    close_timer_.start(kIdleGroupTimeout, [this] { close_worker_groups(); });
+    return;
+  }
+  close_timer_.cancel();
+  Run& run = run_.emplace(Run{std::move(queue_.front())});
+  queue_.pop_front();
+  run.inputs = decode<TaskInputs>(run.repetition.task.inputs);
+  run.inputs.task.id = ++last_task_id_;
+  run.inputs.task.is_audit = true;
+  run.inputs.task.perturbation = run.repetition.perturbation.value_or(Perturbation::kNone);
+  Duration delay{};
+  if (run.repetition.perturbation) {
+    close_worker_groups();
+  } else if (!has_idle_worker_()) {
+    delay = kDelayFactor * Duration(run.repetition.task.run_time_ns) / std::max(get_worker_count(), 1U);
+  }
+  run_timer_.start(std::min(delay, kMaxDelay), [this] {
+    run_->is_due = true;
+    run_timer_.start(compute_repetition_timeout(run_->repetition.task.run_time_ns),
+                     [this] { finish_run(std::nullopt); });
+    submit_if_ready();
+  });
+}
+
+void RepeatingExecutor::submit_if_ready() {
+  if (!run_ || run_->is_submitted || run_->is_fetching_module || !has_capacity()) {
+    return;
+  }
+  if (open_worker_group()) {
+    run_->is_submitted = true;
+    submit_task(run_->inputs.task);
+  } else {
+    fetch_module();
+  }
+}
+
+bool RepeatingExecutor::open_worker_group() {
+  const ProgramUid group = run_->inputs.task.get_worker_group();
+  if (std::ranges::count(open_groups_, group) > 0) {
+    return true;
+  }
+  if (!open_program(group, run_->repetition.task.module_digest)) {
+    return false;
+  }
+  open_groups_.push_back(group);
+  if (open_groups_.size() > kMaxOpenGroupCount) {
+    close_program(open_groups_.front());
+    open_groups_.pop_front();
+  }
+  return true;
+}
+
+void RepeatingExecutor::close_worker_groups() {
+  for (const ProgramUid& group : std::exchange(open_groups_, {})) {
+    close_program(group);
+  }
+}
+
+void RepeatingExecutor::fetch_module() {
+  run_->is_fetching_module = true;
+  send_request_(catalog::GetModule{run_->inputs.task.program},
+                [this, task = last_task_id_](const catalog::Reply& reply) {
+                  if (!is_current(task)) {
+                    return;
+                  }
+                  run_->is_fetching_module = false;
+                  if (const auto* module = std::get_if<catalog::ItemReply>(&reply)) {
+                    add_module(run_->repetition.task.module_digest, module->value);
+                  }
+                  open_worker_group() ? submit_if_ready() : finish_run(std::nullopt);
+                });
+}
+
+void RepeatingExecutor::handle_capacity_change() {
+  if (run_ && run_->is_due) {
+    submit_if_ready();
+  }
+  listener_->handle_capacity_change();
+  if (run_ && has_idle_worker_()) {
+    submit_if_ready();
+  }
+}
+
+void RepeatingExecutor::handle_access_request(TaskId task, const abi::Access& access) {
+  if (!is_current(task)) {
+    listener_->handle_access_request(task, access);
+    return;
+  }
+  const std::vector<ItemSnapshot>& items = run_->inputs.requested_items;
+  if (run_->request_count < items.size() && items[run_->request_count].access == access) {
+    resume_task(task, items[run_->request_count++]);
+  } else {
+    // The run has diverged from the origin's. Runs that diverge at the same request count as equal.
+    finish_run(compute_digest(encode(std::pair(run_->request_count, access))));
+  }
+}
+
+void RepeatingExecutor::handle_task_result(TaskResult result) {
+  if (!is_current(result.id)) {
+    listener_->handle_task_result(std::move(result));
+    return;
+  }
+  run_->is_submitted = false;
+  counters_.audit_run_time_ns += result.run_time_ns;
+  const auto digest = result.error.empty() ? std::optional(compute_result_digest(result)) : std::nullopt;
+  finish_run(digest, std::move(result));
+}
+
+void RepeatingExecutor::finish_run(std::optional<uint64_t> digest, TaskResult result) {
+  Run run = *std::exchange(run_, std::nullopt);
+  run_timer_.cancel();
+  if (run.is_submitted) {
+    cancel_task(run.inputs.task.id);
+    close_worker_groups();  // Only this stops a running task.
+  }
+  run.repetition.on_result(digest, std::move(result));
+  begin_next_run();
+}
+
+}  // namespace neap

@@ -1,0 +1,81 @@
+// Repeats the tasks of other sites, one at a time, between the site's own tasks.
+//
+// A repetition starts when a worker is idle. On a site that is never idle, it starts after a delay in proportion to its
+// run time. It runs in a worker process of its own, so that no earlier task of the program has left anything in memory.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "catalog/catalog_protocol.h"
+#include "execution/engine_counters.h"
+#include "execution/sampling/audit_protocol.h"
+#include "task/forwarding_executor.h"
+
+namespace neap {
+
+/// Sends a request to its catalog shard until it is answered. The handler never runs inside the call.
+using CatalogRequester = std::function<void(catalog::Request, absl::AnyInvocable<void(catalog::Reply)>)>;
+
+struct Repetition {
+  /// `digest` is empty if the run failed or timed out, which says nothing about the task's result.
+  using ResultHandler = absl::AnyInvocable<void(std::optional<uint64_t> digest, TaskResult result)>;
+
+  RepeatableTask task;
+  /// If set, the run arbitrates a mismatch: it starts at once, and in a new process, which has other addresses.
+  std::optional<Perturbation> perturbation;
+  ResultHandler on_result;
+};
+
+class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListener {
+ public:
+  RepeatingExecutor(Executor& executor, EventLoop& loop, EngineCounters& counters, CatalogRequester send_request,
+                    std::function<bool()> has_idle_worker);
+
+  void set_listener(ExecutorListener* listener) override;
+  /// The result handler never runs inside this call.
+  void add_repetition(Repetition repetition);
+  /// Drops all repetitions without calling their handlers.
+  void cancel_repetitions();
+
+ private:
+  struct Run {
+    Repetition repetition;
+    TaskInputs inputs;
+    bool is_due = false;
+    bool is_fetching_module = false;
+    bool is_submitted = false;
+    size_t request_count = 0;
+  };
+
+  void handle_task_result(TaskResult result) override;
+  void handle_access_request(TaskId task, const abi::Access& access) override;
+  bool take_back_task(TaskId task) override { return !is_current(task) && listener_->take_back_task(task); }
+  void handle_capacity_change() override;
+
+  bool is_current(TaskId task) const { return run_ && run_->inputs.task.id == task; }
+  void begin_next_run();
+  void submit_if_ready();
+  bool open_worker_group();
+  void close_worker_groups();
+  void fetch_module();
+  /// Cancels the task if it is still in the executor.
+  void finish_run(std::optional<uint64_t> digest, TaskResult result = {});
+
+  EventLoop& loop_;
+  EngineCounters& counters_;
+  CatalogRequester send_request_;
+  std::function<bool()> has_idle_worker_;
+  ExecutorListener* listener_ = nullptr;
+  std::deque<Repetition> queue_;
+  std::optional<Run> run_;
+  TaskId last_task_id_ = TaskId{1} << 62U;  ///< Above the ids of the site's own tasks.
+  std::deque<ProgramUid> open_groups_;      ///< Oldest first.
+  Timer run_timer_{loop_};
+  Timer close_timer_{loop_};
+};
+
+/// Returns how long to wait for a run that took `run_time_ns` on another site.
+Duration compute_repetition_timeout(uint64_t run_time_ns);
+
+}  // namespace neap

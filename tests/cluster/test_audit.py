@@ -1,0 +1,73 @@
+"""Audits, quarantine and --verify, with one site whose worker program falsifies every result."""
+
+import shutil
+
+import pytest
+
+from commands import BUILD_DIRECTORY, NEAP, NEAP_FLOOD, SOURCE_DIRECTORY, get_module_path, run_command
+
+LONG_RING = (get_module_path("hashed_ring"), "--", 24, 40000, 8, 600)
+SHORT_RING = (get_module_path("hashed_ring"), "--", 4, 64, 8, 2)
+
+
+@pytest.fixture
+def faulty_site(start_cluster, cluster, tmp_path):
+    """Adds the site to `cluster`. A site starts the neap-worker that is next to its own program."""
+    shutil.copy(BUILD_DIRECTORY / "test_bin" / "miscomputing_worker", tmp_path / "neap-worker")
+    return start_cluster(1, join=cluster, program=shutil.copy(NEAP, tmp_path))
+
+
+def read_wrong_result_counts(cluster):
+    sites = cluster.get_status()["sites"]
+    return {site["address"]: site["wrong_result_count"] for site in sites if site["wrong_result_count"]}
+
+
+def test_faulty_site_is_quarantined_until_it_is_readmitted(cluster, faulty_site, tmp_path):
+    [address] = faulty_site.addresses
+    expected_output = run_command(NEAP, "run", "--local", "--workers", 2, *LONG_RING).stdout
+    assert cluster.run_neap("run", *LONG_RING).stdout == expected_output
+    assert read_wrong_result_counts(cluster) == {address: 3}
+
+    faulty_site.terminate_sites(0)
+    (tmp_path / "neap-worker").unlink()
+    shutil.copy(NEAP.with_name("neap-worker"), tmp_path)
+    faulty_site.restart_stopped_sites()
+    assert f"{address} is quarantined after 3 wrong results" in cluster.run_neap("status").stdout.decode()
+    assert cluster.run_neap("run", *LONG_RING).stdout == expected_output
+    assert cluster.get_counters("committed_frame_count")[address] == 0
+
+    assert "no site advertises" in cluster.run_neap("readmit", "unknown", expected_exit_code=3).stderr
+    cluster.run_neap("readmit", address)
+    assert cluster.run_neap("run", *LONG_RING).stdout == expected_output
+    assert cluster.get_counters("committed_frame_count")[address] > 0
+    assert not read_wrong_result_counts(cluster)
+
+
+@pytest.mark.parametrize("source", ["address", "heap"])
+def test_impure_module_fails_and_blames_no_site(cluster, source):
+    for _ in range(4):
+        result = cluster.run_neap("run", get_module_path("impure_leaves"), "--", source, 30000, expected_exit_code=1)
+        assert "run_leaf is impure" in result.stderr
+        assert not read_wrong_result_counts(cluster)
+
+
+def test_verify_corrects_programs_that_are_too_short_for_audits(cluster, faulty_site):
+    expected_output = run_command(NEAP, "run", "--local", *SHORT_RING).stdout
+    for _ in range(60):
+        assert cluster.run_neap("run", "--verify", *SHORT_RING).stdout == expected_output
+    attempt_counts = [program["attempt_number"] for program in cluster.run_json("programs")["programs"]]
+    assert min(attempt_counts) >= 2 and max(attempt_counts) > 2
+
+
+@pytest.mark.parametrize("option", ["--local", "--durable"])
+def test_verify_excludes_option(option):
+    assert "excludes" in run_command(NEAP, "run", "--verify", option, *SHORT_RING, expected_exit_code=2).stderr
+
+
+def test_verified_forecast_runs_twice(cluster, tmp_path):
+    scenario = shutil.copytree(SOURCE_DIRECTORY / "examples" / "flood", tmp_path / "flood") / "demo.toml"
+    scenario.write_text(scenario.read_text().replace("= 600", "= 200"))
+    cluster.run_command(NEAP_FLOOD, "run", "--verify", "--detach", scenario)
+    [program] = cluster.run_json("programs")["programs"]
+    cluster.run_neap("wait", program["id"])
+    assert cluster.get_program(program["id"])["attempt_number"] == 2

@@ -1,0 +1,1 @@
+neap_add_module(impure_leaves SOURCES impure_leaves.cpp)

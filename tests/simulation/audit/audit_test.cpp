@@ -1,0 +1,159 @@
+#include "audit/verdict.h"
+#include "audit_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Falsifies the 50th task of site 1 that is an audit, or that is none.
+void falsify_one_task(AuditFixture& fixture, bool is_audit) {
+  fixture.select_error = [is_audit, count = 0](size_t index, const Task& task) mutable {
+    return index == 1 && task.is_audit == is_audit && ++count == 50;
+  };
+}
+
+TEST(Verdict, BlamesASiteOnlyIfAllOthersAgree) {
+  using enum catalog::AuditFinding;
+  EXPECT_EQ(judge_results({{1, {9, 9, 8}}, {2, {5}}, {3, {5}}}, 9), (Verdict{kWrongResult, 1, 3}));
+  EXPECT_EQ(judge_results({{1, {5}}, {2, {9}}, {3, {5}}}, 5), (Verdict{kConfirmed, 2, 1}));
+  EXPECT_EQ(judge_results({{1, {5, 9}}, {2, {5}}}, 9), (Verdict{kWrongResult, 1, 1}));
+  EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}}, 9), Verdict{kUndecided});
+  EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {6}}}, 9), Verdict{kImpureModule});
+  EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {5, 9}}}, 9), Verdict{kImpureModule});
+}
+
+TEST(Audit, RepeatsOnePercentOfTheTaskTimeWithoutSendingTiles) {
+  for (const int cell_count : {64, 32'768}) {
+    AuditFixture fixture(4);
+    fixture.run_program(AuditFixture::make_ring(1000, cell_count));
+    EXPECT_NEAR(
+        fixture.sum_counter(&EngineCounters::audit_run_time_ns) / fixture.sum_counter(&EngineCounters::run_time_ns),
+        0.01, 0.003);
+    EXPECT_LT(fixture.sum_counter(&EngineCounters::audit_sent_bytes),
+              2048 * fixture.sum_counter(&EngineCounters::audited_task_count));
+    EXPECT_EQ(fixture.sum_counter(&EngineCounters::audit_mismatch_count), 0);
+    EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("lineage.task_logged") > 0, cell_count > 64);
+  }
+}
+
+TEST(Audit, RepeatsFusedTasksAndBatchesExactly) {
+  AuditFixture fixture(3, 1, 1, 100us);
+  fixture.run_program({NEAP_MODULE_DIRECTORY "/contended_writers.so", {"update", "500", "4", "1", "8"}});
+  const double batch_audit_count = fixture.sum_counter(&EngineCounters::audited_task_count);
+  EXPECT_GT(batch_audit_count, 0);
+  const Submission fibonacci{NEAP_MODULE_DIRECTORY "/fibonacci.so", {"22"}};
+  const std::string expected_output = fixture.run_program(fibonacci);
+  EXPECT_EQ(fixture.sum_counter(&EngineCounters::audit_mismatch_count), 0);
+  fixture.select_error = [](size_t index, const Task& task) { return index == 1 && task.is_fused(); };
+  EXPECT_EQ(fixture.run_program(fibonacci), expected_output);
+  EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), ElementsAre(false, true, false));
+}
+
+TEST(Audit, SingleWrongResultIsRecomputedWithoutAQuarantine) {
+  AuditFixture fixture(3, 1);
+  falsify_one_task(fixture, false);
+  const Submission ring = AuditFixture::make_ring(200);
+  EXPECT_EQ(fixture.run_program(ring), AuditFixture::compute_expected_output(ring));
+  EXPECT_EQ(fixture.count_attempts(), 2);
+  EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), ElementsAre(0, 1, 0));
+  EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), Each(false));
+}
+
+TEST(Audit, WrongAuditorRestartsNothing) {
+  AuditFixture fixture(3, 1);
+  falsify_one_task(fixture, true);
+  const Submission ring = AuditFixture::make_ring(200);
+  EXPECT_EQ(fixture.run_program(ring), AuditFixture::compute_expected_output(ring));
+  EXPECT_EQ(fixture.count_attempts(), 1);
+  EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), ElementsAre(0, 1, 0));
+}
+
+TEST(Audit, DurableProgramWithAWrongResultFails) {
+  AuditFixture fixture(3, 1);
+  falsify_one_task(fixture, false);
+  Submission ring = AuditFixture::make_ring(200);
+  ring.is_durable = true;
+  EXPECT_THAT(fixture.run_program(ring), HasSubstr("error: site1:7000 computed a wrong result of"));
+}
+
+TEST(Audit, DisputeWithoutAVerdictWithholdsTheOutputAndRecomputes) {
+  AuditFixture fixture(4, 1);
+  falsify_one_task(fixture, false);
+  const Submission ring = AuditFixture::make_ring(200);
+  const ProgramUid program = fixture.client.submit_program(ring);
+  fixture.wait_for_fault_point("audit.disputed");
+  const auto counts = fixture.read_counter(&EngineCounters::audit_mismatch_count);
+  bool is_arbitrating = false;
+  fixture.select_error = [&](size_t /*index*/, const Task& task) {
+    is_arbitrating |= task.perturbation != Perturbation::kNone;
+    return 0;
+  };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return is_arbitrating; }, 1min));
+  fixture.cluster.kill_site(std::ranges::max_element(counts) - counts.begin());
+  EXPECT_EQ(fixture.wait_for_output(program), AuditFixture::compute_expected_output(ring));
+  EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("audit.judged"), 0);
+}
+
+TEST(Audit, FaultySiteIsQuarantinedUntilItIsReadmitted) {
+  AuditFixture fixture(4);
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.break_site(2);
+  const Submission ring = AuditFixture::make_ring(300, 8192);
+  const std::string expected_output = AuditFixture::compute_expected_output(ring);
+  EXPECT_EQ(fixture.run_program(ring), expected_output);
+
+  cluster.stop_site(2);
+  ASSERT_TRUE(cluster.wait_until_exited(2));
+  EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), ElementsAre(false, false, true, false));
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.restart_site(index);
+  }
+  ASSERT_TRUE(cluster.wait_until_stable());
+  EXPECT_EQ(fixture.run_program(ring), expected_output);
+  EXPECT_EQ(fixture.read_counter(&EngineCounters::committed_frame_count)[2], 0);
+  EXPECT_EQ(fixture.read_counter(&EngineCounters::audited_task_count)[2], 0);
+
+  fixture.break_site(SIZE_MAX);
+  await_success(fixture.client.start_request(client_protocol::ReadmitSite{"site2:7000"}));
+  EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), Each(0));
+  EXPECT_EQ(fixture.run_program(ring), expected_output);
+  EXPECT_GT(fixture.read_counter(&EngineCounters::committed_frame_count)[2], 0);
+}
+
+TEST(Audit, QuarantineRecomputesOtherProgramsThatUsedTheSite) {
+  AuditFixture fixture(4);
+  const Submission ring = AuditFixture::make_ring(2000);
+  fixture.last_program = fixture.client.submit_program(ring);
+  fixture.cluster.get_simulator().run_for(1s);
+  const ProgramUid other_program = fixture.client.submit_program(ring);
+  fixture.select_error = [&](size_t index, const Task& task) { return index == 2 && task.program == other_program; };
+  EXPECT_EQ(fixture.wait_for_output(fixture.last_program), fixture.wait_for_output(other_program));
+  EXPECT_EQ(fixture.count_attempts(), 2);
+}
+
+TEST(Audit, ImpureModuleFailsAndQuarantinesNoSite) {
+  for (const uint64_t inverse_rate : {2, 10, 50, 200}) {
+    AuditFixture fixture(4, 0.1);
+    fixture.select_error = [&](size_t /*index*/, const Task& /*task*/) {
+      return fixture.cluster.get_simulator().generate_random() % inverse_rate == 0;
+    };
+    for (int count = 0; count < 10; ++count) {
+      EXPECT_THAT(fixture.run_program(AuditFixture::make_ring(1000)), HasSubstr("is impure"));
+    }
+    EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), Each(false)) << inverse_rate;
+  }
+}
+
+TEST(Audit, TwoSitesThatDisagreeFailTheProgramAndBlameNeither) {
+  AuditFixture fixture(2);
+  fixture.break_site(1);
+  EXPECT_THAT(fixture.run_program(AuditFixture::make_ring(300)), HasSubstr("no third site"));
+  EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), Each(0));
+}
+
+}  // namespace
+}  // namespace neap

@@ -1,0 +1,69 @@
+// Audits are off, so that only verification can find the errors.
+#include "audit_fixture.h"
+
+namespace neap {
+namespace {
+
+using testing::HasSubstr;
+
+Submission make_verified_ring() {
+  Submission ring = AuditFixture::make_ring(40, 4096);
+  ring.is_verified = true;
+  return ring;
+}
+
+TEST(Verification, RunsEachTaskOnceInEachOfTwoDisjointSets) {
+  AuditFixture fixture(6, 0);
+  std::vector<std::set<size_t>> site_sets;
+  fixture.select_error = [&](size_t index, const Task& task) {
+    site_sets.resize(site_sets.size() + (task.microthread == abi::kEntryMicrothread ? 1 : 0));
+    site_sets.back().insert(index);
+    return 0;
+  };
+  EXPECT_EQ(fixture.run_program(make_verified_ring()), AuditFixture::compute_expected_output(make_verified_ring()));
+  ASSERT_THAT(site_sets, testing::ElementsAre(testing::SizeIs(3), testing::SizeIs(3)));
+  site_sets[0].merge(site_sets[1]);
+  EXPECT_EQ(site_sets[0].size(), 6);
+  EXPECT_EQ(fixture.sum_counter(&EngineCounters::committed_frame_count), 2 * (1 + 24 * 41));
+}
+
+TEST(Verification, OutvotesAnyOneFaultySite) {
+  const std::string expected_output = AuditFixture::compute_expected_output(make_verified_ring());
+  for (const size_t site_count : {3, 4, 5}) {
+    for (size_t faulty_index = 0; faulty_index < site_count; ++faulty_index) {
+      AuditFixture fixture(site_count, 0);
+      fixture.break_site(faulty_index);
+      EXPECT_EQ(fixture.run_program(make_verified_ring()), expected_output);
+      const bool has_taken_part = fixture.read_counter(&EngineCounters::committed_frame_count)[faulty_index] > 0;
+      EXPECT_EQ(fixture.count_attempts() > 2, has_taken_part);
+    }
+  }
+}
+
+TEST(Verification, PublishesNothingWithoutAnAgreement) {
+  AuditFixture fixture(2, 0);
+  fixture.break_site(0);
+  EXPECT_THAT(fixture.run_program(make_verified_ring()), HasSubstr("error: no two of 6 runs"));
+  EXPECT_THROW(get_output(fixture.client, fixture.last_program), ClientError);
+}
+
+TEST(Verification, SurvivesACrashOfAnySite) {
+  const std::string expected_output = AuditFixture::compute_expected_output(make_verified_ring());
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    AuditFixture fixture(3 + seed % 2, 0, seed + 1);
+    const ProgramUid program = fixture.client.submit_program(make_verified_ring());
+    fixture.cluster.get_simulator().run_for(std::chrono::milliseconds(150 * (seed + 1)));
+    fixture.cluster.kill_site(seed % 3);
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << seed;
+  }
+}
+
+TEST(Verification, RefusesADurableProgram) {
+  AuditFixture fixture(2, 0);
+  Submission ring = make_verified_ring();
+  ring.is_durable = true;
+  EXPECT_THAT([&] { fixture.run_program(ring); }, testing::ThrowsMessage<ClientError>(HasSubstr("cannot be durable")));
+}
+
+}  // namespace
+}  // namespace neap
