@@ -130,7 +130,7 @@ void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
     ++context_.counters.audit_mismatch_count;
     arbiter_.open_dispute(audit.origin, std::move(request), digest);
   } else {
-    context_.platform.logger.warn("an audit of program {} is void: this site's copy of its inputs is damaged",
+    context_.platform.logger.warn("an audit of program {} is void: this site has other inputs than the origin",
                                   format_uid(request.attempt.program));
   }
 }

@@ -4,8 +4,9 @@ namespace neap {
 
 uint64_t compute_digest(const Message& message) {
   uint64_t digest = extend_checksum(0, message.header.as_span());
-  for (const Buffer& attachment : message.attachments) {
-    digest = extend_checksum(digest, attachment.as_span());
+  for (Buffer attachment : message.attachments) {
+    attachment.add_checksums();
+    digest = extend_checksum(digest, std::as_bytes(attachment.get_checksums()));
   }
   return digest;
 }

@@ -46,6 +46,7 @@ bool falsify_value(Buffer& value, uint8_t error) {
   if (!bytes.empty()) {
     bytes[0] = static_cast<char>(bytes[0] + error);
     value = Buffer::copy_from(bytes);
+    value.add_checksums();
   }
   return !bytes.empty();
 }
