@@ -14,7 +14,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
     if (run.is_fused) {
       fusion_.record_failure();
       link_.get_platform().reach_fault_point("fusion.failed");
-    } else if (run.followers.empty() && !damage_handler_.handle_failure(take_inputs(run), result)) {
+    } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_inputs(run), result)) {
       link_.fail_program(std::move(result.error), result.log);
     }
     batch_sizer_.record_failure(run.frame.header.spec.microthread);
@@ -48,21 +48,17 @@ void FrameRunner::record_run_time(const Run& run) {
   }
 }
 
-LoggedTask FrameRunner::take_inputs(Run& run) {
+LoggedTask FrameRunner::copy_inputs(const Run& run) {
   const FrameHeader& header = run.frame.header;
-  return {header.id,
-          header.spec.microthread,
-          header.spec.arguments,
-          list_slot_values(run.frame),
-          std::move(run.declared_items),
-          std::move(run.requested_items)};
+  return {header.id,          header.spec.microthread, header.spec.arguments, list_slot_values(run.frame),
+          run.declared_items, run.requested_items};
 }
 
 void FrameRunner::log_lineage(Run& run) {
   const std::vector<Buffer*> outputs = list_output_bodies(run.result);
   const Duration run_time(run.result.run_time_ns);
   if (run.followers.empty() && !run.is_fused && lineage_.is_worth_logging(outputs, run_time)) {
-    lineage_.log_task(take_inputs(run), outputs, run_time, dispatcher_.get_executor());
+    lineage_.log_task(copy_inputs(run), outputs, run_time, dispatcher_.get_executor());
   }
 }
 

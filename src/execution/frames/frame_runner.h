@@ -115,7 +115,7 @@ class FrameRunner {
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
   void commit_run(Run& run);
-  static LoggedTask take_inputs(Run& run);
+  static LoggedTask copy_inputs(const Run& run);
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);

@@ -6,6 +6,7 @@
 #include "faults/item_workload.h"
 #include "faults/leak_check.h"
 #include "faults/program_workload.h"
+#include "membership/working_sites.h"
 #include "replication/shard_health.h"
 
 namespace neap::faults {
@@ -215,9 +216,10 @@ class Scenario {
     }
   }
 
-  /// Runs after the other programs, since a quarantine would fail the durable ones.
+  /// Runs after the other programs, since a quarantine would fail the durable ones. Two sites must outlast it.
   void run_with_faulty_site() {
-    if (!simulator_.run_until([this] { return programs_.is_idle(); }, kObservationPeriod)) {
+    if (!simulator_.run_until([this] { return programs_.is_idle(); }, kObservationPeriod) ||
+        list_working_sites(monitor_.get_newest_view()).size() < 3) {
       return;
     }
     ProgramCase program = generator_.draw_verified_program();
