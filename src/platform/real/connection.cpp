@@ -31,7 +31,7 @@ void Connection::start_outbound() {
   is_outbound_ = true;
   schedule_step(handshake_timer_, context_.options.handshake_timeout, &Connection::expire_handshake);
   dialer_ = std::make_shared<TcpDialer>(
-      context_.loop.get_io_context(), [this](TcpSocket socket) { start_tls(std::move(socket)); },
+      context_.loop.get_io_context(), context_.resolver, [this](TcpSocket socket) { start_tls(std::move(socket)); },
       [this](const ConnectionError& error) { fail_connection(error); });
   dialer_->start_dialing(peer_name_);
 }

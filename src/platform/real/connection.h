@@ -41,6 +41,7 @@ struct ConnectionContext {
   /// Two threads, so that a site's own dials never wait behind a storm of newcomers.
   HandshakePool inbound_handshakes{loop};
   HandshakePool outbound_handshakes{loop};
+  NameResolver resolver{loop};
   /// The connections that have been used since buffers were last released.
   std::vector<std::weak_ptr<Connection>> buffer_holders{};
   TimePoint buffer_release_time{};

@@ -32,6 +32,7 @@ class HandshakePool {
   /// Calls `tls.continue_handshake()` and sends its output, then calls `on_result` on the loop. Until then `on_result`
   /// must keep `tls` and its socket alive, and nothing else may use `tls`. It is destroyed on the loop's thread.
   void start_step(TlsStream& tls, ResultHandler on_result);
+  size_t get_pending_step_count() const { return pending_step_count_; }
   /// See Network::is_overloaded().
   bool is_overloaded() const { return Clock::now() < overload_end_time_.load(); }
 

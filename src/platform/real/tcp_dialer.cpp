@@ -4,9 +4,9 @@
 
 namespace neap {
 
-TcpDialer::TcpDialer(asio::io_context& context, std::function<void(TcpSocket)> on_connected,
+TcpDialer::TcpDialer(asio::io_context& context, NameResolver& resolver, std::function<void(TcpSocket)> on_connected,
                      std::function<void(const ConnectionError&)> on_failed)
-    : resolver_(context), socket_(context), on_connected_(std::move(on_connected)), on_failed_(std::move(on_failed)) {}
+    : resolver_(resolver), socket_(context), on_connected_(std::move(on_connected)), on_failed_(std::move(on_failed)) {}
 
 void TcpDialer::start_dialing(const Address& address) {
   asio::post(socket_.get_executor(), [weak = weak_from_this(), address] {
@@ -24,20 +24,21 @@ void TcpDialer::resolve_address(const Address& address) {
     on_failed_({DisconnectReason::kUnreachable, error.what()});
     return;
   }
-  // A numeric host must not wait for the resolver's thread, which a slow name server can block.
   if (const auto numeric_host = asio::ip::make_address(target.host, error_); !error_) {
     endpoints_.emplace_back(numeric_host, target.port);
     connect_next_endpoint();
     return;
   }
-  resolver_.async_resolve(target.host, std::to_string(target.port),
-                          [weak = weak_from_this()](std::error_code error, const auto& results) {
-                            if (const auto self = weak.lock()) {
-                              self->error_ = error;
-                              self->endpoints_.assign(results.begin(), results.end());
-                              self->connect_next_endpoint();
-                            }
-                          });
+  resolver_.resolve_host(target.host,
+                         [weak = weak_from_this(), port = target.port](const NameResolver::Result& result) {
+                           if (const auto self = weak.lock()) {
+                             self->error_ = result.error;
+                             for (const asio::ip::address& host : result.addresses) {
+                               self->endpoints_.emplace_back(host, port);
+                             }
+                             self->connect_next_endpoint();
+                           }
+                         });
 }
 
 void TcpDialer::connect_next_endpoint() {

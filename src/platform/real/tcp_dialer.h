@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "platform/real/connection_error.h"
+#include "platform/real/name_resolver.h"
 #include "platform/real/tcp_socket.h"
 
 namespace neap {
@@ -12,7 +13,7 @@ namespace neap {
 /// unless the dialer is destroyed first.
 class TcpDialer : public std::enable_shared_from_this<TcpDialer> {
  public:
-  TcpDialer(asio::io_context& context, std::function<void(TcpSocket)> on_connected,
+  TcpDialer(asio::io_context& context, NameResolver& resolver, std::function<void(TcpSocket)> on_connected,
             std::function<void(const ConnectionError&)> on_failed);
 
   void start_dialing(const Address& address);
@@ -22,7 +23,7 @@ class TcpDialer : public std::enable_shared_from_this<TcpDialer> {
   void connect_next_endpoint();
   void finish_attempt(std::error_code error);
 
-  asio::ip::tcp::resolver resolver_;
+  NameResolver& resolver_;
   TcpSocket socket_;
   std::function<void(TcpSocket)> on_connected_;
   std::function<void(const ConnectionError&)> on_failed_;

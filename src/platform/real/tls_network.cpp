@@ -9,6 +9,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "platform/network_handlers.h"
 #include "platform/real/connection.h"
 #include "platform/real/tcp_listener.h"
@@ -18,6 +20,7 @@ namespace {
 
 constexpr int kExcessIdleTimeoutDivisor = 6;
 constexpr Duration kMinWarningInterval = std::chrono::seconds(1);
+constexpr Duration kHandshakeQueuePollInterval = std::chrono::milliseconds(5);
 
 class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
  public:
@@ -94,13 +97,21 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   }
 
   void accept_connection(TcpSocket socket, const Address& origin) {
-    create_connection(origin)->start_inbound(std::move(socket));
-    set_unauthenticated_count(unauthenticated_count_ + 1);
+    unauthenticated_connections_.emplace_back(create_connection(origin))->start_inbound(std::move(socket));
+    if (unauthenticated_connections_.size() > context_.options.max_unauthenticated_count) {
+      unauthenticated_connections_.front()->fail_connection(
+          {DisconnectReason::kUnreachable, "too many handshakes are incomplete"});
+    }
+    limit_handshake_queue();
   }
 
-  void set_unauthenticated_count(size_t count) {
-    unauthenticated_count_ = count;
-    listener_->set_accepting(count < context_.options.max_unauthenticated_count);
+  void limit_handshake_queue() {
+    const bool is_full =
+        context_.inbound_handshakes.get_pending_step_count() >= context_.options.max_queued_handshake_count;
+    listener_->set_accepting(!is_full);
+    if (is_full) {
+      handshake_queue_timer_.start(kHandshakeQueuePollInterval, [this] { limit_handshake_queue(); });
+    }
   }
 
   ConnectionHello create_hello(const Connection& connection) override {
@@ -110,10 +121,12 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   void handle_established(Connection& connection) override {
     const ConnectionHello& hello = *connection.get_peer_hello();
     if (!connection.is_outbound()) {
-      set_unauthenticated_count(unauthenticated_count_ - 1);
+      std::erase(unauthenticated_connections_, &connection);
+      // A connection to an alias of this process must not replace one to another process that has its address.
+      const Address& site_name = hello.instance_id == instance_id_ ? hello.receiver_name : hello.advertised_address;
       connection.set_peer_name(hello.advertised_address.empty()
                                    ? make_client_name(connection.get_peer_name(), ++last_serial_number_)
-                                   : hello.advertised_address);
+                                   : site_name);
       peers_[connection.get_peer_name()].connections.push_back(&connection);
     }
     Peer& peer = peers_.at(connection.get_peer_name());
@@ -155,7 +168,7 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
         post_disconnect(connection.get_peer_name(), *error);
       }
     } else {
-      set_unauthenticated_count(unauthenticated_count_ - 1);
+      std::erase(unauthenticated_connections_, &connection);
       log_failed_handshake(connection.get_peer_name(), *error);
     }
     connections_.erase(&connection);
@@ -235,7 +248,8 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   std::optional<TcpListener> listener_;
   absl::flat_hash_set<std::shared_ptr<Connection>> connections_;
   absl::flat_hash_map<Address, Peer> peers_;
-  size_t unauthenticated_count_ = 0;
+  std::deque<Connection*> unauthenticated_connections_;  ///< Inbound ones, oldest first.
+  Timer handshake_queue_timer_{context_.loop};
   TimePoint next_warning_time_;
   std::vector<std::pair<Address, ConnectionError>> disconnects_;
   Timer disconnect_timer_{context_.loop};

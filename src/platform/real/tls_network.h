@@ -47,8 +47,10 @@ struct NetworkOptions {
   size_t retained_connection_count = 48;
   /// Above this count, the least recently used connections between sites close after 1/6 of `idle_timeout`.
   size_t soft_max_connection_count = 256;
-  /// At this count of incomplete inbound handshakes, further connections wait in the listen backlog.
-  size_t max_unauthenticated_count = 256;
+  /// While this many inbound handshakes wait for the CPU, further connections wait in the listen backlog.
+  size_t max_queued_handshake_count = 256;
+  /// Above this count of incomplete inbound handshakes, the oldest is closed, so silent peers cannot block others.
+  size_t max_unauthenticated_count = 1024;
   /// A peer's connection is reset when more than this is queued for it.
   size_t max_send_queue_bytes = 4 * kMaxMessageBytes;
   /// Only tests change this.

@@ -172,14 +172,25 @@ TEST_F(WireInputTest, NetworkThatEndsDuringHandshakesClosesTheirSockets) {
   transfer_text(*this, start_client(), start_site(), "the loop still works");
 }
 
-TEST_F(WireInputTest, SilentConnectionHoldsItsSlotOnlyUntilTheHandshakeTimeout) {
-  auto& client = start_client();
-  options.max_unauthenticated_count = 1;
+TEST_F(WireInputTest, SilentConnectionEndsAtTheHandshakeTimeout) {
   options.handshake_timeout = 2s;
+  const MockPeer peer(*this, start_site());
+  EXPECT_TRUE(run_until([&] { return log.str().find("handshake timed out after 2 s") != std::string::npos; }));
+}
+
+TEST_F(WireInputTest, IncompleteHandshakesDoNotBlockAClient) {
+  auto& client = start_client();
+  options.max_queued_handshake_count = 1;
+  options.max_unauthenticated_count = 2;
+  options.handshake_timeout = 1h;
   auto& site = start_site();
-  const MockPeer peer(*this, site);
+  std::deque<MockPeer> peers;
+  for (int index = 0; index < 4; ++index) {
+    peers.emplace_back(*this, site);
+    peers.emplace_back(*this, site).start_handshake();
+  }
   transfer_text(*this, client, site, "request");
-  EXPECT_THAT(log.str(), testing::HasSubstr("handshake timed out after 2 s"));
+  EXPECT_THAT(log.str(), testing::HasSubstr("too many handshakes are incomplete"));
 }
 
 }  // namespace
