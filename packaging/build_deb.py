@@ -12,6 +12,8 @@ CONFIGURATION_FILE = "etc/neap/site.toml"
 PACKAGING_FILES = {
     "site.toml": CONFIGURATION_FILE,
     "neap.service": "lib/systemd/system/neap.service",
+    "polkit.rules": "usr/share/polkit-1/rules.d/50-neap.rules",
+    "logind.conf": "usr/lib/systemd/logind.conf.d/50-neap.conf",
     "../LICENSE": "usr/share/doc/neap/copyright",
     "debian/postinst.sh": "DEBIAN/postinst",
     "debian/prerm.sh": "DEBIAN/prerm",

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "membership/conflict_guard.h"
 #include "membership/site_departure.h"
 #include "membership/sole_voter_guard.h"
 #include "membership/view_coordinator.h"
@@ -70,7 +71,8 @@ class MembershipService::Components final : public Membership {
                  .is_always_on = options.is_always_on,
                  .worker_count = options.worker_count},
                 replica_, messenger_, detector_, dialer_, forwarder_),
-        departure_(platform, replica_, sender_, detector_) {
+        departure_(platform, replica_, sender_, detector_),
+        conflict_guard_(platform, replica_, transport_, sender_, [this] { report_exclusion(); }) {
     // Only the messages that this site sends to itself arrive here.
     messenger_.set_message_handler(Service::kMembership, [this](const ProcessId& sender, const Message& message) {
       dispatch_message({.process = sender, .view_number = view_.number, .history_id = view_.history_id},
@@ -101,6 +103,7 @@ class MembershipService::Components final : public Membership {
 
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
   bool is_excluded() const { return view_.recovery.excluded_sites.contains(get_local_process().site); }
+  const std::string& get_conflict() const { return conflict_guard_.get_conflict(); }
 
   void set_exclusion_handler(Callback on_excluded) {
     on_excluded_ = std::move(on_excluded);
@@ -135,7 +138,7 @@ class MembershipService::Components final : public Membership {
 
  private:
   void report_exclusion() {
-    if (is_excluded() && on_excluded_) {
+    if ((is_excluded() || !get_conflict().empty()) && on_excluded_) {
       std::exchange(on_excluded_, nullptr)();
     }
   }
@@ -148,6 +151,9 @@ class MembershipService::Components final : public Membership {
   }
 
   void handle_envelope(const Origin& origin, Service service, Message payload) {
+    if (!get_conflict().empty()) {
+      return;
+    }
     if (is_excluded() || view_.recovery.excluded_sites.contains(origin.process.site)) {
       if (!is_excluded()) {
         disseminator_.send_update(origin);
@@ -161,6 +167,11 @@ class MembershipService::Components final : public Membership {
       return;
     }
     auto message = decode<MembershipMessage>(payload);
+    if (is_identity_message(message)) {
+      dispatch_message(origin, std::move(message));
+      return;
+    }
+    conflict_guard_.observe_origin(origin);
     if (!std::holds_alternative<Probe>(message) && !std::holds_alternative<ProbeReply>(message)) {
       messenger_.observe_origin(origin);
     }
@@ -185,6 +196,9 @@ class MembershipService::Components final : public Membership {
                    [&](const Referral& referral) { disseminator_.handle_referral(referral); },
                    [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
                    [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
+                   [&](const IdentityQuery& query) { conflict_guard_.handle_query(origin, query); },
+                   [&](const IdentityReply& reply) { conflict_guard_.finish_query(reply.query.address); },
+                   [&](const ConflictNotice& notice) { conflict_guard_.handle_notice(origin, notice); },
                    [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
                    [&](const ViewRequest&) { disseminator_.send_update(origin); },
                    [&](const ViewUpdate& update) { handle_view_update(origin, update); },
@@ -253,6 +267,10 @@ class MembershipService::Components final : public Membership {
       return;
     }
     disseminator_.push_view(advance);
+    conflict_guard_.handle_view();
+    if (!get_conflict().empty()) {
+      return;
+    }
     if (is_view_published_) {
       publish_view(advance.change);
     } else if (replica_.was_admitted()) {
@@ -299,6 +317,7 @@ class MembershipService::Components final : public Membership {
   SeedDialer dialer_;
   RequestSender sender_;
   SiteDeparture departure_;
+  ConflictGuard conflict_guard_;
   std::unique_ptr<ViewCoordinator> coordinator_;  ///< Exists on the leader only.
 
   std::optional<std::pair<Origin, RaftMessage>> early_raft_message_;  ///< It waits for the first view of its history.
@@ -355,6 +374,8 @@ void MembershipService::execute_recovery(const RecoveryOrder& order, const std::
 }
 
 bool MembershipService::is_excluded() const { return components_->is_excluded(); }
+
+const std::string& MembershipService::get_conflict() const { return components_->get_conflict(); }
 
 void MembershipService::set_exclusion_handler(Callback on_excluded) {
   components_->set_exclusion_handler(std::move(on_excluded));

@@ -73,7 +73,9 @@ class MembershipService {
   void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum);
   /// Returns whether this site has learned that a recovery excluded it. It then ignores all messages.
   bool is_excluded() const;
-  /// `on_excluded` runs once is_excluded() holds, which may be inside this call.
+  /// Returns why this process is refused (see conflict_guard.h), or an empty string. It then ignores all messages.
+  const std::string& get_conflict() const;
+  /// `on_excluded` runs once is_excluded() holds or there is a conflict, which may be inside this call.
   void set_exclusion_handler(Callback on_excluded);
 
  private:

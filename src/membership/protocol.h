@@ -39,6 +39,21 @@ struct SoleVoterConfirmation {
   SoleVoterQuery query;
 };
 
+/// See conflict_guard.h. It is answered by a ConflictNotice or else by an IdentityReply.
+struct IdentityQuery {
+  Address address;  ///< The address that the sender dialled.
+};
+
+struct IdentityReply {
+  IdentityQuery query;
+};
+
+struct ConflictNotice {
+  ProcessId refused_process;
+  SiteId other_site = kNoSite;
+  Address other_address;
+};
+
 /// Asks for a ViewUpdate that starts at the sender's view.
 struct ViewRequest {};
 
@@ -81,8 +96,8 @@ struct ReadReply {
   uint64_t read_id = 0;
 };
 
-using MembershipMessage =
-    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage,
-                 Referral, RequestBatch, SoleVoterQuery, SoleVoterConfirmation>;
+using MembershipMessage = std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest,
+                                       ReadReply, RaftMessage, Referral, RequestBatch, SoleVoterQuery,
+                                       SoleVoterConfirmation, IdentityQuery, IdentityReply, ConflictNotice>;
 
 }  // namespace neap

@@ -50,6 +50,13 @@ void RequestSender::announce_state(SiteState state) {
   schedule_send();
 }
 
+void RequestSender::set_announcement_postponed(bool is_postponed) {
+  is_announcement_postponed_ = is_postponed;
+  if (!is_postponed) {
+    schedule_send();
+  }
+}
+
 void RequestSender::propose_change(const ViewProposal& proposal) {
   if (is_proposal_pending(view_, proposal) && !absl::c_linear_search(unsent_proposals_, proposal) &&
       !absl::c_linear_search(sent_proposals_, proposal)) {
@@ -132,7 +139,8 @@ bool RequestSender::should_bypass_tree() const {
 void RequestSender::send_requests() {
   ChangeRequest request{.proposals = std::exchange(unsent_proposals_, {}), .failures = detector_.get_reports()};
   absl::c_copy(request.proposals, std::back_inserter(sent_proposals_));
-  if (needs_announcement() && replica_.is_id_synced() && !std::exchange(is_announcement_sent_, true)) {
+  if (needs_announcement() && replica_.is_id_synced() && !is_announcement_postponed_ &&
+      !std::exchange(is_announcement_sent_, true)) {
     request.announcement = announcement_;
   }
   const bool has_changes = request.announcement || !request.proposals.empty();

@@ -26,6 +26,7 @@ class RequestSender {
   void announce_state(SiteState state);
   /// Sends no further announcement. One that is under way may still take effect.
   void stop_announcements() { is_announcing_ = false; }
+  void set_announcement_postponed(bool is_postponed);
   void propose_change(const ViewProposal& proposal);
   void synchronize_view(Callback on_current);
   /// Sends the unsent requests and the detector's reports after the pending events.
@@ -63,6 +64,7 @@ class RequestSender {
   RequestForwarder& forwarder_;
 
   bool is_announcing_ = true;
+  bool is_announcement_postponed_ = false;
   bool is_announcement_sent_ = false;
   std::vector<ViewProposal> unsent_proposals_;
   std::vector<ViewProposal> sent_proposals_;

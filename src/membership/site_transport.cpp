@@ -37,10 +37,22 @@ bool is_foreign(const SiteTransport::Envelope& envelope, const View& view) {
 
 Message encode_membership_message(const MembershipMessage& message) { return encode(message); }
 
+bool is_identity_message(const MembershipMessage& message) {
+  return std::holds_alternative<IdentityQuery>(message) || std::holds_alternative<IdentityReply>(message) ||
+         std::holds_alternative<ConflictNotice>(message);
+}
+
 SiteTransport::SiteTransport(Platform& platform, const ProcessId& process, const View& view, Handler handler)
     : platform_(platform), process_(process), view_(view), handler_(std::move(handler)) {
   platform_.network.set_message_handler(
       Port::kSite, [this](const Address& sender, Message message) { handle_message(sender, std::move(message)); });
+  // The end of a copy of a site must not be reported as the end of the listed process.
+  platform_.network.add_disconnect_handler(
+      [this](const Address& address, DisconnectReason reason, const std::string& /*detail*/) {
+        if (reason == DisconnectReason::kRefused) {
+          std::erase_if(unlisted_processes_, [&](const auto& entry) { return entry.second.address == address; });
+        }
+      });
 }
 
 void SiteTransport::send_message(SiteId receiver, SiteId relay, Service service, Priority priority, Message payload) {
@@ -58,7 +70,16 @@ void SiteTransport::send_reply(const Origin& origin, const MembershipMessage& me
                 encode(message));
 }
 
+void SiteTransport::send_identity_message(const Address& address, const MembershipMessage& message) {
+  platform_.network.send_message(
+      address, Port::kSite, Priority::kControl,
+      encode_envelope(kNoSite, kNoSite, Service::kMembership, Priority::kControl, encode(message)));
+}
+
 std::vector<SiteId> SiteTransport::find_sites(const Address& address) const {
+  if (!is_remote_address(address)) {
+    return {};
+  }
   std::vector<SiteId> sites;
   for (const auto& [site, info] : view_.sites) {
     if (info.address == address && find_address(site) == &info.address) {
@@ -75,20 +96,24 @@ std::vector<SiteId> SiteTransport::find_sites(const Address& address) const {
 
 void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service,
                                   Priority priority, Message payload) {
-  if (!is_remote_address(address)) {
-    return;
+  if (is_remote_address(address)) {
+    platform_.network.send_message(address, Port::kSite, priority,
+                                   encode_envelope(receiver, relay, service, priority, std::move(payload)));
   }
-  platform_.network.send_message(address, Port::kSite, priority,
-                                 encode(Envelope{.cluster_id = view_.cluster_id,
-                                                 .history_id = view_.history_id,
-                                                 .earlier_history_ids = view_.recovery.earlier_history_ids,
-                                                 .view_number = view_.number,
-                                                 .sender = process_,
-                                                 .receiver = receiver,
-                                                 .relay = relay,
-                                                 .service = service,
-                                                 .priority = priority,
-                                                 .payload = std::move(payload)}));
+}
+
+Message SiteTransport::encode_envelope(SiteId receiver, SiteId relay, Service service, Priority priority,
+                                       Message payload) const {
+  return encode(Envelope{.cluster_id = view_.cluster_id,
+                         .history_id = view_.history_id,
+                         .earlier_history_ids = view_.recovery.earlier_history_ids,
+                         .view_number = view_.number,
+                         .sender = process_,
+                         .receiver = receiver,
+                         .relay = relay,
+                         .service = service,
+                         .priority = priority,
+                         .payload = std::move(payload)});
 }
 
 void SiteTransport::handle_message(const Address& sender, Message message) {
@@ -106,9 +131,13 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
                       .relay = envelope.relay,
                       .address = sender};
   if (envelope.sender.site == process_.site) {
+    if (envelope.service != Service::kMembership) {
+      return;
+    }
+    const auto content = decode<MembershipMessage>(envelope.payload);
     // A seed address can be an alias of the local address, for which a sole voter must not wait.
-    if (envelope.sender == process_ && envelope.service == Service::kMembership &&
-        std::holds_alternative<SoleVoterQuery>(decode<MembershipMessage>(envelope.payload))) {
+    if (is_identity_message(content) ||
+        (envelope.sender == process_ && std::holds_alternative<SoleVoterQuery>(content))) {
       handler_(origin, envelope.service, std::move(envelope.payload));
     }
     return;
@@ -119,6 +148,8 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
       unlisted_processes_.clear();  // Nearly all are obsolete, and the others return with their next message.
     }
     unlisted_processes_[origin.process.site] = origin;
+  } else if (unlisted_processes_.contains(origin.process.site) && view_.has_process(origin.process)) {
+    unlisted_processes_.erase(origin.process.site);
   }
   if (envelope.receiver == process_.site || envelope.receiver == kNoSite) {
     handler_(origin, envelope.service, std::move(envelope.payload));

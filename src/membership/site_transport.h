@@ -21,6 +21,7 @@ struct Origin {
 };
 
 Message encode_membership_message(const MembershipMessage& message);
+bool is_identity_message(const MembershipMessage& message);
 
 class SiteTransport {
  public:
@@ -48,6 +49,8 @@ class SiteTransport {
   /// Sends a membership message. With kNoSite as `receiver`, any site at `address` accepts it.
   void send_to_address(const Address& address, SiteId receiver, Message payload);
   void send_reply(const Origin& origin, const MembershipMessage& message);
+  /// As send_to_address(), but `address` may be the local one, which another process may advertise too.
+  void send_identity_message(const Address& address, const MembershipMessage& message);
 
   /// Returns the sites whose messages go to `address`.
   std::vector<SiteId> find_sites(const Address& address) const;
@@ -55,6 +58,7 @@ class SiteTransport {
  private:
   void send_envelope(const Address& address, SiteId receiver, SiteId relay, Service service, Priority priority,
                      Message payload);
+  Message encode_envelope(SiteId receiver, SiteId relay, Service service, Priority priority, Message payload) const;
   void handle_message(const Address& sender, Message message);
   void report_foreign_sender(const Address& sender, const Envelope& envelope);
   bool is_remote_address(const Address& address) const;

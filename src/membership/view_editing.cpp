@@ -95,10 +95,14 @@ void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t send
     return;
   }
   SiteInfo& info = draft.sites.at(announcement.process.site);
+  const auto took_address_later = [&](const auto& entry) {
+    return entry.second.address == info.address && entry.second.join_view_number > sender_view_number;
+  };
   // A process only moves from active to leaving to offline. Only a refutation can be out of date.
-  const bool is_accepted = info.state == SiteState::kSuspect && announcement.is_live()
-                               ? sender_view_number >= info.state_view_number
-                               : announcement.state > info.state;
+  const bool is_accepted =
+      info.state == SiteState::kSuspect && announcement.is_live()
+          ? sender_view_number >= info.state_view_number && std::ranges::none_of(draft.sites, took_address_later)
+          : announcement.state > info.state;
   if (is_accepted) {
     set_state(draft, info, announcement.state);
     info.is_replaced = false;

@@ -13,11 +13,6 @@ constexpr size_t kBodyWindowBytes = size_t{1} << 20;
 /// A steady flow of urgent bodies must not starve a catch-up.
 constexpr size_t kMaxOvertakingBytes = size_t{16} << 20;
 
-struct BodyEntry {
-  std::vector<std::pair<uint64_t, Buffer>> bodies;
-  std::vector<uint64_t> released_ids;
-};
-
 }  // namespace
 
 BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,

@@ -14,6 +14,12 @@
 
 namespace neap::replication {
 
+/// One message of the stream.
+struct BodyEntry {
+  std::vector<std::pair<uint64_t, Buffer>> bodies;
+  std::vector<uint64_t> released_ids;
+};
+
 /// Urgent bodies overtake ordinary ones, but leave them a share of the stream.
 enum class BodyPriority : uint8_t { kUrgent, kOrdinary };
 

@@ -25,6 +25,8 @@ class Site final : public SiteLifeCycle {
   RecoveryService* get_recovery_service() override { return &recovery_service_; }
   /// Returns whether a recovery has excluded this site. `on_exit` then runs without a leave.
   bool is_excluded() const { return membership_service_.is_excluded(); }
+  /// Not empty if another process has this site's id or address. `on_exit` then runs without a leave, too.
+  const std::string& get_conflict() const { return membership_service_.get_conflict(); }
   /// Ends a leave that has begun without waiting for successors: the site stays an offline member.
   void close_replicas();
 

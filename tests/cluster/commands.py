@@ -16,6 +16,8 @@ COMMAND_TIMEOUT_S = 300
 def start_command(*arguments, environment=None, **popen_options):
     """Starts a process with piped streams. It inherits no NEAP_* variable; `environment` adds variables."""
     inherited = {name: value for name, value in os.environ.items() if not name.startswith("NEAP_")}
+    # A site of a test must not keep the machine from suspending.
+    inherited["DBUS_SYSTEM_BUS_ADDRESS"] = f"unix:path={BUILD_DIRECTORY}/absent-bus"
     streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     return subprocess.Popen(
         [argument if isinstance(argument, bytes) else str(argument) for argument in arguments],

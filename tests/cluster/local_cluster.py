@@ -44,14 +44,19 @@ class LocalCluster:
         """The variables that connect a client to any live site."""
         return {"NEAP_CONNECT": ",".join(self.addresses), "NEAP_KEY_FILE": str(self.key_file)}
 
-    def run_command(self, *arguments, **options):
+    def run_command(self, *arguments, environment=None, **options):
         """As commands.run_command(), with `environment` set."""
-        return run_command(*arguments, environment=self.environment, **options)
+        return run_command(*arguments, environment=self.environment | (environment or {}), **options)
 
-    def start_command(self, *arguments, **options):
+    def start_command(self, *arguments, environment=None, **options):
         """As commands.start_command(), with `environment` set. The process is killed when the test ends."""
-        self._clients.append(start_command(*arguments, environment=self.environment, **options))
+        self._clients.append(start_command(*arguments, environment=self.environment | (environment or {}), **options))
         return self._clients[-1]
+
+    def make_site_command(self, address, data_directory):
+        """Returns the command line of a one-worker site that joins this cluster."""
+        options = ["--join", ",".join(self.addresses), "--key-file", self.key_file, "--workers", 1]
+        return [self._program, "site", "--listen", address, "--data-dir", data_directory, *options]
 
     def run_neap(self, *arguments, **options):
         return self.run_command(self._program, *arguments, **options)

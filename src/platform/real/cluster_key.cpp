@@ -59,4 +59,14 @@ ClusterKey load_key_file(const std::filesystem::path& path) {
   return key;
 }
 
+void check_key_file_permissions(const std::filesystem::path& path) {
+  constexpr unsigned kGroupAndOtherAccess = 0066;
+  const auto mode = static_cast<unsigned>(std::filesystem::status(path).permissions());
+  if (std::filesystem::is_regular_file(path) && (mode & kGroupAndOtherAccess) != 0) {
+    throw std::runtime_error(
+        fmt::format("key file {} has mode {:04o}, so other users can read or replace the key: run `chmod 600` on it",
+                    path.string(), mode));
+  }
+}
+
 }  // namespace neap

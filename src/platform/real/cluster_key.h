@@ -19,5 +19,7 @@ ClusterKey generate_cluster_key();
 ClusterKey create_key_file(const std::filesystem::path& path);
 /// Throws std::runtime_error if `path` cannot be read or does not hold a key.
 ClusterKey load_key_file(const std::filesystem::path& path);
+/// Throws std::runtime_error if `path` is a regular file that its group or other users may read or write.
+void check_key_file_permissions(const std::filesystem::path& path);
 
 }  // namespace neap

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "platform/real/disk_space.h"
 #include "platform/real/file_system.h"
 #include "platform/real/lmdb_page_check.h"
 #include "platform/real/message_stream.h"
@@ -225,6 +226,11 @@ void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
 void LmdbStore::check_status(int status, std::string_view action) const {
   if (status == MDB_MAP_FULL) {
     throw MapFullError(mdb_strerror(status));
+  }
+  // LMDB reports a partial write as EIO.
+  if (status == ENOSPC || status == EDQUOT || (status == EIO && is_disk_full(path_.parent_path(), 0))) {
+    throw StorageError(
+        fmt::format("cannot {} {}: the disk is full, or the quota is exhausted", action, path_.string()));
   }
   if (status != MDB_SUCCESS) {
     throw StorageError(fmt::format("cannot {} {}: {}", action, path_.string(), mdb_strerror(status)));

@@ -72,6 +72,9 @@ class SimulatedHost {
 
   size_t get_index() const { return index_; }
   const Address& get_address() const { return address_; }
+  /// The name under which peers see this host. Connections to it still go to the host that has it as get_address().
+  const Address& get_advertised_address() const { return advertised_address_; }
+  void set_advertised_address(Address address) { advertised_address_ = std::move(address); }
   const HostOptions& get_options() const { return options_; }
   /// Takes effect at once: a slow link, a slow disk, a clock jump or skew.
   void set_options(const HostOptions& options);
@@ -126,6 +129,7 @@ class SimulatedHost {
   Simulator& simulator_;
   size_t index_;
   Address address_;
+  Address advertised_address_ = address_;
   HostOptions options_;
   spdlog::logger logger_;
   SimulatedDisk disk_;

@@ -58,8 +58,19 @@ SimulatedNetwork::SocketPointer SimulatedNetwork::accept_socket(SimulatedHost& p
   if (!peer.get_options().is_listening) {
     return add_socket(&peer, make_client_name(peer.get_address(), ++host_.next_socket_id_));
   }
-  reset_half_open_sockets(peer.get_address());
-  return add_socket(&peer, peer.get_address());
+  const Address& peer_name = &peer == &host_ ? peer.get_address() : peer.get_advertised_address();
+  has_ambiguous_peer_name_ |= peer_name != peer.get_address();
+  reset_half_open_sockets(peer_name);
+  return add_socket(&peer, peer_name);
+}
+
+void SimulatedNetwork::reset_sockets_of_other_hosts(SimulatedSocket& current) {
+  for (auto [entry, end] = sockets_.equal_range(current.get_peer_name()); entry != end;) {
+    if (const SocketPointer socket = (entry++)->second; socket->get_peer_host() != current.get_peer_host()) {
+      socket->fail_socket(DisconnectReason::kReset, "another process now has the peer's address");
+    }
+  }
+  sending_sockets_.try_emplace(current.get_peer_name(), &current);
 }
 
 void SimulatedNetwork::reset_half_open_sockets(const Address& peer_name) {
@@ -73,6 +84,9 @@ void SimulatedNetwork::reset_half_open_sockets(const Address& peer_name) {
 
 void SimulatedNetwork::receive_message(const SocketPointer& socket, Port port, Message message) {
   const size_t byte_count = message.get_byte_count();
+  if (has_ambiguous_peer_name_) {
+    reset_sockets_of_other_hosts(*socket);
+  }
   ++host_.traffic_.received_message_count;
   host_.traffic_.received_byte_count += byte_count;
   host_.simulator_.add_to_trace(hash_bytes(message.header.as_span()).low + byte_count);

@@ -18,7 +18,7 @@ class SimulatedNetwork final : public NetworkHandlers {
   SimulatedNetwork(SimulatedHost& host, SimulatedEventLoop& loop)
       : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
 
-  const Address& get_local_address() const override { return host_.get_address(); }
+  const Address& get_local_address() const override { return host_.get_advertised_address(); }
   bool is_overloaded() const override;
   bool is_connected(const Address& peer) const override;
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override;
@@ -36,12 +36,14 @@ class SimulatedNetwork final : public NetworkHandlers {
  private:
   SocketPointer add_socket(SimulatedHost* peer, const Address& peer_name);
   void charge_message(size_t byte_count);
+  void reset_sockets_of_other_hosts(SimulatedSocket& current);
   void post_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
 
   SimulatedHost& host_;
   SimulatedEventLoop& loop_;
   std::multimap<Address, SocketPointer> sockets_;
   absl::flat_hash_map<Address, SimulatedSocket*> sending_sockets_;
+  bool has_ambiguous_peer_name_ = false;
   bool is_closed_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
+#include "daemon/disk_space_guard.h"
 #include "daemon/logger.h"
 #include "daemon/memory_size.h"
 #include "daemon/stop_signals.h"
@@ -105,7 +106,13 @@ SiteExit run_site(const DaemonOptions& options) {
 
   spdlog::logger logger = create_logger(options.log_level, options.log_format);
   const ClusterKey key = load_key_file(options.key_file);
+  check_key_file_permissions(options.key_file);
   check_join_options(options);
+  bool is_stopping = false;
+  handle_signal = [&is_stopping](int /*signal_number*/) { is_stopping = true; };
+  if (!wait_for_disk_space(loop, logger, options.data_directory, [&is_stopping] { return is_stopping; })) {
+    return SiteExit::kMayBeMember;
+  }
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
   const std::unique_ptr<Executor> executor =
       create_worker_pool(loop, {.worker_count = worker_count, .is_start_failure_fatal = true});
@@ -148,7 +155,15 @@ SiteExit run_site(const DaemonOptions& options) {
     schedule_takeover_check(takeover_timer, site);
   }
   logger.info("site {} started with {} workers", network->get_local_address(), worker_count);
-  loop.run_loop();
+  try {
+    loop.run_loop();
+  } catch (const StorageError&) {
+    record_full_disk(options.data_directory);
+    throw;
+  }
+  if (!site.get_conflict().empty()) {
+    throw SiteConflictError(site.get_conflict());
+  }
   if (site.is_excluded()) {
     throw std::runtime_error(
         fmt::format("`neap recover` has excluded this site: to join as a new site, move its data directory {} away",

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,12 @@ struct DaemonOptions {
 enum class SiteExit : uint8_t {
   kLeft,
   kMayBeMember,  ///< The cluster may wait for the site's replicas or vote.
+};
+
+/// Another running site has the same data directory or advertised address, so an automatic restart would not help.
+class SiteConflictError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 /// Creates a cluster: a new key in `key_file` (mode 0600), and the data directory of its first site. Throws

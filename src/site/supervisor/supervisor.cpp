@@ -12,6 +12,7 @@
 #include "daemon/logger.h"
 #include "supervisor/control_socket.h"
 #include "supervisor/schedule.h"
+#include "supervisor/suspend_inhibitor.h"
 
 namespace neap {
 namespace {
@@ -19,6 +20,7 @@ namespace {
 /// The wall clock is read this often instead of slept on, because it may jump and the machine may be suspended.
 constexpr int kClockCheckIntervalMs = 1000;
 constexpr int kStillMemberExitCode = 10;
+constexpr int kConflictExitCode = 11;
 
 enum class Mode : uint8_t { kAway, kStorageOnly, kWorking };
 
@@ -62,6 +64,7 @@ class Supervisor {
   void run_loop() {
     logger_.info(describe_state());
     while (!is_stopping_ || mode_ != Mode::kAway) {
+      suspend_inhibitor_.process_messages();
       // The clock may have been set back, or the schedule changed, since the pause began.
       pause_end_unix_s_ = std::min(pause_end_unix_s_, find_next_start_unix_s());
       if (const Mode mode = select_mode(); mode != mode_ && mode_ == Mode::kAway) {
@@ -70,8 +73,10 @@ class Supervisor {
         logger_.info(describe_state());
         ::kill(child_pid_, SIGTERM);
       }
-      std::array<pollfd, 2> descriptors{
-          {{signals_.get_number(), POLLIN}, {control_socket_ ? control_socket_->get_descriptor() : -1, POLLIN}}};
+      suspend_inhibitor_.set_locks(mode_ == Mode::kWorking && !is_child_leaving_, mode_ != Mode::kAway);
+      std::array<pollfd, 3> descriptors{{{signals_.get_number(), POLLIN},
+                                         suspend_inhibitor_.get_poll_entry(),
+                                         {control_socket_ ? control_socket_->get_descriptor() : -1, POLLIN}}};
       ::poll(descriptors.data(), descriptors.size(), kClockCheckIntervalMs);
       handle_signals();
       if (control_socket_) {
@@ -90,7 +95,7 @@ class Supervisor {
   void begin_pause() { pause_end_unix_s_ = find_next_start_unix_s(); }
 
   Mode select_mode() const {
-    if (is_stopping_) {
+    if (is_stopping_ || suspend_inhibitor_.is_suspending()) {
       return Mode::kAway;
     }
     if (schedule_.contains_time(absl::Now()) && !is_paused()) {
@@ -102,6 +107,9 @@ class Supervisor {
   std::string describe_state() const {
     if (is_stopping_) {
       return "the site is stopping";
+    }
+    if (suspend_inhibitor_.is_suspending()) {
+      return "the site runs no frames until the machine has resumed from its suspend";
     }
     if (select_mode() == Mode::kWorking) {
       return "the site runs frames now";
@@ -162,7 +170,7 @@ class Supervisor {
     return run_child_(options) == SiteExit::kLeft ? EXIT_SUCCESS : kStillMemberExitCode;
   } catch (const std::exception& error) {
     logger_.error(error.what());
-    return EXIT_FAILURE;
+    return dynamic_cast<const SiteConflictError*>(&error) != nullptr ? kConflictExitCode : EXIT_FAILURE;
   }
 
   void handle_signals() {
@@ -183,6 +191,9 @@ class Supervisor {
     if (WIFSIGNALED(status)) {
       throw std::runtime_error(fmt::format("the site process was ended by signal {}", WTERMSIG(status)));
     }
+    if (WEXITSTATUS(status) == kConflictExitCode) {
+      throw SiteConflictError("the site has the data directory or the address of another: see the previous message");
+    }
     if (WEXITSTATUS(status) != EXIT_SUCCESS && WEXITSTATUS(status) != kStillMemberExitCode) {
       throw std::runtime_error(fmt::format("the site process failed with exit code {}", WEXITSTATUS(status)));
     }
@@ -200,6 +211,7 @@ class Supervisor {
   Schedule schedule_;
   spdlog::logger logger_;
   FileDescriptor signals_;
+  SuspendInhibitor suspend_inhibitor_{logger_};
   std::optional<ControlSocket> control_socket_;
   std::filesystem::path state_path_;  ///< Keeps the next two fields across restarts.
   bool may_be_member_;

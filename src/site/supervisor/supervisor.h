@@ -3,7 +3,7 @@
 //
 //   working  in a period and not paused;
 //   storage  otherwise, while the cluster may still need this site's replicas or vote: the child has no workers;
-//   away     otherwise: there is no child.
+//   away     otherwise, and during a suspend of the machine: there is no child.
 //
 // Every change of mode is a graceful leave and a new start, so the protocols see nothing but leaves and restarts.
 #pragma once

@@ -83,6 +83,8 @@ class FaultInjector {
   void corrupt_records(size_t index);
   void corrupt_task_value(size_t index);
   void restore_old_disk(size_t index);
+  void clone_disk(size_t index) { supervisor_.duplicate_site(index, true); }
+  void duplicate_address(size_t index) { supervisor_.duplicate_site(index, false); }
   void lose_disk(size_t index);
   void swap_addresses(size_t index);
 

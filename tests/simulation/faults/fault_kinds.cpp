@@ -38,6 +38,8 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"task_value_corruption", kCrash, &Self::corrupt_task_value},
       {"old_disk", kCrash, &Self::restore_old_disk},
       {"disk_loss", kCrash, &Self::lose_disk},
+      {"cloned_disk", kCrash, &Self::clone_disk},
+      {"duplicate_address", kCrash, &Self::duplicate_address},
       {"address_swap", kCrash, &Self::swap_addresses},
   };
   return kKinds;

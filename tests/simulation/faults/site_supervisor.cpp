@@ -65,6 +65,9 @@ void SiteSupervisor::set_downtime(size_t index, Duration downtime) {
 }
 
 void SiteSupervisor::restart_if_due(size_t index) {
+  if (duplicate_ && !(cluster_.is_running(duplicate_->index) && cluster_.is_running(duplicate_->original_index))) {
+    end_duplicate();
+  }
   SiteState& site = sites_[index];
   if (cluster_.is_running(index) || site.is_destroyed) {
     return;
@@ -106,6 +109,38 @@ bool SiteSupervisor::is_released(size_t index) {
          std::ranges::all_of(monitor_.get_newest_view().sites, [&](const auto& member) {
            return monitor_.find_site_index(member.first).value_or(index) != index;
          });
+}
+
+void SiteSupervisor::duplicate_site(size_t index, bool copies_disk) {
+  if (damaged_index_ || is_disk_loss_unlimited_ || !cluster_.is_running(index) || !sites_[index].was_admitted) {
+    return;
+  }
+  const size_t new_index = cluster_.add_site();
+  cluster_.kill_site(new_index);
+  if (copies_disk) {
+    cluster_.get_host(new_index).get_disk().records = cluster_.get_host(index).get_disk().records;
+  } else {
+    cluster_.get_host(new_index).set_advertised_address(cluster_.get_host(index).get_address());
+  }
+  cluster_.restart_site(new_index);
+  duplicate_ = {index, new_index, copies_disk};
+  damaged_index_ = index;  // If the copy is admitted, the original disk becomes an old one.
+  last_unstable_time_ = simulator_.get_time();
+  ++counters_[copies_disk ? "fault.disk_cloned" : "fault.address_duplicated"];
+}
+
+void SiteSupervisor::end_duplicate() {
+  const auto [original_index, index, has_disk_copy] = *std::exchange(duplicate_, {});
+  SimulatedHost& host = cluster_.get_host(index);
+  host.crash_process();
+  host.set_advertised_address(host.get_address());
+  if (has_disk_copy) {
+    sites_[index].is_destroyed = true;
+    sites_[index].old_disk.reset();
+    host.get_disk() = {};
+    monitor_.handle_disk_rollback(original_index);
+    monitor_.handle_disk_replacement(index);
+  }
 }
 
 void SiteSupervisor::swap_disks(size_t first_index, size_t second_index) {

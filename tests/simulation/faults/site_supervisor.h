@@ -28,6 +28,10 @@ class SiteSupervisor {
   /// Empties the site's disk or replaces its machine, as soon as that is covered.
   void lose_disk(size_t index);
 
+  /// Starts a new machine with a copy of the site's disk, or else with its address, if that is covered now. Once either
+  /// process has ended, the operator removes the copy or corrects the address.
+  void duplicate_site(size_t index, bool copies_disk);
+
   /// Ends both processes. Each site then restarts at the other's address.
   void swap_disks(size_t first_index, size_t second_index);
 
@@ -44,6 +48,13 @@ class SiteSupervisor {
     bool is_destroyed = false;
   };
 
+  struct Duplicate {
+    size_t original_index = 0;
+    size_t index = 0;
+    bool has_disk_copy = false;
+  };
+
+  void end_duplicate();
   void poll_sites();
   void restart_if_due(size_t index);
   void update_damage();
@@ -66,6 +77,7 @@ class SiteSupervisor {
   /// The site that must be part of a stable cluster before another disk is damaged.
   std::optional<size_t> damaged_index_;
   std::optional<size_t> pending_loss_index_;
+  std::optional<Duplicate> duplicate_;
   bool is_repairing_loss_ = false;
   TimePoint last_unstable_time_;
   Timer poll_timer_;
