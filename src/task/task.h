@@ -115,6 +115,7 @@ struct Task {
   bool must_copy_outputs = false;
   Perturbation perturbation = Perturbation::kNone;
   bool is_audit = false;  ///< It repeats a task of any site, and commits nothing.
+  uint8_t priority = 0;   ///< The idle cores of a site join the parallel loops of the tasks with the highest.
 
   bool is_fused() const { return fusion.microthreads != 0; }
   bool may_use_output_blocks() const { return is_recomputable && !must_copy_outputs; }
@@ -206,7 +207,9 @@ struct TaskResult {
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
   LogTail log;                            ///< Also of a failed task. Its limits are not checked.
   FusionReport fusion;
-  bool is_damaged = false;  ///< `error` is a checksum mismatch, so another run may succeed.
+  bool is_damaged = false;          ///< `error` is a checksum mismatch, so another run may succeed.
+  uint8_t useful_thread_count = 1;  ///< That the task's longest parallel loop could have used, idle cores or not.
+  uint64_t helper_time_ns = 0;      ///< The part of `run_time_ns` that parallel loops ran on further cores.
 
   bool is_fused() const { return fusion.call_count > 0; }
   size_t get_call_count() const { return is_fused() ? fusion.call_count : 1 + followers.size(); }

@@ -14,6 +14,8 @@ uint64_t compute_digest(const Message& message) {
 uint64_t compute_result_digest(TaskResult result) {
   result.id = 0;
   result.run_time_ns = 0;
+  result.useful_thread_count = 1;
+  result.helper_time_ns = 0;
   result.log = {};
   result.fusion.slow_microthreads = 0;
   return compute_digest(encode(result));
