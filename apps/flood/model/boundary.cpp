@@ -44,7 +44,7 @@ std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples,
 
 BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
                            double end_s) {
-  const std::vector<BoundarySample> samples = clip_series(boundary.samples, start_s, end_s);
+  const std::vector<BoundarySample> samples = clip_series(boundary.get_series(member.index), start_s, end_s);
   if (boundary.is_stage) {
     return {.is_stage = true, .start_level_m = samples.front().value, .end_level_m = samples.back().value};
   }
@@ -62,7 +62,9 @@ BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Mem
 
 double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
                                  double end_s) {
-  const double peak = std::ranges::max(clip_series(boundary.samples, start_s, end_s), {}, &BoundarySample::value).value;
+  const double peak =
+      std::ranges::max(clip_series(boundary.get_series(member.index), start_s, end_s), {}, &BoundarySample::value)
+          .value;
   if (boundary.is_stage) {
     return peak - boundary.min_bed_m;
   }

@@ -67,6 +67,7 @@ struct PatchFeatures {
   std::vector<Probe> probes;
   std::vector<Outlet> outlets;
   std::vector<WaterRun> initial_water;  ///< It is at rest, at the level that its boundary has at time 0.
+  std::vector<float> loss_rates;        ///< Of infiltration and drainage, in quanta a second.
 };
 
 }  // namespace flood

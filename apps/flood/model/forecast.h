@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -42,11 +43,33 @@ struct BoundarySample {
 /// Cells that share a river's inflow, or whose water level is prescribed.
 struct Boundary {
   bool is_stage = false;
-  Box box;               ///< Contains the cells, and a stage's initial water.
-  double min_bed_m = 0;  ///< Of the same cells.
-  std::vector<BoundarySample> samples;
+  Box box;                                          ///< Contains the cells, and a stage's initial water.
+  double min_bed_m = 0;                             ///< Of the same cells.
+  std::vector<std::vector<BoundarySample>> series;  ///< One for all members, or several that they take in turn.
   /// For each cell of an inflow, the discharge from which it gets an equal share. They increase from 0.
   std::vector<float> min_discharges_m3_per_s;
+
+  [[nodiscard]] std::span<const BoundarySample> get_series(size_t member_index) const {
+    return series[member_index % series.size()];
+  }
+  [[nodiscard]] double get_max_value() const {
+    return std::ranges::max(series | std::views::join, {}, &BoundarySample::value).value;
+  }
+};
+
+/// The totals of a flow from which members start, in quanta (units.h).
+struct InitialState {
+  uint64_t volume = 0;
+  uint32_t max_depth = 0;
+};
+
+/// How a forecast continues from the previous one, and what it leaves for the next.
+struct CycleSettings {
+  /// Member i starts from flow i modulo their count. With none, it starts from PatchFeatures::initial_water.
+  std::vector<InitialState> initial_states;
+  Box initial_wet_box;
+  double save_time_s = 0;         ///< If not 0, a round ends then, and its flow is saved.
+  uint64_t terrain_checksum = 0;  ///< It is saved with the flow.
 };
 
 struct Forecast {
@@ -69,6 +92,7 @@ struct Forecast {
   int rain_cell_count = 0;                ///< Of a rainfall grid, or 0.
   int rain_member_count = 1;              ///< Member i gets rainfall i modulo this.
   std::vector<WaterRun> permanent_water;  ///< What is submerged at the lowest level of a stage.
+  CycleSettings cycle;
 
   /// Returns the depth above which a cell counts as flooded.
   [[nodiscard]] double get_flood_depth_m() const {

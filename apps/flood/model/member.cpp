@@ -34,7 +34,10 @@ std::vector<StormTrack> draw_storm_tracks(const Forecast& forecast) {
 }  // namespace
 
 Member draw_member(const Forecast& forecast, int member_index) {
-  Member member{.manning_n = forecast.manning_n, .storms = draw_storm_tracks(forecast)};
+  Member member{.manning_n = forecast.manning_n, .storms = draw_storm_tracks(forecast), .index = member_index};
+  if (const std::vector<InitialState>& states = forecast.cycle.initial_states; !states.empty()) {
+    member.initial_state = states[member_index % states.size()];
+  }
   if (member_index == 0) {
     return member;
   }

@@ -28,6 +28,8 @@ struct Member {
   double inflow_factor = 1;
   double manning_n = 0;
   std::vector<StormTrack> storms;
+  int index = 0;
+  InitialState initial_state;
 };
 
 /// Member 0 is unperturbed. A member does not depend on `forecast.member_count`.

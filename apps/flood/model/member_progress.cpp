@@ -3,8 +3,9 @@
 namespace flood {
 
 MemberProgress MemberProgress::start_attempt(const Member& member, std::vector<DepthFloor> floors) {
-  const MemberTotals totals{.restart_count = floors.size()};
-  return {member, std::move(floors), totals, {}, std::vector<Depth>(kPlanLag)};
+  const MemberTotals totals{.initial_volume = member.initial_state.volume, .restart_count = floors.size()};
+  const Depth depth = member.initial_state.max_depth;
+  return {member, std::move(floors), totals, {}, std::vector<Depth>(kPlanLag, depth), depth};
 }
 
 RoundPlan MemberProgress::plan_next_round(const Forecast& forecast, RainSeries rain) {
@@ -26,6 +27,7 @@ bool MemberProgress::record_round(const Forecast& forecast, TimeWindow round_win
   totals.rain_volume += report.rain_volume;
   totals.inflow_volume += report.inflow_volume;
   totals.initial_volume += report.initial_volume;
+  totals.loss_volume += report.loss_volume;
   return true;
 }
 

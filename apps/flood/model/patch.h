@@ -31,6 +31,7 @@ struct PatchInput {
   std::span<const BoundaryCell> boundary_cells;
   std::span<const Probe> probes;
   std::span<const WaterRun> initial_water;
+  std::span<const float> loss_rates;
 };
 
 /// Describes the patch's own cells. Volumes are in quanta times cells.
@@ -39,6 +40,7 @@ struct RoundReport {
   uint64_t rain_volume = 0;
   uint64_t inflow_volume = 0;  ///< From inflow and stage boundaries.
   uint64_t initial_volume = 0;
+  uint64_t loss_volume = 0;
   Box wet_box;  ///< Contains the cells that can change without rain, at the end of the round.
 };
 
@@ -71,6 +73,7 @@ struct PatchRound {
   const PatchInput& input;
   const RoundPlan& plan;
   const StateView& old_state;
+  /// They take precedence over `old_state`, so in the first round, one may hold the whole initial flow.
   std::span<const Halo> halos;
   /// It may be `old_state` if that has the dense layout.
   StateWriter& new_state;

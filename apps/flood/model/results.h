@@ -25,6 +25,7 @@ struct MemberTotals {
   uint64_t initial_volume = 0;
   uint64_t rain_volume = 0;
   uint64_t inflow_volume = 0;
+  uint64_t loss_volume = 0;
   uint64_t stored_volume = 0;  ///< At the end.
   uint64_t step_count = 0;
   uint64_t restart_count = 0;

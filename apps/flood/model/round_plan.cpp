@@ -24,19 +24,6 @@ double compute_stable_step_s(const Forecast& forecast, double depth_m) {
   return kMaxCourantNumber * forecast.grid.get_wave_spacing_m() / std::sqrt(kGravityMPerS2 * depth_m);
 }
 
-double get_cumulative_rain_m(RainSeries rain, double time_s) {
-  const auto next = std::ranges::upper_bound(rain, time_s, {}, &RainSample::time_s);
-  if (next == rain.begin()) {
-    return 0;
-  }
-  const RainSample& last = *std::prev(next);
-  if (next == rain.end()) {
-    return last.cumulative_m;
-  }
-  // std::lerp is monotonic, so the rain of a round is never negative.
-  return std::lerp(last.cumulative_m, next->cumulative_m, (time_s - last.time_s) / (next->time_s - last.time_s));
-}
-
 /// Rounds the totals and not their difference, so that rounding errors do not add up over rounds.
 double compute_rain_quanta(RainSeries rain, const Member& member, TimeWindow window) {
   const double scale = member.rain_factor * kQuantaPerMetre;
@@ -65,11 +52,12 @@ TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double dep
     max_length_s =
         std::min(max_length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
   }
-  const double remaining_s = forecast.duration_s - previous.end_s;
+  const double end_s = previous.end_s < forecast.cycle.save_time_s ? forecast.cycle.save_time_s : forecast.duration_s;
+  const double remaining_s = end_s - previous.end_s;
   const int step_count = forecast.steps_per_round;
   const double length_s = std::min(step_count * step_s, max_length_s);
   if (remaining_s <= length_s) {
-    return {previous.end_s, forecast.duration_s, step_count};
+    return {previous.end_s, end_s, step_count};
   }
   // Halving the last two rounds avoids a last step of almost zero.
   return {previous.end_s, previous.end_s + std::min(length_s, remaining_s / 2), step_count};
@@ -87,6 +75,19 @@ Box bound_circle(const Grid& grid, Position centre, double radius_m) {
 }
 
 }  // namespace
+
+double get_cumulative_rain_m(RainSeries rain, double time_s) {
+  const auto next = std::ranges::upper_bound(rain, time_s, {}, &RainSample::time_s);
+  if (next == rain.begin()) {
+    return 0;
+  }
+  const RainSample& last = *std::prev(next);
+  if (next == rain.end()) {
+    return last.cumulative_m;
+  }
+  // std::lerp is monotonic, so the rain of a round is never negative.
+  return std::lerp(last.cumulative_m, next->cumulative_m, (time_s - last.time_s) / (next->time_s - last.time_s));
+}
 
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors) {
@@ -109,7 +110,8 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
                  .peak_rain = std::ranges::max(rain_quanta),
                  .storm_radius_m = forecast.storms.radius_m,
                  .arrival_depth = static_cast<Depth>(forecast.arrival_depth_m * kQuantaPerMetre),
-                 .is_last = window.end_s == forecast.duration_s};
+                 .is_last = window.end_s == forecast.duration_s,
+                 .saves_flow = window.end_s == forecast.cycle.save_time_s};
   if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
     plan.grid_rain = std::move(rain_quanta);
   }
@@ -151,8 +153,15 @@ double bound_end_of_next_rounds(TimeWindow window) {
 }
 
 std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {
+  // A saved flow includes the films that are too thin to keep a tile active.
+  if (window.start_s < forecast.cycle.save_time_s && forecast.cycle.save_time_s <= window.end_s) {
+    return {forecast.grid.get_raster_box()};
+  }
   std::vector<Box> boxes(forecast.boundaries.size());
   std::ranges::transform(forecast.boundaries, boxes.begin(), &Boundary::box);
+  if (window.start_s == 0) {
+    boxes.push_back(forecast.cycle.initial_wet_box);
+  }
   if (std::ranges::max(list_rain_quanta(forecast, rain, member, window)) == 0) {
     return boxes;
   }

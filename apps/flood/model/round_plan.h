@@ -39,6 +39,7 @@ struct RoundPlan {
   std::vector<BoundaryPlan> boundaries;
   Depth arrival_depth = 0;
   bool is_last = false;
+  bool saves_flow = false;
 };
 
 /// From `start_s` on, steps are planned as if a depth of `depth_m` had been observed.
@@ -50,6 +51,9 @@ struct DepthFloor {
 inline constexpr int kMaxStepsPerRound = 64;
 /// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
 inline constexpr int kPlanLag = 4;
+
+/// `rain` is one series.
+double get_cumulative_rain_m(RainSeries rain, double time_s);
 
 /// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
@@ -65,7 +69,8 @@ DepthFloor make_depth_floor(const Forecast& forecast, TimeWindow window, Depth m
 /// Returns a time by which the kPlanLag rounds after `window` will have ended.
 double bound_end_of_next_rounds(TimeWindow window);
 
-/// Returns boxes that contain every cell that rain or a boundary may wet during `window`.
+/// Returns boxes that contain every cell that rain, a boundary or the initial flow may wet during `window`, or that is
+/// saved in it.
 std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window);
 
 /// Returns columns that contain the cells of `row` on which `storm` rains.

@@ -69,6 +69,39 @@ void StripPass::set_rain_weights(int row) {
   }
 }
 
+void StripPass::subtract_losses_from_rain(int row) {
+  const Interval columns = get_row(row).active_columns;
+  const auto length_s = static_cast<float>(round_.plan.window.get_length_s());
+  remaining_losses_.resize(buffers_.size() * kRowCapacity);
+  const float* __restrict rates = &round_.input.loss_rates[bed_box_.get_offset(columns.begin, row)];
+  int32_t* __restrict rain = &get_row(row).buffer->rain[get_index(columns.begin)];
+  int32_t* __restrict remaining = get_remaining_losses(columns.begin, row);
+  const auto sum_own_rain = [&] {
+    return round_.kernels.sum_rain(*get_row(row).buffer, get_indexes(get_row(row).changed_columns));
+  };
+  const uint64_t gross_rain_volume = sum_own_rain();
+  for (int index = 0; index < columns.get_length(); ++index) {
+    const int32_t loss = (static_cast<int32_t>(2 * length_s * rates[index]) + 1) / 2;
+    const int32_t lost_rain = std::min(std::max(rain[index], 0), loss);
+    rain[index] -= lost_rain;
+    remaining[index] = loss - lost_rain;
+  }
+  result_.report.loss_volume += gross_rain_volume - sum_own_rain();
+}
+
+void StripPass::subtract_losses_from_depths(int row) {
+  const Interval columns = get_row(row).changed_columns;
+  const int32_t* __restrict remaining = get_remaining_losses(columns.begin, row);
+  Depth* __restrict depths = &get_row(row).buffer->depth[get_index(columns.begin)];
+  uint64_t volume = 0;
+  for (int index = 0; index < columns.get_length(); ++index) {
+    const Depth loss = std::min(std::max(static_cast<int32_t>(depths[index] - kDryDepth), 0), remaining[index]);
+    depths[index] -= loss;
+    volume += loss;
+  }
+  result_.report.loss_volume += volume;
+}
+
 void StripPass::load_terrain(int row) {
   const PatchInput& input = round_.input;
   const RoundPlan& plan = round_.plan;
@@ -81,6 +114,9 @@ void StripPass::load_terrain(int row) {
                              rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1);
   if (plan.peak_rain > 0) {
     result_.report.rain_volume += round_.kernels.sum_rain(buffer, get_indexes(entry.changed_columns));
+  }
+  if (!input.loss_rates.empty()) {
+    subtract_losses_from_rain(row);
   }
   if (!input.roughness.empty()) {
     std::copy_n(&input.roughness[offset - 1], columns.get_length() + 1,

@@ -79,8 +79,8 @@ void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
       }
     }
   };
-  std::ranges::for_each(round_.halos, load_halo);
   load_halo(overwritten_);
+  std::ranges::for_each(round_.halos, load_halo);
 }
 
 void StripPass::load_row(int row, RowBuffer& buffer) {
@@ -182,6 +182,9 @@ void StripPass::store_row(int row) {
   const Interval columns = get_row(row).changed_columns;
   if (columns.is_empty()) {
     return;
+  }
+  if (!remaining_losses_.empty()) {
+    subtract_losses_from_depths(row);
   }
   subtract_sent_cells(row);
   result_.update_counts.owned += columns.get_length() * step_count_;

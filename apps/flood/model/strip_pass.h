@@ -77,6 +77,13 @@ class StripPass {
   /// Requires the rows on both sides, before any step has changed their depths.
   void set_bank_factors(int row);
   void set_rain_weights(int row);
+  /// A round's losses come from its rain first, and the rest from the depth above kDryDepth after its last step. A
+  /// thinner film stays, because whether its cell is computed depends on the tiling.
+  void subtract_losses_from_rain(int row);
+  void subtract_losses_from_depths(int row);
+  int32_t* get_remaining_losses(int column, int row) {
+    return &remaining_losses_[row % buffers_.size() * kRowCapacity + get_index(column)];
+  }
   /// The depth that a stage cell has before its level is imposed must not become its peak.
   void save_boundary_peaks(const Row& row);
   void apply_boundaries(int step, const Row& row);
@@ -96,6 +103,7 @@ class StripPass {
   int first_column_;
   std::array<Row, kRowRingSize> rows_;
   std::vector<Depth> boundary_peaks_;
+  ScratchVector<int32_t> remaining_losses_;
   alignas(RowBuffer) std::array<float, kRowCapacity> rain_weights_{};
 };
 

@@ -64,7 +64,8 @@ void send_orders(neap::Context& context, const MemberItems& items, uint64_t roun
 }  // namespace
 
 void report_progress(neap::Context& context, const Forecast& forecast, MemberJob& job) {
-  const auto units = static_cast<uint64_t>(job.progress.window.end_s / forecast.duration_s * kProgressUnitsPerMember);
+  const auto units = static_cast<uint64_t>(
+      job.cost_profile.get_work_fraction(job.progress.window.end_s / forecast.duration_s) * kProgressUnitsPerMember);
   if (units > job.completed_units) {
     context.add_progress(units - std::exchange(job.completed_units, units));
   }
@@ -83,6 +84,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
     total.rain_volume += report.rain_volume;
     total.inflow_volume += report.inflow_volume;
     total.initial_volume += report.initial_volume;
+    total.loss_volume += report.loss_volume;
     sources.push_back(report.wet_box);
   }
   if (const TimeWindow window = state.rounds.front().window; window.step_count > 0 && !state.is_unstable) {

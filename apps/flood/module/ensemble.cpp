@@ -27,13 +27,17 @@ void free_item(neap::Context& context, neap::Rewrite<Element> item) {
 }
 
 void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input, MemberJob job) {
-  const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
+  const auto [forecast, tiling, cost_profile] = neap::decode_value<ForecastInput>(forecast_input);
   const MemberItems items{tiling,
                           context.create_collection<Word>(),
                           context.create_item<int64_t>(get_series_size(forecast)),
                           static_cast<uint32_t>(forecast.get_outflow_interval_count()),
                           job.member_index % forecast.rain_member_count,
-                          forecast.duration_s};
+                          forecast.duration_s,
+                          job.member_index,
+                          static_cast<uint32_t>(job.progress.floors.size()),
+                          static_cast<uint32_t>(forecast.cycle.initial_states.size())};
+  job.cost_profile = cost_profile;
   job.progress = MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors);
   job.existing_tiles.clear();
   job.update_counts = {};
@@ -174,6 +178,7 @@ void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
   // These would be copied into each frame of the statistics.
   input.forecast.boundaries.clear();
   input.forecast.permanent_water.clear();
+  input.forecast.cycle = {};
   context.spawn<flood::emit_description>(context.get_input(flood::kDescriptionKey));
   const int member_count = input.forecast.member_count;
   context.add_progress(0, member_count * flood::kProgressUnitsPerMember);

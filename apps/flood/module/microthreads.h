@@ -44,6 +44,9 @@ struct MemberItems {
   uint32_t interval_count = 0;
   int rain_index = 0;
   double duration_s = 0;
+  int member_index = 0;
+  uint32_t restart_count = 0;
+  uint32_t initial_flow_count = 0;
 };
 
 struct TileOrder {
@@ -70,6 +73,7 @@ inline constexpr uint64_t kProgressUnitsPerMember = 1000;
 struct MemberJob {
   int member_index = 0;
   neap::Slot<MemberPeaks> result;
+  CostProfile cost_profile;
   MemberProgress progress;
   uint64_t completed_units = 0;           ///< By the attempt that got furthest.
   std::vector<TileIndex> existing_tiles;  ///< Sorted.

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "model/cost_profile.h"
+#include "model/packed_flow.h"
 #include "model/packed_raster.h"
 #include "model/results.h"
 #include "model/tiling.h"
@@ -13,6 +15,7 @@ namespace flood {
 struct ForecastInput {
   Forecast forecast;
   Tiling tiling;
+  CostProfile cost_profile;
 };
 
 /// Holds an encoded ForecastInput.
@@ -21,6 +24,10 @@ inline constexpr std::string_view kForecastInputKey = "forecast";
 inline std::string get_rain_input_key(int rain_index) { return "rain/" + std::to_string(rain_index); }
 /// Returns the key of an encoded PatchInput.
 inline std::string get_tile_input_key(TileIndex tile) { return "tile/" + std::to_string(tile); }
+/// Returns the key of a PackedFlow that covers a tile and its halo.
+inline std::string get_initial_flow_input_key(size_t flow_index, TileIndex tile) {
+  return "flow/" + std::to_string(flow_index) + "/" + std::to_string(tile);
+}
 /// What the tool needs to write the result files without the scenario. The module copies this input to the output of
 /// the same key, which sorts first.
 inline constexpr std::string_view kDescriptionKey = "description";
@@ -32,6 +39,16 @@ inline constexpr std::string_view kMemberOutputPrefix = "member";
 /// Starts the key of a PartOutput. The keys sort after those of the members, and by band. Tiles that were never active
 /// have no output.
 inline constexpr std::string_view kPartOutputPrefix = "part";
+
+/// Starts the key of a StateOutput. The keys sort last.
+inline constexpr std::string_view kStateOutputPrefix = "state";
+
+/// A tile's saved flow. Those of an attempt that became unstable later are void.
+struct StateOutput {
+  int member_index = 0;
+  uint64_t restart_count = 0;
+  PackedFlow flow;
+};
 
 /// A tile's rows are output in *bands* of up to this many, so that their statistics are computed in the cache.
 inline constexpr int kMaxBandHeight = 64;

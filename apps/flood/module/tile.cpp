@@ -10,10 +10,23 @@ namespace {
 constexpr double kRowCost = 100;
 constexpr size_t kMaxNeighbourCount = 8;
 
-RoundResult run_round(neap::Context& context, const PatchRound& round, const MemberItems& items,
+RoundResult run_round(neap::Context& context, PatchRound round, const MemberItems& items, TileIndex tile,
                       const neap::Accumulate<int64_t>& series, RowRing& ring) {
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
+  Flow initial_flow;
+  Halo initial_halo;
+  if (round.plan.window.start_s == 0 && items.initial_flow_count > 0) {
+    const std::string key = get_initial_flow_input_key(items.member_index % items.initial_flow_count, tile);
+    initial_flow = unpack_flow(context.read_input<PackedFlow>(key), items.tiling.get_cells_with_halo(tile));
+    initial_halo = initial_flow.get_halo();
+    round.halos = {&initial_halo, 1};
+  }
   RoundResult result = advance_patch(round, ring);
+  if (round.plan.saves_flow) {
+    StateOutput output{items.member_index, items.restart_count};
+    pack_flow<StateView>(round.new_state, round.input.cells, output.flow);
+    context.emit_value({kStateOutputPrefix, items.member_index, tile}, output);
+  }
   accumulate_series(round.plan, items.interval_count, result,
                     [&](size_t offset, std::span<const int64_t> terms) { series.apply(offset, terms); });
   return result;
@@ -42,8 +55,9 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   const StateView old_state(input.cells, get_state_words(state.get_old_elements()));
   StateWriter new_state(input.cells, state_words);
   RowRing ring;
-  const RoundResult result = run_round(
-      context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, series, ring);
+  const RoundResult result =
+      run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, tile,
+                series, ring);
   state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
   WordPacker packer;
@@ -83,7 +97,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     StateWriter new_state(input.cells, is_in_item ? spare_words : state_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, series, ring);
+        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, 0, series, ring);
     words = new_state.get_words();
     is_stable = progress.record_round(forecast, plan.window, result.report);
     job.update_counts.add_counts(result.update_counts);

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxBoundaryCount = 64;
 /// Every round of a member decodes them.
 constexpr size_t kMaxBoundarySampleCount = 10'000;
+constexpr size_t kMaxEnsembleSampleCount = 50'000;
 constexpr double kMaxDischargeM3PerS = 500'000;
 
 /// Returns the rows that the forecast needs, with `datum` subtracted from their values.
@@ -37,6 +38,24 @@ std::vector<BoundarySample> select_boundary_samples(const SeriesFile& file, doub
   return samples;
 }
 
+void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& boundary, Scenario& scenario) {
+  const Terrain& terrain = scenario.terrain;
+  const bool is_stage = boundary.is_stage;
+  const double lowest_m = terrain.datum_m + boundary.min_bed_m;
+  const SeriesFile file = is_stage
+                              ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis)
+                              : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)", "discharge (m³/s)"}, 0,
+                                           kMaxDischargeM3PerS, axis);
+  std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
+  boundary.series.push_back(select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0));
+  if (is_stage && std::ranges::max(boundary.series.back(), {}, &BoundarySample::value).value <= boundary.min_bed_m) {
+    scenario.warnings.push_back(
+        fmt::format("{}: level_m never exceeds the boundary's lowest elevation of {:.2f} m; it must be an elevation in "
+                    "the terrain's datum, not a depth",
+                    path.string(), lowest_m));
+  }
+}
+
 /// Returns the boundary's cells.
 std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis& axis, Outline& outline,
                                Scenario& scenario) {
@@ -50,19 +69,18 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
       outline.get_faces()[index].outlet_slope = 0;
     }
   }
-  const std::filesystem::path path = reader.get_path("file");
-  const double lowest_m = terrain.datum_m + boundary.min_bed_m;
-  const SeriesFile file = is_stage
-                              ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis)
-                              : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)", "discharge (m³/s)"}, 0,
-                                           kMaxDischargeM3PerS, axis);
-  std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
-  boundary.samples = select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0);
-  if (is_stage && std::ranges::max(boundary.samples, {}, &BoundarySample::value).value <= boundary.min_bed_m) {
-    scenario.warnings.push_back(
-        fmt::format("{}: level_m never exceeds the boundary's lowest elevation of {:.2f} m; it must be an elevation in "
-                    "the terrain's datum, not a depth",
-                    path.string(), lowest_m));
+  for (size_t sample_count = 0; const std::filesystem::path& path : reader.list_paths("file")) {
+    add_series(path, axis, boundary, scenario);
+    if (sample_count += boundary.series.back().size(); sample_count > kMaxEnsembleSampleCount) {
+      reader.reject_value(
+          "file", fmt::format("series with at most {} rows in all within the forecast", kMaxEnsembleSampleCount));
+    }
+  }
+  for (const Boundary& other : scenario.forecast.boundaries) {
+    if (const size_t count = other.series.size();
+        count > 1 && boundary.series.size() > 1 && boundary.series.size() != count) {
+      reader.reject_value("file", fmt::format("one path, or {} as another boundary has", count));
+    }
   }
   if (!is_stage) {
     cells = select_inflow_cells(terrain, cells, TomlReader::describe_source(table.source()), boundary);
@@ -125,7 +143,7 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
   for (size_t index = 0; index < inflow_tables.size(); ++index) {
     close_upstream_faces(boundaries[index], boundaries, outline);
   }
-  add_stage_water(stages, outline, scenario);
+  add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);
   for (size_t index = 0; index < inflow_tables.size(); ++index) {
     if (const OutlineFace* face = find_adjacent_outlet(boundaries[index], outline)) {
       scenario.warnings.push_back(fmt::format(

@@ -31,10 +31,12 @@ class ResultReceiver {
         throw_error("program {} returned an incomplete forecast, with {} members", program_id_, result_.members.size());
       }
       finish_bands_before(INT_MAX);
+      saved_flows_promise_.set_value(std::move(saved_flows_));
     } catch (...) {
       if (!has_all_members_) {
         return promise_.set_exception(std::current_exception());
       }
+      saved_flows_promise_.set_exception(std::current_exception());
       for (auto& [key, band] : pending_bands_) {
         band.promise.set_exception(std::current_exception());
       }
@@ -48,7 +50,13 @@ class ResultReceiver {
   };
 
   void add_output(std::string_view key, std::string_view value) {
-    if (has_all_members_) {
+    if (has_all_members_ && key.starts_with(kStateOutputPrefix)) {
+      finish_bands_before(INT_MAX);
+      if (auto output = neap::decode_value<StateOutput>(value);
+          output.restart_count == restart_counts_.at(output.member_index)) {
+        std::ranges::move(output.flow, std::back_inserter(saved_flows_[output.member_index]));
+      }
+    } else if (has_all_members_) {
       auto [cells, packed_layers] = neap::decode_value<PartOutput>(value);
       finish_bands_before(cells.rows.begin);
       for (size_t layer = 0; layer < packed_layers.size(); ++layer) {
@@ -59,12 +67,15 @@ class ResultReceiver {
       const Scenario& scenario = get_scenario_(value);
       member_count_ = scenario.forecast.member_count;
       create_layers(scenario);
+      saved_flows_.resize(member_count_);
+      result_.saved_flows = saved_flows_promise_.get_future();
     } else if (member_count_ > 0 && key.starts_with(kMeasurementOutputPrefix)) {
       const auto measurement = neap::decode_value<Measurement>(value);
       result_.measurement.update_counts.add_counts(measurement.update_counts);
       result_.measurement.state_bytes += measurement.state_bytes;
     } else if (member_count_ > 0 && key.starts_with(kMemberOutputPrefix)) {
       result_.members.push_back(decode_member_totals(format_version_, value));
+      restart_counts_.push_back(result_.members.back().restart_count);
       if (std::ssize(result_.members) == member_count_) {
         promise_.set_value(std::move(result_));
         has_all_members_ = true;
@@ -100,15 +111,27 @@ class ResultReceiver {
   bool has_all_members_ = false;
   ForecastResult result_;
   std::promise<ForecastResult> promise_;
+  std::vector<uint64_t> restart_counts_;  ///< By member, as is the next.
+  std::vector<PackedFlow> saved_flows_;
+  std::promise<std::vector<PackedFlow>> saved_flows_promise_;
   std::map<std::pair<int, size_t>, PendingBand> pending_bands_;  ///< By first row and layer.
 };
+
+std::string encode_overlapping_parts(const PackedFlow& flow, const Box& box) {
+  PackedFlow parts;
+  std::ranges::copy_if(flow, std::back_inserter(parts),
+                       [&](const FlowPart& part) { return !intersect(part.cells, box).is_empty(); });
+  return neap::encode_value(parts);
+}
 
 }  // namespace
 
 neap::Submission make_submission(const std::filesystem::path& module_path, const std::string& program_name,
                                  const Scenario& scenario) {
   std::vector<neap::SubmissionInput> inputs = {
-      {std::string(kForecastInputKey), neap::encode_value(ForecastInput{scenario.forecast, scenario.tiling})},
+      {std::string(kForecastInputKey),
+       neap::encode_value(
+           ForecastInput{scenario.forecast, scenario.tiling, predict_cost_profile(scenario.forecast, scenario.rain)})},
       {std::string(kDescriptionKey), encode_description(scenario)}};
   for (int index = 0; index < scenario.forecast.rain_member_count; ++index) {
     inputs.push_back({.key = get_rain_input_key(index),
@@ -118,6 +141,12 @@ neap::Submission make_submission(const std::filesystem::path& module_path, const
     inputs.push_back({.key = get_tile_input_key(tile), .produce_value = [&, tile] {
                         return neap::encode_value(PatchData(scenario, scenario.tiling.get_cells(tile)).get_input());
                       }});
+    for (size_t index = 0; index < scenario.initial_flows.size(); ++index) {
+      inputs.push_back({.key = get_initial_flow_input_key(index, tile), .produce_value = [&, index, tile] {
+                          return encode_overlapping_parts(scenario.initial_flows[index],
+                                                          scenario.tiling.get_cells_with_halo(tile));
+                        }});
+    }
   }
   return {.module_path = module_path,
           .name = program_name,

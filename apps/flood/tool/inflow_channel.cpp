@@ -72,7 +72,7 @@ std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Ce
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return levels_m[index]; });
 
-  const double max_m3_per_s = kMaxInflowFactor * std::ranges::max(inflow.samples, {}, &BoundarySample::value).value;
+  const double max_m3_per_s = kMaxInflowFactor * inflow.get_max_value();
   const double cell_size_m = std::min(terrain.grid.cell_width_m, terrain.grid.cell_height_m);
   std::vector<Cell> cells;
   double discharge_m3_per_s = 0;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <regex>
 #include <system_error>
 #include <vector>
@@ -17,19 +18,40 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPreviousDirectoryName = ".previous";
 
-/// Returns the names of a forecast's files other than the summary.
+/// Returns sorted names.
+std::vector<fs::path> list_matching_files(const fs::path& directory, const std::regex& pattern) {
+  std::vector<fs::path> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (std::regex_match(entry.path().filename().string(), pattern)) {
+      names.push_back(entry.path().filename());
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+/// Returns the names of a forecast's files other than the summary and the state.
 std::vector<fs::path> list_data_files(const fs::path& directory) {
   // GDAL keeps overviews, statistics, and a projection that GeoTIFF cannot express, in files beside a raster.
   static const std::regex kPattern(
       R"((depth_max|depth_p[-\d.e]+|exceedance_[\d.]+m|arrival_time)\.tif(\.aux\.xml|\.ovr)?)"
       R"(|(outflow|gauges|warnings)\.csv|gauges\.nc|report\.html)");
-  std::vector<fs::path> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (std::regex_match(entry.path().filename().string(), kPattern)) {
-      names.push_back(entry.path().filename());
-    }
+  return list_matching_files(directory, kPattern);
+}
+
+/// The next forecast may read a state from the directory that it writes to, so states are not replaced with the
+/// results.
+std::vector<fs::path> list_state_files(const fs::path& directory) {
+  static const std::regex kPattern(R"(state_\d{8}T[\d.]+Z?\.bin)");
+  return list_matching_files(directory, kPattern);
+}
+
+/// Keeps the last state before `newest`, from which the forecast can be repeated.
+void remove_old_states(const fs::path& directory, const fs::path& newest) {
+  const std::vector<fs::path> names = list_state_files(directory);
+  for (size_t index = 1; index < names.size() && names[index] < newest; ++index) {
+    fs::remove(directory / names[index - 1]);
   }
-  return names;
 }
 
 fs::path create_output_directory(fs::path path) {
@@ -92,6 +114,10 @@ void OutputDirectory::publish_files() const {
   };
   for (const fs::path& name : list_data_files(get_staging_path())) {
     publish_file(name);
+  }
+  for (const fs::path& name : list_state_files(get_staging_path())) {
+    publish_file(name);
+    remove_old_states(path_, name);
   }
   directory_.sync_file();
   publish_file(kSummaryFileName);

@@ -10,6 +10,7 @@ PatchFeatures extract_features(const Scenario& scenario, const Box& box) {
     return values.empty() ? std::vector<float>() : extract_box(scenario.forecast.grid, values, box, 0);
   };
   PatchFeatures part{extract_raster(scenario.features.roughness), extract_raster(scenario.features.rain_cell_indexes)};
+  part.loss_rates = extract_raster(scenario.features.loss_rates);
   const auto is_in_box = [&](const auto& feature) { return !intersect(feature.cell.get_box(), box).is_empty(); };
   std::ranges::copy_if(scenario.features.boundary_cells, std::back_inserter(part.boundary_cells), is_in_box);
   std::ranges::copy_if(scenario.features.probes, std::back_inserter(part.probes), is_in_box);

@@ -17,7 +17,8 @@ class PatchData {
             features_.outlets,
             features_.boundary_cells,
             features_.probes,
-            features_.initial_water};
+            features_.initial_water,
+            features_.loss_rates};
   }
 
  private:

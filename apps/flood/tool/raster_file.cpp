@@ -150,6 +150,20 @@ size_t count_raster_cells(const std::filesystem::path& path) {
   return cell_count;
 }
 
+std::vector<double> read_raster_on_terrain(const std::string& description, const std::filesystem::path& path,
+                                           const Terrain& terrain, std::vector<std::string>& warnings) {
+  std::vector<double> values;
+  run_input_reader(description, warnings, [&] {
+    const InputRaster raster = open_input_raster(path);
+    check_same_grid(raster, terrain);
+    if (const std::optional<Unit> unit = parse_unit(raster.unit); unit && unit != Unit::kMetre) {
+      throw_error("the unit is {}, but must be metric; convert the values with gdal_calc.py", raster.unit);
+    }
+    values = raster.read_values();
+  });
+  return values;
+}
+
 std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain,
                                   std::vector<std::string>& warnings) {
   std::vector<float> roughness;

@@ -213,10 +213,13 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
       "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
       "are warning depths.</p>\n";
   html += "<section>\n" + format_plots(scenario, result) + "</section>\n";
-  return html +
-         "<p>The local-inertial model starts from dry ground, except below a stage, and has no infiltration or drains. "
-         "It does not apply to "
-         "supercritical flow, hydraulic jumps or dam breaks.</p>\n</html>\n";
+  const auto has_volume = [&](auto volume) { return std::ranges::any_of(result.members, volume); };
+  return html + fmt::format(
+                    "<p>The forecast starts {}, and {} water is lost to infiltration or drains. The local-inertial "
+                    "model does not "
+                    "apply to supercritical flow, hydraulic jumps or dam breaks.</p>\n</html>\n",
+                    has_volume(&MemberTotals::initial_volume) ? "with water on the terrain" : "from dry ground",
+                    has_volume(&MemberTotals::loss_volume) ? "some" : "no");
 }
 
 }  // namespace flood

@@ -13,6 +13,7 @@
 #include "tool/output_directory.h"
 #include "tool/raster_file.h"
 #include "tool/report.h"
+#include "tool/state_file.h"
 
 namespace flood {
 namespace {
@@ -25,7 +26,8 @@ uint64_t sum_outflow(const MemberTotals& member) {
 
 double compute_volume_error(const MemberTotals& member) {
   const uint64_t input_volume = member.initial_volume + member.rain_volume + member.inflow_volume;
-  const auto imbalance = static_cast<int64_t>(input_volume - member.stored_volume - sum_outflow(member));
+  const auto imbalance =
+      static_cast<int64_t>(input_volume - member.stored_volume - member.loss_volume - sum_outflow(member));
   return static_cast<double>(std::abs(imbalance)) / static_cast<double>(std::max<uint64_t>(input_volume, 1));
 }
 
@@ -61,6 +63,9 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
   summary["warnings"] = list_quality_warnings(scenario, result);
   if (scenario.start_time) {
     summary["start_time"] = format_timestamp(*scenario.start_time);
+    if (forecast.cycle.save_time_s > 0) {
+      summary["state"] = get_state_file_name(*scenario.start_time, forecast.cycle.save_time_s);
+    }
   }
   for (const Gauge& gauge : scenario.gauges) {
     summary["gauges"].push_back({{"name", gauge.name},
@@ -78,6 +83,7 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
                                   {"initial_volume_m3", convert_to_cubic_metres(grid, totals.initial_volume)},
                                   {"rain_volume_m3", convert_to_cubic_metres(grid, totals.rain_volume)},
                                   {"inflow_volume_m3", convert_to_cubic_metres(grid, totals.inflow_volume)},
+                                  {"loss_volume_m3", convert_to_cubic_metres(grid, totals.loss_volume)},
                                   {"stored_volume_m3", convert_to_cubic_metres(grid, totals.stored_volume)},
                                   {"outflow_volume_m3", convert_to_cubic_metres(grid, sum_outflow(totals))},
                                   {"volume_error", compute_volume_error(totals)},
@@ -139,6 +145,9 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
     if (scenario.start_time) {
       write_gauge_netcdf(directory / "gauges.nc", scenario, result);
     }
+  }
+  if (scenario.forecast.cycle.save_time_s > 0) {
+    write_state_file(directory, scenario, result.saved_flows.get());
   }
   for (std::future<void>& write : writes) {
     write.get();

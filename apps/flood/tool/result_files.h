@@ -10,7 +10,7 @@ namespace flood {
 /// Returns the largest depth of any member, cell and step.
 double get_max_depth_m(const ForecastResult& result);
 
-/// Returns the largest |rain + inflow - stored - outflow| / (rain + inflow) of any member.
+/// Returns the largest |input - stored - outflow - losses| / input of any member.
 double get_volume_error(const ForecastResult& result);
 
 /// Returns the reasons to doubt the result: `scenario.warnings`, followed by those that the result itself gives.

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "tool/boundary_tables.h"
+#include "tool/cycle_settings.h"
 #include "tool/map_image.h"
 #include "tool/raster_file.h"
 #include "tool/scenario_tables.h"
@@ -110,20 +111,32 @@ auto read_time(const TomlReader& reader, std::string_view key, const auto& parse
   return time;
 }
 
-/// The defaults depend on whether the rainfall is itself an ensemble.
+/// The defaults depend on which inputs are themselves ensembles.
 void read_ensemble_settings(const TomlReader& reader, Forecast& forecast) {
-  if (forecast.rain_member_count > kMaxMemberCount) {
-    throw_error("{}: the rainfall has {} members, but the limit is {}", *reader.get_table().source().path,
-                forecast.rain_member_count, kMaxMemberCount);
+  std::vector<std::pair<int, std::string_view>> ensembles = {{forecast.rain_member_count, "the rainfall"}};
+  for (const Boundary& boundary : forecast.boundaries) {
+    ensembles.emplace_back(boundary.series.size(), boundary.is_stage ? "a stage" : "an inflow");
   }
+  ensembles.emplace_back(std::max<size_t>(forecast.cycle.initial_states.size(), 1), "the initial state");
+  const auto [max_count, largest_input] = std::ranges::max(ensembles);
+  if (max_count > kMaxMemberCount) {
+    throw_error("{}: {} has {} members, but the limit is {}", *reader.get_table().source().path, largest_input,
+                max_count, kMaxMemberCount);
+  }
+  forecast.member_count = max_count;
   if (forecast.rain_member_count > 1) {
-    forecast.member_count = forecast.rain_member_count;
     forecast.rainfall_spread = 0;
   }
   reader.read_number("members", 1, kMaxMemberCount, forecast.member_count);
   reader.read_number("rainfall_spread", 0, 1, forecast.rainfall_spread);
-  if (forecast.member_count % forecast.rain_member_count != 0) {
-    reader.reject_value("members", fmt::format("a multiple of the rainfall's {} members", forecast.rain_member_count));
+  for (const auto& [count, input] : ensembles) {
+    if (forecast.member_count % count != 0 && reader.get_table().contains("members")) {
+      reader.reject_value("members", fmt::format("a multiple of {}'s {} members", input, count));
+    }
+    if (forecast.member_count % count != 0) {
+      throw_error("{}: {} has {} members, but {} has {}; set members to a multiple of both",
+                  *reader.get_table().source().path, input, count, largest_input, max_count);
+    }
   }
 }
 
@@ -135,8 +148,7 @@ void check_water_volume(const std::filesystem::path& path, const Scenario& scena
     depth_m = std::max(depth_m, std::ranges::max(series, {}, &RainSample::cumulative_m).cumulative_m);
   }
   for (const Boundary& boundary : scenario.forecast.boundaries) {
-    const double peak_m3_per_s =
-        boundary.is_stage ? 0 : std::ranges::max(boundary.samples, {}, &BoundarySample::value).value;
+    const double peak_m3_per_s = boundary.is_stage ? 0 : boundary.get_max_value();
     depth_m += peak_m3_per_s * scenario.forecast.duration_s / (cell_count * grid.cell_width_m * grid.cell_height_m);
   }
   if (depth_m > kMaxVolumeM / cell_count) {
@@ -154,7 +166,8 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
       "rainfall", "rainfall_grid", "storms", "inflow", "stage", "closed_edges", "gauge", "start_time", "max_gap_s",
       "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
       "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
-      "accept_voids", "steps_per_round", "task_ms", "tile_size"});
+      "accept_voids", "steps_per_round", "task_ms", "tile_size", "initial_state", "initial_water_level",
+      "save_state_at", "infiltration_mm_per_h", "drainage_mm_per_h"});
   // clang-format on
   Scenario scenario{.name = path.stem(),
                     .forecast = read_settings(reader),
@@ -170,11 +183,12 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
 
   read_rasters(reader, scenario);
   read_rain_inputs(reader, axis, scenario);
-  read_ensemble_settings(reader, scenario.forecast);
   read_boundaries(reader, axis, scenario);
   read_gauges(reader, scenario);
   check_water_volume(path, scenario);
   scenario.start_time = axis.start;
+  read_cycle_settings(reader, scenario);
+  read_ensemble_settings(reader, scenario.forecast);
   scenario.tiling = make_tiling(scenario.forecast, tiling_options);
   return scenario;
 }

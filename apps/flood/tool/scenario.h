@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/forecast.h"
+#include "model/packed_flow.h"
 #include "model/results.h"
 #include "model/tiling.h"
 #include "tool/result_raster.h"
@@ -38,11 +39,16 @@ struct Scenario {
   std::vector<uint8_t> shading;       ///< From shade_terrain.
   Tiling tiling;                      ///< It does not affect the result.
   std::vector<std::string> warnings;  ///< About inputs that are valid but may be unintended.
+  /// The water below the stages at time 0: one list, or one for each of their series if those start at different
+  /// levels.
+  std::vector<std::vector<WaterRun>> stage_water = {{}};
+  std::vector<PackedFlow> initial_flows;  ///< One for each of `forecast.cycle.initial_states`.
 };
 
 struct ForecastResult {
   std::vector<ResultRaster> layers;  ///< See Layer.
   std::vector<MemberTotals> members;
+  std::shared_future<std::vector<PackedFlow>> saved_flows;  ///< By member. Each is empty unless the forecast saves one.
   std::future<void> download;  ///< Of the layers, if they come from a program. Its destructor waits for it.
   Measurement measurement;     ///< Summed over the members, if they come from a program.
 };

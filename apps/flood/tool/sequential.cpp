@@ -26,14 +26,20 @@ void read_final_state(const Forecast& forecast, const StateView& state, MemberRu
 }
 
 /// After an unstable round, adds to the floors of `progress` and returns nothing.
-std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, MemberProgress& progress,
-                                     WholePatch patch, const ProgressCallback& on_progress) {
+std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, std::span<const FlowPart> initial_flow,
+                                     MemberProgress& progress, WholePatch patch, const ProgressCallback& on_progress) {
   MemberRun run;
   std::vector<int64_t> series(get_series_size(forecast));
   const double start_s = get_thread_cpu_s();
   while (progress.has_more_rounds(forecast)) {
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
-    const RoundResult result = patch.advance_round(plan);
+    const RoundResult result =
+        plan.window.start_s == 0 && !initial_flow.empty()
+            ? patch.advance_round(plan, std::array{unpack_flow(initial_flow, forecast.grid.get_model_box()).get_halo()})
+            : patch.advance_round(plan);
+    if (plan.saves_flow) {
+      pack_flow<StateView>(patch.get_state(), forecast.grid.get_model_box(), run.saved_flow);
+    }
     if (!progress.record_round(forecast, plan.window, result.report)) {
       on_progress(-plan.window.start_s / forecast.duration_s);
       return std::nullopt;
@@ -85,11 +91,13 @@ WholePatch::WholePatch(const Scenario& scenario, const RowKernels& kernels)
 MemberRun run_member(const Scenario& scenario, int member_index, const RowKernels& kernels,
                      const ProgressCallback& on_progress) {
   const RainSeries rain = scenario.rain[member_index % scenario.rain.size()];
+  const std::vector<PackedFlow>& flows = scenario.initial_flows;
+  const auto initial_flow = flows.empty() ? std::span<const FlowPart>() : flows[member_index % flows.size()];
   MemberProgress progress;
   std::optional<MemberRun> run;
   while (!run) {
     progress = MemberProgress::start_attempt(draw_member(scenario.forecast, member_index), progress.floors);
-    run = run_attempt(scenario.forecast, rain, progress, {scenario, kernels}, on_progress);
+    run = run_attempt(scenario.forecast, rain, initial_flow, progress, {scenario, kernels}, on_progress);
   }
   return std::move(*run);
 }
@@ -97,10 +105,15 @@ MemberRun run_member(const Scenario& scenario, int member_index, const RowKernel
 ForecastResult combine_members(const Forecast& forecast, std::span<const MemberRun> members) {
   ForecastResult result;
   std::vector<std::span<const Depth>> member_peaks;
+  std::vector<PackedFlow> saved_flows;
   for (const MemberRun& member : members) {
+    saved_flows.push_back(member.saved_flow);
     result.members.push_back(member.totals);
     member_peaks.emplace_back(member.peak_depths);
   }
+  std::promise<std::vector<PackedFlow>> promise;
+  promise.set_value(std::move(saved_flows));
+  result.saved_flows = promise.get_future();
   const Box raster = forecast.grid.get_raster_box();
   std::vector<Layer> layers = compute_layers(forecast, member_peaks, raster.get_cell_count());
   for (const MemberRun& member : members) {

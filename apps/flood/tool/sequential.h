@@ -27,8 +27,8 @@ class WholePatch {
   WholePatch(const Scenario& scenario, const RowKernels& kernels);
 
   StateWriter& get_state() { return state_; }
-  RoundResult advance_round(const RoundPlan& plan) {
-    return advance_patch({kernels_, data_.get_input(), plan, state_, {}, state_}, ring_);
+  RoundResult advance_round(const RoundPlan& plan, std::span<const Halo> halos = {}) {
+    return advance_patch({kernels_, data_.get_input(), plan, state_, halos, state_}, ring_);
   }
 
  private:
@@ -47,6 +47,7 @@ struct MemberRun {
   UpdateCounts update_counts;      ///< Excludes the rounds before a restart.
   /// Of those rounds, less the share of the halo cells that the strips of a wide terrain repeat.
   double useful_cpu_s = 0;
+  PackedFlow saved_flow;
 };
 
 MemberRun run_member(const Scenario& scenario, int member_index, const RowKernels& kernels,

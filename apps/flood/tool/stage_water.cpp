@@ -139,11 +139,11 @@ void close_sides(StageLevel level, std::span<const Cell> inland_directions, Outl
   }
 }
 
-/// Throws unless the initial water is at rest.
+/// Throws unless the last of `scenario.stage_water` is at rest.
 void check_initial_water(std::span<const StageLevel> levels, Outline& outline, const Scenario& scenario) {
   const Terrain& terrain = scenario.terrain;
   const auto find_level = [&](Cell cell) -> const StageLevel* {
-    for (const WaterRun& run : select_runs(scenario.features.initial_water, cell.get_box().rows)) {
+    for (const WaterRun& run : select_runs(scenario.stage_water.back(), cell.get_box().rows)) {
       if (run.columns.contains(cell.column)) {
         return &levels[run.boundary_index - levels.front().stage->boundary_index];
       }
@@ -173,22 +173,52 @@ void check_initial_water(std::span<const StageLevel> levels, Outline& outline, c
   }
 }
 
+void add_initial_water(std::span<const Stage> stages, Outline& outline, Scenario& scenario) {
+  const auto get_level_m = [&](const Stage& stage, size_t member_index) {
+    return clip_series(scenario.forecast.boundaries[stage.boundary_index].get_series(member_index), 0, 0).front().value;
+  };
+  size_t count = 1;
+  for (const Stage& stage : stages) {
+    const size_t series_count = scenario.forecast.boundaries[stage.boundary_index].series.size();
+    for (size_t index = 1; index < series_count; ++index) {
+      count = get_level_m(stage, index) == get_level_m(stage, 0) ? count : series_count;
+    }
+  }
+  for (scenario.stage_water.clear(); scenario.stage_water.size() < count;) {
+    std::vector<StageLevel> levels;
+    for (const Stage& stage : stages) {
+      levels.push_back({&stage, get_level_m(stage, scenario.stage_water.size())});
+    }
+    const auto& water =
+        scenario.stage_water.emplace_back(fill_to_highest_level(scenario.terrain, levels).list_sorted_runs());
+    check_initial_water(levels, outline, scenario);
+    for (const auto& [row, columns, boundary_index] : water) {
+      Boundary& boundary = scenario.forecast.boundaries[boundary_index];
+      boundary.box = enclose(boundary.box, {columns, {row, row + 1}});
+      for (int column = columns.begin; column < columns.end; ++column) {
+        boundary.min_bed_m = std::min<double>(boundary.min_bed_m, scenario.terrain.get_bed_m({column, row}));
+      }
+    }
+  }
+}
+
 }  // namespace
 
-void add_stage_water(std::span<const Stage> stages, Outline& outline, Scenario& scenario) {
+void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario) {
   if (stages.empty()) {
     return;
   }
   const Terrain& terrain = scenario.terrain;
   Forecast& forecast = scenario.forecast;
-  std::vector<StageLevel> initial_levels;
   std::vector<StageLevel> min_levels;
   std::vector<StageLevel> max_levels;
   for (const Stage& stage : stages) {
     const Boundary& boundary = forecast.boundaries[stage.boundary_index];
-    const std::vector<BoundarySample> samples = clip_series(boundary.samples, 0, forecast.duration_s);
+    std::vector<BoundarySample> samples;
+    for (const std::vector<BoundarySample>& series : boundary.series) {
+      std::ranges::copy(clip_series(series, 0, forecast.duration_s), std::back_inserter(samples));
+    }
     const auto [lowest, highest] = std::ranges::minmax(samples, {}, &BoundarySample::value);
-    initial_levels.push_back({&stage, samples.front().value});
     min_levels.push_back({&stage, lowest.value});
     max_levels.push_back({&stage, highest.value});
     close_sides(max_levels.back(), list_inland_directions(terrain, stage, boundary.box), outline);
@@ -201,14 +231,8 @@ void add_stage_water(std::span<const Stage> stages, Outline& outline, Scenario& 
     }
   }
   forecast.permanent_water = fill_to_lowest_level(terrain, min_levels).list_sorted_runs();
-  scenario.features.initial_water = fill_to_highest_level(terrain, initial_levels).list_sorted_runs();
-  check_initial_water(initial_levels, outline, scenario);
-  for (const auto& [row, columns, boundary_index] : scenario.features.initial_water) {
-    Boundary& boundary = forecast.boundaries[boundary_index];
-    boundary.box = enclose(boundary.box, {columns, {row, row + 1}});
-    for (int column = columns.begin; column < columns.end; ++column) {
-      boundary.min_bed_m = std::min<double>(boundary.min_bed_m, terrain.get_bed_m({column, row}));
-    }
+  if (starts_at_rest) {
+    add_initial_water(stages, outline, scenario);
   }
 }
 

@@ -12,8 +12,8 @@ struct Stage {
   std::string source;  ///< The file and line of its table.
 };
 
-/// Sets the scenario's initial and permanent water, and closes the faces beyond which a stage's water continues. Throws
-/// if the initial water would drain through an open face or a lower stage.
-void add_stage_water(std::span<const Stage> stages, Outline& outline, Scenario& scenario);
+/// Sets the scenario's permanent water, and its stage water if it `starts_at_rest`, and closes the faces beyond which a
+/// stage's water continues. Throws if the initial water would drain through an open face or a lower stage.
+void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario);
 
 }  // namespace flood

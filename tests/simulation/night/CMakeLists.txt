@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 set(flood ${PROJECT_SOURCE_DIR}/apps/flood)
-set(model_sources boundary member member_progress round_plan tiling)
+set(model_sources boundary cost_profile member member_progress round_plan tiling)
 list(TRANSFORM model_sources REPLACE ".+" ${flood}/model/\\0.cpp)
 set(NEAP_MODULE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/modules)
 neap_add_module(modelled_flood SOURCES module/modelled_flood.cpp ${flood}/module/coordinator.cpp ${model_sources}

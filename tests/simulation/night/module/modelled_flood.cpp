@@ -53,7 +53,7 @@ void emit_tile(neap::Context& context, neap::Rewrite<Word> state, neap::Read<std
 }
 
 void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, int member_index) {
-  const auto [forecast, tiling] = neap::decode_value<ForecastInput>(forecast_input);
+  const auto [forecast, tiling, cost_profile] = neap::decode_value<ForecastInput>(forecast_input);
   const auto interval_count = static_cast<uint32_t>(forecast.get_outflow_interval_count());
   const MemberItems items{.tiling = tiling,
                           .tiles = context.create_collection<Word>(),
