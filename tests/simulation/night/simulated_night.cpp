@@ -102,7 +102,9 @@ class SimulatedNight {
                             .task_count_per_worker = 2,
                             .task_cpu_time = convert_seconds(machine.task_cpu_us / 1e6),
                             .token_cpu_time = convert_seconds(machine.token_cpu_us / 1e6),
-                            .daemon_interference = machine.daemon_interference};
+                            .daemon_interference = machine.daemon_interference,
+                            .max_thread_count = machine.max_thread_count,
+                            .min_thread_time = WorkerModel().min_thread_time * options_.forecast.round_stride};
     return std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, options_.forecast.round_stride);
   }
 

@@ -19,7 +19,8 @@ struct MachineModel {
   double kibibyte_cpu_us = 4;
   double task_cpu_us = 130;
   double token_cpu_us = 5;
-  double daemon_interference = 1;  ///< See WorkerModel.
+  double daemon_interference = 1;  ///< See WorkerModel, as for the next.
+  int max_thread_count = 5;
 };
 
 struct NightOptions {

@@ -1,6 +1,8 @@
 #include "simulation_support/modelled_executor.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 #include "execution/lineage/lineage_records.h"
 
@@ -45,7 +47,7 @@ bool ModelledExecutor::has_capacity() const {
 }
 
 void ModelledExecutor::submit_task(Task task) {
-  active_tasks_.emplace(task.id, task.program);
+  active_tasks_.emplace(task.id, TaskInfo{task.program, task.priority});
   shrink_inputs(task);
   ForwardingExecutor::submit_task(std::move(task));
 }
@@ -56,20 +58,20 @@ void ModelledExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {
 }
 
 void ModelledExecutor::cancel_task(TaskId task) {
-  apply_interference();
+  advance_runs();
   has_freed_capacity_ |= active_tasks_.erase(task) > 0;
   suspended_tasks_.erase(task);
-  for (std::deque<Run>* runs : {&waiting_runs_, &running_runs_}) {
+  for (std::deque<Run>* runs : {&waiting_runs_, &running_runs_, &ended_runs_}) {
     std::erase_if(*runs, [task](const Run& run) { return run.result.id == task; });
   }
   ForwardingExecutor::cancel_task(task);
-  start_runs(loop_.get_time());
+  schedule_finish();
 }
 
 void ModelledExecutor::close_program(const ProgramUid& program) {
   for (const auto& tasks : {active_tasks_, suspended_tasks_}) {
-    for (const auto& [task, task_program] : tasks) {
-      if (task_program == program) {
+    for (const auto& [task, info] : tasks) {
+      if (info.program == program) {
         cancel_task(task);
       }
     }
@@ -82,10 +84,14 @@ uint64_t ModelledExecutor::compute_checksum(std::span<Buffer* const> outputs) co
 }
 
 void ModelledExecutor::handle_task_result(TaskResult result) {
-  apply_interference();
-  result.run_time_ns = static_cast<uint64_t>((expand_result(result) * model_.slowdown).count());
-  waiting_runs_.push_back({std::move(result), loop_.get_time()});
-  start_runs(loop_.get_time());
+  advance_runs();
+  const auto time = std::chrono::duration_cast<Duration>(expand_result(result) * model_.slowdown);
+  result.run_time_ns = time.count();
+  result.useful_thread_count =
+      std::clamp(static_cast<int>(time / model_.slowdown / model_.min_thread_time), 1, model_.max_thread_count);
+  const uint8_t priority = active_tasks_.at(result.id).priority;
+  waiting_runs_.push_back({std::move(result), priority, time});
+  schedule_finish();
 }
 
 void ModelledExecutor::handle_access_request(TaskId task, const abi::Access& access) {
@@ -102,36 +108,74 @@ void ModelledExecutor::handle_capacity_change() {
 
 void ModelledExecutor::apply_interference() {
   const Duration cpu_time = loop_.get_cpu_time() - std::exchange(applied_cpu_time_, loop_.get_cpu_time());
-  if (running_runs_.size() == get_worker_count()) {
+  const auto core_count = static_cast<int>(get_worker_count());
+  if (std::transform_reduce(running_runs_.begin(), running_runs_.end(), 0, std::plus(),
+                            std::mem_fn(&Run::thread_count)) == core_count) {
     for (Run& run : running_runs_) {
-      const auto delay =
-          std::chrono::duration_cast<Duration>(cpu_time * model_.daemon_interference / get_worker_count());
-      run.time += delay;
-      run.result.run_time_ns += delay.count();
+      run.add_work(
+          std::chrono::duration_cast<Duration>(cpu_time * model_.daemon_interference * run.thread_count / core_count));
     }
   }
 }
 
-void ModelledExecutor::start_runs(TimePoint free_time) {
+void ModelledExecutor::assign_cores() {
   for (; running_runs_.size() < get_worker_count() && !waiting_runs_.empty(); waiting_runs_.pop_front()) {
     Run& run = waiting_runs_.front();
-    run.time = std::max(run.time, free_time) + Duration(run.result.run_time_ns);
-    const auto position = std::ranges::upper_bound(running_runs_, run.time, {}, &Run::time);
+    const auto position = std::ranges::upper_bound(running_runs_, run.priority, std::greater(), &Run::priority);
     running_runs_.insert(position, std::move(run));
   }
-  if (has_freed_capacity_ || !running_runs_.empty()) {
-    timer_.start(has_freed_capacity_ ? Duration() : running_runs_.front().time - loop_.get_time(),
+  auto idle_count = static_cast<int>(get_worker_count() - running_runs_.size());
+  for (Run& run : running_runs_) {
+    const auto splittable_count = static_cast<int>(2 * run.remaining_time / model_.min_thread_time);
+    const int thread_count =
+        std::min<int>({1 + idle_count, run.result.useful_thread_count, std::max(run.thread_count, splittable_count)});
+    const int joined_count = std::max(thread_count - std::exchange(run.thread_count, thread_count), 0);
+    run.add_work(
+        std::chrono::duration_cast<Duration>(Duration(run.result.run_time_ns) * model_.thread_overhead * joined_count));
+    idle_count -= thread_count - 1;
+  }
+}
+
+Duration ModelledExecutor::get_time_to_next_end() const {
+  Duration time = Duration::max();
+  for (const Run& run : running_runs_) {
+    time = std::min(time, (run.remaining_time + Duration(run.thread_count - 1)) / run.thread_count);
+  }
+  return time;
+}
+
+void ModelledExecutor::advance_runs() {
+  apply_interference();
+  do {
+    const Duration step = std::min(get_time_to_next_end(), loop_.get_time() - model_time_);
+    model_time_ += step;
+    for (auto run = running_runs_.begin(); run != running_runs_.end();) {
+      run->remaining_time -= step * run->thread_count;
+      if (run->remaining_time > Duration()) {
+        ++run;
+      } else {
+        ended_runs_.push_back(std::move(*run));
+        run = running_runs_.erase(run);
+      }
+    }
+    assign_cores();
+  } while (model_time_ < loop_.get_time());
+}
+
+void ModelledExecutor::schedule_finish() {
+  assign_cores();
+  if (has_freed_capacity_ || !ended_runs_.empty()) {
+    timer_.start({}, [this] { finish_runs(); });
+  } else if (!running_runs_.empty()) {
+    timer_.start(std::max(model_time_ + get_time_to_next_end() - loop_.get_time(), Duration()),
                  [this] { finish_runs(); });
   }
 }
 
 void ModelledExecutor::finish_runs() {
-  apply_interference();
-  while (!running_runs_.empty() && running_runs_.front().time <= loop_.get_time()) {
-    Run run = std::move(running_runs_.front());
-    running_runs_.pop_front();
-    // A worker starts its next task even while the event loop is busy.
-    start_runs(run.time);
+  for (advance_runs(); !ended_runs_.empty(); advance_runs()) {
+    Run run = std::move(ended_runs_.front());
+    ended_runs_.pop_front();
     active_tasks_.erase(run.result.id);
     has_freed_capacity_ = true;
     loop_.charge_cpu_time(model_.task_cpu_time + model_.token_cpu_time * (std::ssize(run.result.tokens) +
@@ -139,7 +183,7 @@ void ModelledExecutor::finish_runs() {
     listener_->handle_task_result(std::move(run.result));
   }
   handle_capacity_change();
-  start_runs(loop_.get_time());
+  schedule_finish();
 }
 
 }  // namespace neap

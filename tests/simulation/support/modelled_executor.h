@@ -33,9 +33,14 @@ struct WorkerModel {
   /// Each result occupies the site's event loop for this long, plus `token_cpu_time` for each of its tokens.
   Duration task_cpu_time{};
   Duration token_cpu_time{};
-  /// While all workers run tasks, they together lose this multiple of the event loop's CPU time. It is 0 if the daemon
+  /// While all cores run tasks, they together lose this multiple of the event loop's CPU time. It is 0 if the daemon
   /// has a spare core, 1 if it has none, and more if the network stack has none either.
   double daemon_interference = 0;
+  /// Idle cores join a task, by Task::priority, until it has this many threads or `min_thread_time` for each.
+  int max_thread_count = 1;
+  Duration min_thread_time = std::chrono::milliseconds(4);
+  /// The fraction by which each thread that joins a task raises its work.
+  double thread_overhead = 0.02;
 };
 
 /// Wraps an executor whose tasks take no time, and holds each result for as long as a worker would compute it.
@@ -56,7 +61,19 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
  private:
   struct Run {
     TaskResult result;
-    TimePoint time;  ///< When it became ready, or, once it runs, when it will end.
+    uint8_t priority = 0;
+    Duration remaining_time{};  ///< On one core.
+    int thread_count = 1;
+
+    void add_work(Duration time) {
+      remaining_time += time;
+      result.run_time_ns += time.count();
+    }
+  };
+
+  struct TaskInfo {
+    ProgramUid program;
+    uint8_t priority = 0;
   };
 
   /// Replaces the large bodies of `task` by those that its module expects.
@@ -68,17 +85,23 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   void handle_access_request(TaskId task, const abi::Access& access) override;
   void handle_capacity_change() override;
   void apply_interference();
-  /// `free_time` is the time at which the idle workers became idle.
-  void start_runs(TimePoint free_time);
+  /// Starts waiting runs on free workers, and divides the other cores among the running ones.
+  void assign_cores();
+  Duration get_time_to_next_end() const;
+  /// Brings the runs to the present. A worker starts its next task even while the event loop is busy.
+  void advance_runs();
+  void schedule_finish();
   void finish_runs();
 
   SimulatedEventLoop& loop_;
   WorkerModel model_;
   ExecutorListener* listener_ = nullptr;
-  std::map<TaskId, ProgramUid> active_tasks_;
-  std::map<TaskId, ProgramUid> suspended_tasks_;
+  std::map<TaskId, TaskInfo> active_tasks_;
+  std::map<TaskId, TaskInfo> suspended_tasks_;
   std::deque<Run> waiting_runs_;
-  std::deque<Run> running_runs_;  ///< By increasing end time.
+  std::deque<Run> running_runs_;  ///< By decreasing priority, and then oldest first.
+  std::deque<Run> ended_runs_;
+  TimePoint model_time_;  ///< At which Run::remaining_time is valid.
   Duration applied_cpu_time_{};
   bool has_freed_capacity_ = false;
   Timer timer_;

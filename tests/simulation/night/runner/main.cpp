@@ -55,6 +55,8 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--daemon-interference", machine.daemon_interference,
                  "Time that busy workers lose for each second of their daemon; 0 models a spare core")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--task-threads", machine.max_thread_count, "Idle cores join a tile's task until it has this many")
+      ->check(CLI::Range(1, 64));
   app.add_option("--timeline", options.timeline_patterns,
                  "Adds the counters whose names contain one of these to the timeline");
   app.add_flag("--json", options.is_json, "Print one JSON object");
