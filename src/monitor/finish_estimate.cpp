@@ -9,16 +9,18 @@ namespace {
 
 constexpr double kUnknown = std::numeric_limits<double>::infinity();
 /// The cost of a unit is measured over this fraction of the run time so far.
-constexpr double kCostWindowFraction = 0.4;
+constexpr double kCostWindowFraction = 0.25;
 /// The use of cores is measured over this fraction of the time that the samples cover.
 constexpr double kUseWindowFraction = 0.2;
 constexpr double kMinUseWindowMs = 10'000;
 constexpr double kMaxUseWindowMs = 600'000;
 constexpr double kUseWindowMsPerSite = 30;  // Three intervals of a shard's progress reports.
 /// The remaining time is uncertain by this fraction once kSettledFraction of the work is done, and by more before.
-constexpr double kSettledUncertainty = 0.1;
+constexpr double kSettledUncertainty = 0.05;
 constexpr double kSettledFraction = 0.2;
-constexpr double kMaxUncertainty = 1;
+constexpr double kMaxUncertainty = 0.5;
+/// Costs rise more often than they fall, so the late end of a range is this many times as far from the estimate.
+constexpr double kLateUncertaintyFactor = 2;
 /// Below this use of the pool, programs are limited by their own parallelism, and gain nothing from free cores.
 constexpr double kBusyPoolFraction = 0.6;
 
@@ -157,7 +159,8 @@ std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> progr
       [](RemainingWork rest) { return rest.run_time_ms == kUnknown ? 0 : rest.run_time_ms / (1 + rest.uncertainty); });
   const std::vector<double> expected_ms = simulate_case([](RemainingWork rest) { return rest.run_time_ms; });
   const std::vector<double> max_ms = simulate_case([](RemainingWork rest) {
-    return rest.uncertainty > kMaxUncertainty ? kUnknown : rest.run_time_ms * (1 + rest.uncertainty);
+    return rest.uncertainty > kMaxUncertainty ? kUnknown
+                                              : rest.run_time_ms * (1 + kLateUncertaintyFactor * rest.uncertainty);
   });
   std::vector<FinishEstimate> estimates(programs.size());
   for (size_t index = 0; index < programs.size(); ++index) {

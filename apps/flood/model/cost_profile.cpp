@@ -15,9 +15,11 @@ double CostProfile::get_work_fraction(double time_fraction) const {
 }
 
 CostProfile predict_cost_profile(const Forecast& forecast, std::span<const std::vector<RainSample>> rain) {
-  // The wet area and the largest depth, and with them the cost, grow with the fourth root of the rain so far, until the
-  // hollows are full (journal/finish-estimates.md).
-  constexpr double kSaturatingRainM = 0.06;
+  // Rain raises the cost, because deeper water needs shorter steps, until the hollows are full. The constants are
+  // fitted (journal/finish-estimates.md).
+  constexpr double kSaturatingRainM = 0.12;
+  constexpr double kFirstRainCost = 0.4;
+  constexpr double kOtherWaterCost = 0.7;
   const bool has_other_water = !forecast.boundaries.empty() || !forecast.cycle.initial_states.empty();
   CostProfile profile;
   for (size_t index = 0; index < profile.weights.size(); ++index) {
@@ -28,10 +30,11 @@ CostProfile predict_cost_profile(const Forecast& forecast, std::span<const std::
       const size_t length = member_rain.size() / std::max(forecast.rain_cell_count, 1);
       for (size_t offset = 0; offset < member_rain.size(); offset += length, ++series_count) {
         const double rain_m = get_cumulative_rain_m(member_rain.subspan(offset, length), time_s);
-        cost_sum += std::sqrt(std::sqrt(std::min(rain_m / kSaturatingRainM, 1.0)));
+        cost_sum +=
+            rain_m > 0 ? std::lerp(kFirstRainCost, 1.0, std::sqrt(std::min(rain_m / kSaturatingRainM, 1.0))) : 0;
       }
     }
-    const double cost = std::lerp(has_other_water ? 0.7 : 0.0, 1.0, cost_sum / std::max(series_count, 1.0));
+    const double cost = std::lerp(has_other_water ? kOtherWaterCost : 0.0, 1.0, cost_sum / std::max(series_count, 1.0));
     profile.weights[index] = static_cast<uint8_t>(UINT8_MAX * cost);
   }
   return profile;

@@ -1,0 +1,79 @@
+// Finish estimates against the actual finishes of real forecasts, on a clock of one cell update a microsecond.
+#include "monitor/finish_estimate.h"
+
+#include <fmt/format.h>
+
+#include "fixtures.h"
+#include "model/cost_profile.h"
+#include "model/member_progress.h"
+#include "tool/sequential.h"
+
+namespace flood {
+namespace {
+
+struct Weather {
+  const char* name;
+  int duration_s;
+  const char* rain_rows;
+  double storm_speed_m_per_s;  ///< 0 for uniform rain.
+};
+
+class FinishEstimateTest : public FileTest, public testing::WithParamInterface<Weather> {};
+
+/// Returns the totals after each round of member 0.
+std::vector<neap::ProgressSample> record_progress(const Scenario& scenario) {
+  const Forecast& forecast = scenario.forecast;
+  const CostProfile profile = predict_cost_profile(forecast, scenario.rain);
+  WholePatch patch(scenario, *list_kernel_variants().rbegin()->second);
+  MemberProgress progress = MemberProgress::start_attempt(draw_member(forecast, 0), {});
+  std::vector<neap::ProgressSample> samples(1);
+  while (progress.has_more_rounds(forecast)) {
+    const RoundPlan plan = progress.plan_next_round(forecast, scenario.rain.front());
+    const RoundResult result = patch.advance_round(plan);
+    EXPECT_TRUE(progress.record_round(forecast, plan.window, result.report));
+    samples.push_back(
+        {0, samples.back().run_time_ns + 1000 * result.update_counts.computed,
+         static_cast<uint64_t>(1000 * profile.get_work_fraction(plan.window.end_s / forecast.duration_s))});
+  }
+  return samples;
+}
+
+TEST_P(FinishEstimateTest, BothEndsAreWithinTwentyPercentAfterAQuarterOfTheRunTime) {
+  const Weather& weather = GetParam();
+  write_file("rain.csv", fmt::format("time_s,rain_mm_per_h\n{}\n", weather.rain_rows));
+  std::string settings = fmt::format(
+      "terrain = {{columns = 200, rows = 200, cell_size_m = 15}}\nrainfall = 'rain.csv'\nseed = 1\nduration_s = {}\n",
+      weather.duration_s);
+  if (weather.storm_speed_m_per_s > 0) {
+    settings += fmt::format("storms = {{count = 3, radius_m = 800, speed_m_per_s = {}}}", weather.storm_speed_m_per_s);
+  }
+  const std::vector<neap::ProgressSample> samples = record_progress(load_scenario(write_file("night.toml", settings)));
+  const double actual_ms = samples.back().run_time_ns / 1e6;
+  neap::OpenProgram open;
+  for (const neap::ProgressSample& now : samples) {
+    open.program = {.run_time_ns = now.run_time_ns, .completed_units = now.completed_units, .total_units = 1000};
+    open.samples.push_back(now);
+    for (neap::ProgressSample& sample : open.samples) {
+      sample.age_ms = static_cast<int64_t>(now.run_time_ns - sample.run_time_ns) / 1'000'000;
+    }
+    if (const double elapsed_ms = now.run_time_ns / 1e6; elapsed_ms >= actual_ms / 4) {
+      const neap::FinishEstimate estimate = neap::estimate_finishes({&open, 1}, {1, 1, 1}).front();
+      ASSERT_NEAR((elapsed_ms + estimate.min_remaining_ms) / actual_ms, 1, 0.2) << "at " << elapsed_ms / actual_ms;
+      ASSERT_NEAR((elapsed_ms + estimate.max_remaining_ms) / actual_ms, 1, 0.2) << "at " << elapsed_ms / actual_ms;
+    }
+  }
+}
+
+constexpr const char* kThunderstorm = "0,42\n600,96\n1200,140\n1800,88\n2400,30\n3000,0";
+
+INSTANTIATE_TEST_SUITE_P(Forecasts, FinishEstimateTest,
+                         testing::Values(Weather{"ShortStorms", 3600, kThunderstorm, 1.5},
+                                         Weather{"StormsAndRecession", 14400, kThunderstorm, 1.5},
+                                         Weather{"StormsAllNight", 14400, "0,80\n3600,130\n7200,70\n10800,110", 0.2},
+                                         Weather{"UniformRain", 7200, kThunderstorm, 0},
+                                         Weather{"LateRain", 21600, "0,0\n3600,3\n7200,5\n10800,90\n14400,20\n18000,0",
+                                                 0}),
+                         [](const auto& parameter) { return parameter.param.name; });
+
+}  // namespace
+}  // namespace flood
