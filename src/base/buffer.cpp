@@ -11,6 +11,7 @@ namespace neap {
 namespace {
 
 std::atomic<SpillAllocator*> spill_allocator = nullptr;
+std::atomic<size_t> external_bytes = 0;
 
 }  // namespace
 
@@ -20,6 +21,10 @@ bool can_allocate_in_memory(size_t size) {
   SpillAllocator* allocator = spill_allocator.load();
   return allocator == nullptr || allocator->has_memory_for(size);
 }
+
+void count_external_bytes(ptrdiff_t change) { external_bytes += change; }
+
+size_t get_external_bytes() { return external_bytes; }
 
 void count_buffer_read(size_t size) {
   if (SpillAllocator* allocator = spill_allocator.load()) {

@@ -5,36 +5,35 @@
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
 
 namespace neap {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kClassesPerPowerOfTwo = 8;
+/// While more than this and than the used bytes are retained in fragments, each new page replaces one of theirs.
+constexpr size_t kMaxFragmentBytes = 64U << 20U;
 
 std::atomic<SharedArena*> process_arena = nullptr;
 
-size_t round_to_size_class(size_t size) {
-  const size_t step = std::max(kPageBytes, std::bit_floor(size) / kClassesPerPowerOfTwo);
-  return (size + step - 1) / step * step;
-}
+size_t round_to_pages(size_t size) { return (size + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 }  // namespace
 
 SharedArena::SharedArena(FileDescriptor file, size_t capacity_bytes, Backing backing)
     : file_(std::move(file)),
       backing_(backing),
-      mapping_(capacity_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()),
-      unallocated_bytes_(mapping_.get_bytes()) {}
+      mapping_(capacity_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()) {
+  released_extents_.add_extent({0, capacity_bytes});
+}
 
 std::optional<Buffer> SharedArena::allocate_buffer(size_t size) {
-  const size_t block_bytes = round_to_size_class(size);
-  std::byte* block = size <= mapping_.get_bytes().size() ? allocate_block(block_bytes) : nullptr;
-  if (block == nullptr) {
+  const size_t block_bytes = round_to_pages(size);
+  const auto offset = size <= get_capacity_bytes() ? allocate_block(block_bytes) : std::nullopt;
+  if (!offset) {
     return std::nullopt;
   }
-  return Buffer({block, [this, block_bytes](std::byte* freed) { free_block(freed, block_bytes); }}, size);
+  const Extent block{*offset, block_bytes};
+  return Buffer({&mapping_.get_bytes()[*offset], [this, block](std::byte*) { free_block(block); }}, size);
 }
 
 std::optional<uint64_t> SharedArena::find_offset(const Buffer& buffer) const {
@@ -43,67 +42,60 @@ std::optional<uint64_t> SharedArena::find_offset(const Buffer& buffer) const {
   return offset < mapping_.get_bytes().size() ? std::optional(offset) : std::nullopt;
 }
 
-std::byte* SharedArena::allocate_block(size_t block_bytes) {
-  const std::scoped_lock lock(mutex_);
-  SizeClass& size_class = size_classes_[block_bytes];
-  std::byte* block = nullptr;
-  if (!size_class.retained_blocks.empty()) {
-    block = size_class.retained_blocks.back();
-    size_class.retained_blocks.pop_back();
-    size_class.unused_block_count = std::min(size_class.unused_block_count, size_class.retained_blocks.size());
-    retained_bytes_ -= block_bytes;
-  } else if (!size_class.released_blocks.empty()) {
-    block = size_class.released_blocks.back();
-    commit_block(block, block_bytes);
-    size_class.released_blocks.pop_back();
-  } else if (block_bytes <= unallocated_bytes_.size()) {
-    block = unallocated_bytes_.data();
-    commit_block(block, block_bytes);
-    unallocated_bytes_ = unallocated_bytes_.subspan(block_bytes);
+std::optional<size_t> SharedArena::allocate_block(size_t block_bytes) {
+  std::unique_lock lock(mutex_);
+  if (const auto offset = retained_extents_.take_best_fit(block_bytes)) {
+    unused_bytes_ = std::min(unused_bytes_, retained_extents_.get_byte_count());
+    return offset;
   }
-  return block;
-}
-
-void SharedArena::commit_block(const std::byte* block, size_t block_bytes) {
-  while (backing_ == Backing::kDisk && ::fallocate(file_.get_number(), 0, block - mapping_.get_bytes().data(),
-                                                   static_cast<off_t>(block_bytes)) != 0) {
-    check_system_call(errno == EINTR ? 0 : -1, "fallocate");
+  const auto offset = released_extents_.take_best_fit(block_bytes);
+  if (!offset) {
+    return std::nullopt;
+  }
+  while (backing_ == Backing::kDisk &&
+         ::fallocate(file_.get_number(), 0, static_cast<off_t>(*offset), static_cast<off_t>(block_bytes)) != 0) {
+    if (const int error = errno; error != EINTR) {
+      released_extents_.add_extent({*offset, block_bytes});
+      throw std::system_error(error, std::generic_category(), "fallocate");
+    }
   }
   committed_bytes_ += block_bytes;
-}
-
-void SharedArena::free_block(std::byte* block, size_t block_bytes) {
-  if (const std::scoped_lock lock(mutex_); retained_bytes_ + block_bytes <= kMaxRetainedBytes) {
-    size_classes_[block_bytes].retained_blocks.push_back(block);
-    retained_bytes_ += block_bytes;
-    return;
+  if (retained_extents_.get_byte_count() > std::max(kMaxFragmentBytes, committed_bytes_ / 2)) {
+    lock.unlock();
+    release_pages(block_bytes);
   }
-  release_block(block, block_bytes);
+  return offset;
 }
 
-void SharedArena::release_block(std::byte* block, size_t block_bytes) {
-  ::madvise(block, block_bytes, MADV_REMOVE);  // Slow, so outside the lock. On failure the block keeps its pages.
+void SharedArena::free_block(Extent block) {
   const std::scoped_lock lock(mutex_);
-  size_classes_[block_bytes].released_blocks.push_back(block);
-  committed_bytes_ -= block_bytes;
+  retained_extents_.add_extent(block);
+}
+
+void SharedArena::release_pages(size_t byte_count) {
+  std::unique_lock lock(mutex_);
+  while (byte_count > 0 && retained_extents_.get_byte_count() > 0) {
+    const Extent extent = retained_extents_.take_smallest(byte_count);
+    lock.unlock();
+    ::madvise(&mapping_.get_bytes()[extent.offset], extent.size, MADV_REMOVE);  // On failure it keeps its pages.
+    lock.lock();
+    released_extents_.add_extent(extent);
+    committed_bytes_ -= extent.size;
+    byte_count -= extent.size;
+  }
+  unused_bytes_ = std::min(unused_bytes_, retained_extents_.get_byte_count());
 }
 
 void SharedArena::release_unused_memory() {
-  std::vector<std::span<std::byte>> unused_blocks;
-  {
-    const std::scoped_lock lock(mutex_);
-    for (auto& [block_bytes, size_class] : size_classes_) {
-      auto& blocks = size_class.retained_blocks;
-      for (std::byte* block : std::span(blocks).first(size_class.unused_block_count)) {
-        unused_blocks.emplace_back(block, block_bytes);
-        retained_bytes_ -= block_bytes;
-      }
-      blocks.erase(blocks.begin(), blocks.begin() + size_class.unused_block_count);
-      size_class.unused_block_count = blocks.size();
-    }
-  }
-  for (const auto block : unused_blocks) {
-    release_block(block.data(), block.size());
+  std::unique_lock lock(mutex_);
+  const size_t unused_bytes = std::exchange(unused_bytes_, retained_extents_.get_byte_count());
+  lock.unlock();
+  release_pages(unused_bytes);
+}
+
+void SharedArena::limit_retained_memory(size_t max_retained_bytes) {
+  if (const size_t retained_bytes = get_retained_bytes(); retained_bytes > max_retained_bytes) {
+    release_pages(round_to_pages(retained_bytes - max_retained_bytes));
   }
 }
 
@@ -111,12 +103,12 @@ void SharedArena::unmap_pages() { ::madvise(mapping_.get_bytes().data(), mapping
 
 size_t SharedArena::get_used_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return committed_bytes_ - retained_bytes_;
+  return committed_bytes_ - retained_extents_.get_byte_count();
 }
 
 size_t SharedArena::get_retained_bytes() const {
   const std::scoped_lock lock(mutex_);
-  return retained_bytes_;
+  return retained_extents_.get_byte_count();
 }
 
 void set_process_arena(SharedArena& arena) { process_arena.store(&arena); }

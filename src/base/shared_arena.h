@@ -1,14 +1,12 @@
 // Memory for large Buffers that another process can map, so that a buffer crosses processes as an offset.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <atomic>
 #include <mutex>
 #include <optional>
-#include <vector>
 
 #include "base/buffer.h"
+#include "base/extent_set.h"
 #include "base/system_call.h"
 
 namespace neap {
@@ -16,13 +14,10 @@ namespace neap {
 /// Smaller buffers come from the heap: rounding them to pages would waste over a quarter, and copying them is cheap.
 inline constexpr size_t kMinArenaBufferBytes = 16U << 10U;
 
-/// A thread-safe allocator of page-aligned blocks in one sparse file, with 8 size classes for each power of
-/// two. A freed block keeps its pages for reuse, because faulting a page in costs many times more than filling it.
+/// A thread-safe allocator of page-aligned blocks in one sparse file. Freed pages are retained for blocks of any size,
+/// because faulting a page in and giving it back costs 25 times as much as filling it.
 class SharedArena {
  public:
-  /// Freed blocks beyond this total give their pages back at once.
-  static constexpr size_t kMaxRetainedBytes = 256U << 20U;
-
   /// With kDisk, a block's disk space is reserved when it is allocated, so a full disk makes allocate_buffer() throw
   /// std::system_error instead of raising SIGBUS on a later write.
   enum class Backing : uint8_t { kMemory, kDisk };
@@ -34,8 +29,10 @@ class SharedArena {
   std::optional<Buffer> allocate_buffer(size_t size);
   /// Returns the offset of `buffer` in the file, or nothing if it is not in this arena.
   std::optional<uint64_t> find_offset(const Buffer& buffer) const;
-  /// Gives back the pages of the blocks that have been free since before the previous call.
+  /// Gives back as many pages as have been retained at all times since the previous call.
   void release_unused_memory();
+  /// Gives back the retained pages beyond `max_retained_bytes`.
+  void limit_retained_memory(size_t max_retained_bytes);
   /// Removes all pages from this process's resident memory. Their contents stay in the file.
   void unmap_pages();
 
@@ -49,26 +46,20 @@ class SharedArena {
   const FileDescriptor& get_file() const { return file_; }
 
  private:
-  struct SizeClass {
-    /// A stack, so that the block reused is the one most likely to be in the CPU's cache.
-    std::vector<std::byte*> retained_blocks;
-    /// The smallest size of `retained_blocks` since the last release_unused_memory().
-    size_t unused_block_count = 0;
-    std::vector<std::byte*> released_blocks;
-  };
-
-  std::byte* allocate_block(size_t block_bytes);
-  void commit_block(const std::byte* block, size_t block_bytes);
-  void free_block(std::byte* block, size_t block_bytes);
-  void release_block(std::byte* block, size_t block_bytes);
+  std::optional<size_t> allocate_block(size_t block_bytes);
+  void free_block(Extent block);
+  /// Gives back up to `byte_count` retained bytes, a multiple of the page size.
+  void release_pages(size_t byte_count);
 
   FileDescriptor file_;
   Backing backing_;
   MemoryMapping mapping_;
   mutable std::mutex mutex_;
-  std::span<std::byte> unallocated_bytes_;
-  absl::btree_map<size_t, SizeClass> size_classes_;
-  size_t retained_bytes_ = 0;
+  ExtentSet retained_extents_;
+  /// The rest of the free space, which has no pages.
+  ExtentSet released_extents_;
+  /// The minimum of the retained bytes since the last release_unused_memory().
+  size_t unused_bytes_ = 0;
   std::atomic<size_t> committed_bytes_ = 0;
 };
 

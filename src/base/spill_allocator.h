@@ -26,6 +26,10 @@ class SpillAllocator {
 void set_spill_allocator(SpillAllocator* allocator);
 /// Returns whether a new buffer of `size` bytes would stay in memory, for a caller that allocates it in its own way.
 bool can_allocate_in_memory(size_t size);
+/// Reports a change in the memory of such a caller, whose pages need not be resident in this process.
+void count_external_bytes(ptrdiff_t change);
+size_t get_external_bytes();
+
 /// Reports a read of `size` bytes of a buffer, which has made them resident if the buffer is spilled.
 void count_buffer_read(size_t size);
 

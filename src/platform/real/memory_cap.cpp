@@ -14,8 +14,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxSpillFileBytes = size_t{1} << 40U;
-constexpr uint64_t kSpillPercent = 35;
-constexpr uint64_t kEvictionPercent = 50;
+/// For what is allocated between two samples, and for a disk transaction. It is at most half of the cap.
+constexpr uint64_t kReservedBytes = uint64_t{192} << 20U;
+/// The share of the cap that spilled pages may occupy before they are evicted.
+constexpr uint64_t kMappedSpillPercent = 15;
 constexpr uint64_t kSamplesPerCap = 64;
 /// A site that spills accepts no further replica with less free disk space, so that it can still serve those it has.
 constexpr uint64_t kReservedDiskBytes = uint64_t{1} << 30U;
@@ -49,12 +51,10 @@ void MemoryCap::count_read(size_t size) {
   }
 }
 
-bool MemoryCap::has_memory_for(size_t size) {
-  count_unsampled_bytes(size);
-  return !is_over_spill_threshold(size);
-}
+bool MemoryCap::has_memory_for(size_t size) { return !is_over_spill_threshold(size); }
 
 std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size) {
+  count_unsampled_bytes(size);
   if (has_memory_for(size)) {
     return std::nullopt;
   }
@@ -88,7 +88,13 @@ MemoryUsage MemoryCap::get_usage() const {
                      std::filesystem::space(data_directory_).available < kReservedDiskBytes};
 }
 
-uint64_t MemoryCap::get_spill_threshold() const { return cap_bytes_ / 100 * kSpillPercent; }
+uint64_t MemoryCap::get_eviction_threshold() const {
+  return cap_bytes_ - std::min(cap_bytes_ / 2, kReservedBytes + 2 * (cap_bytes_ / kSamplesPerCap));
+}
+
+uint64_t MemoryCap::get_spill_threshold() const {
+  return get_eviction_threshold() - cap_bytes_ / 100 * kMappedSpillPercent;
+}
 
 uint64_t MemoryCap::get_spilled_bytes() const {
   const SharedArena* arena = spill_arena_;
@@ -112,15 +118,17 @@ SharedArena& MemoryCap::open_spill_arena() {
 void MemoryCap::enforce_cap() {
   const std::scoped_lock lock(mutex_);
   unsampled_bytes_ = 0;
+  const uint64_t room_bytes = get_spill_threshold() - std::min(get_unevictable_bytes(), get_spill_threshold());
+  memory_arena_.limit_retained_memory(std::max(room_bytes, cap_bytes_ / kSamplesPerCap));
+  const uint64_t arena_bytes = memory_arena_.get_committed_bytes() + get_external_bytes();
   ResidentMemory memory = read_resident_memory();
-  unevictable_bytes_ =
-      memory.anonymous_bytes + memory.shared_bytes - std::min(memory.shared_bytes, memory_arena_.get_committed_bytes());
+  memory.shared_bytes = std::max(memory.shared_bytes, arena_bytes);
+  unevictable_bytes_ = memory.anonymous_bytes + memory.shared_bytes - arena_bytes;
   other_file_bytes_ = std::min(other_file_bytes_, memory.file_bytes);
-  if (SharedArena* arena = spill_arena_; arena != nullptr &&
-                                         memory.get_total_bytes() > cap_bytes_ / 100 * kEvictionPercent &&
+  if (SharedArena* arena = spill_arena_; arena != nullptr && memory.get_total_bytes() > get_eviction_threshold() &&
                                          memory.file_bytes > other_file_bytes_ + cap_bytes_ / kSamplesPerCap) {
     arena->unmap_pages();
-    const uint64_t previous_file_bytes = std::exchange(memory, read_resident_memory()).file_bytes;
+    const uint64_t previous_file_bytes = std::exchange(memory.file_bytes, read_resident_memory().file_bytes);
     other_file_bytes_ = std::min(previous_file_bytes, memory.file_bytes);
     evicted_bytes_ += previous_file_bytes - other_file_bytes_;
   }

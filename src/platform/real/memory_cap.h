@@ -1,9 +1,9 @@
 // Keeps the daemon's resident memory under a cap, for all layers at once.
 //
 // Item bodies, copies, replica records and queued messages are all Buffers. While the memory that cannot be evicted is
-// under 35% of the cap, they are allocated as usual. Above that, new buffers are blocks of the spill file: an unnamed,
-// mapped file in the data directory. Above 50% of the cap, the file's pages are unmapped; the kernel writes them back
-// and reloads them on access. A buffer never moves, so its users cannot tell where it is.
+// under the spill threshold, they are allocated as usual. Above that, new buffers are blocks of the spill file: an
+// unnamed, mapped file in the data directory. Nearer the cap, the file's pages are unmapped; the kernel writes them
+// back and reloads them on access. A buffer never moves, so its users cannot tell where it is.
 //
 // Resident memory is sampled after each 1/64 of the cap in allocations and reported reads, since reading a spilled
 // buffer also makes it resident. A thread samples it for all other reads.
@@ -35,8 +35,12 @@ class MemoryCap final : public SpillAllocator {
   bool is_under_pressure() const { return is_over_spill_threshold(get_spilled_bytes()); }
 
  private:
+  uint64_t get_eviction_threshold() const;
   uint64_t get_spill_threshold() const;
-  uint64_t get_unevictable_bytes() const { return unevictable_bytes_ + memory_arena_.get_committed_bytes(); }
+  /// Omits the free pages of `memory_arena_`, which enforce_cap() gives back as others need the room.
+  uint64_t get_unevictable_bytes() const {
+    return unevictable_bytes_ + get_external_bytes() + memory_arena_.get_used_bytes();
+  }
   bool is_over_spill_threshold(size_t added_bytes) const {
     return get_unevictable_bytes() + added_bytes > get_spill_threshold();
   }
@@ -54,7 +58,7 @@ class MemoryCap final : public SpillAllocator {
   /// Created on first use and never destroyed, since a buffer may outlive this object.
   std::atomic<SharedArena*> spill_arena_ = nullptr;
   std::atomic<uint64_t> unsampled_bytes_ = 0;
-  /// The last sample of the memory that cannot be evicted, apart from `memory_arena_`.
+  /// The last sample of the memory that cannot be evicted, apart from `memory_arena_` and the external bytes.
   std::atomic<uint64_t> unevictable_bytes_ = 0;
   std::atomic<uint64_t> resident_bytes_ = 0;
   std::atomic<uint64_t> evicted_bytes_ = 0;

@@ -20,35 +20,47 @@ BodyArena::BodyArena()
       mapping_(kBodyArenaBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get_number()),
       may_have_excess_pages_(kBodyBlockCount) {}
 
-std::optional<Buffer> BodyArena::allocate_block(size_t expected_size) {
-  if (!can_allocate_in_memory(expected_size)) {
-    release_unused_memory(0);
-    return std::nullopt;
+BodyArena::~BodyArena() {
+  for (size_t index = 0; index < resident_sizes_.size(); ++index) {
+    set_resident_size(index, 0);
   }
+}
+
+std::optional<Buffer> BodyArena::allocate_block(size_t expected_size) {
   const std::optional<size_t> index = take_block(expected_size);
   if (!index) {
+    release_unused_memory(0);
     return std::nullopt;
   }
   const auto deleter = [arena = shared_from_this(), freed = *index](std::byte*) { arena->free_block(freed); };
   return Buffer({&mapping_.get_bytes()[*index * kBlockBytes], deleter}, abi::kMaxItemBytes);
 }
 
+std::vector<BodyArena::FreeBlock>::iterator BodyArena::select_retained_block(size_t expected_size) {
+  auto best = retained_blocks_.end();
+  size_t best_size = 0;
+  for (auto block = retained_blocks_.end(); block != retained_blocks_.begin() && best_size < expected_size;) {
+    --block;
+    if (const size_t size = resident_sizes_[block->index]; best_size < size && size <= expected_size * 3 / 2) {
+      best = block;
+      best_size = size;
+    }
+  }
+  return best;
+}
+
 std::optional<size_t> BodyArena::take_block(size_t expected_size) {
   const std::scoped_lock lock(mutex_);
-  const auto find_block = [&](size_t min_size) {
-    return std::find_if(retained_blocks_.rbegin(), retained_blocks_.rend(), [&](const FreeBlock& block) {
-      return min_size <= resident_sizes_[block.index] && resident_sizes_[block.index] <= expected_size * 3 / 2;
-    });
-  };
-  auto retained = find_block(expected_size);
-  if (retained == retained_blocks_.rend()) {
-    retained = find_block(expected_size * 3 / 4);
+  const auto retained = select_retained_block(expected_size);
+  const size_t reused_size = retained != retained_blocks_.end() ? resident_sizes_[retained->index] : 0;
+  if (!can_allocate_in_memory(expected_size - std::min(reused_size, expected_size))) {
+    return std::nullopt;
   }
   size_t index = resident_sizes_.size();
-  if (retained != retained_blocks_.rend()) {
+  if (retained != retained_blocks_.end()) {
     index = retained->index;
-    retained_bytes_ -= resident_sizes_[index];
-    retained_blocks_.erase(std::prev(retained.base()));
+    retained_bytes_ -= reused_size;
+    retained_blocks_.erase(retained);
   } else if (!released_blocks_.empty()) {
     index = released_blocks_.back();
     released_blocks_.pop_back();
@@ -77,7 +89,8 @@ void BodyArena::free_block(size_t index) {
   const std::scoped_lock lock(mutex_);
   release_excess_pages(index);
   retained_bytes_ += resident_sizes_[index];
-  if (retained_bytes_ <= SharedArena::kMaxRetainedBytes) {
+  // Free blocks take at most half of the site's free memory, but one is always kept for the next task.
+  if (retained_blocks_.empty() || can_allocate_in_memory(retained_bytes_)) {
     retained_blocks_.push_back({index});
   } else {
     release_block(index);
@@ -94,16 +107,18 @@ void BodyArena::release_unused_memory(uint32_t max_age) {
   std::erase_if(retained_blocks_, [max_age](const FreeBlock& block) { return block.age > max_age; });
 }
 
+void BodyArena::set_resident_size(size_t index, size_t size) {
+  const size_t old_size = std::exchange(resident_sizes_[index], round_to_pages(size));
+  count_external_bytes(static_cast<ptrdiff_t>(resident_sizes_[index] - old_size));
+}
+
 void BodyArena::grow_block(size_t index, size_t size) {
-  // The site takes these page faults, so that the worker does not, and so that the memory cap counts the pages.
-  const volatile std::byte* block = &get_bytes()[index * kBlockBytes];
-  for (size_t& offset = resident_sizes_[index]; offset < size; offset += kPageBytes) {
-    [[maybe_unused]] const std::byte value = block[offset];
-  }
+  set_resident_size(index, std::max(size, resident_sizes_[index]));
 }
 
 void BodyArena::shrink_block(size_t index, size_t size) {
-  const size_t offset = resident_sizes_[index] = round_to_pages(size);
+  set_resident_size(index, size);
+  const size_t offset = resident_sizes_[index];
   ::madvise(mapping_.get_bytes().data() + index * kBlockBytes + offset, kBlockBytes - offset, MADV_REMOVE);
 }
 

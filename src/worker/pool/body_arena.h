@@ -21,9 +21,12 @@ class BodyArena : public std::enable_shared_from_this<BodyArena> {
  public:
   /// Throws std::system_error.
   BodyArena();
+  BodyArena(const BodyArena&) = delete;
+  BodyArena& operator=(const BodyArena&) = delete;
+  ~BodyArena();
 
-  /// Returns a block of abi::kMaxItemBytes, of which `expected_size` are resident, or nothing if the arena is full or
-  /// the site is short of memory.
+  /// Returns a block of abi::kMaxItemBytes, or nothing if the arena is full or the site is short of memory. From now on
+  /// `expected_size` bytes of it count as resident, though it is the worker that faults them in.
   std::optional<Buffer> allocate_block(size_t expected_size);
   /// Returns the first `size` bytes of `block`, and gives back the pages far beyond them.
   Buffer truncate_block(const Buffer& block, size_t size);
@@ -42,6 +45,8 @@ class BodyArena : public std::enable_shared_from_this<BodyArena> {
   std::optional<size_t> take_block(size_t expected_size);
   void free_block(size_t index);
   // These require `mutex_`.
+  std::vector<FreeBlock>::iterator select_retained_block(size_t expected_size);
+  void set_resident_size(size_t index, size_t size);
   void grow_block(size_t index, size_t size);
   void shrink_block(size_t index, size_t size);
   /// Gives back what a task has touched beyond the resident size, before it truncated the item or failed.

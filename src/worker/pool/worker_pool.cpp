@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kMaxReportBatchSize = 128;
 constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 constexpr Duration kCleanupInterval = std::chrono::seconds(5);
-/// In cleanup intervals. It spans two lineage checkpoints, so the blocks that one frees serve the next.
-constexpr uint32_t kMaxFreeBlockAge = 3;
+/// In cleanup intervals. It spans two lineage flushes, so the pages that one frees serve the next.
+constexpr uint32_t kMaxFreeBlockAge = 15;
 constexpr Duration kIdleProcessTimeout = std::chrono::seconds(30);
 
 class WorkerPool final : public Executor {
@@ -187,10 +187,12 @@ class WorkerPool final : public Executor {
   }
 
   void release_unused_resources() {
-    get_site_arena().release_unused_memory();
+    if (programs_.empty() || ++cleanup_count_ % kMaxFreeBlockAge == 0) {
+      get_site_arena().release_unused_memory();
+    }
     for (const auto& [id, program] : programs_) {
       if (const auto arena = program.body_arena.lock()) {
-        arena->release_unused_memory(can_allocate_in_memory(0) ? kMaxFreeBlockAge : 0);
+        arena->release_unused_memory(!program.workers.empty() && can_allocate_in_memory(0) ? kMaxFreeBlockAge : 0);
       }
     }
     workers_.remove_unused_workers(kIdleProcessTimeout);
@@ -216,6 +218,7 @@ class WorkerPool final : public Executor {
   pool::WorkerSet workers_;
   pool::RunDispatcher dispatcher_;
   pool::ReportCollector collector_;
+  uint32_t cleanup_count_ = 0;
   bool is_delivering_ = false;
   /// What has_capacity() returned when the listener last had control.
   bool had_capacity_ = false;

@@ -29,12 +29,25 @@ TEST(BodyArenaTest, ReusesBlocksOfSimilarSizeAndReleasesUnusedPages) {
   EXPECT_EQ(std::ranges::count(arena->truncate_block(block, 4 * kBodyBytes).as_span(), std::byte{1}), 4 * kBodyBytes);
   EXPECT_EQ(get_resident_bytes(*arena), 4 * kBodyBytes);
   block = {};
-  EXPECT_NE(arena->allocate_block(kBodyBytes).value().data(), address);
+  block = arena->allocate_block(kBodyBytes).value();
+  EXPECT_NE(block.data(), address);
+  std::fill_n(block.get_mutable_data(), kBodyBytes, std::byte{1});
+  block = {};
   EXPECT_EQ(arena->allocate_block(3 * kBodyBytes).value().data(), address);
   arena->release_unused_memory(1);
   EXPECT_GE(get_resident_bytes(*arena), 5 * kBodyBytes);
   arena->release_unused_memory(1);
   EXPECT_EQ(get_resident_bytes(*arena), 0);
+}
+
+TEST(BodyArenaTest, GrowsASmallerFreeBlockAndCountsItsPages) {
+  const size_t initial_bytes = get_external_bytes();
+  auto arena = std::make_shared<BodyArena>();
+  const std::byte* address = arena->allocate_block(kBodyBytes).value().data();
+  EXPECT_EQ(arena->allocate_block(3 * kBodyBytes).value().data(), address);
+  EXPECT_EQ(get_external_bytes(), initial_bytes + 3 * kBodyBytes);
+  arena.reset();
+  EXPECT_EQ(get_external_bytes(), initial_bytes);
 }
 
 TEST(BodyArenaTest, ReleasesThePagesThatAFailedTaskTouched) {

@@ -64,6 +64,25 @@ TEST_F(SharedMemoryTest, ArenaReusesFreedBlocksAndReleasesUnusedOnes) {
   EXPECT_EQ(std::ranges::count(live.as_span(), std::byte{1}), kBlockBytes);
 }
 
+TEST_F(SharedMemoryTest, FreedPagesServeBlocksOfAnySize) {
+  std::mt19937 generator(1);
+  std::vector<Buffer> buffers(40);
+  for (int count = 0; count < 1000; ++count) {
+    const auto index = static_cast<int>(generator() % buffers.size());
+    ASSERT_EQ(std::ranges::count(buffers[index].as_span(), static_cast<std::byte>(index)), buffers[index].size());
+    buffers[index] = allocate_filled(1 + generator() % 200'000, index);
+  }
+  buffers.clear();
+  const size_t resident_bytes = get_resident_bytes();
+  EXPECT_EQ(arena.get_retained_bytes(), resident_bytes);
+  allocate_filled(resident_bytes, 1);
+  EXPECT_EQ(get_resident_bytes(), resident_bytes);
+  arena.limit_retained_memory(10'000);
+  EXPECT_EQ(get_resident_bytes(), 8192);
+  arena.limit_retained_memory(0);
+  EXPECT_TRUE(arena.allocate_buffer(kArenaBytes));
+}
+
 TEST_F(SharedMemoryTest, RingQueuesLargeAttachmentsInOrderWithoutCopies) {
   const auto ring = std::make_unique<SharedRing>();
   RingChannel channel = make_loopback_channel(*ring);
