@@ -39,11 +39,8 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
 }
 
 std::string describe_leak(std::string_view key, const Message& value) {
-  if (key.starts_with("he") || key.starts_with("hf")) {
-    return {};  // The bounded event history.
-  }
-  // Channel counters, tombstones, the write history and the name table.
-  for (const std::string_view prefix : {"\xffr", "\xffs", "t", "w", "f", "n"}) {
+  // Channel counters, tombstones, the write history, the name table, and the event history without its progress.
+  for (const std::string_view prefix : {"\xffr", "\xffs", "t", "w", "f", "n", "he", "hf", "hs"}) {
     if (key.starts_with(prefix)) {
       return "";
     }
