@@ -10,7 +10,8 @@ constexpr int kDelayFactor = 10;
 constexpr Duration kMaxDelay = 1s;
 constexpr Duration kMinTimeout = 10s;
 constexpr int kMaxSlowdown = 20;
-constexpr Duration kIdleGroupTimeout = 3s;
+/// Longer than the gap between the audits of large items, since a new worker first has to fault in its memory.
+constexpr Duration kIdleGroupTimeout = 15s;
 constexpr size_t kMaxOpenGroupCount = 4;
 
 }  // namespace

@@ -11,14 +11,11 @@ uint64_t compute_digest(const Message& message) {
   return digest;
 }
 
-uint64_t compute_result_digest(TaskResult result) {
-  result.id = 0;
-  result.run_time_ns = 0;
-  result.useful_thread_count = 1;
-  result.helper_time_ns = 0;
-  result.log = {};
-  result.fusion.slow_microthreads = 0;
-  return compute_digest(encode(result));
+uint64_t compute_result_digest(const TaskResult& result) {
+  Encoder encoder;
+  encoder(result.frames, result.tokens, result.keyed_tokens, result.writes, result.deltas, result.outputs,
+          result.followers, result.fusion.call_count, result.fusion.sibling_count);
+  return compute_digest(encoder.take_message());
 }
 
 }  // namespace neap

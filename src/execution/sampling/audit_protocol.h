@@ -54,6 +54,6 @@ using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply>;
 
 uint64_t compute_digest(const Message& message);
 /// Covers every effect of `result`, and nothing that depends on timing.
-uint64_t compute_result_digest(TaskResult result);
+uint64_t compute_result_digest(const TaskResult& result);
 
 }  // namespace neap
