@@ -106,6 +106,22 @@ struct FrameSpec {
   uint32_t access_count = 0;
 };
 
+/// Consecutive parts of a ParallelLoop. `first_part` is claimed already.
+struct PartRange {
+  uint32_t first_part = 0;
+  /// Adds the next part to the range. After it has returned false, it must not be called again.
+  bool (*claim_next_part)(PartRange* range) = nullptr;
+};
+
+struct ParallelLoop {
+  uint32_t part_count = 0;
+  /// The fewest parts that are worth a range of their own.
+  uint32_t min_range_length = 1;
+  void* closure = nullptr;
+  /// Runs the parts that it claims, and lets no exception escape. Several threads may call it at once.
+  void (*run_range)(void* closure, PartRange* range) = nullptr;
+};
+
 /// The host's state for one running task.
 struct Task;
 
@@ -149,6 +165,11 @@ struct Host {
   bool (*allocate_item)(Task*, const ItemId* item, size_t size, ItemView* view);
   /// Keeps the first `size` bytes of a value that the task has written. Views of them stay valid.
   bool (*truncate_item)(Task*, const ItemId* item, size_t size);
+
+  /// Returns when each part has run once. Until then, the module may call no function of the host but release_bytes.
+  void (*run_parallel_loop)(Task*, const ParallelLoop* loop);
+  /// Announces that the task will not change `bytes`, a part of a view, and has no more reads of them to make.
+  void (*release_bytes)(Task*, Bytes bytes);
 };
 
 struct Invocation {

@@ -10,6 +10,7 @@
 #include "neap/delta.h"
 #include "neap/detail/microthread.h"
 #include "neap/output_key.h"
+#include "neap/parallel.h"
 #include "neap/slot.h"
 #include "neap/value.h"
 
@@ -21,7 +22,7 @@ class Context {
   using Layout = internal::FrameLayout<internal::Signature<std::decay_t<decltype(kFunction)>>, Bound...>;
 
  public:
-  explicit Context(const abi::Invocation& invocation) : host_{invocation.host, invocation.task, &padded_items_} {}
+  explicit Context(const abi::Invocation& invocation) : host_{invocation.host, invocation.task, &state_} {}
   Context(const Context&) = delete;
   Context& operator=(const Context&) = delete;
 
@@ -170,7 +171,7 @@ class Context {
   template <class T>
   void free(const Item<T>& item) {
     host_.call<&abi::Host::free_item>(&item.get_id());
-    padded_items_.erase(item.get_id());
+    state_.padded_items.erase(item.get_id());
   }
 
   /// Outputs encode_value(value). Output is ordered by key, then by the frame's depth and id, then by call order.
@@ -209,6 +210,48 @@ class Context {
   /// In a keyed frame, estimates the fraction of its frames that the anchor has run, from 0 to 1. The sites then even
   /// out the work that remains, and finish together. It affects speed only.
   void set_anchor_progress(double fraction) { host_.call<&abi::Host::set_anchor_progress>(fraction); }
+
+  /// Calls `run_part(index)` for each index below `part_count`, on this core and on those of the site that are idle. No
+  /// part may write what another reads or writes. Of the context, parts may use only release_elements. If parts throw,
+  /// the exception of the lowest one is rethrown once all have run.
+  template <std::invocable<size_t> Function>
+  void run_in_parallel(size_t part_count, const Function& run_part) {
+    run_ranges_in_parallel(part_count, 1, [&run_part](PartRange& range) {
+      do {
+        run_part(range.get_part());
+      } while (range.claim_next_part());
+    });
+  }
+
+  /// As run_in_parallel, for consecutive parts that share work: `run_range(range)` runs the parts that it claims. The
+  /// result must not depend on where ranges begin. No further core starts for fewer than `min_range_length` parts.
+  template <std::invocable<PartRange&> Function>
+  void run_ranges_in_parallel(size_t part_count, size_t min_range_length, const Function& run_range) {
+    host_.check_outside_parallel_loop();
+    if (part_count > INT32_MAX) {
+      throw std::length_error(
+          internal::concatenate_text("part_count ", part_count, " exceeds the limit of ", INT32_MAX));
+    }
+    internal::LoopBody<Function> body(run_range);
+    const abi::ParallelLoop loop{static_cast<uint32_t>(part_count),
+                                 static_cast<uint32_t>(std::min(min_range_length, part_count)), &body,
+                                 internal::LoopBody<Function>::run_range};
+    state_.is_in_parallel_loop = true;
+    host_.functions->run_parallel_loop(host_.task, &loop);
+    state_.is_in_parallel_loop = false;
+    body.rethrow_exception();
+  }
+
+  /// Announces that the task has finished reading or writing `elements`, a part of an item. Their checksums are then
+  /// computed while they are in the cache. As a pass advances, release all that is behind it: only the new chunks cost
+  /// time. A later write to them fails the program.
+  template <class T, size_t kExtent>
+  void release_elements(std::span<T, kExtent> elements) const {
+    // The SDK zeroes padding when the task ends.
+    if constexpr (!internal::may_have_padding<std::remove_const_t<T>>()) {
+      host_.functions->release_bytes(host_.task, {elements.data(), elements.size_bytes()});
+    }
+  }
 
  private:
   friend const internal::TaskHost& get_task_host(const Context& context) { return context.host_; }
@@ -256,7 +299,7 @@ class Context {
     return Item<T>(id);
   }
 
-  internal::PaddedItems padded_items_;
+  internal::TaskState state_;
   internal::TaskHost host_;
 };
 

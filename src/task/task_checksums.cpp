@@ -35,13 +35,14 @@ void visit_outputs(TaskResult& result, const auto& visit_value) {
 
 }  // namespace
 
-bool is_snapshot_intact(const ItemSnapshot& snapshot, InputSize selected) {
+bool is_snapshot_intact(const ItemSnapshot& snapshot, InputSize selected, const ChunkHashes& hashes) {
   const auto& [access, exists, body] = snapshot;
   return get_input_size(body) != selected ||
-         (is_write(access.mode) ? body.is_intact() : body.is_range_intact(access.begin, access.end));
+         (is_write(access.mode) ? hashes.is_range_intact(body, 0, body.size())
+                                : hashes.is_range_intact(body, access.begin, access.end));
 }
 
-bool are_inputs_intact(const Task& task, InputSize selected) {
+bool are_inputs_intact(const Task& task, InputSize selected, const ChunkHashes& hashes) {
   const auto is_value_intact = [selected](const Buffer& value) {
     return get_input_size(value) != selected || value.is_intact();
   };
@@ -49,7 +50,7 @@ bool are_inputs_intact(const Task& task, InputSize selected) {
     return is_value_intact(call.arguments) && std::ranges::all_of(call.slots, is_value_intact);
   };
   const auto is_sibling_intact = [&](const NewFrame& frame) { return is_value_intact(frame.spec.arguments); };
-  const auto is_item_intact = [selected](const ItemSnapshot& item) { return is_snapshot_intact(item, selected); };
+  const auto is_item_intact = [&](const ItemSnapshot& item) { return is_snapshot_intact(item, selected, hashes); };
   return is_call_intact(task) && std::ranges::all_of(task.items, is_item_intact) &&
          std::ranges::all_of(task.followers, is_call_intact) &&
          std::ranges::all_of(task.fusion.siblings, is_sibling_intact) &&
@@ -73,7 +74,12 @@ bool are_fused_reads_intact(const FusionPlan& plan, std::span<const FusedRead> r
   return true;
 }
 
-void add_output_checksums(TaskResult& result) {
+void add_output_checksums(TaskResult& result, const ChunkHashes& hashes) {
+  for (ItemWrite& write : result.writes) {
+    if (write.body) {
+      hashes.add_checksums(*write.body);
+    }
+  }
   visit_outputs(result, [](Buffer& value) { value.add_checksums(); });
 }
 

@@ -284,6 +284,8 @@ constexpr abi::Host kHost{
     .add_log_line = refuse_call,
     .allocate_item = refuse_call,
     .truncate_item = refuse_call,
+    .run_parallel_loop = run_parallel_loop,
+    .release_bytes = [](abi::Task* /*task*/, abi::Bytes /*bytes*/) {},
 };
 
 void FusedHost::run_call(const LocalFrame& frame) {

@@ -16,8 +16,9 @@ abi::Bytes as_abi_bytes(const Buffer& buffer) { return {buffer.data(), buffer.si
 class TaskHost {
  public:
   TaskHost(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-           EffectBudget& budget, bool are_bodies_private)
-      : module_(module),
+           EffectBudget& budget, ChunkHashes& hashes, bool are_bodies_private)
+      : hashes_(hashes),
+        module_(module),
         task_(task),
         request_snapshot_(request_snapshot),
         budget_(budget),
@@ -26,7 +27,7 @@ class TaskHost {
   }
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
-    *view = items_.access_item(*access, request_snapshot_);
+    *view = record_view(items_.access_item(*access, request_snapshot_));
   }
 
   void create_item(ItemKind kind, ItemId* item) {
@@ -35,10 +36,13 @@ class TaskHost {
     items_.create_item(*item);
   }
 
-  void replace_item(const ItemId* item, size_t size, abi::ItemView* view) { *view = items_.replace_item(*item, size); }
+  void replace_item(const ItemId* item, size_t size, abi::ItemView* view) {
+    hashes_.remove_bodies();
+    *view = record_view(items_.replace_item(*item, size));
+  }
 
   void allocate_item(const ItemId* item, size_t size, abi::ItemView* view) {
-    *view = items_.allocate_item(*item, size);
+    *view = record_view(items_.allocate_item(*item, size));
   }
   void truncate_item(const ItemId* item, size_t size) { items_.truncate_item(*item, size); }
 
@@ -47,7 +51,14 @@ class TaskHost {
   }
 
   void seal_item(const ItemId* item) { items_.seal_item(*item); }
-  void free_item(const ItemId* item) { items_.free_item(*item); }
+  void free_item(const ItemId* item) {
+    hashes_.remove_bodies();
+    items_.free_item(*item);
+  }
+
+  void release_bytes(abi::Bytes bytes) {
+    hashes_.release_bytes({static_cast<const std::byte*>(bytes.data), bytes.size});
+  }
 
   void resolve_item(ItemKind kind, abi::Bytes name_bytes, ItemId* item) {
     const std::string_view name = as_text(name_bytes);
@@ -125,6 +136,11 @@ class TaskHost {
   }
 
  private:
+  abi::ItemView record_view(const abi::ItemView& view) {
+    hashes_.add_body({static_cast<const std::byte*>(view.data), view.size});
+    return view;
+  }
+
   Uid derive_next_id() { return derive_uid(task_.frame, created_count_++); }
 
   Buffer copy_value(std::string_view quantity, abi::Bytes value) {
@@ -146,6 +162,7 @@ class TaskHost {
     return result_.frames.back().id;
   }
 
+  ChunkHashes& hashes_;
   const abi::Module& module_;
   const Task& task_;
   TaskItems::RequestFunction request_snapshot_;
@@ -177,11 +194,13 @@ constexpr abi::Host kHost{
     .add_log_line = call_host<TaskHost, &TaskHost::add_log_line>,
     .allocate_item = call_host<TaskHost, &TaskHost::allocate_item>,
     .truncate_item = call_host<TaskHost, &TaskHost::truncate_item>,
+    .run_parallel_loop = run_parallel_loop,
+    .release_bytes = [](abi::Task* task, abi::Bytes bytes) { reinterpret_cast<TaskHost*>(task)->release_bytes(bytes); },
 };
 
 TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
-                    EffectBudget& budget, bool are_bodies_private) {
-  TaskHost host(module, task, request_snapshot, budget, are_bodies_private);
+                    EffectBudget& budget, ChunkHashes& hashes, bool are_bodies_private) {
+  TaskHost host(module, task, request_snapshot, budget, hashes, are_bodies_private);
   absl::InlinedVector<abi::Bytes, 16> slots;
   for (const Buffer& slot : task.slots) {
     slots.push_back(as_abi_bytes(slot));
@@ -194,9 +213,10 @@ constexpr std::string_view kBatchError = "a call uses an item in a way that its 
 
 /// Runs one call of a batch, and moves the body that an update wrote from the result into the snapshot of `call`.
 TaskResult run_batched_call(const abi::Module& module, Task& call, EffectBudget& budget) {
+  ChunkHashes hashes;  // The next call changes the body, so they are not used.
   TaskResult result = run_call(
       module, call, [](const abi::Access& /*access*/) -> ItemSnapshot { throw TaskError("{}", kBatchError); }, budget,
-      true);
+      hashes, true);
   const auto is_batch_write = [&](const ItemWrite& write) {
     return write.item == call.items.front().access.item && write.mode == AccessMode::kCommutativeWrite;
   };
@@ -251,12 +271,14 @@ void reset_floating_point_state() {
   _FPU_SETCW(control_word);
 }
 
-TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot) {
+TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
+                           ChunkHashes& hashes) {
   if (task.microthread >= module.microthread_count) {
     return make_failed_result(task, {}, fmt::format("the module has only {} microthreads", module.microthread_count));
   }
   EffectBudget budget;
-  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, {}) : run_batch(module, task);
+  return task.followers.empty() ? run_call(module, task, request_snapshot, budget, hashes, {})
+                                : run_batch(module, task);
 }
 
 std::vector<std::string> get_microthread_names(const abi::Module& module) {

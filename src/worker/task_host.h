@@ -1,5 +1,7 @@
 #pragma once
 
+#include "task/chunk_hashes.h"
+#include "worker/parallel_loop.h"
 #include "worker/running_call.h"
 #include "worker/task_items.h"
 
@@ -7,8 +9,9 @@ namespace neap {
 
 /// Runs the microthread of `task` on the current stack, as its abi::Host, and returns its buffered effects or its
 /// error. Calls `request_snapshot` for each access that is not covered, which may throw TaskError to end the task. The
-/// result has no run time.
-TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot);
+/// result has no run time. `hashes` receives the bytes that the task releases.
+TaskResult run_microthread(const abi::Module& module, const Task& task, TaskItems::RequestFunction request_snapshot,
+                           ChunkHashes& hashes);
 
 /// A rounding mode or flush-to-zero flag left by an earlier call would make results depend on the schedule.
 void reset_floating_point_state();

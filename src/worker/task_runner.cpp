@@ -8,9 +8,9 @@
 namespace neap {
 namespace {
 
-bool are_answers_intact(std::span<const AccessAnswer> answers, InputSize selected) {
+bool are_answers_intact(std::span<const AccessAnswer> answers, InputSize selected, const ChunkHashes& hashes = {}) {
   return std::ranges::all_of(
-      answers, [selected](const AccessAnswer& answer) { return is_snapshot_intact(answer.snapshot, selected); });
+      answers, [&](const AccessAnswer& answer) { return is_snapshot_intact(answer.snapshot, selected, hashes); });
 }
 
 TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
@@ -22,8 +22,8 @@ TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
 
 }  // namespace
 
-bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers) {
-  return are_inputs_intact(task, InputSize::kLarge) && are_answers_intact(answers, InputSize::kLarge);
+bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes) {
+  return are_inputs_intact(task, InputSize::kLarge, hashes) && are_answers_intact(answers, InputSize::kLarge, hashes);
 }
 
 struct TaskRunner::Execution {
@@ -67,6 +67,7 @@ struct TaskRunner::Execution {
   std::optional<size_t> verified_answer_count;
   abi::Access pending_request;
   uint64_t run_time_ns = 0;
+  ChunkHashes hashes;
   std::optional<TaskResult> result;
   std::optional<Fiber> fiber;
 };
@@ -105,22 +106,25 @@ void TaskRunner::add_run_time(RunOutcome& outcome, uint64_t duration_ns) {
 RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
   if (!execution->fiber) {
     execution->run_time_ns = 0;
+    execution->hashes.remove_bodies();
     execution->fiber.emplace([this, &running = *execution] {
-      running.result = running.task.is_fused()
-                           ? run_fused_task(module_, running.task, measure_call_)
-                           : run_microthread(module_, running.task, [this, &running](const abi::Access& access) {
-                               return running.request_snapshot(access, wrap_suspension_);
-                             });
+      running.result = running.task.is_fused() ? run_fused_task(module_, running.task, measure_call_)
+                                               : run_microthread(
+                                                     module_, running.task,
+                                                     [this, &running](const abi::Access& access) {
+                                                       return running.request_snapshot(access, wrap_suspension_);
+                                                     },
+                                                     running.hashes);
     });
   }
   running_call.perturbation = execution->task.perturbation;
   execution->fiber->resume();
   if (execution->fiber->is_finished()) {
-    if (!are_large_inputs_intact(execution->task, execution->answers) ||
+    if (!are_large_inputs_intact(execution->task, execution->answers, execution->hashes) ||
         !are_fused_reads_intact(execution->task.fusion, execution->result->fusion.reads)) {
       return make_damaged_result(module_, execution->task);
     }
-    add_output_checksums(*execution->result);
+    add_output_checksums(*execution->result, execution->hashes);
     execution->result->run_time_ns = execution->run_time_ns;
     return std::move(*execution->result);
   }

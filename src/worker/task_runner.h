@@ -11,6 +11,7 @@
 
 #include <variant>
 
+#include "task/chunk_hashes.h"
 #include "worker/fused_task.h"
 
 namespace neap {
@@ -28,7 +29,7 @@ struct AccessAnswer {
   ItemSnapshot snapshot;
 };
 
-bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers);
+bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes = {});
 
 using RunOutcome = std::variant<TaskResult, AccessRequest>;
 

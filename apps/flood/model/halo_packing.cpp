@@ -68,7 +68,13 @@ std::span<const Word> get_state_words(std::span<const Word> item) {
 }
 
 UnpackedHalos unpack_halos(std::span<const PackedHalo> packed_halos, std::span<const Word> old_item,
-                           std::span<Word> new_item) {
+                           std::span<Word> new_item, const RoundExecutor& executor) {
+  struct Unpacking {
+    const PackedHalo* packed;
+    const Word* base;  ///< Null if the halo is not a change.
+    std::span<Word> words;
+  };
+  std::vector<Unpacking> unpackings;
   std::vector<Halo> halos;
   Word* words = std::fill_n(new_item.data(), kHeaderWordCount, 0);
   size_t old_offset = kHeaderWordCount;
@@ -77,15 +83,23 @@ UnpackedHalos unpack_halos(std::span<const PackedHalo> packed_halos, std::span<c
     const size_t old_count = old_item.empty() ? 0 : old_item[index];
     if (const bool has_base = packed.is_change && old_count > 0; has_base || !packed.planes.empty()) {
       const size_t count = new_item[index] = get_halo_word_count(packed.box);
-      if (!has_base) {
-        std::fill_n(words, count, 0);
-      }
-      unpack_halo(packed, has_base ? &old_item[old_offset] : words, words);
+      unpackings.push_back({&packed, has_base ? &old_item[old_offset] : nullptr, {words, count}});
       halos.push_back({packed.box, packed.wet_box, words});
       words += count;
     }
     old_offset += old_count;
   }
+  executor.run_in_parallel(unpackings.size(), kMinHaloRangeLength, [&](size_t index) {
+    const auto [packed, base, halo_words] = unpackings[index];
+    if (base == nullptr) {
+      std::ranges::fill(halo_words, 0);
+    }
+    unpack_halo(*packed, base != nullptr ? base : halo_words.data(), halo_words.data());
+    if (base != nullptr) {
+      executor.release_bytes(base, base + halo_words.size());
+    }
+    executor.release_bytes(halo_words.data(), halo_words.data() + halo_words.size());
+  });
   const std::span<Word> state_words = new_item.subspan(get_state_offset(new_item));
   std::fill(words, state_words.data(), 0);
   return {std::move(halos), state_words};

@@ -8,6 +8,7 @@
 
 #include "model/packing.h"
 #include "model/patch_state.h"
+#include "model/round_executor.h"
 #include "model/tiling.h"
 
 namespace flood {
@@ -32,6 +33,9 @@ size_t get_item_capacity(const Tiling& tiling);
 /// Returns the words of `item` from the start of its state. `item` may be empty.
 std::span<const Word> get_state_words(std::span<const Word> item);
 
+/// Of two consecutive halos of a tile, at least one is a side, which takes longer than a thread takes to wake.
+inline constexpr size_t kMinHaloRangeLength = 2;
+
 struct UnpackedHalos {
   std::vector<Halo> halos;  ///< Those that have never had a non-zero word are omitted.
   std::span<Word> state_words;
@@ -39,6 +43,6 @@ struct UnpackedHalos {
 
 /// Writes `new_item` up to its state. The senders of `packed_halos` are those of `old_item`, in the same order.
 UnpackedHalos unpack_halos(std::span<const PackedHalo> packed_halos, std::span<const Word> old_item,
-                           std::span<Word> new_item);
+                           std::span<Word> new_item, const RoundExecutor& executor = kSequentialExecutor);
 
 }  // namespace flood

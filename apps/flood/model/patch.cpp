@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "model/strip_pass.h"
+#include "model/strip_division.h"
 
 namespace flood {
 namespace {
@@ -87,10 +87,29 @@ void assign_new_layout(const PatchRound& round, std::span<const Strip> strips) {
     }
     stored_columns[row - rows.begin] = columns;
   }
-  round.new_state.assign_layout(stored_columns, round.old_state.get_arrivals());
+  round.new_state.assign_layout(stored_columns, round.old_state.get_arrivals().size());
 }
 
 }  // namespace
+
+void RoundResult::add_result(const RoundResult& other) {
+  const auto add_terms = [](std::vector<int64_t>& sums, const std::vector<int64_t>& terms) {
+    sums.resize(terms.size());
+    std::ranges::transform(sums, terms, sums.begin(), std::plus());
+  };
+  const auto& [max_depth, rain_volume, inflow_volume, initial_volume, loss_volume, wet_box] = other.report;
+  report.max_depth = std::max(report.max_depth, max_depth);
+  report.rain_volume += rain_volume;
+  report.inflow_volume += inflow_volume;
+  report.initial_volume += initial_volume;
+  report.loss_volume += loss_volume;
+  report.wet_box = enclose(report.wet_box, wet_box);
+  update_counts.add_counts(other.update_counts);
+  add_terms(step_outflows, other.step_outflows);
+  for (const auto& [series_index, terms] : other.probe_sums) {
+    add_terms(probe_sums[series_index], terms);
+  }
+}
 
 RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
   const int step_count = round.plan.window.step_count;
@@ -109,13 +128,16 @@ RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
     const auto [columns, rows] = strip.owned;
     const bool is_needed = round.is_in_place() && &strip != &strips.back();
     next_overwritten.assign_box(is_needed ? Box{{columns.end - get_halo_width(step_count), columns.end}, rows} : Box{});
-    StripPass(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, ring, result)
-        .advance_strip();
+    advance_strip(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, ring, result);
     std::swap(overwritten, next_overwritten);
   }
   // Which dry cells are skipped depends on the tiling, and the time step must not.
   if (result.report.max_depth <= kDryDepth) {
     result.report.max_depth = 0;
+  }
+  // The bounds of an empty box depend on the division among threads.
+  if (result.report.wet_box.is_empty()) {
+    result.report.wet_box = {};
   }
   return result;
 }

@@ -8,6 +8,7 @@
 
 #include "model/features.h"
 #include "model/patch_state.h"
+#include "model/round_executor.h"
 #include "model/round_plan.h"
 #include "model/row_ring.h"
 
@@ -66,6 +67,9 @@ struct RoundResult {
   std::vector<int64_t> step_outflows;  ///< The volume that left through own faces and stage cells.
   /// By get_series_index, the sum of the own probes before the round and after each step.
   std::map<size_t, std::vector<int64_t>> probe_sums;
+
+  /// Adds the result of other cells in the same round.
+  void add_result(const RoundResult& other);
 };
 
 struct PatchRound {
@@ -79,6 +83,8 @@ struct PatchRound {
   StateWriter& new_state;
   /// The round writes the changes of these, while the cells are in the cache.
   std::span<SentHalo> sent_halos = {};
+  /// A round that is in place needs a sequential one.
+  const RoundExecutor& executor = kSequentialExecutor;
 
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
   /// Returns the water that the round adds to the dry old state, if it is the first.

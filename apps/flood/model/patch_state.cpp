@@ -93,19 +93,22 @@ std::vector<Word> StateView::copy_plane(Plane plane, const Box& box) const {
   return words;
 }
 
-void StateWriter::assign_layout(std::span<const Interval> stored_columns, std::span<const Arrival> arrivals) {
+void StateWriter::assign_layout(std::span<const Interval> stored_columns, size_t arrival_count) {
   uint32_t offset = get_first_plane_offset();
   std::memset(&to_mutable(*words_), 0, offset * sizeof(Word));
   for (int row = cells_.rows.begin; const Interval columns : stored_columns) {
     to_mutable(get_row(row++)) = {columns, offset};
     offset += get_stored_word_count(columns.get_length());
   }
-  to_mutable(get_header()) = {offset, static_cast<uint32_t>(arrivals.size())};
-  std::copy(arrivals.begin(), arrivals.end(), &to_mutable(*get_arrivals().data()));
+  to_mutable(get_header()) = {offset, static_cast<uint32_t>(arrival_count)};
+}
+
+void StateWriter::set_arrivals(size_t first_index, std::span<const Arrival> arrivals) {
+  std::copy(arrivals.begin(), arrivals.end(), &to_mutable(*get_arrivals().data()) + first_index);
 }
 
 void StateWriter::assign_dense_layout() {
-  assign_layout(std::vector(cells_.rows.get_length(), align_to_blocks(cells_.columns)), {});
+  assign_layout(std::vector(cells_.rows.get_length(), align_to_blocks(cells_.columns)), 0);
   const std::span<const Word> planes = get_words().subspan(get_first_plane_offset());
   std::memset(&to_mutable(planes.front()), 0, planes.size_bytes());
 }

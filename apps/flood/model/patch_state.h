@@ -87,6 +87,10 @@ class StateView {
     return {words + index, words + length + index, reinterpret_cast<uint16_t*>(words + 3 * length) + index,
             words + 2 * length + index};
   }
+  /// Returns the start of the planes of `row`, which follow those of the row before, or null if there is no such row.
+  [[nodiscard]] const Word* get_row_start(int row) const {
+    return has_row(row) ? words_ + get_row(row).offset : nullptr;
+  }
   [[nodiscard]] std::span<const Arrival> get_arrivals() const;
   [[nodiscard]] std::span<const Word> get_words() const;
 
@@ -131,14 +135,15 @@ class StateWriter : public StateView {
   /// `words` has get_state_capacity(cells) elements, with any values.
   StateWriter(const Box& cells, std::span<Word> words) : StateView(cells, words) {}
 
-  /// Sets the stored columns of each row, and the arrivals. The planes and wet columns must then be written.
-  void assign_layout(std::span<const Interval> stored_columns, std::span<const Arrival> arrivals);
+  /// Sets the stored columns of each row. The planes, the wet columns and the arrivals must then be written.
+  void assign_layout(std::span<const Interval> stored_columns, size_t arrival_count);
   /// Stores every cell, as dry.
   void assign_dense_layout();
 
   /// `columns` are stored. Those that `source` does not store become 0.
   void copy_cells(const StateView& source, Interval columns, int row);
   void set_wet_columns(int row, int strip, Interval columns) { to_mutable(get_wet_entry(row, strip)) = columns; }
+  void set_arrivals(size_t first_index, std::span<const Arrival> arrivals);
   /// A cell has at most one.
   void add_arrival(Arrival arrival);
 

@@ -133,7 +133,7 @@ void StripPass::load_terrain(int row) {
 }
 
 void StripPass::set_bank_factors(int row) {
-  const Interval columns = strip_.get_active_columns(row);
+  const Interval columns = get_active_columns(row);
   if (columns.is_empty()) {
     return;
   }

@@ -84,10 +84,10 @@ void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
 }
 
 void StripPass::load_row(int row, RowBuffer& buffer) {
-  const Interval active_columns = strip_.get_active_columns(row);
-  get_row(row) = {&buffer, active_columns, strip_.get_changed_columns(row)};
+  const Interval active_columns = get_active_columns(row);
+  get_row(row) = {&buffer, active_columns, owned_rows_.contains(row) ? strip_.get_changed_columns(row) : Interval{}};
   const Interval read_columns =
-      enclose(active_columns, enclose(strip_.get_active_columns(row - 1), strip_.get_active_columns(row + 1)));
+      enclose(active_columns, enclose(get_active_columns(row - 1), get_active_columns(row + 1)));
   if (read_columns.is_empty()) {
     return;
   }
@@ -135,7 +135,7 @@ StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, 
 [[gnu::always_inline]] inline void StripPass::advance_step(int step, int row, const void* prefetch_address) {
   // The cells on which the owned cells still depend.
   const int margin = step_count_ - step;
-  const Box box{align_to_blocks(dilate(strip_.owned.columns, margin)), dilate(strip_.owned.rows, margin)};
+  const Box box{align_to_blocks(dilate(strip_.owned.columns, margin)), dilate(owned_rows_, margin)};
   const Row& north = get_row(row - 1);
   const Row& centre = get_row(row);
   const Interval north_columns = box.rows.contains(row - 1) ? intersect(north.active_columns, box.columns) : Interval{};
@@ -143,7 +143,7 @@ StripPass::PrefetchAddresses StripPass::list_prefetch_addresses(int loaded_row, 
   if (north_columns.is_empty() && columns.is_empty()) {
     return;
   }
-  result_.update_counts.computed += columns.get_length();
+  result_.update_counts.computed += counted_rows_.contains(row) ? columns.get_length() : 0;
   const bool has_boundary = !north.boundary_cells.empty() && !north_columns.is_empty();
   if (has_boundary) {
     save_boundary_peaks(north);
@@ -199,8 +199,8 @@ void StripPass::store_row(int row) {
     const int first_column = first_column_ + std::countr_zero(flags) * kBlockWidth;
     for (int column = first_column; column < first_column + kBlockWidth; ++column) {
       if (buffer.peak_depth[get_index(column)] != 0) {
-        state.add_arrival({static_cast<uint32_t>(round_.input.cells.get_offset(column, row)),
-                           static_cast<uint32_t>(std::ceil(round_.plan.window.end_s))});
+        arrivals_.push_back({static_cast<uint32_t>(round_.input.cells.get_offset(column, row)),
+                             static_cast<uint32_t>(std::ceil(round_.plan.window.end_s))});
       }
     }
   }
@@ -275,21 +275,51 @@ void StripPass::save_overwritten_cells(int row) {
   }
 }
 
-void StripPass::advance_strip() {
-  const int first_row = strip_.window.rows.begin - 1;
-  for (int row = first_row; row <= strip_.owned.rows.end + step_count_; ++row) {
+void StripPass::release_rows(int row) const {
+  for (const StateView* state : {&round_.old_state, static_cast<const StateView*>(&round_.new_state)}) {
+    round_.executor.release_bytes(state->get_row_start(owned_rows_.begin), state->get_row_start(row));
+  }
+  const PatchInput& input = round_.input;
+  for (const std::span<const float> raster :
+       {input.bed_m, input.roughness, input.rain_cell_indexes, input.loss_rates}) {
+    if (const int column = bed_box_.columns.begin; !raster.empty()) {
+      round_.executor.release_bytes(&raster[bed_box_.get_offset(column, owned_rows_.begin)],
+                                    &raster[bed_box_.get_offset(column, row)]);
+    }
+  }
+}
+
+std::vector<Arrival> StripPass::advance_rows(Interval rows, const std::function<int()>& extend_rows) {
+  const Interval strip_rows = strip_.owned.rows;
+  const bool is_last_strip = strip_.index + 1 == get_strip_count(round_.input.cells);
+  owned_rows_ = rows;
+  const int first_row = std::max(strip_.window.rows.begin, rows.begin - step_count_) - 1;
+  for (int row = first_row; row <= owned_rows_.end + step_count_; ++row) {
+    if (row == owned_rows_.end) {
+      owned_rows_.end = extend_rows();
+    }
+    counted_rows_ = {rows.begin == strip_rows.begin ? first_row : rows.begin,
+                     owned_rows_.end == strip_rows.end ? strip_.window.rows.end : owned_rows_.end};
     load_row(row, buffers_[(row - first_row) % buffers_.size()]);
     set_bank_factors(row - 1);
-    save_sent_cells(row);
-    save_overwritten_cells(row);
+    if (owned_rows_.contains(row)) {
+      save_sent_cells(row);
+      save_overwritten_cells(row);
+    }
     const int stored_row = row - step_count_ - 1;
     const PrefetchAddresses addresses = list_prefetch_addresses(row + 1, stored_row);
     prefetch_halos(row + 1, stored_row);
     for (int step = 0; step < step_count_; ++step) {
       advance_step(step, row - 1 - step, step < std::ssize(addresses) ? addresses[step] : nullptr);
     }
-    store_row(stored_row);
+    if (owned_rows_.contains(stored_row)) {
+      store_row(stored_row);
+      if (is_last_strip && !round_.is_in_place()) {
+        release_rows(stored_row);
+      }
+    }
   }
+  return std::move(arrivals_);
 }
 
 }  // namespace flood

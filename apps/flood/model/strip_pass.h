@@ -1,5 +1,6 @@
-// A whole round of one strip in one pass over memory. Each row is loaded from the old state into a ring of buffers, the
-// steps move over it as a wavefront, each one row behind the step before it, and it is stored in the new state.
+// A whole round of consecutive rows of one strip in one pass over memory. Each row is loaded from the old state into a
+// ring of buffers, the steps move over it as a wavefront, each one row behind the step before it, and it is stored in
+// the new state.
 //
 // A step may read stale values beside its active columns. They are finite, and reach only dry faces, whose discharge is
 // 0 regardless, or halo cells on which the owned cells no longer depend.
@@ -31,8 +32,9 @@ class StripPass {
   StripPass(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
             RowRing& ring, RoundResult& result);
 
-  /// Writes the strip's part of the new state, and adds to the result.
-  void advance_strip();
+  /// Writes `rows` of the strip to the new state, adds to the result and returns the new arrivals. At the end of the
+  /// rows it calls `extend_rows`, and goes on up to the row that it returns, until that is no later.
+  std::vector<Arrival> advance_rows(Interval rows, const std::function<int()>& extend_rows);
 
  private:
   struct Row {
@@ -55,6 +57,11 @@ class StripPass {
     return {get_index(columns.begin), get_index(columns.end)};
   }
 
+  /// The rows of the strip above the halo of `owned_rows_` count as inactive.
+  [[nodiscard]] Interval get_active_columns(int row) const {
+    return row >= owned_rows_.begin - step_count_ ? strip_.get_active_columns(row) : Interval{};
+  }
+
   void load_row(int row, RowBuffer& buffer);
   void load_flow(int row, Interval columns, RowBuffer& buffer);
   [[nodiscard]] PrefetchAddresses list_prefetch_addresses(int loaded_row, int stored_row) const;
@@ -69,6 +76,8 @@ class StripPass {
   void save_sent_cells(int row);
   void subtract_sent_cells(int row);
   void save_overwritten_cells(int row);
+  /// Releases the owned rows before `row` of both states and of the terrain.
+  void release_rows(int row) const;
 
   // In strip_features.cpp.
   void load_initial_water(int row, Interval columns);
@@ -101,6 +110,10 @@ class StripPass {
   Box bed_box_;
   /// The column of index 0 in a buffer. No step writes the first block, so the west edge's faces read 0 there.
   int first_column_;
+  Interval owned_rows_;
+  /// The owned rows and, at the ends of the strip, its halo. The update counts then do not depend on the division.
+  Interval counted_rows_;
+  std::vector<Arrival> arrivals_;
   std::array<Row, kRowRingSize> rows_;
   std::vector<Depth> boundary_peaks_;
   ScratchVector<int32_t> remaining_losses_;

@@ -10,6 +10,29 @@ namespace {
 constexpr double kRowCost = 100;
 constexpr size_t kMaxNeighbourCount = 8;
 
+class TaskExecutor final : public RoundExecutor {
+ public:
+  /// `is_last_round` tells that the task makes no further use of the states of the round.
+  TaskExecutor(neap::Context& context, bool is_last_round) : context_(context), is_last_round_(is_last_round) {}
+
+  void run_ranges_in_parallel(size_t part_count, size_t min_range_length,
+                              const RangeFunction& run_range) const override {
+    context_.run_ranges_in_parallel(part_count, min_range_length, [&](neap::PartRange& range) {
+      run_range(range.get_part(), [&range] { return range.claim_next_part(); });
+    });
+  }
+
+  void release_bytes(const void* begin, const void* end) const override {
+    if (is_last_round_) {
+      context_.release_elements(std::span(static_cast<const std::byte*>(begin), static_cast<const std::byte*>(end)));
+    }
+  }
+
+ private:
+  neap::Context& context_;
+  bool is_last_round_;
+};
+
 RoundResult run_round(neap::Context& context, PatchRound round, const MemberItems& items, TileIndex tile,
                       const neap::Accumulate<int64_t>& series, RowRing& ring) {
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
@@ -46,7 +69,8 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   const std::span<Word> item_words = state.allocate_uninitialized_elements(get_item_capacity(tiling));
   std::vector<PackedHalo> decoded_halos(packed_halos.size());
   std::ranges::copy(packed_halos, decoded_halos.begin());
-  const auto [halos, state_words] = unpack_halos(decoded_halos, state.get_old_elements(), item_words);
+  const TaskExecutor executor(context, true);
+  const auto [halos, state_words] = unpack_halos(decoded_halos, state.get_old_elements(), item_words, executor);
   std::array<SentHalo, kMaxNeighbourCount> halo_buffers;
   const std::span<SentHalo> sent_halos = std::span(halo_buffers).first(order.halo_receivers.size());
   for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
@@ -56,19 +80,23 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   StateWriter new_state(input.cells, state_words);
   RowRing ring;
   const RoundResult result =
-      run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos}, items, tile,
-                series, ring);
+      run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos, executor},
+                items, tile, series, ring);
   state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
-  WordPacker packer;
-  for (auto sent = sent_halos.begin(); const TileIndex receiver : order.halo_receivers) {
-    const bool is_change = std::ranges::count(history.receivers, receiver) > 0;
+  std::array<WordPacker, kMaxNeighbourCount> packers;
+  std::array<PackedHalo, kMaxNeighbourCount> packed_sent_halos;
+  executor.run_in_parallel(sent_halos.size(), kMinHaloRangeLength, [&](size_t index) {
+    SentHalo& sent = sent_halos[index];
+    const bool is_change = std::ranges::count(history.receivers, order.halo_receivers[index]) > 0;
     if (!is_change) {
-      extract_halo(new_state, *sent);
+      extract_halo(new_state, sent);
     }
-    const PackedHalo packed{sent->box, new_state.bound_wet_cells(sent->box), is_change, pack_halo(*sent, packer)};
-    ++sent;
-    send_halo(context, items, tile, receiver, round, packed);
+    packed_sent_halos[index] = {sent.box, new_state.bound_wet_cells(sent.box), is_change,
+                                pack_halo(sent, packers[index])};
+  });
+  for (const PackedHalo* packed = packed_sent_halos.data(); const TileIndex receiver : order.halo_receivers) {
+    send_halo(context, items, tile, receiver, round, *packed++);
   }
   finish_round(context, items, tile, round, order, packed_halos.size(), {result.report, result.update_counts});
 }
@@ -86,6 +114,7 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
   const std::span<Word> state_words = unpack_halos({}, {}, item_words).state_words;
   std::span<const Word> words = get_state_words(state.get_old_elements());
   RowRing ring;
+  const TaskExecutor executor(context, false);
   bool is_stable = true;
   double cost = 0;
   double round_cost = 0;
@@ -97,7 +126,8 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     StateWriter new_state(input.cells, is_in_item ? spare_words : state_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state}, items, 0, series, ring);
+        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state, {}, executor}, items, 0,
+                  series, ring);
     words = new_state.get_words();
     is_stable = progress.record_round(forecast, plan.window, result.report);
     job.update_counts.add_counts(result.update_counts);

@@ -63,16 +63,19 @@ struct Program {
 
 /// A worker process. It is busy while it has runs.
 struct Worker : std::enable_shared_from_this<Worker> {
-  Worker(Program& owner, const WorkerPoolOptions& options, const FileDescriptor& gate_file, GateIndex gate_index)
+  Worker(Program& owner, const WorkerPoolOptions& options, const FileDescriptor& pool_state_file, GateIndex gate_index,
+         uint32_t table_index)
       : program(owner),
         body_arena(owner.open_body_arena()),
-        connection(options, owner.module->open_file(), *body_arena, gate_file),
-        gate(gate_index) {}
+        connection(options, owner.module->open_file(), *body_arena, pool_state_file, table_index),
+        gate(gate_index),
+        core_table_index(table_index) {}
 
   Program& program;
   std::shared_ptr<BodyArena> body_arena;
   WorkerConnection connection;
   GateIndex gate;
+  uint32_t core_table_index;
   /// Busy workers form chains, in each of which one worker runs at a time.
   Worker* predecessor = nullptr;
   Worker* successor = nullptr;

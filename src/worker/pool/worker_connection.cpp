@@ -50,14 +50,16 @@ SharedArena& get_site_arena() {
 }
 
 WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
-                                   const BodyArena& body_arena, const FileDescriptor& gate_file)
-    : WorkerConnection(options, module_file.reopen_read_only(), body_arena, gate_file,
+                                   const BodyArena& body_arena, const FileDescriptor& pool_state_file,
+                                   uint32_t core_table_index)
+    : WorkerConnection(options, module_file.reopen_read_only(), body_arena, pool_state_file, core_table_index,
                        create_memory_file("neap-worker-state", sizeof(SharedWorkerState)),
                        create_memory_file("neap-worker-arena", kWorkerArenaBytes)) {}
 
 WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
-                                   const BodyArena& body_arena, const FileDescriptor& gate_file,
-                                   const FileDescriptor& state_file, const FileDescriptor& arena_file)
+                                   const BodyArena& body_arena, const FileDescriptor& pool_state_file,
+                                   uint32_t core_table_index, const FileDescriptor& state_file,
+                                   const FileDescriptor& arena_file)
     : state_mapping_(sizeof(SharedWorkerState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file.get_number()),
       arena_mapping_(kWorkerArenaBytes, PROT_READ, MAP_SHARED, arena_file.get_number()),
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
@@ -66,6 +68,7 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
       report_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd") {
   static const double kTimestampTickNs = measure_timestamp_tick_ns();
   shared_state_.timestamp_tick_ns = kTimestampTickNs;
+  shared_state_.core_table_index = core_table_index;
 
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
   const FileDescriptor site_arena_file = get_site_arena().get_file().reopen_read_only();
@@ -77,7 +80,7 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
   descriptors[kSiteArenaDescriptor] = site_arena_file.get_number();
   descriptors[kWorkerArenaDescriptor] = arena_file.get_number();
   descriptors[kBodyArenaDescriptor] = body_arena.get_file().get_number();
-  descriptors[kGateTableDescriptor] = gate_file.get_number();
+  descriptors[kPoolStateDescriptor] = pool_state_file.get_number();
   descriptors[kReportEventDescriptor] = report_event_.get_number();
   descriptors[kModuleDescriptor] = module_file.get_number();
   process_ = std::make_unique<ChildProcess>(

@@ -17,7 +17,7 @@ class WorkerConnection {
  public:
   /// Starts the process. Throws std::system_error.
   WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
-                   const FileDescriptor& gate_file);
+                   const FileDescriptor& pool_state_file, uint32_t core_table_index);
 
   /// The handlers may destroy the connection.
   void watch_events(RealEventLoop& loop, std::function<void()> on_report, std::function<void()> on_exit);
@@ -49,7 +49,8 @@ class WorkerConnection {
 
  private:
   WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
-                   const FileDescriptor& gate_file, const FileDescriptor& state_file, const FileDescriptor& arena_file);
+                   const FileDescriptor& pool_state_file, uint32_t core_table_index, const FileDescriptor& state_file,
+                   const FileDescriptor& arena_file);
 
   void wake_worker(WaitState satisfied_wait);
 

@@ -18,8 +18,19 @@ WorkerSet::WorkerSet(RealEventLoop& loop, WorkerPoolOptions options, Handler on_
       options_(std::move(options)),
       on_report_(std::move(on_report)),
       on_exit_(std::move(on_exit)),
-      gate_file_(create_memory_file("neap-worker-gates", sizeof(GateTable))),
-      gate_mapping_(sizeof(GateTable), PROT_READ | PROT_WRITE, MAP_SHARED, gate_file_.get_number()) {}
+      state_file_(create_memory_file("neap-pool-state", sizeof(SharedPoolState))),
+      state_mapping_(sizeof(SharedPoolState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file_.get_number()) {
+  get_shared_state().cores.set_core_count(options_.worker_count);
+}
+
+uint32_t WorkerSet::find_free_core_table_index() const {
+  uint32_t index = 0;
+  while (std::ranges::count(workers_, index, &Worker::core_table_index) > 0 ||
+         std::ranges::count(killed_processes_, index, &KilledProcess::core_table_index) > 0) {
+    ++index;
+  }
+  return index;
+}
 
 Worker* WorkerSet::acquire_idle_worker(Program& program) {
   // A worker with fewer suspended tasks is less likely to be needed for a resumption.
@@ -59,7 +70,9 @@ Worker& WorkerSet::start_worker(Program& program) {
   do {
     ++last_gate_;
   } while (last_gate_ == kNoGate || std::ranges::count(workers_, last_gate_, &Worker::gate) > 0);
-  auto worker = std::make_shared<Worker>(program, options_, gate_file_, last_gate_);
+  const uint32_t core_table_index = find_free_core_table_index();
+  get_shared_state().cores.reset_use(core_table_index);
+  auto worker = std::make_shared<Worker>(program, options_, state_file_, last_gate_, core_table_index);
   worker->connection.watch_events(
       loop_, [this, &source = *worker] { on_report_(source); }, [this, &source = *worker] { on_exit_(source); });
   program.workers.push_back(worker.get());
@@ -69,10 +82,13 @@ Worker& WorkerSet::start_worker(Program& program) {
 void WorkerSet::remove_worker(Worker& worker) {
   NEAP_ASSERT(worker.runs.empty());
   // At low priority on a loaded machine, a process can take long to die.
-  const auto killed = killed_processes_.insert(killed_processes_.end(), {worker.connection.release_process()});
+  const auto killed =
+      killed_processes_.insert(killed_processes_.end(), {worker.connection.release_process(), worker.core_table_index});
   killed->process->kill_process();
-  killed->exit_watch = loop_.watch_descriptor(killed->process->get_exit_descriptor(),
-                                              [this, killed] { killed_processes_.erase(killed); });
+  killed->exit_watch = loop_.watch_descriptor(killed->process->get_exit_descriptor(), [this, killed] {
+    get_shared_state().cores.reset_use(killed->core_table_index);
+    killed_processes_.erase(killed);
+  });
   std::erase(worker.program.workers, &worker);
   std::erase_if(workers_, [&worker](const auto& candidate) { return candidate.get() == &worker; });
 }

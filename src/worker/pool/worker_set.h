@@ -18,23 +18,29 @@ class WorkerSet {
   void remove_worker(Worker& worker);
   /// Removes the workers that have held no task for `timeout`.
   void remove_unused_workers(Duration timeout);
-  GateTable& get_gates() const { return *reinterpret_cast<GateTable*>(gate_mapping_.get_bytes().data()); }
+  GateTable& get_gates() const { return get_shared_state().gates; }
 
  private:
   struct KilledProcess {
     std::unique_ptr<ChildProcess> process;
+    uint32_t core_table_index = 0;
     RealEventLoop::Watch exit_watch;
   };
 
   bool is_full() const { return workers_.size() >= size_t{options_.worker_count} + options_.max_idle_process_count; }
+  SharedPoolState& get_shared_state() const {
+    return *reinterpret_cast<SharedPoolState*>(state_mapping_.get_bytes().data());
+  }
+  /// Returns the lowest index of the CoreTable that no process can write to.
+  uint32_t find_free_core_table_index() const;
   Worker& start_worker(Program& program);
 
   RealEventLoop& loop_;
   WorkerPoolOptions options_;
   Handler on_report_;
   Handler on_exit_;
-  FileDescriptor gate_file_;
-  MemoryMapping gate_mapping_;
+  FileDescriptor state_file_;
+  MemoryMapping state_mapping_;
   GateIndex last_gate_ = kNoGate;
   std::vector<std::shared_ptr<Worker>> workers_;
   std::list<KilledProcess> killed_processes_;

@@ -28,18 +28,21 @@ Value read_value(Decoder& decoder) {
 
 }  // namespace
 
-RunOutcome CommandLoop::run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder) {
+RunOutcome CommandLoop::run_command(TaskRunner& runner, ThreadTeam& team, CommandKind kind, bool is_recalled,
+                                    Decoder& decoder) {
   switch (kind) {
     case CommandKind::kStartTask: {
       auto command = read_value<StartTask>(decoder);
       if (is_recalled) {
         return TaskResult{.id = command.task.id};
       }
+      team.mark_running(command.task.priority);
       open_output_blocks(command.task);
       return runner.start_task(std::move(command.task), std::move(command.answers));
     }
     case CommandKind::kResumeTask: {
       auto command = read_value<ResumeTask>(decoder);
+      team.mark_running(0);
       return runner.resume_task(command.task, std::move(command.snapshot));
     }
     case CommandKind::kCancelTask: {
@@ -97,7 +100,7 @@ void CommandLoop::send_report(const Message& report) {
   }
 }
 
-void CommandLoop::run_commands(const abi::Module& module) {
+void CommandLoop::run_commands(const abi::Module& module, ThreadTeam& team) {
   wake_site();  // For the LoadReport, since the first command may wait at a gate.
   const auto measure_call = [this](uint32_t /*microthread*/) {
     const uint64_t begin_ticks = std::exchange(call_begin_ticks_, __rdtsc());
@@ -108,15 +111,16 @@ void CommandLoop::run_commands(const abi::Module& module) {
     if (ModuleState::get_instance()->has_exceeded_leak_limit()) {
       exit_with_fault(FaultKind::kLeakedMemory);
     }
-    if (run_next_command(runner)) {
+    if (run_next_command(runner, team)) {
       has_released_memory_ = false;
     } else {
+      team.mark_sleeping();
       wait_for_commands();
     }
   }
 }
 
-bool CommandLoop::run_next_command(TaskRunner& runner) {
+bool CommandLoop::run_next_command(TaskRunner& runner, ThreadTeam& team) {
   // Receiving counts as run time, so that tasks whose inputs are slow to copy are not queued deeply.
   uint64_t begin_ticks = __rdtsc();
   const Message* command = channel_.receive_message();
@@ -130,17 +134,25 @@ bool CommandLoop::run_next_command(TaskRunner& runner) {
     begin_ticks = __rdtsc();  // The site may have taken this core meanwhile.
   }
   if (shared_state_.own_gate != kNoGate) {
+    team.mark_sleeping();
     gates_.wait_for_gate(shared_state_.own_gate);
     begin_ticks = __rdtsc();
   }
   uint64_t command_index = command_count_++;
   const bool is_recalled = !shared_state_.claimed_command_count.compare_exchange_strong(command_index, command_count_);
   call_begin_ticks_ = __rdtsc();
-  RunOutcome outcome = run_command(runner, header.kind, is_recalled, decoder);
-  const uint64_t duration_ns = convert_to_ns(begin_ticks, __rdtsc());
-  runner.add_run_time(outcome, duration_ns);
+  RunOutcome outcome = run_command(runner, team, header.kind, is_recalled, decoder);
+  const uint64_t end_ticks = __rdtsc();
+  const uint64_t duration_ns = convert_to_ns(begin_ticks, end_ticks);
+  const LoopStatistics loops = team.take_statistics();
+  const uint64_t run_time_ns = convert_to_ns(begin_ticks, end_ticks + loops.extra_ticks);
+  runner.add_run_time(outcome, run_time_ns);
   Encoder encoder;
   auto* result = std::get_if<TaskResult>(&outcome);
+  if (result != nullptr) {
+    result->useful_thread_count = loops.useful_thread_count;
+    result->helper_time_ns = run_time_ns - std::min(run_time_ns, duration_ns);
+  }
   const auto block_writes = result != nullptr ? take_block_writes(*result) : std::vector<BlockWrite>();
   encoder(outcome, block_writes);
   send_report(encoder.borrow_message());

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "base/codec.h"
+#include "worker/process/thread_team.h"
 #include "worker/ring/worker_protocol.h"
 
 namespace neap {
@@ -16,12 +17,12 @@ class CommandLoop {
 
   /// Blocks until all of `report` is in the ring.
   void send_report(const Message& report);
-  [[noreturn]] void run_commands(const abi::Module& module);
+  [[noreturn]] void run_commands(const abi::Module& module, ThreadTeam& team);
 
  private:
   /// Returns false if there is no complete command.
-  bool run_next_command(TaskRunner& runner);
-  RunOutcome run_command(TaskRunner& runner, CommandKind kind, bool is_recalled, Decoder& decoder);
+  bool run_next_command(TaskRunner& runner, ThreadTeam& team);
+  RunOutcome run_command(TaskRunner& runner, ThreadTeam& team, CommandKind kind, bool is_recalled, Decoder& decoder);
   /// Replaces the output blocks of `task` by their writable mappings.
   void open_output_blocks(Task& task);
   /// Empties the bodies of `result` that are in output blocks.

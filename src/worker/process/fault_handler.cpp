@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <ucontext.h>
@@ -26,7 +27,6 @@ constexpr greg_t kWriteFaultFlag = 2;
 FaultContext fault_context;
 pid_t process_id = 0;
 std::span<const std::byte> loader_code;
-std::array<std::byte, 64U << 10U> signal_stack;
 
 /// Returns whether it has stored a result in `registers`.
 bool emulate_system_call(int number, greg_t* registers) {
@@ -95,6 +95,15 @@ void install_handler(int signal_number, void (*handler)(int, siginfo_t*, void*))
 
 }  // namespace
 
+void install_signal_stack() {
+  constexpr size_t kStackBytes = 64U << 10U;
+  // Never unmapped, since a worker's threads end with its process.
+  void* memory = ::mmap(nullptr, kStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  check_system_call(memory == MAP_FAILED ? -1 : 0, "mmap");
+  const stack_t stack{.ss_sp = memory, .ss_size = kStackBytes};
+  check_system_call(::sigaltstack(&stack, nullptr), "sigaltstack");
+}
+
 void install_fault_handlers(const FaultContext& context) {
   fault_context = context;
   process_id = ::getpid();
@@ -102,8 +111,7 @@ void install_fault_handlers(const FaultContext& context) {
   check_system_call(::_dl_find_object(reinterpret_cast<void*>(_r_debug.r_brk), &loader), "_dl_find_object");
   loader_code = {static_cast<std::byte*>(loader.dlfo_map_start), static_cast<std::byte*>(loader.dlfo_map_end)};
 
-  const stack_t stack{.ss_sp = signal_stack.data(), .ss_size = signal_stack.size()};
-  check_system_call(::sigaltstack(&stack, nullptr), "sigaltstack");
+  install_signal_stack();
   install_handler(SIGSYS, handle_forbidden_system_call);
   install_handler(SIGSEGV, handle_invalid_address);
 }

@@ -19,6 +19,8 @@ struct FaultContext {
 
 /// Throws std::system_error.
 void install_fault_handlers(const FaultContext& context);
+/// Each further thread calls it once, so that the handlers can run after a stack overflow.
+void install_signal_stack();
 
 /// Only after install_fault_handlers().
 [[noreturn]] void exit_with_fault(FaultKind kind, uint64_t detail = 0);

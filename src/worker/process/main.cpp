@@ -24,7 +24,8 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
 
 [[noreturn]] void run_worker() {
   const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
-  const MemoryMapping gates = map_and_close(kGateTableDescriptor, sizeof(GateTable), PROT_READ | PROT_WRITE);
+  const MemoryMapping pool_mapping =
+      map_and_close(kPoolStateDescriptor, sizeof(SharedPoolState), PROT_READ | PROT_WRITE);
   // Tasks read the body arena through this mapping, so a write through a read access still faults.
   const MemoryMapping site_arena = map_and_close(kSiteArenaDescriptor, kSiteArenaBytes + kBodyArenaBytes, PROT_READ);
   const void* extension = ::mmap(&site_arena.get_bytes()[kSiteArenaBytes], kBodyArenaBytes, PROT_READ,
@@ -34,14 +35,16 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   SharedArena arena(FileDescriptor(kWorkerArenaDescriptor, "inherited descriptor"), kWorkerArenaBytes);
   set_process_arena(arena);
   auto& shared_state = *reinterpret_cast<SharedWorkerState*>(state.get_bytes().data());
-  CommandLoop command_loop(shared_state, *reinterpret_cast<GateTable*>(gates.get_bytes().data()), arena,
-                           site_arena.get_bytes(), body_arena.get_bytes());
+  auto& pool_state = *reinterpret_cast<SharedPoolState*>(pool_mapping.get_bytes().data());
+  CommandLoop command_loop(shared_state, pool_state.gates, arena, site_arena.get_bytes(), body_arena.get_bytes());
 
   const abi::Module* module = nullptr;
+  std::optional<ThreadTeam> team;
   try {
     lower_priority();
+    team.emplace(pool_state.cores, shared_state.core_table_index);
     enter_sandbox(shared_state.fault, site_arena.get_bytes());
-    module = &ModuleState::load_isolated_module(kVirtualModulePath);
+    module = &ModuleState::load_isolated_module(kVirtualModulePath, *team);
   } catch (const std::exception& error) {
     command_loop.send_report(encode(LoadReport{.error = error.what()}));
     ::_exit(EXIT_FAILURE);
@@ -49,7 +52,7 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   try {
     command_loop.send_report(
         encode(LoadReport{.microthread_names = get_microthread_names(*module), .abi_version = module->abi_version}));
-    command_loop.run_commands(*module);
+    command_loop.run_commands(*module, *team);
   } catch (const DecodeError&) {
     exit_with_fault(FaultKind::kCorruptRing);
   }

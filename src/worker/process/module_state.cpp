@@ -58,13 +58,13 @@ int find_module_variables(dl_phdr_info* library, size_t /*size*/, void* data) {
 
 }  // namespace
 
-ModuleState::ModuleState(std::string path)
-    : path_(std::move(path)), static_heap_(memory_), report_threshold_ticks_(kLongRepetitionTicks) {
+ModuleState::ModuleState(std::string path, ThreadTeam& team)
+    : path_(std::move(path)), team_(team), static_heap_(memory_), report_threshold_ticks_(kLongRepetitionTicks) {
   set_static_heap(static_heap_);
 }
 
-const abi::Module& ModuleState::load_isolated_module(const std::string& path) {
-  instance = new ModuleState(path);  // Never destroyed, since the dynamic loader has blocks in the static heap.
+const abi::Module& ModuleState::load_isolated_module(const std::string& path, ThreadTeam& team) {
+  instance = new ModuleState(path, team);  // Never destroyed, since the dynamic loader has blocks in the static heap.
   instance->load_and_track_module();
   return instance->isolated_module_;
 }
@@ -83,6 +83,7 @@ void ModuleState::load_and_track_module() {
   for (const std::span<std::byte> segment : variables.segments) {
     memory_.add_protected_region(segment);
   }
+  has_thread_local_block_ = !variables.thread_local_block.empty();
   memory_.add_compared_region(variables.thread_local_block);
   memory_.keep_changes();
   isolated_module_ = *module_;
@@ -99,6 +100,7 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
   if (module_->abi_version < abi::kFirstVersionWithZeroPadding) {
     allocation_policy.fill_byte = 0;  // Most padding in such a module's items is copied from its heap.
   }
+  select_loop_runner();
   errno = 0;
   std::exception_ptr escaped_exception;
   {
@@ -130,6 +132,12 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
   }
 }
 
+void ModuleState::select_loop_runner() {
+  // Beside an open initializer, even that of a suspended call, a helper could wait for `mutex_` for ever.
+  const bool needs_one_thread = has_thread_local_block_ || is_keeping_deferred_ || open_initializer_count_ > 0;
+  running_call.loop_runner = needs_one_thread ? nullptr : &team_;
+}
+
 void ModuleState::report_repeated_initializers(const abi::Invocation& invocation) {
   constexpr std::string_view kLine =
       "every call repeats the slow initializer of a static local, because its value varies or the call has changed "
@@ -143,6 +151,7 @@ bool ModuleState::has_exceeded_leak_limit() const { return leaked_bytes_ > kMaxL
 bool ModuleState::handle_write_fault(void* address) {
   // The fault is synchronous, and glibc's allocator never writes to tracked memory, so the handler can allocate.
   const ModuleCodeScope host_code(false);
+  const std::scoped_lock lock(mutex_);
   return memory_.open_pages({static_cast<std::byte*>(address), 1});
 }
 
@@ -170,6 +179,9 @@ bool ModuleState::is_module_variable(void* address) const {
 }
 
 void ModuleState::begin_initializer(const void* guard) {
+  mutex_.lock();
+  ++open_initializer_count_;
+  select_loop_runner();
   Call& call = *call_;
   if (call.initializer_depth++ > 0) {
     return;
@@ -185,6 +197,9 @@ void ModuleState::begin_initializer(const void* guard) {
 }
 
 void ModuleState::end_initializer(bool has_succeeded) {
+  const std::scoped_lock lock(std::adopt_lock, mutex_);
+  --open_initializer_count_;
+  select_loop_runner();
   Call& call = *call_;
   if (--call.initializer_depth > 0) {
     return;
@@ -202,7 +217,10 @@ void ModuleState::end_initializer(bool has_succeeded) {
     call.has_only_constant_changes = !record.has_varied();
     if (!record.has_varied() &&
         record.get_repetition_ticks() >= get_repetition_limit_ticks(running_call.perturbation)) {
-      keep_changes();
+      is_keeping_deferred_ = team_.is_loop_split();
+      if (!is_keeping_deferred_) {
+        keep_changes();
+      }
     }
   }
   if (!call.has_only_constant_changes && run.duration_ticks >= kMinReportedInitializerTicks) {
@@ -223,6 +241,7 @@ void ModuleState::keep_changes() {
 
 void ModuleState::add_destructor(const Destructor& destructor) {
   const ModuleCodeScope host_code(false);
+  const std::scoped_lock lock(mutex_);
   call_->destructors.push_back(destructor);
 }
 

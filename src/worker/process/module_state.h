@@ -6,7 +6,8 @@
 //
 // So each call initializes the static locals that it uses. An initializer's result joins the baseline only once its
 // repetitions have taken about 10 ms, all with the same result, in a call whose only changes are such results.
-// journal/module-state.md has the alternatives and the costs.
+// The threads of a parallel loop run initializers one at a time. They would each have their own thread-local block, so
+// a module with one runs its loops on one thread. journal/module-state.md has the alternatives and the costs.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -16,6 +17,7 @@
 
 #include "worker/process/initializer_history.h"
 #include "worker/process/static_heap.h"
+#include "worker/process/thread_team.h"
 #include "worker/running_call.h"
 
 namespace neap {
@@ -29,7 +31,7 @@ class ModuleState {
 
   /// As load_module(), but the result's calls are isolated from each other. A process calls it once, after
   /// install_fault_handlers().
-  static const abi::Module& load_isolated_module(const std::string& path);
+  static const abi::Module& load_isolated_module(const std::string& path, ThreadTeam& team);
   /// Returns null before load_isolated_module().
   static ModuleState* get_instance() { return instance; }
 
@@ -57,16 +59,24 @@ class ModuleState {
     TrackedMemory::PageImages suspended_changes;
   };
 
-  explicit ModuleState(std::string path);
+  ModuleState(std::string path, ThreadTeam& team);
 
   void load_and_track_module();
   void run_call(uint32_t microthread, const abi::Invocation& invocation);
+  void select_loop_runner();
   void keep_changes();
   void report_repeated_initializers(const abi::Invocation& invocation);
 
   static inline ModuleState* instance = nullptr;
 
   std::string path_;
+  ThreadTeam& team_;
+  /// Held during each initializer, and wherever else a thread of a parallel loop changes this object.
+  std::recursive_mutex mutex_;
+  uint32_t open_initializer_count_ = 0;
+  bool has_thread_local_block_ = false;
+  /// An initializer's result was not kept because other threads were running, so calls use one until a result is kept.
+  bool is_keeping_deferred_ = false;
   TrackedMemory memory_;
   StaticHeap static_heap_;
   const abi::Module* module_ = nullptr;

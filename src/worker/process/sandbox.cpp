@@ -21,6 +21,8 @@ void configure_c_library() {
   // Keeps the scratch memory of one task for the next, instead of faulting it in again.
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 256 << 20);
+  // The arenas of further threads would read files in /proc and /sys.
+  ::mallopt(M_ARENA_MAX, 1);
   // A worker is killed rather than exiting, so output must not stay buffered. A given buffer also spares printf its
   // fstat and ioctl calls.
   static std::array<char, BUFSIZ> output_buffer;
@@ -96,6 +98,7 @@ void install_system_call_filter() {
   for (const int number : {SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(fstat), SCMP_SYS(close)}) {
     allow_call(number, {match_argument(0, kModuleDescriptor)});
   }
+  check_seccomp_call(::seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_TSYNC, 1));
   check_seccomp_call(::seccomp_load(filter.get()));
 }
 

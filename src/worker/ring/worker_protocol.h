@@ -18,6 +18,7 @@
 // trip through the site. All workers can write to all gates, so the site opens the gate too, and then disarms it.
 #pragma once
 
+#include "worker/ring/core_table.h"
 #include "worker/ring/gate_table.h"
 #include "worker/ring/ring_channel.h"
 #include "worker/task_runner.h"
@@ -34,7 +35,7 @@ enum WorkerDescriptor : int {
   kSiteArenaDescriptor,
   kWorkerArenaDescriptor,
   kBodyArenaDescriptor,
-  kGateTableDescriptor,
+  kPoolStateDescriptor,
   kReportEventDescriptor,
   kModuleDescriptor,
 };
@@ -106,11 +107,18 @@ struct FaultReport {
   std::atomic<uint64_t> detail;
 };
 
+/// What a site shares with all of its workers.
+struct SharedPoolState {
+  GateTable gates;
+  CoreTable cores;
+};
+
 /// All zeros is the initial state.
 struct SharedWorkerState {
   std::atomic<WaitState> wait_state;
   /// Set by the site. A worker has no clock, and measures run time with the CPU's time-stamp counter.
   double timestamp_tick_ns;
+  uint32_t core_table_index;  ///< Set by the site.
   FaultReport fault;
   /// Set by the site: the gate to wait for before the next command, and the one to open after the last.
   std::atomic<GateIndex> own_gate;

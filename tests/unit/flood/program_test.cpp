@@ -39,6 +39,28 @@ TEST_F(ForecastProgramTest, TilesThatBecomeActiveAgainHaveNoRaceAndAreReproducib
   EXPECT_EQ(actual.layers.front().unpack_values(), expected.layers.front().unpack_values());
 }
 
+/// The check runs each task as one range of rows, as three, and with a range for each part.
+TEST_F(ForecastProgramTest, TasksHaveTheSameEffectsHoweverTheirRowsAreDivided) {
+  write_file("rain.csv", "time_s,rain_mm_per_h\n0,900\n");
+  for (const std::string tiling : {"tile_size = 448", "tile_size = 1024"}) {
+    const Scenario scenario = load_scenario(write_file("storms.toml", tiling + R"(
+        terrain = {columns = 850, rows = 120, cell_size_m = 5}
+        storms = {count = 3, radius_m = 900, speed_m_per_s = 5}
+        rainfall = "rain.csv"
+        duration_s = 400)"));
+    const auto run_forecast = [&](const std::unique_ptr<Backend>& backend) {
+      return backend
+          ->run_forecast(
+              scenario, [] {}, [](double) {})
+          .result.members;
+    };
+    EXPECT_TRUE(run_forecast(make_runtime_backend(neap::Client::start_local({.worker_count = 4, .checks_races = true}),
+                                                  FLOOD_MODULE, false)) ==
+                run_forecast(make_sequential_backend(kDefaultKernels, 1)))
+        << tiling;
+  }
+}
+
 TEST_F(ForecastProgramTest, TilesCountTheCellUpdatesOfTheSequentialDriver) {
   write_file("rain.csv", "time_s,rain_mm_per_h\n0,100\n");
   for (const std::string tiling : {"tile_size = 32", "tile_size = 128"}) {

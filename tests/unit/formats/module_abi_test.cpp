@@ -45,7 +45,10 @@ TEST(ModuleAbi, MatchesTheGoldenFileOfItsVersion) {
   NEAP_ADD_STRUCT(FrameSpec, microthread, slot_count, arguments, accesses, access_count);
   NEAP_ADD_STRUCT(Host, access_item, create_item, replace_item, apply_delta, seal_item, free_item, resolve_item,
                   create_frame, create_update, send_token, send_keyed_token, emit_output, add_progress,
-                  set_anchor_progress, fail_task, add_log_line, allocate_item, truncate_item);
+                  set_anchor_progress, fail_task, add_log_line, allocate_item, truncate_item, run_parallel_loop,
+                  release_bytes);
+  NEAP_ADD_STRUCT(PartRange, first_part, claim_next_part);
+  NEAP_ADD_STRUCT(ParallelLoop, part_count, min_range_length, closure, run_range);
   NEAP_ADD_STRUCT(Invocation, host, task, arguments, slots, slot_count);
   NEAP_ADD_STRUCT(Module, abi_version, microthread_count, microthread_names, run_microthread);
   expect_golden_samples({"abi", abi::kVersion, kReleasedVersion}, samples);

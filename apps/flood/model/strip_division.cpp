@@ -1,0 +1,81 @@
+#include "model/strip_division.h"
+
+#include <optional>
+
+namespace flood {
+namespace {
+
+/// What a row costs even if it is dry, in active cells.
+constexpr int kRowCost = 48;
+/// With 16 steps, a part takes about 0.2 ms. A core that becomes idle waits that long for a range.
+constexpr int kPartCost = 8 * kMaxStripWidth;
+/// A range has at least this many times the work that it repeats.
+constexpr int kMinRangeRatio = 3;
+
+struct RangeResult {
+  RoundResult result;
+  std::vector<Arrival> arrivals;
+};
+
+/// Returns the first row of each part, and then the end of the last.
+std::vector<int> divide_rows(const Strip& strip) {
+  std::vector<int> bounds;
+  int cost = kPartCost;
+  for (int row = strip.owned.rows.begin; row < strip.owned.rows.end; ++row) {
+    if (cost >= kPartCost) {
+      bounds.push_back(row);
+      cost = 0;
+    }
+    cost += kRowCost + strip.get_active_columns(row).get_length();
+  }
+  bounds.push_back(strip.owned.rows.end);
+  return bounds;
+}
+
+/// Copies the share of `part` of the old state's arrivals to the new state.
+void copy_arrivals(const PatchRound& round, size_t first_part, size_t part, size_t part_count) {
+  const std::span<const Arrival> arrivals = round.old_state.get_arrivals();
+  const auto get_index = [&](size_t bound) { return arrivals.size() * bound / part_count; };
+  round.new_state.set_arrivals(get_index(part), arrivals.first(get_index(part + 1)).subspan(get_index(part)));
+  for (const Arrival* start : {arrivals.data(), round.new_state.get_arrivals().data()}) {
+    round.executor.release_bytes(start + get_index(first_part), start + get_index(part + 1));
+  }
+}
+
+}  // namespace
+
+void advance_strip(const PatchRound& round, const Strip& strip, const Halo& overwritten, SentHalo& next_overwritten,
+                   RowRing& ring, RoundResult& result) {
+  const int step_count = round.plan.window.step_count;
+  const std::vector<int> bounds = divide_rows(strip);
+  const size_t part_count = bounds.size() - 1;
+  std::vector<std::optional<RangeResult>> range_results(part_count);
+  const auto advance_range = [&](size_t first_part, const std::function<bool()>& claim_next_part) {
+    size_t end_part = first_part;
+    const auto add_part = [&] {
+      if (strip.index == 0 && !round.is_in_place()) {
+        copy_arrivals(round, first_part, end_part, part_count);
+      }
+      return bounds[++end_part];
+    };
+    RangeResult& range = range_results[first_part].emplace();
+    range.result.step_outflows.resize(step_count);
+    std::optional<RowRing> own_ring;
+    range.arrivals = StripPass(round, strip, overwritten, next_overwritten, first_part == 0 ? ring : own_ring.emplace(),
+                               range.result)
+                         .advance_rows({bounds[first_part], add_part()},
+                                       [&] { return claim_next_part() ? add_part() : bounds[end_part]; });
+  };
+  round.executor.run_ranges_in_parallel(part_count, kMinRangeRatio * step_count * kMaxStripWidth / kPartCost + 1,
+                                        advance_range);
+  for (const std::optional<RangeResult>& range : range_results) {
+    if (range) {
+      result.add_result(range->result);
+      for (const Arrival arrival : range->arrivals) {
+        round.new_state.add_arrival(arrival);
+      }
+    }
+  }
+}
+
+}  // namespace flood

@@ -1,0 +1,190 @@
+#include "worker/process/thread_team.h"
+
+#include <pthread.h>
+#include <x86gprintrin.h>
+
+#include "worker/fiber.h"
+#include "worker/process/fault_handler.h"
+#include "worker/running_call.h"
+
+namespace neap {
+namespace {
+
+/// A site with N cores has N workers for each program, so this bounds its threads.
+constexpr uint32_t kMaxThreadCount = 8;
+constexpr size_t kStackGuardBytes = 1U << 20U;
+
+}  // namespace
+
+ThreadTeam::ThreadTeam(CoreTable& cores, uint32_t index) : cores_(cores), index_(index) {
+  ranges_.reserve(kMaxThreadCount);
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, kFiberStackBytes);
+  ::pthread_attr_setguardsize(&attributes, kStackGuardBytes);
+  const auto run_thread = [](void* team) -> void* { static_cast<ThreadTeam*>(team)->run_helper(); };
+  Lock lock(mutex_);
+  for (uint32_t count = 1; count < std::min(cores.get_core_count(), kMaxThreadCount); ++count) {
+    pthread_t thread{};
+    helper_count_ += ::pthread_create(&thread, &attributes, run_thread, this) == 0 ? 1 : 0;
+  }
+  ::pthread_attr_destroy(&attributes);
+  caller_condition_.wait(lock, [this] { return idle_helper_count_ == helper_count_; });
+}
+
+void ThreadTeam::mark_running(uint8_t priority) {
+  priority_ = priority;
+  cores_.set_use(index_, {1, 1, priority});
+}
+
+void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
+  const ModuleCodeScope host_code(false);
+  Lock lock(mutex_);
+  loop_ = loop;
+  loop_.min_range_length = std::max(loop.min_range_length, 1U);
+  statistics_.useful_thread_count = std::clamp<uint32_t>(loop.part_count / loop_.min_range_length,
+                                                         statistics_.useful_thread_count, helper_count_ + 1);
+  std::fegetenv(&floating_point_state_);
+  allocation_policy_ = allocation_policy;
+  allocation_policy_.allocated_bytes = 0;
+  run_ranges({{}, this, 0, loop.part_count}, lock);
+  caller_condition_.wait(lock, [this] { return running_count_ == helper_wake_count_; });
+  // A helper that has not got a core yet must not delay the task.
+  change_running_count(1 - running_count_);
+  idle_helper_count_ += std::exchange(helper_wake_count_, 0);
+  allocation_policy.allocated_bytes += allocation_policy_.allocated_bytes;
+  is_loop_split_ = false;
+}
+
+void ThreadTeam::run_helper() {
+  install_signal_stack();
+  Lock lock(mutex_);
+  while (true) {
+    ++idle_helper_count_;
+    if (ranges_.empty()) {
+      caller_condition_.notify_one();
+    }
+    helper_condition_.wait(lock, [this] { return helper_wake_count_ > 0; });
+    record_elapsed_ticks();
+    --helper_wake_count_;
+    std::fesetenv(&floating_point_state_);
+    allocation_policy = allocation_policy_;
+    allocation_policy.allocated_bytes = 0;
+    run_ranges(steal_range(), lock);
+    allocation_policy_.allocated_bytes += allocation_policy.allocated_bytes;
+  }
+}
+
+void ThreadTeam::run_ranges(Range range, Lock& lock) {
+  ranges_.push_back(&range);
+  while (range.count_unclaimed_parts() > 0) {
+    range.first_part = range.next_part++;
+    range.claim_next_part = [](abi::PartRange* claiming_range) {
+      auto& own_range = static_cast<Range&>(*claiming_range);
+      return own_range.team->claim_part(own_range);
+    };
+    wake_threads(cores_.compute_limits(index_, priority_).start_count);
+    lock.unlock();
+    {
+      const ModuleCodeScope module_code(true);
+      loop_.run_range(loop_.closure, &range);
+    }
+    lock.lock();
+    // To resume a paused range costs less than to start another.
+    if (range.count_unclaimed_parts() == 0 && paused_count_ == 0 &&
+        running_count_ <= cores_.compute_limits(index_, priority_).start_count) {
+      range = steal_range();
+    }
+  }
+  std::erase(ranges_, &range);
+  change_running_count(-1);
+  if (paused_count_ > 0) {
+    wake_threads(
+        std::min(running_count_ + 1, cores_.compute_limits(index_, priority_).keep_count + helper_wake_count_));
+  }
+}
+
+ThreadTeam::Range ThreadTeam::steal_range() {
+  if (ranges_.empty()) {
+    return {};
+  }
+  Range& victim = **std::ranges::max_element(ranges_, {}, &Range::count_unclaimed_parts);
+  // The threads that were woken together get equal shares. The victim is still in the part that it claimed last.
+  const uint32_t share = std::max((count_unclaimed_parts() + running_count_) / running_count_, loop_.min_range_length);
+  const uint32_t length = std::min(share, (victim.count_unclaimed_parts() + 1) / 2);
+  if (length < loop_.min_range_length) {
+    return {};
+  }
+  victim.end_part -= length;
+  return {{}, this, victim.end_part, victim.end_part + length};
+}
+
+bool ThreadTeam::claim_part(Range& range) {
+  const ModuleCodeScope host_code(false);
+  Lock lock(mutex_);
+  const ThreadLimits limits = cores_.compute_limits(index_, priority_);
+  if (range.count_unclaimed_parts() > 0 && running_count_ - helper_wake_count_ > limits.keep_count) {
+    ++paused_count_;
+    change_running_count(-1);
+    pause_condition_.wait(lock, [this] { return pause_wake_count_ > 0; });
+    --pause_wake_count_;
+  }
+  if (range.count_unclaimed_parts() == 0) {
+    return false;
+  }
+  ++range.next_part;
+  wake_threads(limits.start_count);
+  return true;
+}
+
+uint32_t ThreadTeam::count_unclaimed_parts() const {
+  uint32_t part_count = 0;
+  for (const Range* range : ranges_) {
+    part_count += range->count_unclaimed_parts();
+  }
+  return part_count;
+}
+
+int ThreadTeam::count_useful_threads() const {
+  uint64_t thread_count = 0;
+  for (const Range* range : ranges_) {
+    thread_count += std::max((range->count_unclaimed_parts() + 1) / loop_.min_range_length, 1U);
+  }
+  return static_cast<int>(std::min<uint64_t>(thread_count, helper_count_ + 1));
+}
+
+void ThreadTeam::wake_threads(int thread_count) {
+  for (; running_count_ < thread_count && paused_count_ > 0; change_running_count(1)) {
+    --paused_count_;
+    ++pause_wake_count_;
+    pause_condition_.notify_one();
+  }
+  while (running_count_ < std::min(thread_count, count_useful_threads()) && idle_helper_count_ > 0) {
+    change_running_count(1);
+    is_loop_split_ = true;
+    --idle_helper_count_;
+    ++helper_wake_count_;
+    helper_condition_.notify_one();
+  }
+  publish_use();
+}
+
+void ThreadTeam::record_elapsed_ticks() {
+  const uint64_t ticks = __rdtsc();
+  const auto elapsed_ticks = static_cast<int64_t>(ticks - std::exchange(last_change_ticks_, ticks));
+  statistics_.extra_ticks += std::max<int64_t>(elapsed_ticks, 0) * (running_count_ - helper_wake_count_ - 1);
+}
+
+void ThreadTeam::change_running_count(int change) {
+  record_elapsed_ticks();
+  running_count_ += change;
+  publish_use();
+}
+
+void ThreadTeam::publish_use() {
+  // The caller keeps its core between the end of the last range and its own wake-up.
+  cores_.set_use(index_, {static_cast<uint8_t>(std::max(running_count_, 1)),
+                          static_cast<uint8_t>(count_useful_threads()), priority_});
+}
+
+}  // namespace neap

@@ -1,0 +1,93 @@
+// The threads with which a worker runs parallel loops.
+//
+// The calling thread starts with all parts as its range. Whenever a thread claims a part, it compares the worker's
+// running threads with the limits of the CoreTable. Below them it wakes helpers, each of which takes the end of the
+// longest range. Above them it pauses. So a loop on a busy site is one range, and costs nothing but the claims.
+//
+// Invariant: while a range is open, at least one thread runs.
+#pragma once
+
+#include <cfenv>
+#include <condition_variable>
+#include <mutex>
+#include <vector>
+
+#include "worker/parallel_loop.h"
+#include "worker/process/module_allocator.h"
+#include "worker/ring/core_table.h"
+
+namespace neap {
+
+/// Times are in ticks of the time-stamp counter.
+struct LoopStatistics {
+  int64_t extra_ticks = 0;          ///< The time for which helpers have run, less that for which the caller has waited.
+  uint8_t useful_thread_count = 1;  ///< The most threads that a loop could have used.
+};
+
+/// Never destroyed, since its threads end with the process.
+class ThreadTeam final : public LoopRunner {
+ public:
+  /// Starts the helpers, which the sandbox would forbid later. `index` is the worker's in `cores`. If the system
+  /// refuses a thread, the team is smaller.
+  ThreadTeam(CoreTable& cores, uint32_t index);
+
+  /// These two tell the other workers whether the calling thread needs a core.
+  void mark_running(uint8_t priority);
+  void mark_sleeping() { cores_.set_use(index_, {}); }
+
+  void run_loop(const abi::ParallelLoop& loop) override;
+  /// Returns whether a helper has been woken for the running loop.
+  bool is_loop_split() const { return is_loop_split_; }
+  /// Returns those of the loops since the last call.
+  LoopStatistics take_statistics() { return std::exchange(statistics_, {}); }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+
+  struct Range : abi::PartRange {
+    ThreadTeam* team = nullptr;
+    uint32_t next_part = 0;
+    uint32_t end_part = 0;
+
+    uint32_t count_unclaimed_parts() const { return end_part - next_part; }
+  };
+
+  [[noreturn]] void run_helper();
+  /// Runs `range`, and then further ones while the limits permit. The thread then counts as stopped.
+  void run_ranges(Range range, Lock& lock);
+  /// Takes the end of the longest range, or returns an empty range if that is too short.
+  Range steal_range();
+  bool claim_part(Range& range);
+  uint32_t count_unclaimed_parts() const;
+  int count_useful_threads() const;
+  /// Wakes paused threads, and then helpers, until `thread_count` run.
+  void wake_threads(int thread_count);
+  void record_elapsed_ticks();
+  void change_running_count(int change);
+  void publish_use();
+
+  CoreTable& cores_;
+  uint32_t index_;
+  uint8_t priority_ = 0;
+  std::atomic<bool> is_loop_split_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable helper_condition_;
+  std::condition_variable pause_condition_;
+  std::condition_variable caller_condition_;
+  abi::ParallelLoop loop_;
+  std::fenv_t floating_point_state_{};
+  /// The caller's, whose `allocated_bytes` sums those of the helpers.
+  AllocationPolicy allocation_policy_;
+  std::vector<Range*> ranges_;
+  int helper_count_ = 0;
+  int idle_helper_count_ = 0;
+  int running_count_ = 1;  ///< Includes the threads that have been woken, and have not noticed yet.
+  int paused_count_ = 0;
+  int helper_wake_count_ = 0;
+  int pause_wake_count_ = 0;
+  uint64_t last_change_ticks_ = 0;
+  LoopStatistics statistics_;
+};
+
+}  // namespace neap

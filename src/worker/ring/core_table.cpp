@@ -1,0 +1,29 @@
+#include "worker/ring/core_table.h"
+
+#include <algorithm>
+
+namespace neap {
+
+void CoreTable::reset_use(uint32_t index) {
+  set_use(index, {});
+  index_end_ = std::max(index_end_.load(), index + 1);
+}
+
+ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
+  const auto core_count = static_cast<int>(std::min<size_t>(core_count_, uses_.size()));
+  ThreadLimits limits{core_count, core_count};
+  const size_t index_end = std::min<size_t>(index_end_, uses_.size());
+  for (size_t other_index = 0; other_index < index_end; ++other_index) {
+    const CoreUse use = uses_[other_index].load(std::memory_order_relaxed);
+    if (other_index != index && use.running_thread_count > 0) {
+      const int claimed_count = std::max(use.useful_thread_count, use.running_thread_count);
+      limits.start_count -= use.priority > priority ? claimed_count : use.running_thread_count;
+      limits.keep_count -= use.priority > priority ? claimed_count : 1;
+      // The threads of a lower priority will pause.
+      limits.start_count += use.priority < priority ? use.running_thread_count - 1 : 0;
+    }
+  }
+  return {std::max(limits.start_count, 1), std::max(limits.keep_count, 1)};
+}
+
+}  // namespace neap

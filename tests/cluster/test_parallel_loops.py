@@ -1,0 +1,41 @@
+"""Parallel loops inside a task, and elements that a task releases before it ends."""
+
+import pytest
+
+from test_race_check import run_local
+
+
+@pytest.mark.parametrize("worker_count", [1, 3, 12])
+@pytest.mark.parametrize("case, suspends", [("count_runs", 0), ("count_runs", 1), ("return_early", 0)])
+def test_each_part_runs_once(case, suspends, worker_count):
+    assert run_local("parallel_loops", [case, 600, suspends], "--workers", worker_count).stdout == b"600"
+
+
+def test_idle_core_joins_a_task_and_its_change_of_a_variable_is_undone():
+    assert run_local("parallel_loops", ["use_helper", 2], "--workers", 8).stdout == b"2"
+
+
+@pytest.mark.parametrize(
+    "case, expected",
+    [
+        ("open_socket_on_helper", "forbidden system call 'socket'"),
+        ("overflow_helper_stack", "stack"),
+        ("throw", "part 57 failed"),
+        ("print", "a part of a parallel loop cannot"),
+        ("write_after_release", "checksum mismatch"),
+    ],
+)
+def test_faulty_loop_fails_the_program_with_the_cause(case, expected):
+    assert expected in run_local("parallel_loops", [case, 1], "--workers", 4, expected_exit_code=1).stderr
+
+
+def test_check_finds_a_result_that_depends_on_the_order_of_parts():
+    assert run_local("parallel_loops", ["count_runs", 50], "--workers", 1, "--check").stdout == b"50"
+    result = run_local("parallel_loops", ["depend_on_order", 1], "--workers", 1, "--check", expected_exit_code=1)
+    assert "two runs with the same inputs differ" in result.stderr
+
+
+@pytest.mark.parametrize("worker_count", [1, 4])
+@pytest.mark.parametrize("case, expected_sum", [("release", 300_000), ("release_and_truncate", 150_000)])
+def test_released_elements_get_valid_checksums(case, expected_sum, worker_count):
+    assert int(run_local("parallel_loops", [case, 1], "--workers", worker_count).stdout) == expected_sum

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "worker/ring/core_table.h"
+
+namespace neap {
+namespace {
+
+std::pair<int, int> compute_limits(uint8_t priority, std::initializer_list<CoreUse> other_uses) {
+  CoreTable table{};
+  table.set_core_count(8);
+  table.reset_use(0);
+  table.set_use(0, {5, 8, priority});
+  for (uint32_t index = 1; const CoreUse use : other_uses) {
+    table.reset_use(index);
+    table.set_use(index++, use);
+  }
+  const ThreadLimits limits = table.compute_limits(0, priority);
+  return {limits.start_count, limits.keep_count};
+}
+
+TEST(CoreTable, ALoneTaskGetsAllCores) { EXPECT_EQ(compute_limits(1, {{}, {}}), std::pair(8, 8)); }
+
+TEST(CoreTable, TasksOfEqualPriorityKeepTheCoresThatTheyHave) {
+  EXPECT_EQ(compute_limits(1, {{3, 8, 1}, {2, 8, 1}}), std::pair(3, 6));
+}
+
+TEST(CoreTable, AHigherPriorityTakesAllButOneCoreOfEachOtherTask) {
+  EXPECT_EQ(compute_limits(2, {{3, 8, 1}, {2, 8, 1}}), std::pair(6, 6));
+  EXPECT_EQ(compute_limits(1, {{1, 5, 2}}), std::pair(3, 3));
+  EXPECT_EQ(compute_limits(1, {{1, 8, 2}, {1, 8, 2}}), std::pair(1, 1));
+}
+
+}  // namespace
+}  // namespace neap
