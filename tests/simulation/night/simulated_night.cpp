@@ -275,9 +275,9 @@ class SimulatedNight {
 
 Json simulate_night(NightOptions options) {
   // Each round pays these once.
-  for (const auto cost : {&MachineModel::link_rtt_ms, &MachineModel::message_cpu_us, &MachineModel::task_cpu_us,
-                          &MachineModel::token_cpu_us}) {
-    options.machine.*cost *= options.forecast.round_stride;
+  MachineModel& machine = options.machine;
+  for (double* cost : {&machine.link_rtt_ms, &machine.message_cpu_us, &machine.task_cpu_us, &machine.token_cpu_us}) {
+    *cost *= options.forecast.round_stride;
   }
   return SimulatedNight(options).run_night();
 }

@@ -67,6 +67,7 @@ void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, 
 
 }  // namespace
 
+// NOLINTBEGIN(performance-unnecessary-value-param): microthreads.h declares these.
 void advance_tile(neap::Context& context, const MemberItems& items, TileIndex tile, uint64_t round,
                   neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, neap::Accumulate<int64_t> series,
                   const TileOrder& order, HaloHistory /*history*/, neap::Tokens<PackedHalo> packed_halos) {
@@ -108,6 +109,7 @@ void advance_member(neap::Context&, const MemberItems&, uint64_t, neap::Rewrite<
                     neap::Accumulate<int64_t>, neap::Read<std::byte>, neap::Read<RainSample>, MemberJob) {
   throw std::logic_error("a modelled member has a coordinator even if it has only one tile");
 }
+// NOLINTEND(performance-unnecessary-value-param)
 
 void end_attempt(neap::Context& context, const Forecast& /*forecast*/, const MemberItems& items, const MemberJob& job,
                  bool is_unstable) {
