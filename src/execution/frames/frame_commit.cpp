@@ -31,6 +31,9 @@ void FrameRunner::handle_task_result(TaskResult result) {
 
 void FrameRunner::record_run_time(const Run& run) {
   const TaskResult& result = run.result;
+  if (result.helper_time_ns > 0) {
+    link_.get_platform().trace.add_count("parallel_helper_time_ns", result.helper_time_ns);
+  }
   const Duration frame_time(result.run_time_ns / result.get_call_count());
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
   if (run.frame.header.kind == FrameKind::kUpdate) {
