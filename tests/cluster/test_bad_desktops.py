@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from commands import NEAP, finish_command, get_module_path, run_command, wait_until
+from commands import finish_command, get_module_path, run_command, wait_until
 from continuous_load import ContinuousLoad
 from ports import HOST, reserve_address
 
