@@ -135,7 +135,6 @@ void SiteSupervisor::end_duplicate() {
   host.crash_process();
   host.set_advertised_address(host.get_address());
   if (has_disk_copy) {
-    sites_[index].is_destroyed = true;
     sites_[index].old_disk.reset();
     host.get_disk() = {};
     monitor_.handle_disk_rollback(original_index);

@@ -29,7 +29,7 @@ class SiteSupervisor {
   void lose_disk(size_t index);
 
   /// Starts a new machine with a copy of the site's disk, or else with its address, if that is covered now. Once either
-  /// process has ended, the operator removes the copy or corrects the address.
+  /// process has ended, the operator empties the copy or corrects the address.
   void duplicate_site(size_t index, bool copies_disk);
 
   /// Ends both processes. Each site then restarts at the other's address.
