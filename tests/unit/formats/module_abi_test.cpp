@@ -17,8 +17,8 @@ std::string get_type_name() {
   return boost::core::demangle(typeid(T).name());
 }
 
-#define NEAP_ADD_FIELD(unused, type, field)          \
-  samples["field:" BOOST_PP_STRINGIZE(type.field)] = \
+#define NEAP_ADD_FIELD(unused, type, field)                                  \
+  samples["field:" BOOST_PP_STRINGIZE(type) "." BOOST_PP_STRINGIZE(field)] = \
               fmt::format("offset {}, {}", offsetof(abi::type, field), get_type_name<decltype(abi::type::field)>());
 
 #define NEAP_ADD_STRUCT(type, ...)                                                   \

@@ -9,6 +9,7 @@
 #include "memory/body_messages.h"
 #include "platform/real/frame.h"
 #include "platform/real/message_stream.h"
+#include "replication/body_stream.h"
 #include "replication/protocol.h"
 #include "scheduler/item_offloader.h"
 #include "scheduler/steal_messages.h"
@@ -37,6 +38,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   TypeSamples types = build_shard_record_samples();
   add_framing_samples(types.samples);
   types.add_type<AuditMessage>("AuditMessage");
+  types.add_type<replication::BodyEntry>("BodyEntry");
   types.add_type<BodyMessage>("BodyMessage");
   types.add_type<client_protocol::ClientMessage>("ClientMessage");
   types.add_type<ConnectionHello>("ConnectionHello");
