@@ -275,10 +275,12 @@ void StripPass::save_overwritten_cells(int row) {
   }
 }
 
-void StripPass::release_rows(int row) const {
-  for (const StateView* state : {&round_.old_state, static_cast<const StateView*>(&round_.new_state)}) {
-    round_.executor.release_bytes(state->get_row_start(owned_rows_.begin), state->get_row_start(row));
-  }
+void StripPass::release_state_rows(const StateView& state, int row) const {
+  round_.executor.release_bytes(state.get_row_start(owned_rows_.begin), state.get_row_start(row));
+}
+
+void StripPass::release_loaded_rows(int row) const {
+  release_state_rows(round_.old_state, row);
   const PatchInput& input = round_.input;
   for (const std::span<const float> raster :
        {input.bed_m, input.roughness, input.rain_cell_indexes, input.loss_rates}) {
@@ -291,7 +293,7 @@ void StripPass::release_rows(int row) const {
 
 std::vector<Arrival> StripPass::advance_rows(Interval rows, const std::function<int()>& extend_rows) {
   const Interval strip_rows = strip_.owned.rows;
-  const bool is_last_strip = strip_.index + 1 == get_strip_count(round_.input.cells);
+  const bool releases_rows = !round_.is_in_place() && strip_.index + 1 == get_strip_count(round_.input.cells);
   owned_rows_ = rows;
   const int first_row = std::max(strip_.window.rows.begin, rows.begin - step_count_) - 1;
   for (int row = first_row; row <= owned_rows_.end + step_count_; ++row) {
@@ -305,6 +307,9 @@ std::vector<Arrival> StripPass::advance_rows(Interval rows, const std::function<
     if (owned_rows_.contains(row)) {
       save_sent_cells(row);
       save_overwritten_cells(row);
+      if (releases_rows) {
+        release_loaded_rows(row);
+      }
     }
     const int stored_row = row - step_count_ - 1;
     const PrefetchAddresses addresses = list_prefetch_addresses(row + 1, stored_row);
@@ -314,8 +319,8 @@ std::vector<Arrival> StripPass::advance_rows(Interval rows, const std::function<
     }
     if (owned_rows_.contains(stored_row)) {
       store_row(stored_row);
-      if (is_last_strip && !round_.is_in_place()) {
-        release_rows(stored_row);
+      if (releases_rows) {
+        release_state_rows(round_.new_state, stored_row);
       }
     }
   }

@@ -76,8 +76,9 @@ class StripPass {
   void save_sent_cells(int row);
   void subtract_sent_cells(int row);
   void save_overwritten_cells(int row);
-  /// Releases the owned rows before `row` of both states and of the terrain.
-  void release_rows(int row) const;
+  /// These two release the owned rows before `row`, which the pass has just left in the cache.
+  void release_loaded_rows(int row) const;
+  void release_state_rows(const StateView& state, int row) const;
 
   // In strip_features.cpp.
   void load_initial_water(int row, Interval columns);

@@ -38,13 +38,22 @@ namespace {
 
 /// Filling all of a larger block would commit memory that the module may only have reserved.
 constexpr size_t kMaxFilledBytes = 64U << 20U;
+constexpr size_t kHugePageBytes = 2U << 20U;
+constexpr size_t kMaxSpareBlockBytes = 4 * kHugePageBytes;
 constexpr size_t kDefaultAlignment = alignof(std::max_align_t);
 
 bool is_static_block(const void* block) {
   return static_heap != nullptr && contains_address(static_heap->get_bytes(), block);
 }
 
+/// The last freed block that starts a huge page. glibc would split it for small blocks, and fault in another one for
+/// the next task.
+thread_local constinit void* spare_huge_block = nullptr;
+
 void* allocate_from_glibc(size_t size, size_t alignment) {
+  if (alignment == kHugePageBytes && ::malloc_usable_size(spare_huge_block) >= std::max<size_t>(size, 1)) {
+    return std::exchange(spare_huge_block, nullptr);
+  }
   return alignment <= kDefaultAlignment ? __libc_malloc(size) : __libc_memalign(alignment, size);
 }
 
@@ -93,6 +102,10 @@ void free_block(void* block) {
   if (!is_static_block(block)) {
     if (running_call.is_in_module) {
       allocation_policy.allocated_bytes -= static_cast<int64_t>(::malloc_usable_size(block));
+    }
+    if (block != nullptr && reinterpret_cast<uintptr_t>(block) % kHugePageBytes == 0 &&
+        ::malloc_usable_size(block) <= kMaxSpareBlockBytes) {
+      std::swap(block, spare_huge_block);
     }
     __libc_free(block);
   } else if (running_call.is_in_module && allocation_policy.uses_static_heap) {
