@@ -221,7 +221,7 @@ class NEAP_CLIENT_API Client {
   /// Uploads and starts a program, which then runs without this client. Returns its id.
   std::string submit_program(const Submission& submission);
   ProgramInfo get_program(std::string_view program_id);
-  /// Returns once the program has succeeded, failed or been cancelled. Calls `on_progress` a few times a second, and
+  /// Returns once the program has succeeded, failed or been cancelled. Calls `on_progress` every 0.25 to 2 s, and
   /// with the final state. Without a `timeout` it outlasts any outage, provided that this Client has reached a site.
   ProgramInfo wait_for_program(std::string_view program_id, const ProgressHandler& on_progress = {},
                                std::optional<std::chrono::milliseconds> timeout = {});

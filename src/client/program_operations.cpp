@@ -14,7 +14,9 @@ namespace {
 using Code = ClientError::Code;
 using std::chrono::milliseconds;
 
-constexpr Duration kProgressInterval = milliseconds(250);
+/// The interval of progress updates grows by an eighth with each, since a client may watch many programs for hours.
+constexpr Duration kFirstProgressInterval = milliseconds(250);
+constexpr Duration kMaxProgressInterval = std::chrono::seconds(2);
 constexpr Duration kLongPollInterval = std::chrono::seconds(5);
 /// The time that the last poll of a wait gets for its answer, beyond the wait's timeout.
 constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
@@ -162,8 +164,10 @@ ProgramInfo get_program(RequestChannel& channel, const ProgramUid& program) {
 ProgramInfo wait_for_program(RequestChannel& channel, const ProgramUid& program,
                              const Client::ProgressHandler& on_progress, std::optional<Duration> timeout) {
   const TimePoint start_time = channel.get_time();
+  Duration progress_interval = kFirstProgressInterval;
   while (true) {
-    Duration poll_duration = on_progress ? kProgressInterval : kLongPollInterval;
+    Duration poll_duration = on_progress ? progress_interval : kLongPollInterval;
+    progress_interval = std::min(progress_interval * 9 / 8, kMaxProgressInterval);
     Duration request_timeout = channel.get_default_timeout();
     if (timeout) {
       const Duration remaining = std::max(*timeout - (channel.get_time() - start_time), Duration::zero());

@@ -14,6 +14,9 @@ constexpr Duration kMaxPassiveDelay = 100ms;
 constexpr Duration kFinalReportDelay = 1ms;
 constexpr Duration kMinProgressInterval = 250ms;
 constexpr Duration kProgressIntervalPerSite = 10ms;
+/// A report costs about ten messages and four fsyncs, so the interval grows with the attempt's age, up to this.
+constexpr Duration kSteadyProgressInterval = 3s;
+constexpr int kProgressAgeDivisor = 8;
 
 }  // namespace
 
@@ -126,7 +129,9 @@ void AttemptLink::schedule_progress_report() {
         std::max(get_age(), 2 * kProgressIntervalPerSite * static_cast<int64_t>(state_.info.core_share));
     const Duration interval =
         std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), early_interval);
-    progress_timer_.start(std::max(interval, kMinProgressInterval), [this] { send_report(0); });
+    progress_timer_.start(
+        std::max(interval, std::clamp(get_age() / kProgressAgeDivisor, kMinProgressInterval, kSteadyProgressInterval)),
+        [this] { send_report(0); });
   }
 }
 
