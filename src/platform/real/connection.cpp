@@ -12,7 +12,7 @@ constexpr int kMaxWriteCountPerStep = 4;
 constexpr size_t kWriteBytes = size_t{64} << 10;
 constexpr Duration kRetransmissionCheckInterval = std::chrono::milliseconds(500);
 /// A connection's buffers take about 200 KiB, and allocating them for each message would double its cost in user space.
-constexpr Duration kBufferRetentionTime = std::chrono::milliseconds(20);
+constexpr Duration kBufferRetentionTime = std::chrono::milliseconds(100);
 
 Duration get_link_rtt(const NetworkOptions& options) {
   return std::chrono::ceil<Duration>(std::chrono::duration<double, std::milli>(options.link_rtt_ms));
@@ -317,12 +317,14 @@ void Connection::write_close_frames() {
 void Connection::retain_buffers() {
   if (last_activity_time_ >= context_.buffer_release_time) {
     context_.buffer_release_time = last_activity_time_ + kBufferRetentionTime;
-    for (const std::weak_ptr<Connection>& entry : std::exchange(context_.buffer_holders, {})) {
-      if (const auto holder = entry.lock()) {
+    std::erase_if(context_.buffer_holders, [this](const std::weak_ptr<Connection>& entry) {
+      const auto holder = entry.lock();
+      if (holder && holder->last_activity_time_ + kBufferRetentionTime <= last_activity_time_) {
         holder->holds_buffers_ = false;
         holder->tls_->release_buffers();
       }
-    }
+      return !holder || !holder->holds_buffers_;
+    });
   }
   if (state_ > State::kAuthenticating && !std::exchange(holds_buffers_, true)) {
     context_.buffer_holders.push_back(weak_from_this());

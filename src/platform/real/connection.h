@@ -42,7 +42,7 @@ struct ConnectionContext {
   HandshakePool inbound_handshakes{loop};
   HandshakePool outbound_handshakes{loop};
   NameResolver resolver{loop};
-  /// The connections that have been used since buffers were last released.
+  /// The connections that have been used since their buffers were last released.
   std::vector<std::weak_ptr<Connection>> buffer_holders{};
   TimePoint buffer_release_time{};
 };
