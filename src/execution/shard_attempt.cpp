@@ -123,7 +123,8 @@ std::optional<Duration> ShardAttempt::compute_message_delay() const {
   if (is_replaying() || link_.get_uncollected_message_count() == 0) {
     return std::nullopt;
   }
-  return execution_->graph.compute_token_delay(execution_->runner.get_mean_run_time().value_or(Duration()));
+  return execution_->graph.compute_token_delay(execution_->runner.get_mean_run_time().value_or(Duration()),
+                                               std::max(context_.dispatcher.get_worker_count(), 1U));
 }
 
 }  // namespace neap

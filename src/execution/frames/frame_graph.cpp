@@ -184,9 +184,9 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   }
 }
 
-Duration FrameGraph::compute_token_delay(Duration frame_time) const {
+Duration FrameGraph::compute_token_delay(Duration frame_time, uint32_t worker_count) const {
   return link_.get_uncollected_message_count() == token_batcher_.get_token_count()
-             ? token_batcher_.compute_delay(platform_.loop.get_time(), ready_frame_count_, frame_time)
+             ? token_batcher_.compute_delay(platform_.loop.get_time(), ready_frame_count_, frame_time, worker_count)
              : Duration();
 }
 

@@ -62,7 +62,7 @@ class FrameGraph : private ItemSpaceHost {
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
   /// Returns how much longer the attempt's messages should wait for a batch: 0 unless all are keyed tokens.
-  Duration compute_token_delay(Duration frame_time) const;
+  Duration compute_token_delay(Duration frame_time, uint32_t worker_count) const;
   TimePoint get_last_ready_time() const { return last_ready_time_; }
   const Round& get_last_round() const { return last_round_; }
   size_t get_frame_count() const { return frames_.size(); }

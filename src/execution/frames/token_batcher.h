@@ -37,12 +37,15 @@ class TokenBatcher {
   uint64_t get_token_count() const { return token_count_; }
 
   /// Returns how much longer the tokens should wait, beside `ready_count` ready or running frames of `frame_time` each.
-  Duration compute_delay(TimePoint now, int64_t ready_count, Duration frame_time) const {
-    if (border_counts_.empty() || border_counts_.begin()->first > min_sender_depth_) {
+  Duration compute_delay(TimePoint now, int64_t ready_count, Duration frame_time, uint32_t worker_count) const {
+    if ((worker_count > 1 && frame_time >= kMinUnbatchedFrameTime) || border_counts_.empty() ||
+        border_counts_.begin()->first > min_sender_depth_) {
       return {};
     }
-    const Duration delay = first_token_time_ + std::min(frame_time * ready_count * kMaxBacklogRatio, kMaxDelay) - now;
-    return delay > frame_time / 2 ? delay : Duration();
+    const Duration commit_interval = frame_time / worker_count;
+    const Duration delay =
+        first_token_time_ + std::min(commit_interval * ready_count * kMaxBacklogRatio, kMaxDelay) - now;
+    return delay > commit_interval / 2 && commit_interval < kMaxDelay ? delay : Duration();
   }
 
  private:
@@ -50,6 +53,8 @@ class TokenBatcher {
   static constexpr int kMaxBacklogRatio = 3;
   /// A batch and its packets then cost a few percent of a core.
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(12);
+  /// Several workers finish a round of such frames in a few transit times, so that a delay would idle all of them.
+  static constexpr Duration kMinUnbatchedFrameTime = std::chrono::milliseconds(3);
 
   /// The ready or running keyed frames that feed other shards, by depth.
   absl::btree_map<uint64_t, int64_t> border_counts_;
