@@ -104,6 +104,11 @@ void Dispatcher::dispatch_tasks() {
       }
     }
   }
+  for (FrameRunner* runner : runners_) {
+    if (!is_stopped_) {
+      runner->submit_interrupting_task();
+    }
+  }
   idle_account_.record_state(get_worker_count(), running_tasks_.size() + replayed_tasks_.size(), runners_,
                              !replays_.empty());
   on_dispatched_();

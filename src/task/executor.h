@@ -39,6 +39,9 @@ class Executor {
   /// Whether to submit another task. The executor queues just enough measured run time to keep its workers busy, since
   /// a submitted task can no longer be stolen.
   virtual bool has_capacity() const = 0;
+  /// Returns the bits of the microthreads of which one task may be submitted even without capacity. They are short, and
+  /// would otherwise wait for long tasks, so such a task interrupts one of those.
+  virtual uint64_t get_interrupting_microthreads(const ProgramUid& /*program*/) const { return 0; }
   /// The task's program is open. Tasks submitted in one event loop callback travel as one batch.
   virtual void submit_task(Task task) = 0;
   virtual void resume_task(TaskId task, ItemSnapshot snapshot) = 0;

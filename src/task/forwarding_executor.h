@@ -17,6 +17,9 @@ class ForwardingExecutor : public Executor {
   void add_module(const Sha256Digest& digest, const Buffer& code) override { executor_.add_module(digest, code); }
   void close_program(const ProgramUid& program) override { executor_.close_program(program); }
   bool has_capacity() const override { return executor_.has_capacity(); }
+  uint64_t get_interrupting_microthreads(const ProgramUid& program) const override {
+    return executor_.get_interrupting_microthreads(program);
+  }
   void submit_task(Task task) override { executor_.submit_task(std::move(task)); }
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }

@@ -91,15 +91,37 @@ bool FrameRunner::submit_next_task() {
     if (is_batchable(frame.header)) {
       ready_queue.get_updates().block_group(frame);
     }
-    const TaskId id = dispatcher_.allocate_task_id();
-    Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
-    fusion_.record_reads(frame);
-    advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
+    start_run(frame);
   }
   Run& run = *runnable_runs_.front();
   runnable_runs_.pop_front();
-  submit_task(run);
+  submit_task(run, dispatcher_.get_executor().can_fuse_tasks());
   return true;
+}
+
+void FrameRunner::submit_interrupting_task() {
+  const uint64_t microthreads =
+      get_backlog_count() > 0 ? dispatcher_.get_executor().get_interrupting_microthreads(memory_.program) : 0;
+  if (microthreads == 0 || !link_.may_run_locally() || link_.is_throttled() || !opener_.open_program()) {
+    return;
+  }
+  if (Frame* frame =
+          fetching_count_ < get_fetch_limit() ? graph_.get_ready_queue().take_awaited_frame(microthreads) : nullptr) {
+    start_run(*frame);
+  }
+  if (Run* run = runnable_runs_.empty() ? nullptr : runnable_runs_.back();
+      run != nullptr && !is_batchable(run->frame.header) &&
+      (microthreads & get_microthread_bit(run->frame.header.spec.microthread)) != 0) {
+    runnable_runs_.pop_back();
+    submit_task(*run, /*may_fuse=*/false);
+  }
+}
+
+void FrameRunner::start_run(Frame& frame) {
+  const TaskId id = dispatcher_.allocate_task_id();
+  Run& run = runs_.try_emplace(id, *this, frame, id).first->second;
+  fusion_.record_reads(frame);
+  advance_run(run, run.transaction.acquire_declared(frame.header.spec.accesses));
 }
 
 void FrameRunner::start_frees() {
@@ -131,7 +153,7 @@ Task FrameRunner::make_task(const Run& run) const {
   return task;
 }
 
-void FrameRunner::submit_task(Run& run) {
+void FrameRunner::submit_task(Run& run, bool may_fuse) {
   const FrameHeader& header = run.frame.header;
   run.declared_items = run.transaction.take_snapshots();
   if (is_batchable(header)) {
@@ -139,7 +161,7 @@ void FrameRunner::submit_task(Run& run) {
         run.frame, batch_sizer_.get_frame_limit(header.spec.microthread) - 1);
   }
   Task task = make_task(run);
-  if (!is_batchable(header) && fusion_.is_fusible(run.frame) && dispatcher_.get_executor().can_fuse_tasks()) {
+  if (!is_batchable(header) && fusion_.is_fusible(run.frame) && may_fuse) {
     plan_fusion(run, task);
   }
   run.stage = Stage::kRunning;

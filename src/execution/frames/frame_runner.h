@@ -32,6 +32,8 @@ class FrameRunner {
 
   /// Submits one task, starting to fetch for the frames before it that cannot run yet. Returns false if there is none.
   bool submit_next_task();
+  /// Submits a task to an executor without capacity, if Executor::get_interrupting_microthreads() allows one.
+  void submit_interrupting_task();
   /// Returns whether submit_next_task() waits for tasks that keep all workers busy; see FanOutBudget.
   bool is_fan_out_exhausted() const;
   /// Starts the ready frames of kind kFree.
@@ -97,7 +99,8 @@ class FrameRunner {
   size_t get_fetch_limit() const;
   /// Omits the fusion plan.
   Task make_task(const Run& run) const;
-  void submit_task(Run& run);
+  void start_run(Frame& frame);
+  void submit_task(Run& run, bool may_fuse);
   void plan_fusion(Run& run, Task& task);
   /// Returns the followers of `run` after the first `kept_count` to the ready queue.
   void return_followers(Run& run, size_t kept_count);

@@ -16,6 +16,7 @@ constexpr size_t kMaxOvertakenCount = 16;
 constexpr size_t kMinBurstSiblingCount = 3;
 /// Among more siblings, one that stands for little work leaves under 1% of the pool idle.
 constexpr ptrdiff_t kMaxFilteredSiblingCount = 100;
+constexpr size_t kMaxAwaitedSearchSize = 256;
 constexpr size_t kMinJoinBacklogSize = 5;
 constexpr Duration kMaxQuickSplitTime = std::chrono::microseconds(200);
 constexpr Duration kMinLongTaskTime = std::chrono::milliseconds(2);
@@ -113,6 +114,26 @@ Frame* ReadyQueue::take_newest_spawned_frame(absl::FunctionRef<bool(const Frame&
   Frame* frame = !spawned_.empty() && is_accepted(*spawned_.back()) ? spawned_.back() : nullptr;
   if (frame != nullptr) {
     spawned_.pop_back();
+  }
+  return frame;
+}
+
+Frame* ReadyQueue::take_awaited_frame(uint64_t microthreads) {
+  if (microthreads == 0 || size() > kMaxAwaitedSearchSize) {
+    return nullptr;
+  }
+  const auto is_selected = [microthreads](const Frame* frame) {
+    return (microthreads & get_microthread_bit(frame->header.spec.microthread)) != 0;
+  };
+  Frame* frame = nullptr;
+  if (const auto keyed = std::ranges::find_if(keyed_, is_selected, &KeyedFrames::value_type::second);
+      keyed != keyed_.end()) {
+    frame = keyed->second;
+    keyed_.erase(keyed);
+    collection_turns_.erase(std::ranges::find(collection_turns_, frame->header.anchor.low));
+  } else if (const auto join = std::ranges::find_if(joins_, is_selected); join != joins_.end()) {
+    frame = *join;
+    joins_.erase(join);
   }
   return frame;
 }

@@ -29,6 +29,9 @@ class ReadyQueue {
   void push_frame(Frame& frame);
   /// The queue is not empty.
   Frame& pop_frame();
+  /// Removes a keyed frame or a join whose microthread has its bit in `microthreads`, or returns null. It takes nothing
+  /// from a long queue, which that frame might lengthen.
+  Frame* take_awaited_frame(uint64_t microthreads);
   /// Removes the newest spawned frame if it satisfies `is_accepted`, and otherwise returns null.
   Frame* take_newest_spawned_frame(absl::FunctionRef<bool(const Frame&)> is_accepted);
   size_t size() const { return updates_.size() + joins_.size() + keyed_.size() + spawned_.size(); }

@@ -1,6 +1,8 @@
 #include "worker/pool/child_process.h"
 
+#include <sched.h>
 #include <spawn.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +13,18 @@
 
 namespace neap {
 namespace {
+
+/// The kernel's sched_attr, whose header conflicts with glibc's.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = SCHED_BATCH;
+  uint64_t flags = 0;
+  int32_t nice = PRIO_MAX - 1;
+  uint32_t priority = 0;
+  uint64_t slice_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
 
 void check_spawn_call(int error_number) {
   if (error_number != 0) {
@@ -71,6 +85,15 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments, std::span<const i
 ChildProcess::~ChildProcess() {
   kill_process();
   wait_for_exit();
+}
+
+void ChildProcess::set_preempting(bool is_preempting) {
+  if (!wait_status_ && std::exchange(is_preempting_, is_preempting) != is_preempting) {
+    // Since Linux 6.12, the shorter slice preempts. A failure costs only latency.
+    const auto attributes =
+        is_preempting ? SchedulingAttributes{.policy = SCHED_OTHER, .slice_ns = 500'000} : SchedulingAttributes{};
+    ::syscall(SYS_sched_setattr, pid_, &attributes, 0);
+  }
 }
 
 void ChildProcess::kill_process() const {

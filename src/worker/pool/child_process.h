@@ -22,6 +22,8 @@ class ChildProcess {
 
   /// Becomes readable when the process ends.
   int get_exit_descriptor() const { return exit_descriptor_.get_number(); }
+  /// Sets whether the main thread, which has the lowest priority, takes a core from another such thread when it wakes.
+  void set_preempting(bool is_preempting);
   void kill_process() const;
   /// Blocks until the process has ended, and returns its status as waitpid() does.
   int wait_for_exit();
@@ -30,6 +32,7 @@ class ChildProcess {
   pid_t pid_ = 0;
   FileDescriptor exit_descriptor_;
   std::optional<int> wait_status_;
+  bool is_preempting_ = false;
 };
 
 }  // namespace neap

@@ -26,6 +26,12 @@ bool may_hold_long_run(const Worker& worker) {
   return std::max(worker.runs.front().weight_ns, worker.runs.back().weight_ns) >= kWorkerCapacityNs / 2;
 }
 
+bool is_interrupting(const Run& run) {
+  const Task& task = run.task->start.task;
+  return !task.is_fused() && task.followers.empty() &&
+         (run.task->program->estimator.get_interrupting_microthreads() & get_microthread_bit(task.microthread)) != 0;
+}
+
 bool may_delay_reports(const Worker* worker) {
   const auto& runs = worker->runs;
   return worker->predecessor == nullptr &&
@@ -62,6 +68,17 @@ void assign_output_blocks(TaskState& state, BodyArena& arena) {
 }  // namespace
 
 bool RunDispatcher::has_queued_start() const { return std::ranges::any_of(busy_workers_, ends_with_queued_start); }
+
+bool RunDispatcher::has_long_run_on_each_core() const {
+  return busy_workers_.size() == worker_count_ && std::ranges::all_of(busy_workers_, [](const Worker* worker) {
+           return worker->runs.front().weight_ns == kWorkerCapacityNs;
+         });
+}
+
+uint64_t RunDispatcher::get_interrupting_microthreads(const Program& program) const {
+  return waiting_programs_.empty() && has_long_run_on_each_core() ? program.estimator.get_interrupting_microthreads()
+                                                                  : 0;
+}
 
 bool RunDispatcher::needs_polling() const {
   return (!waiting_programs_.empty() && has_free_core()) || std::ranges::any_of(busy_workers_, may_delay_reports);
@@ -103,6 +120,15 @@ void RunDispatcher::dispatch_runs() {
   for (Worker* worker : busy_workers_) {
     worker->connection.flush_commands();
   }
+}
+
+void RunDispatcher::release_idle_cores() {
+  for (const std::weak_ptr<Worker>& entry : newly_idle_workers_) {
+    if (const auto worker = entry.lock(); worker && worker->runs.empty()) {
+      workers_.get_cores().set_use(worker->core_table_index, {});
+    }
+  }
+  newly_idle_workers_.clear();
 }
 
 bool RunDispatcher::dispatch_first_program() {
@@ -162,7 +188,7 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
 
 Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
   const TaskState& task = *run.task;
-  const bool may_wake_worker = has_free_core();
+  const bool may_wake_worker = has_free_core() || (has_long_run_on_each_core() && is_interrupting(run));
   if (suspending_worker != nullptr) {
     if (suspending_worker->runs.empty()) {
       return may_wake_worker ? suspending_worker : nullptr;
@@ -192,7 +218,8 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
 }
 
 Worker* RunDispatcher::add_successor(Program& program) {
-  if (std::ranges::count(busy_workers_, &program, [](Worker* worker) { return &worker->program; }) >= worker_count_) {
+  if (count_running_workers() > worker_count_ ||
+      std::ranges::count(busy_workers_, &program, [](Worker* worker) { return &worker->program; }) >= worker_count_) {
     return nullptr;
   }
   Worker* predecessor = nullptr;
@@ -234,7 +261,12 @@ void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
 
 void RunDispatcher::append_run(Worker& worker, Run run) {
   if (worker.runs.empty()) {
-    NEAP_ASSERT(worker.predecessor != nullptr || has_free_core());
+    NEAP_ASSERT(worker.predecessor != nullptr || has_free_core() || has_long_run_on_each_core());
+    worker.connection.set_preempting(worker.has_loaded_module && is_interrupting(run));
+    if (worker.predecessor == nullptr) {
+      // If parallel loops occupy all cores, the worker could not claim one before the end of a time slice.
+      workers_.get_cores().set_use(worker.core_table_index, {1, 1, run.task->start.task.priority});
+    }
     successor_count_ += worker.predecessor != nullptr ? 1 : 0;
     busy_workers_.push_back(&worker);
   }
@@ -256,6 +288,7 @@ Run RunDispatcher::finish_run(Worker& worker) {
       link_workers(&worker, nullptr);
       --successor_count_;
     }
+    newly_idle_workers_.push_back(worker.weak_from_this());
     worker.idle_start_time = loop_.get_time();
   }
   return run;

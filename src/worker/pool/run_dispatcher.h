@@ -5,6 +5,8 @@
 // program's worker. A worker with a successor takes no new task. Programs take turns, and one that finds no worker
 // blocks those behind it, so that a busy worker drains and no program starves.
 //
+// While every core has a long task, one short task may run in a further worker, which preempts one of them.
+//
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
 // task is cancelled there and replayed in another, so that tasks which suspend early do not pile up in one worker.
 #pragma once
@@ -25,6 +27,8 @@ class RunDispatcher {
     return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs &&
            run_count_ < kSharedRunCount + kRunCountPerWorker * worker_count_;
   }
+  /// See Executor::get_interrupting_microthreads().
+  uint64_t get_interrupting_microthreads(const Program& program) const;
   const std::vector<Worker*>& get_busy_workers() const { return busy_workers_; }
   /// Whether progress may be possible with no event: a worker may be delaying reports, or a process failed to start.
   bool needs_polling() const;
@@ -35,6 +39,9 @@ class RunDispatcher {
   void queue_run(std::shared_ptr<TaskState> task);
   /// Sends the waiting runs for which there is a worker.
   void dispatch_runs();
+  /// Lets parallel loops use the cores of the workers that have become idle. Until then, no loop is split for a core
+  /// that only waits for its next task.
+  void release_idle_cores();
   /// Removes and returns the oldest run of a busy `worker`.
   Run finish_run(Worker& worker);
   /// If a busy `worker` has answered nothing for kLongTaskNs, returns the tasks that were to start in it next. The
@@ -55,7 +62,9 @@ class RunDispatcher {
   bool dispatch_first_program();
   bool dispatch_first_run(Program& program, Worker*& last_worker);
   Worker* select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker);
-  bool has_free_core() const { return busy_workers_.size() - successor_count_ < worker_count_; }
+  size_t count_running_workers() const { return busy_workers_.size() - successor_count_; }
+  bool has_free_core() const { return count_running_workers() < worker_count_; }
+  bool has_long_run_on_each_core() const;
   /// Returns an idle worker of `program`, which will run after the least loaded chain of workers, or null.
   Worker* add_successor(Program& program);
   /// Makes `successor` wait for `predecessor`, or run at once if that is null. `successor` may be null too.
@@ -71,6 +80,7 @@ class RunDispatcher {
   /// Exactly the programs that have waiting runs.
   std::deque<Program*> waiting_programs_;
   std::vector<Worker*> busy_workers_;
+  std::vector<std::weak_ptr<Worker>> newly_idle_workers_;
   size_t successor_count_ = 0;
   size_t run_count_ = 0;  ///< Waiting or sent, except sent cancellations.
   uint64_t waiting_weight_ns_ = 0;

@@ -10,7 +10,9 @@ namespace neap {
 
 /// The total weight of the tasks that one worker holds: enough to stay busy during several wake-ups of the site.
 inline constexpr uint32_t kWorkerCapacityNs = 500'000;
-/// After a task this long, waiting for the site to send the next costs under 1%.
+/// No task is queued behind one that is expected to take this long, so the site chooses each as late as possible.
+inline constexpr uint64_t kExclusiveTaskNs = 4'000'000;
+/// The tasks behind one that has taken this long are recalled.
 inline constexpr uint64_t kLongTaskNs = 50'000'000;
 
 /// Predicts the run times of one program's microthreads. An estimate starts high, and follows long samples quickly and
@@ -29,10 +31,21 @@ class RunTimeEstimator {
   /// otherwise its estimated run time, but at most half, so that one task can wait behind another.
   uint32_t get_weight_ns(uint32_t microthread, size_t call_count = 1) const {
     const auto estimate = estimates_ns_.find(microthread);
-    if (estimate == estimates_ns_.end() || estimate->second >= kLongTaskNs) {
+    if (estimate == estimates_ns_.end() || estimate->second >= kExclusiveTaskNs) {
       return kWorkerCapacityNs;
     }
     return std::clamp<uint64_t>(estimate->second * call_count, kMinCommandNs, kWorkerCapacityNs / 2);
+  }
+
+  /// Returns the bits of the short microthreads, or 0 unless another is long.
+  uint64_t get_interrupting_microthreads() const {
+    uint64_t microthreads = 0;
+    bool has_long_microthread = false;
+    for (const auto& [microthread, estimate_ns] : estimates_ns_) {
+      microthreads |= estimate_ns < kMaxNoiseNs ? get_microthread_bit(microthread) : 0;
+      has_long_microthread = has_long_microthread || estimate_ns >= kExclusiveTaskNs;
+    }
+    return has_long_microthread ? microthreads : 0;
   }
 
  private:

@@ -38,6 +38,10 @@ class WorkerPool final : public Executor {
   uint32_t get_worker_count() const override { return worker_count_; }
   bool has_capacity() const override { return dispatcher_.has_capacity(); }
 
+  uint64_t get_interrupting_microthreads(const ProgramUid& program) const override {
+    const auto entry = programs_.find(program);
+    return entry != programs_.end() ? dispatcher_.get_interrupting_microthreads(entry->second) : 0;
+  }
   void add_module(const Sha256Digest& module_digest, const Buffer& code) override {
     modules_.add_module(module_digest, code);
   }
@@ -149,6 +153,7 @@ class WorkerPool final : public Executor {
     dispatcher_.dispatch_runs();  // Workers need not wait for the listener.
     deliver_events();
     dispatcher_.dispatch_runs();
+    dispatcher_.release_idle_cores();
     if (!collector_.get_events().empty() || has_capacity() != had_capacity_) {
       schedule_dispatch();
     }

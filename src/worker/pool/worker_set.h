@@ -18,6 +18,7 @@ class WorkerSet {
   void remove_worker(Worker& worker);
   /// Removes the workers that have held no task for `timeout`.
   void remove_unused_workers(Duration timeout);
+  CoreTable& get_cores() const { return get_shared_state().cores; }
   GateTable& get_gates() const { return get_shared_state().gates; }
 
  private:

@@ -114,8 +114,7 @@ void CommandLoop::run_commands(const abi::Module& module, ThreadTeam& team) {
     if (run_next_command(runner, team)) {
       has_released_memory_ = false;
     } else {
-      team.mark_sleeping();
-      wait_for_commands();
+      wait_for_commands();  // The site frees this core in the CoreTable, unless it has another task.
     }
   }
 }

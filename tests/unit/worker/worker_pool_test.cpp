@@ -399,6 +399,26 @@ TEST_F(WorkerPoolTest, RecallsNoTaskFromBehindARecalledCommand) {
   EXPECT_EQ(wait_for_result(recalled_task).error, "");
 }
 
+TEST_F(WorkerPoolTest, OneShortTaskInterruptsALongOne) {
+  start_pool();
+  const auto submit_second_task = [this](const script::Step& step) {
+    Task task = make_task({step});
+    task.microthread = script::kSecond;
+    return submit_task(std::move(task));
+  };
+  run_until_batches_are_deep();
+  wait_for_result(submit_second_task({kSpin, {}, 0, 200'000'000}));
+  EXPECT_EQ(executor->get_interrupting_microthreads(program), 0);
+  submit_second_task(kSpinForever);
+  wait_until([&] { return executor->get_interrupting_microthreads(program) != 0; });
+  EXPECT_FALSE(executor->has_capacity());
+  EXPECT_EQ(executor->get_interrupting_microthreads(program), get_microthread_bit(make_task({}).microthread));
+  const TaskId short_task = submit_script({});
+  submit_script({kSpinForever});
+  EXPECT_EQ(wait_for_result(short_task).error, "");
+  EXPECT_EQ(executor->get_interrupting_microthreads(program), 0);
+}
+
 TEST_F(WorkerPoolTest, HasNoCapacityWithoutWorkers) {
   start_pool({.worker_count = 0});
   EXPECT_FALSE(executor->has_capacity());
