@@ -397,6 +397,11 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
                           record_.pending_outcome.has_value());
     if (record_.stop) {
       explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
+    } else if (record_.pending_outcome && !record_.dispute_timeouts_ns->empty()) {
+      explanation.lines.front() = "the program has ended, and its outcome waits for the verdict of an audit";
+    } else if (*record_.verification && record_.status.phase == ProgramPhase::kRunning &&
+               record_.participants.empty()) {
+      explanation.lines.front() = "the program is verified, and waits for two active sites with workers";
     }
     request->responder(std::move(explanation));
   }
