@@ -67,5 +67,7 @@ neighbours. In a short simulated run, one site got no frame, probably for that r
 - The first forecast on real sites failed as impure. That build had uninitialized row buffers, which `--check` found too.
 - A change that moved a logged task's inputs into the log before the sampler read them made every audit blame its origin.
   The `attribution` check of the fault simulation failed in 11 of 60 seeds.
+- In 21 of 4,000 fault seeds, a bit flipped in a small output after its task, and the audit blamed the site. That is for the
+  checksums to repair, so a damaged result now has no digest.
 - Two new timing fields of `TaskResult` had to be kept out of the digest within minutes. It now lists the effects that it
   covers, instead of the fields that it omits.

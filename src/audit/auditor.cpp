@@ -40,7 +40,7 @@ void Auditor::stop_audits() {
 }
 
 void Auditor::add_audit(SiteId origin, AuditRequest request) {
-  if (audits_.size() < kMaxAuditCount) {
+  if (audits_.size() < kMaxAuditCount && request.result_digest != kNoDigest) {
     audits_.push_back({origin, std::move(request), context_.platform.loop.get_time() + kInputTimeout});
     advance_audits();
   }

@@ -153,8 +153,8 @@ void RepeatingExecutor::handle_task_result(TaskResult result) {
   }
   run_->is_submitted = false;
   counters_.audit_run_time_ns += result.run_time_ns;
-  const auto digest = result.error.empty() ? std::optional(compute_result_digest(result)) : std::nullopt;
-  finish_run(digest, std::move(result));
+  const uint64_t digest = result.error.empty() ? compute_result_digest(result) : kNoDigest;
+  finish_run(digest != kNoDigest ? std::optional(digest) : std::nullopt, std::move(result));
 }
 
 void RepeatingExecutor::finish_run(std::optional<uint64_t> digest, TaskResult result) {

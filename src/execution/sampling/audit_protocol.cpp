@@ -15,7 +15,8 @@ uint64_t compute_result_digest(const TaskResult& result) {
   Encoder encoder;
   encoder(result.frames, result.tokens, result.keyed_tokens, result.writes, result.deltas, result.outputs,
           result.followers, result.fusion.call_count, result.fusion.sibling_count);
-  return compute_digest(encoder.take_message());
+  const Message effects = encoder.take_message();
+  return effects.header.is_intact() ? compute_digest(effects) : kNoDigest;
 }
 
 }  // namespace neap

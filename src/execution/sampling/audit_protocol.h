@@ -52,8 +52,11 @@ struct RepeatReply {
 
 using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply>;
 
+inline constexpr uint64_t kNoDigest = 0;
+
 uint64_t compute_digest(const Message& message);
-/// Covers every effect of `result`, and nothing that depends on timing.
+/// Covers every effect of `result`, and nothing that depends on timing. A value that was damaged after its task
+/// must not look like a wrong result: a large one counts by its checksums, and a small one gives kNoDigest.
 uint64_t compute_result_digest(const TaskResult& result);
 
 }  // namespace neap

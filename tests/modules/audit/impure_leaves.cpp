@@ -12,7 +12,7 @@ void run_leaf(neap::Context& context, bool uses_address, unsigned index) {
     state = state * 3 + 1;
   }
   const std::unique_ptr<volatile uint64_t[]> words(new uint64_t[64]);
-  const bool bit = uses_address ? (reinterpret_cast<uintptr_t>(&state) >> 24U) % 2 == 0 : words[40] == 0;
+  const bool bit = uses_address ? (reinterpret_cast<uintptr_t>(&state) >> (24U + index % 8)) % 2 == 0 : words[40] == 0;
   words[40] = index % 2;
   context.emit_text(index, bit ? "1" : "0");
 }

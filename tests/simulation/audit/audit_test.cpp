@@ -1,5 +1,6 @@
 #include "audit/verdict.h"
 #include "audit_fixture.h"
+#include "execution/sampling/audit_protocol.h"
 
 namespace neap {
 namespace {
@@ -24,6 +25,16 @@ TEST(Verdict, BlamesASiteOnlyIfAllOthersAgree) {
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}}, 9), Verdict{kUndecided});
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {6}}}, 9), Verdict{kImpureModule});
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {5, 9}}}, 9), Verdict{kImpureModule});
+}
+
+TEST(Audit, DamageAfterATaskDoesNotChangeItsDigest) {
+  for (const size_t size : {size_t{8}, kMinAttachmentBytes}) {
+    TaskResult result{.outputs = {{"key", Buffer::copy_from(std::string(size, 'a'))}}};
+    result.outputs[0].value.add_checksums();
+    const uint64_t digest = compute_result_digest(result);
+    *result.outputs[0].value.get_mutable_data() ^= std::byte{1};
+    EXPECT_THAT(compute_result_digest(result), testing::AnyOf(digest, kNoDigest));
+  }
 }
 
 TEST(Audit, RepeatsOnePercentOfTheTaskTimeWithoutSendingTiles) {
