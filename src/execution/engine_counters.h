@@ -24,7 +24,7 @@ struct EngineCounters {
   uint64_t frame_count = 0;
   uint64_t running_task_count = 0;
   uint64_t private_item_count = 0;
-  uint64_t derived_bytes = 0;  ///< Task outputs that no replica stores until their checkpoint.
+  uint64_t derived_bytes = 0;  ///< Task outputs that no replica stores until their flush.
   std::vector<ItemRequestCount> hot_items;
 };
 

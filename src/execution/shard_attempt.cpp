@@ -18,7 +18,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, owner.context_.shared_items,
              [this, &owner] { owner.link_.schedule_report(is_passive(), graph.get_frame_count()); }),
-      checkpoint_timer(owner.link_.get_platform().loop, owner.context_.shard) {
+      batch_pacer(owner.link_.get_platform().loop, owner.context_.shard) {
   lineage.set_mode(owner.context_.policy.lineage_mode);
 }
 
@@ -100,23 +100,22 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
 }
 
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
-  if (is_replaying() ||
-      (context_.policy.may_defer && !link_.is_exposed() && execution_->checkpoint_timer.defer_checkpoint())) {
+  if (is_replaying() || (context_.policy.may_defer && !link_.is_exposed() && execution_->batch_pacer.defer_batch())) {
     return {};
   }
-  auto& [graph, lineage, runner, checkpoint_timer] = *execution_;
+  auto& [graph, lineage, runner, batch_pacer] = *execution_;
   const size_t first_index = mutations.size();
   link_.collect_changes(mutations);
   graph.collect_changes(mutations);
   lineage.set_mode(context_.policy.lineage_mode);
   lineage.collect_changes(mutations, first_index, context_.dispatcher.get_executor().get_worker_count());
-  const auto checkpoint = std::span(mutations).subspan(first_index);
-  checkpoint_timer.record_checkpoint(checkpoint);
+  const auto batch = std::span(mutations).subspan(first_index);
+  batch_pacer.record_batch(batch);
   if (!execution_->has_short_task_backlog()) {
     return {};
   }
   const bool is_accumulating = runner.get_sharing_cost(link_.get_platform().loop.get_time()) > Duration();
-  return std::min(compute_checkpoint_delay(checkpoint), is_accumulating ? kMaxAccumulationDelay : Duration::max());
+  return std::min(compute_batch_delay(batch), is_accumulating ? kMaxAccumulationDelay : Duration::max());
 }
 
 std::optional<Duration> ShardAttempt::compute_message_delay() const {

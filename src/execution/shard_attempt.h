@@ -1,6 +1,6 @@
 #pragma once
 
-#include "execution/checkpoint_timer.h"
+#include "execution/batch_pacer.h"
 #include "execution/frames/frame_runner.h"
 #include "execution/lineage/attempt_replay.h"
 
@@ -30,7 +30,7 @@ class ShardAttempt {
 
   AttemptLink& get_link() { return link_; }
   bool is_replaying() const { return !execution_; }
-  bool has_unfinished_checkpoint() const { return execution_ && execution_->lineage.has_unfinished_checkpoint(); }
+  bool has_unfinished_flush() const { return execution_ && execution_->lineage.has_unfinished_flush(); }
   uint64_t get_sent_bytes() const { return execution_ ? execution_->lineage.get_sent_bytes() : 0; }
   /// Returns null during a replay.
   LineageLog* find_lineage() { return execution_ ? &execution_->lineage : nullptr; }
@@ -47,13 +47,13 @@ class ShardAttempt {
     Execution(ShardAttempt& owner, const RecordMap& records, std::span<const Message> sent_messages);
 
     bool is_passive();
-    /// Returns whether there is a backlog of tasks so short that checkpoints would take most of the site's time.
+    /// Returns whether there is a backlog of tasks so short that batches would take most of the site's time.
     bool has_short_task_backlog();
 
     FrameGraph graph;
     LineageLog lineage;
     FrameRunner runner;
-    CheckpointTimer checkpoint_timer;
+    BatchPacer batch_pacer;
   };
 
   /// Returns the messages, with references, of the attempt's unreleased stubs.

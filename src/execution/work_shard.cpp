@@ -95,7 +95,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
     // With a second attempt in the shard, the delay would also hold back the messages of that one.
     if (policy_.may_defer && attempts_.size() == 1 && delay > Duration()) {
       earliest_batch_time_ = services_.platform.loop.get_time() + delay;
-      services_.platform.reach_fault_point("checkpoint.delayed");
+      services_.platform.reach_fault_point("batch.delayed");
     }
   }
 }
@@ -108,7 +108,7 @@ bool WorkShard::is_delaying_move() const {
   // The next primary would repeat a replay from its start.
   return is_awaiting_receipts_ || (is_replaying() && dispatcher_.get_worker_count() > 0) ||
          (policy_.lineage_mode == LineageLog::Mode::kMoving &&
-          std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_checkpoint(); }));
+          std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_flush(); }));
 }
 
 Duration WorkShard::get_batch_delay() const {

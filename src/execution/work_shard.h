@@ -32,7 +32,7 @@ class WorkShard : public StateMachine {
   ShardAttempt* find_attempt(const AttemptId& id);
   bool is_replaying() const;
   BatchPolicy select_batch_policy() const;
-  /// Returns whether the checkpoint of a move should wait, because it would save bodies that are on their way to other
+  /// Returns whether the flush of a move should wait, because it would save bodies that are on their way to other
   /// shards.
   bool should_await_receipts();
   void handle_envelope(ShardId sender, AttemptEnvelope envelope);

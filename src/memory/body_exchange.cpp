@@ -6,7 +6,7 @@
 namespace neap {
 namespace {
 
-/// A long transfer must not delay batches and tokens, and a short one must not wait behind checkpoints.
+/// A long transfer must not delay batches and tokens, and a short one must not wait behind flushes.
 Priority get_chunk_priority(const ChunkedBody& body) {
   return body.get_chunk_count() > 1 ? Priority::kBackground : Priority::kBulk;
 }

@@ -8,9 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 using State = BodyTable::State;
 
-/// With the time that a checkpoint takes, this bounds the time that each worker spends on a replay.
+/// With the time that a flush takes, this bounds the time that each worker spends on a replay.
 constexpr Duration kMaxRunTimePerWorker = 8s;
-/// The checkpoints of a state of this size fill the link for long enough to delay tokens, and come half as often.
+/// The flushes of a state of this size fill the link for long enough to delay tokens, and come half as often.
 constexpr double kLargeStateBytes = 16e6;
 /// The factor by which TradeOffs::checkpoints_frequently raises the configured rate.
 constexpr double kFrequentRateFactor = 3;
@@ -205,18 +205,17 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
   const bool must_finish =
       mode_ == Mode::kSaving ||
       (mode_ == Mode::kMoving && bodies_.get_derived_bytes() <= platform_.limits->max_unstaged_move_bytes);
-  if (checkpoint_ && (checkpoint_->is_staged || must_finish)) {
+  if (flush_ && (flush_->is_staged || must_finish)) {
     staging_timer_.cancel();
-    finish_checkpoint(std::move(*checkpoint_), mutations);
-    checkpoint_.reset();
+    finish_flush(std::move(*flush_), mutations);
+    flush_.reset();
   }
-  if (!checkpoint_ && (generation_.task_count > 0 || generation_.is_overdue)) {
+  if (!flush_ && (generation_.task_count > 0 || generation_.is_overdue)) {
     if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
       uncollected_tasks_.clear();
-      finish_checkpoint(close_generation(), mutations);
-    } else if (mode_ != Mode::kLogging || is_checkpoint_due(worker_count)) {
-      staging_timer_.start(
-          {}, [this, &checkpoint = checkpoint_.emplace(close_generation())] { stage_checkpoint(checkpoint); });
+      finish_flush(close_generation(), mutations);
+    } else if (mode_ != Mode::kLogging || is_flush_due(worker_count)) {
+      staging_timer_.start({}, [this, &flush = flush_.emplace(close_generation())] { stage_flush(flush); });
     }
   }
   std::ranges::move(uncollected_tasks_, std::back_inserter(mutations));
@@ -226,7 +225,7 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
   bodies_.collect_changes(mutations);
 }
 
-bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
+bool LineageLog::is_flush_due(uint32_t worker_count) const {
   const uint64_t byte_count = bodies_.get_derived_bytes();
   using Seconds = std::chrono::duration<double>;
   const Seconds base_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
@@ -239,36 +238,36 @@ bool LineageLog::is_checkpoint_due(uint32_t worker_count) const {
          generation_.byte_count >= kMaxLogRatio * byte_count;
 }
 
-LineageLog::Checkpoint LineageLog::close_generation() {
+LineageLog::Flush LineageLog::close_generation() {
   first_output_id_ = next_id_;
   age_timer_.cancel();
   return {std::exchange(generation_, {.number = generation_.number + 1}), bodies_.retain_derived_bodies()};
 }
 
-void LineageLog::stage_checkpoint(Checkpoint& checkpoint) {
+void LineageLog::stage_flush(Flush& flush) {
   std::vector<Mutation> mutations;
-  mutations.reserve(checkpoint.body_ids.size());
-  for (const BodyId id : checkpoint.body_ids) {
+  mutations.reserve(flush.body_ids.size());
+  for (const BodyId id : flush.body_ids) {
     mutations.push_back(bodies_.make_mutation(id));
   }
-  checkpoint.staged_changes = shard_.stage_changes(mutations, [this, &checkpoint] {
-    checkpoint.is_staged = true;
+  flush.staged_changes = shard_.stage_changes(mutations, [this, &flush] {
+    flush.is_staged = true;
     shard_.mark_changed();
   });
-  platform_.reach_fault_point("lineage.checkpoint_started");
+  platform_.reach_fault_point("lineage.flush_started");
 }
 
-void LineageLog::finish_checkpoint(Checkpoint checkpoint, std::vector<Mutation>& mutations) {
-  for (; oldest_generation_number_ <= checkpoint.generation.number; ++oldest_generation_number_) {
+void LineageLog::finish_flush(Flush flush, std::vector<Mutation>& mutations) {
+  for (; oldest_generation_number_ <= flush.generation.number; ++oldest_generation_number_) {
     mutations.push_back({Mutation::Kind::kErasePrefix, make_record_key(task_key_prefix_, oldest_generation_number_)});
   }
-  bodies_.release_bodies(checkpoint.generation.input_ids);
-  bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(checkpoint.generation.read_ids)));
-  bodies_.release_bodies(checkpoint.body_ids);
+  bodies_.release_bodies(flush.generation.input_ids);
+  bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(flush.generation.read_ids)));
+  bodies_.release_bodies(flush.body_ids);
   if (!NEAP_HAS_DEFECT("truncated_lineage")) {
-    bodies_.save_bodies(checkpoint.body_ids);
+    bodies_.save_bodies(flush.body_ids);
   }
-  platform_.reach_fault_point("lineage.checkpoint_finished");
+  platform_.reach_fault_point("lineage.flush_finished");
 }
 
 }  // namespace neap

@@ -8,7 +8,7 @@
 //   - So does the stub of a sent message (see shard.h): a token or a moved item does not travel to the backup.
 // Everything else is replicated in each batch. After a failover, attempt_replay.h recomputes the derived bodies.
 //
-// A checkpoint bounds that work. It closes the log's generation, streams the derived bodies that records refer to in
+// A flush bounds that work. It closes the log's generation, streams the derived bodies that records refer to in
 // the background, and then gives them records in the batch that erases the generation.
 //
 // Invariant: after every batch, each reference is to a body with a record or to an output of a task in the log.
@@ -52,7 +52,7 @@ class LineageLog {
   /// Returns the size of the bodies that unacknowledged messages refer to.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
-  bool has_unfinished_checkpoint() const { return checkpoint_.has_value(); }
+  bool has_unfinished_flush() const { return flush_.has_value(); }
   const BodyTable& get_bodies() const { return bodies_; }
   /// Returns whether `body` is an output of a task in the open generation.
   bool is_derivable(const Buffer& body) const {
@@ -71,7 +71,7 @@ class LineageLog {
     std::vector<BodyId> read_ids;
   };
 
-  struct Checkpoint {
+  struct Flush {
     Generation generation;
     std::vector<BodyId> body_ids;
     std::unique_ptr<StagedChanges> staged_changes;
@@ -83,10 +83,10 @@ class LineageLog {
   /// As retain_known_body(), but gives a record to a large new body.
   std::optional<BodyId> retain_attachment(const Buffer& attachment);
   void rewrite_mutations(std::span<Mutation> mutations);
-  bool is_checkpoint_due(uint32_t worker_count) const;
-  Checkpoint close_generation();
-  void stage_checkpoint(Checkpoint& checkpoint);
-  void finish_checkpoint(Checkpoint checkpoint, std::vector<Mutation>& mutations);
+  bool is_flush_due(uint32_t worker_count) const;
+  Flush close_generation();
+  void stage_flush(Flush& flush);
+  void finish_flush(Flush flush, std::vector<Mutation>& mutations);
 
   Platform& platform_;
   Shard& shard_;
@@ -107,7 +107,7 @@ class LineageLog {
   uint64_t uncollected_task_bytes_ = 0;
   uint64_t uncollected_input_bytes_ = 0;  ///< Those records, and the new bodies that they refer to.
   std::vector<BodyId> previous_read_ids_;
-  std::optional<Checkpoint> checkpoint_;
+  std::optional<Flush> flush_;
   Timer age_timer_;
   Timer staging_timer_;
 };

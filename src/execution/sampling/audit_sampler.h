@@ -2,7 +2,7 @@
 //
 // Each task that the site's sample draws adds its run time to the *debt* of its microthread, and each audit subtracts
 // its own. A task is audited if there is a debt and its inputs are cheap enough. So a drawn task with small inputs is
-// audited itself. A tile is never sent to the backup for an audit: its debt waits for the next checkpoint, after which
+// audited itself. A tile is never sent to the backup for an audit: its debt waits for the next flush, after which
 // the backup holds the inputs of the first logged tasks, and their audits produce the inputs of the following ones.
 #pragma once
 

@@ -119,7 +119,7 @@ TEST(Contention, EachChangeCountsOnceWhenASiteIsKilled) {
     simulator.run_for(30ms + 5ms * seed);
     fixture.cluster.kill_site(seed % 5);
     EXPECT_EQ(fixture.wait_for_output(program), "6000") << "seed " << seed;
-    delay_count += simulator.get_fault_point_count("checkpoint.delayed");
+    delay_count += simulator.get_fault_point_count("batch.delayed");
     conversion_count += simulator.get_fault_point_count("update.converted");
   }
   EXPECT_GT(delay_count, 0);

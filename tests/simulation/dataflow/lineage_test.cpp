@@ -165,7 +165,7 @@ TEST(Lineage, JoinsAndOverlappingLeavesRecomputeNothing) {
   }
 }
 
-TEST(Lineage, LeaverStagesALargeCheckpointBeforeItsShardMoves) {
+TEST(Lineage, LeaverStagesALargeFlushBeforeItsShardMoves) {
   LineageFixture fixture(3);
   const ProgramUid program = fixture.submit_module("memory_load", {"hold", "512", "1048576"});
   const size_t leaver = fixture.find_busiest_site();
@@ -185,7 +185,7 @@ TEST(Lineage, ProgramRestartsIfATaskDoesNotReproduceItsOutputs) {
   EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 1);
 }
 
-TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndCheckpoints) {
+TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndFlushes) {
   const std::vector<std::string> arguments{"14", "4000", "600", "60"};
   DataflowFixture reference({});
   const std::string expected_output = reference.wait_for_output(reference.submit_module("hashed_ring", arguments));

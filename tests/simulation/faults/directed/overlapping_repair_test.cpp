@@ -1,5 +1,5 @@
 // In simulate_faults, shards are so small that a repair or a replay ends before the next fault. Here the links are slow
-// and the logs long, so leaves, pauses and a crash fall into incomplete backups, replays and staged checkpoints.
+// and the logs long, so leaves, pauses and a crash fall into incomplete backups, replays and staged flushes.
 #include <random>
 
 #include "monitored_cluster.h"
@@ -75,7 +75,7 @@ struct RepairScenario {
       }
       aimed_name = draw_value({"replication.incomplete_candidate_proposed", "replication.incomplete_candidate_proposed",
                                "replication.values_requested", "replication.swap_delayed", "lineage.task_replayed",
-                               "replication.delivery_paused", "lineage.checkpoint_started"});
+                               "replication.delivery_paused", "lineage.flush_started"});
       run_until_reached(aimed_name);
       simulator.run_for(draw_value<Duration>({0ms, 40ms, 150ms}));
       if (random() % 3 == 0) {

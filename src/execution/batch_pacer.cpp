@@ -1,4 +1,4 @@
-#include "execution/checkpoint_timer.h"
+#include "execution/batch_pacer.h"
 
 namespace neap {
 namespace {
@@ -26,11 +26,11 @@ int64_t count_bytes(std::span<const Mutation> mutations) {
 
 }  // namespace
 
-Duration compute_checkpoint_delay(std::span<const Mutation> mutations) {
+Duration compute_batch_delay(std::span<const Mutation> mutations) {
   return std::min(kDelayPerMutation * std::ssize(mutations) + kDelayPerByte * count_bytes(mutations), kMaxDelay);
 }
 
-bool CheckpointTimer::defer_checkpoint() {
+bool BatchPacer::defer_batch() {
   const Duration delay = due_time_ - loop_.get_time();
   if (delay > Duration() && !timer_.is_pending()) {
     timer_.start(delay, [this] { shard_.mark_changed(); });
@@ -38,7 +38,7 @@ bool CheckpointTimer::defer_checkpoint() {
   return delay > Duration();
 }
 
-void CheckpointTimer::record_checkpoint(std::span<const Mutation> mutations) {
+void BatchPacer::record_batch(std::span<const Mutation> mutations) {
   const TimePoint now = loop_.get_time();
   due_time_ =
       now + std::min({kIntervalPerByte * count_bytes(mutations), (now - start_time_) / kAgeDivisor, kMaxInterval});
