@@ -115,6 +115,11 @@ struct ProgramInfo {
   /// The last lines of Context::log(), and the number of lines before them. list_programs() omits both.
   uint64_t dropped_log_line_count = 0;
   std::vector<std::string> log_lines;
+  /// The time and the `task_count` to which the program would roll back if several sites crashed. Both are 0 if it has
+  /// no checkpoint.
+  int64_t checkpoint_unix_ms = 0;
+  uint64_t checkpoint_task_count = 0;
+  uint32_t rollback_count = 0;  ///< How often it has returned to a checkpoint or to its start.
 
   bool has_ended() const { return state >= State::kSucceeded; }
 };

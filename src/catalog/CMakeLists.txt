@@ -1,1 +1,1 @@
-neap_add_layer(catalog USES neap_program)
+neap_add_layer(catalog SUBDIRECTORIES checkpoints USES neap_program)

@@ -187,6 +187,12 @@ struct ItemList {
 
 enum class ProgramPhase : uint8_t { kUploading, kRunning, kSucceeded, kFailed, kCancelled };
 
+struct CheckpointStatus {
+  int64_t unix_ms = 0;  ///< Of the last checkpoint's cut, or 0.
+  uint64_t task_count = 0;
+  uint32_t rollback_count = 0;
+};
+
 struct ProgramStatus {
   ProgramUid program;
   std::string name;
@@ -203,6 +209,7 @@ struct ProgramStatus {
   uint64_t total_units = 0;
   uint32_t shard_count = 0;
   LogTail log;  ///< In the reply to GetProgram and CancelProgram only.
+  CheckpointStatus checkpoint;
 };
 
 struct Explanation {

@@ -5,6 +5,8 @@
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
+#include "catalog/request_routing.h"
+#include "membership/program_homes.h"
 #include "memory/record_key.h"
 #include "replication/shard_reset.h"
 
@@ -26,12 +28,17 @@ std::optional<std::string> describe_served_value(const catalog::Request& request
   return get == nullptr ? std::nullopt : std::optional("the output of program " + format_uid(get->program));
 }
 
+template <class T>
+concept CheckpointReport = std::same_as<T, CutReport> || std::same_as<T, PartReport> || std::same_as<T, InputsReport> ||
+                           std::same_as<T, LoadReport>;
+
 }  // namespace
 
-CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records)
+CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, CheckpointStore* checkpoint_store,
+                           Shard& shard, const RecordMap& records)
     : journal_(shard),
       history_(services.platform.loop, journal_, records),
-      context_{services.platform, membership, shard, journal_, history_},
+      context_{services.platform, membership, shard, journal_, history_, checkpoint_store},
       ended_programs_(journal_, records),
       parts_(services.platform, shard, records),
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
@@ -78,7 +85,7 @@ void CatalogShard::begin_salvage() {
   get_shared_items().reset_coherence();
   for (auto& [program, coordinator] : programs_) {
     if (!coordinator.has_ended()) {
-      coordinator.fail_program("a recovery lost durable shards before the program ended");
+      coordinator.handle_reset();
     }
   }
   salvage_barrier_.await_shards(context_.membership.get_view());
@@ -94,6 +101,7 @@ void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
 }
 
 void CatalogShard::handle_view_change() {
+  handle_relocations();
   if (context_.shard.get_id() == EventHistory::kSiteEventShard) {
     history_.record_site_changes(context_.membership.get_view());
   }
@@ -138,8 +146,17 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                    const AttemptEnvelope answer{registration.attempt, std::nullopt, std::vector<ReadyFrame>()};
                    context_.shard.send_message(sender, encode_shard_message(answer));
                  },
+                 [&](CheckpointReport auto& report) {
+                   if (ProgramCoordinator* coordinator = find_coordinator(report.attempt)) {
+                     coordinator->get_checkpointer().handle_report(sender, report);
+                   }
+                 },
+                 [&](InputsRequest& request) { archiver_.handle_request(sender, request); },
                  [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
                  [&](ProgramEnd& end) {
+                   if (programs_.contains(end.program) && !programs_.at(end.program).has_ended()) {
+                     drop_program(end.program);  // It has ended in another home.
+                   }
                    ended_programs_.insert({end.program});
                    get_shared_items().forget_program(end.program);
                    // The owner of a named item may hold the program's depth marks without having taken part in it.
@@ -158,12 +175,16 @@ void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {
       return;
     }
   }
-  // A straggler of a cancelled program must not conclude that an input is absent, and act on that.
-  const auto* request = std::get_if<OwnerMessage>(&message);
-  if (request == nullptr || request->item.kind != ItemKind::kInput ||
-      !has_program_ended({request->item.high, request->item.low})) {
-    get_shared_items().handle_message(sender, std::move(message));
+  // A straggler of a cancelled or relocated program must not conclude that an input is absent, and act on that.
+  if (const auto* request = std::get_if<OwnerMessage>(&message);
+      request != nullptr && request->item.kind == ItemKind::kInput) {
+    const ProgramUid program{request->item.high, request->item.low};
+    const ShardId new_home = follow_relocation(context_.membership.get_view(), program, kNoShard);
+    if (has_program_ended(program) || (new_home == context_.shard.get_id() && !programs_.contains(program))) {
+      return;
+    }
   }
+  get_shared_items().handle_message(sender, std::move(message));
 }
 
 void CatalogShard::handle_report(ShardId sender, AttemptReport& report) {
@@ -222,6 +243,12 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
   }
   if (const auto* get = std::get_if<catalog::GetHistory>(&request)) {
     return send_reply(get_history(get->since_unix_ms));
+  }
+  if (const auto program = get_request_program(request);
+      program ? is_record_absent(*program) &&
+                    get_home_shard(context_.membership.get_view(), *program) == context_.shard.get_id()
+              : std::holds_alternative<catalog::ListPrograms>(request) && adopter_.is_restoring_records()) {
+    return;  // The gateway repeats the request.
   }
   Responder responder = [this, value_description = describe_served_value(request),
                          send_reply = std::move(send_reply)](catalog::Reply reply) mutable {
@@ -325,6 +352,7 @@ catalog::Reply CatalogShard::remove_program(const ProgramUid& program) {
   coordinator.erase_records();
   ended_programs_.insert({program});
   programs_.erase(program);
+  adopter_.handle_view_change();  // Removes the entry of a relocated program.
   return catalog::Done{};
 }
 

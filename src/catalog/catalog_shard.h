@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "catalog/checkpoints/input_archiver.h"
+#include "catalog/checkpoints/program_adopter.h"
 #include "catalog/name_table.h"
 #include "catalog/program_coordinator.h"
 #include "program/salvage.h"
@@ -11,9 +13,10 @@
 namespace neap {
 
 /// The contents of a catalog shard: the names, program records and inputs that hash to it. It runs no frames.
-class CatalogShard : public StateMachine {
+class CatalogShard : public StateMachine, private AdoptionHost {
  public:
-  CatalogShard(MemoryServices& services, Membership& membership, Shard& shard, const RecordMap& records);
+  CatalogShard(MemoryServices& services, Membership& membership, CheckpointStore* checkpoint_store, Shard& shard,
+               const RecordMap& records);
 
   void collect_changes(std::vector<Mutation>& mutations) override;
   void handle_message(ShardId sender, const Message& message) override;
@@ -21,6 +24,8 @@ class CatalogShard : public StateMachine {
   /// `request` is valid and belongs to this shard. `send_reply` is called once the reply's basis is saved.
   void handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply);
   void handle_view_change();
+  /// Tells `holder` which of its stored objects of `program` are still needed.
+  void answer_retention_query(SiteId holder, const ProgramUid& program);
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
  private:
@@ -42,6 +47,18 @@ class CatalogShard : public StateMachine {
   template <class Request>
   void handle_program_request(const Request& request, Responder responder);
 
+  // catalog_relocation.cpp
+  Presence get_presence(const ProgramUid& program) const final;
+  ProgramManifest make_manifest(const ProgramUid& program) const final;
+  void handle_lost_inputs(const ProgramUid& program) final { programs_.at(program).handle_lost_inputs(); }
+  void adopt_program(const ProgramUid& program, const ProgramManifest& manifest,
+                     std::span<const StoredInput> inputs) final;
+  /// Returns whether the view says that `program` runs, but its record is not here.
+  bool is_record_absent(const ProgramUid& program) const;
+  /// Erases a record that a relocation has superseded.
+  void drop_program(const ProgramUid& program);
+  void handle_relocations();
+
   RecordJournal journal_;
   EventHistory history_;
   ProgramCoordinator::Context context_;
@@ -52,6 +69,8 @@ class CatalogShard : public StateMachine {
   NameTable names_;
   SalvageBarrier salvage_barrier_;
   std::map<ProgramUid, ProgramCoordinator> programs_;
+  InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items()};
+  ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
   Timer expiry_timer_{context_.platform.loop};
 };
 

@@ -48,10 +48,14 @@ void EventHistory::add_event(EventLog& log, catalog::Event event) {
   }
 }
 
-void EventHistory::add_program_event(EventKind kind, catalog::ProgramStatus status, std::string detail) {
-  if (progress_.erase(status.program) > 0) {
-    journal_.erase_record(make_record_key(kProgressKeyPrefix, status.program));
+void EventHistory::forget_progress(const ProgramUid& program) {
+  if (progress_.erase(program) > 0) {
+    journal_.erase_record(make_record_key(kProgressKeyPrefix, program));
   }
+}
+
+void EventHistory::add_program_event(EventKind kind, catalog::ProgramStatus status, std::string detail) {
+  forget_progress(status.program);
   const auto is_end_of_program = [&](const catalog::Event& event) {
     return event.kind == EventKind::kProgramEnded && event.program && event.program->program == status.program;
   };

@@ -36,6 +36,7 @@ class EventHistory {
   /// Forgets the program's progress. An end is recorded only once.
   void add_program_event(catalog::EventKind kind, catalog::ProgramStatus status, std::string detail = "");
   void record_progress(const ProgramUid& program, uint64_t run_time_ns, uint64_t completed_units);
+  void forget_progress(const ProgramUid& program);
   void record_site_changes(const View& view);
 
   /// `open_programs` are those of the shard that have not ended.

@@ -7,6 +7,7 @@
 #include "catalog/catalog_shard.h"
 #include "catalog/explanation.h"
 #include "catalog/request_routing.h"
+#include "membership/program_homes.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -45,15 +46,20 @@ Gateway::RequestId Gateway::submit_request(catalog::Request request, ReplyHandle
     return id;
   }
   outgoing.shard = get_request_shard(request);
+  outgoing.program = get_request_program(request);
   outgoing.message =
       encode(GatewayMessage(ForwardedRequest{membership_.get_local_process().incarnation, id, std::move(request)}));
   send_request(outgoing);
   return id;
 }
 
+ShardId Gateway::resolve_shard(ShardId shard, const std::optional<ProgramUid>& program) const {
+  return program ? follow_relocation(membership_.get_view(), *program, shard) : shard;
+}
+
 void Gateway::send_request(OutgoingRequest& request) {
   const auto& shards = membership_.get_view().shards;
-  const auto config = shards.find(request.shard);
+  const auto config = shards.find(resolve_shard(request.shard, request.program));
   if (config == shards.end()) {
     return;
   }
@@ -96,7 +102,7 @@ void Gateway::schedule_retry(OutgoingRequest& request) {
 void Gateway::handle_view_change() {
   const auto& shards = membership_.get_view().shards;
   for (auto& [id, request] : outgoing_requests_) {
-    const auto config = shards.find(request.shard);
+    const auto config = shards.find(resolve_shard(request.shard, request.program));
     if (config != shards.end() &&
         (config->second.epoch != request.epoch || config->second.primary != request.receiver)) {
       request.retry_count = 0;
@@ -119,7 +125,8 @@ std::string Gateway::explain_request(RequestId id) const {
     return "";
   }
   const View& view = membership_.get_view();
-  if (std::string reason = explain_shard(view, found->second.shard); !reason.empty()) {
+  if (std::string reason = explain_shard(view, resolve_shard(found->second.shard, found->second.program));
+      !reason.empty()) {
     return reason;
   }
   for (const auto& [shard, config] : view.shards) {
@@ -132,7 +139,8 @@ std::string Gateway::explain_request(RequestId id) const {
 
 void Gateway::handle_request(SiteId sender, ForwardedRequest& request) {
   const std::pair key(request.incarnation, request.id);
-  CatalogShard* shard = find_shard_(get_request_shard(request.request));
+  CatalogShard* shard =
+      find_shard_(resolve_shard(get_request_shard(request.request), get_request_program(request.request)));
   if (shard == nullptr) {
     send_message(sender, encode(GatewayMessage(ForwardedReply{key.first, key.second})));
   } else if (incoming_requests_.insert(key).second) {

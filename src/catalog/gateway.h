@@ -61,6 +61,7 @@ class Gateway {
 
     RequestId id = 0;
     ShardId shard = kNoShard;
+    std::optional<ProgramUid> program;
     Message message;
     ReplyHandler on_reply;
     ProcessId receiver;
@@ -69,6 +70,7 @@ class Gateway {
     Timer timer;
   };
 
+  ShardId resolve_shard(ShardId shard, const std::optional<ProgramUid>& program) const;
   void send_request(OutgoingRequest& request);
   void schedule_poll(OutgoingRequest& request, Duration delay);
   void handle_poll(SiteId sender, const RequestPoll& poll);

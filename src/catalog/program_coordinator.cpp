@@ -34,13 +34,13 @@ ElementDirectory choose_directory(Platform& platform, const View& view, ShardKin
 }  // namespace
 
 ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::CreateProgram& request)
-    : ProgramCoordinator(context,
-                         {request.spec,
-                          {.program = request.program,
-                           .name = request.spec.name,
-                           .deadline_unix_ms = request.spec.deadline_unix_ms,
-                           .submit_unix_ms = context.platform.loop.get_unix_time_ms()}},
-                         {}) {
+    : ProgramCoordinator(
+          context,
+          {request.spec, StoredProgramStatus({.program = request.program,
+                                              .name = request.spec.name,
+                                              .deadline_unix_ms = request.spec.deadline_unix_ms,
+                                              .submit_unix_ms = context.platform.loop.get_unix_time_ms()})},
+          {}) {
   if (request.is_verified) {
     record_.verification->emplace();
   }
@@ -48,14 +48,15 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::Cr
 }
 
 ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, const RecordMap& records)
-    : context_(context), record_(std::move(record)), output_(context.journal, record_.status.program, records) {
+    : context_(context),
+      record_(std::move(record)),
+      output_(context.journal, record_.status.program, records),
+      checkpointer_(context.get_checkpoint_services(), *this, record_.status, record_.spec.is_durable, records) {
   if (const auto saved = records.find(make_record_key(kProgressKeyPrefix, record_.status.program));
       saved != records.end()) {
     progress_ = decode<AttemptTotals>(saved->second);
   }
-  for (const ShardId shard : record_.participants) {
-    detector_.add_participant(shard);
-  }
+  reset_detector();
   schedule_dispute_timeout();
   probe_participants();  // The reports were soft state.
   if (record_.pending_outcome && !NEAP_HAS_DEFECT("forgotten_outcome")) {
@@ -65,6 +66,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
   catalog::ProgramStatus status = record_.status;
+  status.checkpoint = checkpointer_.get_state().status;
   if (!has_ended() && !record_.pending_outcome && !record_.stop) {
     status.task_count = progress_.task_count;
     status.run_time_ns = progress_.run_time_ns;
@@ -98,6 +100,9 @@ void ProgramCoordinator::start_program() {
 }
 
 void ProgramCoordinator::send_entry_frame() {
+  if (load_checkpoint()) {
+    return;
+  }
   const catalog::ProgramSpec& spec = record_.spec;
   const View& view = context_.membership.get_view();
   const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
@@ -126,14 +131,16 @@ void ProgramCoordinator::send_entry_frame() {
   record_.participants.insert(shard);
   detector_.add_participant(shard);
   save_record();
+  checkpointer_.begin_attempt(info.directory);
   context_.platform.reach_fault_point("attempt.started");
 }
 
 void ProgramCoordinator::end_attempt() {
+  checkpointer_.end_attempt();
   for (const ShardId shard : std::exchange(record_.participants, {})) {
     context_.shard.send_message(shard, encode_shard_message(AttemptEnd{get_attempt()}));
   }
-  detector_ = {};
+  reset_detector();
   progress_ = {};
   context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
   record_.pending_outcome.reset();
@@ -145,8 +152,10 @@ void ProgramCoordinator::end_attempt() {
 }
 
 void ProgramCoordinator::handle_view_change() {
-  const View& view = context_.membership.get_view();
-  if (std::ranges::any_of(record_.participants, [&view](ShardId shard) { return view.is_shard_lost(shard); })) {
+  checkpointer_.handle_view_change();
+  if (record_.stop && is_closing()) {
+    publish_outcome(record_.stop->phase, record_.stop->error);
+  } else if (retire_lost_participants()) {
     restart_program("is lost");
   } else if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
     send_entry_frame();
@@ -156,16 +165,18 @@ void ProgramCoordinator::handle_view_change() {
 }
 
 void ProgramCoordinator::restart_program(std::string_view shard_state) {
-  recompute_program(fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state));
+  roll_back_program(fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state));
 }
 
 void ProgramCoordinator::recompute_program(const std::string& reason) {
-  if (record_.spec.is_durable || record_.status.attempt_number >= kMaxAttemptCount) {
+  if (record_.spec.is_durable ||
+      record_.status.attempt_number - checkpointer_.get_state().resumed_attempt_count >= kMaxAttemptCount) {
     // A durable program may have written named items, so running it again could apply its effects twice.
     publish_outcome(ProgramPhase::kFailed, reason);
     return;
   }
   context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
+  checkpointer_.count_rollback();
   start_next_attempt(reason);
 }
 
@@ -176,6 +187,7 @@ void ProgramCoordinator::start_next_attempt(const std::string& reason) {
     output_.clear();
   }
   ++record_.status.attempt_number;
+  checkpointer_.discard_checkpoint();
   save_record();
   context_.platform.reach_fault_point("attempt.restarted");
   send_entry_frame();
@@ -194,6 +206,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
   if (record_.stop) {
     return;
   }
+  checkpointer_.handle_attempt_report(sender, report);
   const size_t participant_count = record_.participants.size();
   const size_t task_site_count = record_.task_sites->size();
   record_.task_sites->merge(*report.task_sites);
@@ -332,12 +345,22 @@ void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>&
 
 void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
   record_.status = get_status();
+  if (!checkpointer_.close_home()) {
+    if (!is_closing()) {
+      end_attempt();
+      record_.stop = {phase, std::move(error)};
+      save_record();
+      context_.platform.reach_fault_point("program.closing");
+    }
+    return;
+  }
   record_.status.phase = phase;
   record_.age_ns = 0;
   record_.status.error = std::move(error);
   record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
   context_.history.add_program_event(catalog::EventKind::kProgramEnded, record_.status);
   end_attempt();
+  checkpointer_.end_program();
   if (phase != ProgramPhase::kSucceeded) {
     output_.clear();
   }
@@ -352,6 +375,8 @@ void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) 
 }
 
 void ProgramCoordinator::erase_records() {
+  end_attempt();
+  context_.journal.erase_record(make_record_key(ProgramCheckpointer::kKeyPrefix, record_.status.program));
   output_.clear();
   context_.journal.erase_record(make_record_key(kKeyPrefix, record_.status.program));
 }
@@ -394,8 +419,10 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
   } else {
     catalog::Explanation explanation =
         build_explanation(context_.membership.get_view(), get_status(), record_.participants, request->details,
-                          record_.pending_outcome.has_value());
-    if (record_.stop) {
+                          record_.pending_outcome || is_closing());
+    if (const std::string rollback = checkpointer_.describe_rollback(); !rollback.empty()) {
+      explanation.lines.front() = rollback;
+    } else if (record_.stop && !is_closing()) {
       explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
     } else if (record_.pending_outcome && !record_.dispute_timeouts_ns->empty()) {
       explanation.lines.front() = "the program has ended, and its outcome waits for the verdict of an audit";

@@ -2,7 +2,7 @@
 //
 // Starting an attempt sends the entry frame to some work shard. From then on the coordinator schedules nothing: it
 // collects output and reports, and ends the attempt on termination, failure or cancellation. If a participant is lost,
-// it discards the attempt and starts the next. A lost shard may still run behind a partition, with copies of named
+// it starts the next attempt from a checkpoint. A lost shard may still run behind a partition, with copies of named
 // items that are no longer invalidated. So an outcome that could depend on one is published only after a current view
 // has shown that no participant was lost.
 //
@@ -13,9 +13,11 @@
 #include <list>
 #include <memory>
 
+#include "catalog/checkpoints/program_checkpointer.h"
 #include "catalog/event_history.h"
 #include "catalog/program_output.h"
 #include "catalog/responder.h"
+#include "catalog/stored_program_status.h"
 #include "catalog/termination_detector.h"
 #include "catalog/verification.h"
 #include "membership/membership.h"
@@ -30,7 +32,7 @@ struct ProgramStop {
   std::set<ShardId> stopped_shards;
 };
 
-class ProgramCoordinator {
+class ProgramCoordinator final : private CheckpointHost {
  public:
   static constexpr const char* kKeyPrefix = "p";
 
@@ -40,11 +42,16 @@ class ProgramCoordinator {
     Shard& shard;
     RecordJournal& journal;
     EventHistory& history;
+    CheckpointStore* checkpoint_store;
+
+    CheckpointServices get_checkpoint_services() const {
+      return {platform, membership, shard, journal, checkpoint_store};
+    }
   };
 
   struct Record {
     catalog::ProgramSpec spec;
-    catalog::ProgramStatus status;
+    StoredProgramStatus status;
     std::set<ShardId> participants;  ///< Empty while a running program waits for a site with workers.
     /// The attempt's error, or an empty string for success, until the view confirms it.
     std::optional<std::string> pending_outcome;
@@ -62,15 +69,13 @@ class ProgramCoordinator {
 
   catalog::ProgramStatus get_status() const;
   bool has_ended() const { return record_.status.phase > catalog::ProgramPhase::kRunning; }
-  bool is_current(const AttemptId& attempt) const { return !has_ended() && attempt == get_attempt(); }
+  bool is_current(const AttemptId& attempt) const { return !has_ended() && !is_closing() && attempt == get_attempt(); }
 
   /// Adds `elapsed` to the age of the upload or of the result, and returns the age before that.
   Duration advance_age(Duration elapsed);
   void start_program();
   void cancel_program();
-  /// For a shard reset, which has dropped all attempts. The program must not have ended.
-  void fail_program(std::string error) { publish_outcome(catalog::ProgramPhase::kFailed, std::move(error)); }
-  /// Erases the records of a program that has ended.
+  /// Erases the records of a program that has ended or was relocated.
   void erase_records();
   catalog::Reply read_output(const std::string& cursor);
   void wait_for_end(std::optional<Duration> timeout, Responder responder);
@@ -83,9 +88,18 @@ class ProgramCoordinator {
   void handle_log(const LogTail& log);
   void handle_failure(std::string error) { propose_outcome(std::move(error)); }
   void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
-  void handle_view_change();
-  /// Starts a new attempt. `shard_state` completes the message "attempt N used a shard that ...".
-  void restart_program(std::string_view shard_state);
+  void handle_view_change() override;
+  void restart_program(std::string_view shard_state) override;
+  ProgramCheckpointer& get_checkpointer() { return checkpointer_; }
+  const ProgramCheckpointer& get_checkpointer() const { return checkpointer_; }
+
+  // program_resumption.cpp
+  /// A shard reset has dropped all attempts. The program must not have ended.
+  void handle_reset();
+  void handle_lost_inputs();
+  ProgramManifest make_manifest(const CheckpointState& state) const override;
+  /// To be called after construction from the record and the state of a manifest.
+  void resume_relocated_program(const std::vector<AttemptOutput>& outputs);
 
  private:
   /// A request that is answered by a timeout, or earlier when the program ends or all participants answer `probe_id`.
@@ -99,11 +113,14 @@ class ProgramCoordinator {
   };
   using PendingIterator = std::list<PendingRequest>::iterator;
 
-  AttemptId get_attempt() const { return {record_.status.program, record_.status.attempt_number}; }
+  AttemptId get_attempt() const override;
+  const std::set<ShardId>& get_participants() const override { return record_.participants; }
+  uint64_t get_task_count() const override { return progress_.task_count; }
+  bool is_attempt_open() const override { return !record_.pending_outcome && !record_.stop; }
+  /// Returns whether the outcome waits only for ProgramCheckpointer::close_home().
+  bool is_closing() const { return record_.stop && record_.participants.empty(); }
   catalog::ProgramStatus get_status_with_log() const;
-  /// Discards the attempt and computes the program again, or fails it with `reason` if that is impossible. Every lost
-  /// or wrong result leads here.
-  void recompute_program(const std::string& reason);
+  void recompute_program(const std::string& reason) override;
   void start_next_attempt(const std::string& reason);
   void send_entry_frame();
   void end_attempt();
@@ -118,6 +135,14 @@ class ProgramCoordinator {
   void answer_request(PendingIterator request);
   void save_record();
 
+  // program_resumption.cpp
+  void roll_back_program(const std::string& reason);
+  /// Returns false if the attempt starts from the entry frame instead.
+  bool load_checkpoint();
+  /// Forgets the lost participants that had no state, and returns whether a lost one remains.
+  bool retire_lost_participants();
+  void reset_detector();
+
   // program_integrity.cpp
   void schedule_dispute_timeout();
   /// As recompute_program(), but a durable program first stops its shards.
@@ -130,6 +155,7 @@ class ProgramCoordinator {
   Context context_;
   Record record_;
   ProgramOutput output_;
+  ProgramCheckpointer checkpointer_;
   TerminationDetector detector_;
   /// The largest totals of this attempt. They have a record of their own, since they change with almost every report.
   AttemptTotals progress_;

@@ -15,7 +15,9 @@ constexpr uint32_t kMaxUndecidedCount = 3;
 }  // namespace
 
 void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
-  if (report.attempt_number != record_.status.attempt_number || record_.stop) {
+  // The results of an earlier attempt live on in a checkpoint.
+  if (report.attempt_number < checkpointer_.get_state().first_attempt_number ||
+      report.attempt_number > get_attempt().number || record_.stop) {
     return;
   }
   const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;

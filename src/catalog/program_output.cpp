@@ -13,7 +13,7 @@ constexpr size_t kPageBytes = size_t{8} << 20U;
 }  // namespace
 
 ProgramOutput::ProgramOutput(RecordJournal& journal, const ProgramUid& program, const RecordMap& records)
-    : journal_(journal), key_prefix_(make_record_key("o", program)) {
+    : journal_(journal), key_prefix_(make_key_prefix(program)) {
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
     entries_.push_back(decode<AttemptOutput>(value));
   }
@@ -23,6 +23,23 @@ void ProgramOutput::add_entry(AttemptOutput entry) {
   journal_.put_record(make_record_key(key_prefix_, entry.frame, entry.call_index), encode(entry));
   entries_.push_back(std::move(entry));
   is_sorted_ = false;
+}
+
+std::string ProgramOutput::make_key_prefix(const ProgramUid& program) { return make_record_key("o", program); }
+
+std::vector<AttemptOutput> ProgramOutput::list_checkpoint_entries(uint64_t number) const {
+  std::vector<AttemptOutput> entries;
+  std::ranges::copy_if(entries_, std::back_inserter(entries),
+                       [number](const AttemptOutput& entry) { return *entry.last_cut_number < number; });
+  return entries;
+}
+
+void ProgramOutput::keep_checkpoint_entries(uint64_t number) {
+  for (const AttemptOutput& entry : std::exchange(entries_, list_checkpoint_entries(number))) {
+    if (*entry.last_cut_number >= number) {
+      journal_.erase_record(make_record_key(key_prefix_, entry.frame, entry.call_index));
+    }
+  }
 }
 
 void ProgramOutput::clear() {

@@ -14,7 +14,13 @@ class ProgramOutput {
  public:
   ProgramOutput(RecordJournal& journal, const ProgramUid& program, const RecordMap& records);
 
+  static std::string make_key_prefix(const ProgramUid& program);
+
   void add_entry(AttemptOutput entry);
+  /// Returns the entries that the checkpoint with `number` includes.
+  std::vector<AttemptOutput> list_checkpoint_entries(uint64_t number) const;
+  /// Erases all other entries.
+  void keep_checkpoint_entries(uint64_t number);
   void clear();
   /// Returns an OutputPage, or a Failure for an invalid cursor. No entry may be added between two pages.
   catalog::Reply read_page(const std::string& cursor);

@@ -60,6 +60,18 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
   return catalog::Failure{catalog::Failure::Code::kInvalidRequest, error};
 }
 
+std::optional<ProgramUid> get_request_program(const catalog::Request& request) {
+  return std::visit(
+      [](const auto& content) -> std::optional<ProgramUid> {
+        if constexpr (requires { content.program; }) {
+          return content.program;
+        } else {
+          return std::nullopt;
+        }
+      },
+      request);
+}
+
 ShardId get_request_shard(const catalog::Request& request) {
   return std::visit(
       [](const auto& content) {

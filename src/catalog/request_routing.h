@@ -11,5 +11,7 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
 
 /// Returns the catalog shard that answers `request`.
 ShardId get_request_shard(const catalog::Request& request);
+/// Returns the program that `request` concerns. Its relocation overrides get_request_shard().
+std::optional<ProgramUid> get_request_program(const catalog::Request& request);
 
 }  // namespace neap

@@ -14,11 +14,12 @@
 
 namespace neap {
 
-inline constexpr std::array kAttemptCounts{&AttemptTotals::task_count, &AttemptTotals::run_time_ns,
-                                           &AttemptTotals::completed_units, &AttemptTotals::total_units};
-
 class TerminationDetector {
  public:
+  /// `base_counts` are those that no participant reports.
+  explicit TerminationDetector(const ShardCounts& base_counts = {})
+      : totals_(base_counts.totals), in_flight_count_(base_counts.count_messages_in_flight()) {}
+
   /// Returns whether `shard` is new. It counts as active until it reports.
   bool add_participant(ShardId shard);
   /// `sender` and the peers in `report` have been added.
@@ -40,8 +41,7 @@ class TerminationDetector {
   AttemptTotals totals_;  ///< Of `reports_`.
   size_t active_count_ = 0;
   double core_share_ = 0;
-  /// Sent minus received, modulo 2^64. The message with the entry frame is the one that no participant sent.
-  uint64_t in_flight_count_ = 1;
+  uint64_t in_flight_count_;
   uint64_t probe_id_ = 0;
   size_t answer_count_ = 0;
 };

@@ -88,7 +88,8 @@ std::string format_finish(const ProgramProgress& progress) {
 }
 
 std::string format_programs(const StatusReport& report, bool shows_ended_programs) {
-  std::vector<TableRow> rows = {{"PROGRAM", "OUTLOOK", "PROGRESS", "FINISH", "DEADLINE", "NAME"}};
+  std::vector<TableRow> rows = {
+      {"PROGRAM", "OUTLOOK", "PROGRESS", "FINISH", "DEADLINE", "CHECKPOINT", "ROLLBACKS", "NAME"}};
   std::map<Outlook, size_t> omitted_counts;
   for (const ProgramProgress& progress : report.programs) {
     const ProgramInfo& program = progress.program;
@@ -97,6 +98,7 @@ std::string format_programs(const StatusReport& report, bool shows_ended_program
     } else {
       rows.push_back({program.id, std::string(get_outlook_name(progress.outlook)), format_progress(program),
                       format_finish(progress), format_time(program.deadline_unix_ms),
+                      format_time(program.checkpoint_unix_ms), std::to_string(program.rollback_count),
                       program.name + (progress.note.empty() ? "" : ": " + progress.note)});
     }
   }

@@ -1,12 +1,14 @@
 #include "execution/attempt_link.h"
 
 #include "base/codec.h"
+#include "membership/program_homes.h"
 
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr char kCountsKeyByte = 'c';
 /// The delay of a passive report adds to the program's run time, so it is a small fraction of the time so far.
 constexpr int kPassiveDelayDivisor = 64;
 constexpr Duration kMinPassiveDelay = 200us;
@@ -27,7 +29,7 @@ AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard
       shard_(shard),
       id_(id),
       state_key_(std::move(key)),
-      counts_key_(state_key_ + 'c'),
+      counts_key_(state_key_ + kCountsKeyByte),
       inspector_(std::move(inspector)),
       start_time_(loop_.get_time()),
       passive_timer_(loop_),
@@ -37,6 +39,22 @@ AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard
     counts_ = decode<Counts>(records.at(counts_key_));
     share_sample_ns_ = counts_.totals.run_time_ns;
   }
+}
+
+std::vector<Mutation> AttemptLink::make_resumed_records(const std::string& key, const AttemptInfo& info,
+                                                        const std::optional<SiteFilter>& site_filter,
+                                                        const CheckpointContext& context, uint64_t message_count) {
+  State state{info};
+  *state.site_filter = site_filter;
+  *state.checkpoint_context = context;
+  return {{Mutation::Kind::kPut, key, encode(state)},
+          {Mutation::Kind::kPut, key + kCountsKeyByte, encode(Counts{message_count})}};
+}
+
+void AttemptLink::record_cut(CutId cut) {
+  state_.checkpoint_context->last_cut = cut;
+  state_.peers.clear();
+  is_state_changed_ = are_counts_changed_ = is_exposed_ = true;
 }
 
 std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
@@ -58,6 +76,9 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   if (state_.peers.insert(receiver).second) {
     envelope.info = state_.info;
     envelope.site_filter = state_.site_filter;
+    if (get_last_cut().number > 0) {
+      *envelope.checkpoint_context = *state_.checkpoint_context;
+    }
     state_.unreported_peers.push_back(receiver);
     is_state_changed_ = true;
   }
@@ -67,10 +88,11 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   mark_counts_changed();
 }
 
-void AttemptLink::count_received(std::optional<AttemptInfo> info, std::optional<SiteFilter> site_filter) {
-  if (info && state_.info.microthread_names.empty()) {
-    state_.info = std::move(*info);
-    *state_.site_filter = std::move(site_filter);
+void AttemptLink::count_received(const AttemptEnvelope& envelope) {
+  if (envelope.info && state_.info.microthread_names.empty()) {
+    state_.info = *envelope.info;
+    state_.site_filter = envelope.site_filter;
+    state_.checkpoint_context->successors = envelope.checkpoint_context->value_or(CheckpointContext()).successors;
     is_state_changed_ = true;
   }
   ++counts_.received_count;
@@ -87,7 +109,8 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     is_state_changed_ = true;
   }
   for (size_t index = 0; index < result.outputs.size(); ++index) {
-    send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index])});
+    send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index]),
+                                  AppendedField(get_last_cut().number)});
   }
   for (std::string& name : result.resolved_names) {
     if (auto& names = state_.info.item_names;
@@ -192,7 +215,7 @@ void AttemptLink::send_to_catalog(const ShardMessage& message) {
   // An active report only carries progress, which may be lost again.
   const auto* report = std::get_if<AttemptReport>(&message);
   is_exposed_ |= report == nullptr || report->activity.is_passive;
-  send_message(get_catalog_shard(id_.program), message);
+  send_message(get_home_shard(membership_.get_view(), id_.program), message);
 }
 
 void AttemptLink::send_message(ShardId receiver, const ShardMessage& message) {

@@ -29,6 +29,12 @@ class AttemptLink {
   AttemptLink(Platform& platform, const Membership& membership, Shard& shard, const AttemptId& id, std::string key,
               const RecordMap& records, Inspector inspector);
 
+  /// Returns the records of a link that resumes from a checkpoint, and that has `message_count` recorded messages to
+  /// receive.
+  static std::vector<Mutation> make_resumed_records(const std::string& key, const AttemptInfo& info,
+                                                    const std::optional<SiteFilter>& site_filter,
+                                                    const CheckpointContext& context, uint64_t message_count);
+
   const AttemptId& get_id() const { return id_; }
   const AttemptInfo& get_info() const { return state_.info; }
   const std::set<ShardId>& get_peers() const { return state_.peers; }
@@ -47,7 +53,8 @@ class AttemptLink {
   void set_core_share(float core_share) { state_.info.core_share = core_share; }
 
   void send_to_peer(ShardId receiver, AttemptMessage message);
-  void count_received(std::optional<AttemptInfo> info, std::optional<SiteFilter> site_filter);
+  void send_to_catalog(const ShardMessage& message);
+  void count_received(const AttemptEnvelope& envelope);
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
 
@@ -56,6 +63,13 @@ class AttemptLink {
   bool has_failed() const { return has_failed_; }
   bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }
+
+  /// Returns the shard that now serves `shard`, which is from a handle.
+  ShardId resolve_shard(ShardId shard) const { return state_.checkpoint_context->successors.resolve_shard(shard); }
+  const ShardCounts& get_counts() const { return counts_; }
+  CutId get_last_cut() const { return state_.checkpoint_context->last_cut; }
+  /// Forgets the peers, so that the next message to each one marks `cut` and is reported.
+  void record_cut(CutId cut);
 
   /// To be called after every change of the attempt's frames or counts.
   void schedule_report(bool is_passive, size_t frame_count);
@@ -75,15 +89,11 @@ class AttemptLink {
     std::vector<ShardId> unreported_peers;
     AppendedField<std::optional<SiteFilter>> site_filter;
     AppendedField<std::set<SiteId>> task_sites;
+    AppendedField<CheckpointContext> checkpoint_context;
   };
 
-  struct Counts {
-    uint64_t sent_count = 0;
-    uint64_t received_count = 0;
-    AttemptTotals totals;
-  };
+  using Counts = ShardCounts;
 
-  void send_to_catalog(const ShardMessage& message);
   void send_message(ShardId receiver, const ShardMessage& message);
   void mark_counts_changed();
   void schedule_progress_report();

@@ -94,17 +94,20 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
 
 void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   NEAP_ASSERT(!is_replaying());
-  link_.count_received(std::move(envelope.info), std::move(*envelope.site_filter));
+  recorder_.record_envelope(sender, envelope);
+  link_.count_received(envelope);
   execution_->graph.handle_message(sender, std::move(envelope.message));
   link_.schedule_report(execution_->is_passive(), execution_->graph.get_frame_count());
 }
 
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
-  if (is_replaying() || (context_.policy.may_defer && !link_.is_exposed() && execution_->batch_pacer.defer_batch())) {
+  if (is_replaying() || (context_.policy.may_defer && !link_.is_exposed() && !recorder_.needs_batch() &&
+                         execution_->batch_pacer.defer_batch())) {
     return {};
   }
   auto& [graph, lineage, runner, batch_pacer] = *execution_;
   const size_t first_index = mutations.size();
+  recorder_.prepare_batch(lineage);
   link_.collect_changes(mutations);
   graph.collect_changes(mutations);
   lineage.set_mode(context_.policy.lineage_mode);

@@ -1,10 +1,16 @@
 #pragma once
 
 #include "execution/batch_pacer.h"
+#include "execution/checkpoints/part_recorder.h"
 #include "execution/frames/frame_runner.h"
 #include "execution/lineage/attempt_replay.h"
+#include "memory/record_key.h"
 
 namespace neap {
+
+inline constexpr const char* kAttemptKeyPrefix = "a";
+
+inline std::string make_attempt_key_prefix(const AttemptId& id) { return make_record_key(kAttemptKeyPrefix, id); }
 
 /// What a batch may omit.
 struct BatchPolicy {
@@ -23,12 +29,15 @@ class ShardAttempt {
     Shard& shard;
     ItemSpace& shared_items;
     const BatchPolicy& policy;
+    CheckpointStore* checkpoint_store;
   };
 
   /// Restores the attempt from those of `records` that are under `key_prefix`. A new attempt has empty `records`.
   ShardAttempt(const Context& context, const AttemptId& id, std::string key_prefix, const RecordMap& records);
 
   AttemptLink& get_link() { return link_; }
+  PartRecorder& get_recorder() { return recorder_; }
+  bool is_cut_due() const { return execution_ && recorder_.is_cut_due(); }
   bool is_replaying() const { return !execution_; }
   bool has_unfinished_flush() const { return execution_ && execution_->lineage.has_unfinished_flush(); }
   uint64_t get_sent_bytes() const { return execution_ ? execution_->lineage.get_sent_bytes() : 0; }
@@ -65,6 +74,7 @@ class ShardAttempt {
   Context context_;
   std::string key_prefix_;
   AttemptLink link_;
+  PartRecorder recorder_{context_.checkpoint_store, link_, key_prefix_};
   /// Exactly one of them exists.
   std::unique_ptr<AttemptReplay> replay_;
   std::unique_ptr<Execution> execution_;

@@ -2,26 +2,33 @@
 
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
+#include "membership/program_homes.h"
 #include "memory/record_key.h"
 
 namespace neap {
 namespace {
 
-constexpr const char* kAttemptKeyPrefix = "a";
 /// The longest time for which a move waits for other shards to acknowledge large messages.
 constexpr Duration kMaxMoveDelay = std::chrono::seconds(3);
 
 }  // namespace
 
-WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters, Shard& shard,
-                     const RecordMap& records)
+WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters,
+                     CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records)
     : services_(services),
       dispatcher_(dispatcher),
       counters_(counters),
+      checkpoint_store_(checkpoint_store),
       shard_(shard),
       journal_(shard),
       ended_attempts_(journal_, records),
-      shared_items_(services, shard, ended_attempts_, records) {
+      shared_items_(services, shard, ended_attempts_, records),
+      loader_(checkpoint_store, services, shard, journal_, records,
+              [this](const AttemptId& id, const RecordMap& loaded_records) -> ShardAttempt& {
+                ShardAttempt& attempt = add_attempt(id, loaded_records);
+                update_shared_items();
+                return attempt;
+              }) {
   policy_ = select_batch_policy();
   for (const auto& [key, value] : select_records(records, kAttemptKeyPrefix)) {
     if (const auto id = read_key_part<AttemptId>(key, 1); !attempts_.contains(id)) {
@@ -29,11 +36,27 @@ WorkShard::WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, Engin
     }
   }
   update_shared_items();
+  handle_view_change();
+}
+
+bool WorkShard::has_attempt_ended(const AttemptId& id) const {
+  return ended_attempts_.contains(id) ||
+         id.number >> kRelocationShift < count_relocations(services_.membership.get_view(), id.program);
+}
+
+void WorkShard::handle_view_change() {
+  std::vector<AttemptId> ids = loader_.list_attempts();
+  std::ranges::copy(std::views::keys(attempts_), std::back_inserter(ids));
+  for (const AttemptId& id : ids) {
+    if (has_attempt_ended(id)) {
+      end_attempt(id);
+    }
+  }
 }
 
 ShardAttempt& WorkShard::add_attempt(const AttemptId& id, const RecordMap& records) {
-  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items(), policy_};
-  return attempts_.try_emplace(id, context, id, make_record_key(kAttemptKeyPrefix, id), records).first->second;
+  const ShardAttempt::Context context{services_, dispatcher_, shard_, get_shared_items(), policy_, checkpoint_store_};
+  return attempts_.try_emplace(id, context, id, make_attempt_key_prefix(id), records).first->second;
 }
 
 ShardAttempt* WorkShard::find_attempt(const AttemptId& id) {
@@ -82,6 +105,7 @@ bool WorkShard::should_await_receipts() {
 
 void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   journal_.collect_changes(mutations);
+  loader_.release_staged_changes();
   get_shared_items().collect_changes(mutations);
   policy_ = select_batch_policy();
   is_awaiting_receipts_ = should_await_receipts();
@@ -100,6 +124,14 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   }
 }
 
+void WorkShard::handle_batch_cut() {
+  for (auto& [id, attempt] : attempts_) {
+    if (const LineageLog* lineage = attempt.find_lineage()) {
+      attempt.get_recorder().finish_batch(*lineage);
+    }
+  }
+}
+
 bool WorkShard::is_replaying() const {
   return std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.is_replaying(); });
 }
@@ -112,6 +144,9 @@ bool WorkShard::is_delaying_move() const {
 }
 
 Duration WorkShard::get_batch_delay() const {
+  if (std::ranges::any_of(std::views::values(attempts_), &ShardAttempt::is_cut_due)) {
+    return {};
+  }
   const TimePoint now = services_.platform.loop.get_time();
   if (now < earliest_batch_time_) {
     return earliest_batch_time_ - now;
@@ -130,8 +165,16 @@ Duration WorkShard::get_batch_delay() const {
 
 bool WorkShard::can_handle_message(const Message& message) {
   const std::optional<AttemptId> id = peek_envelope_attempt(message);
-  const ShardAttempt* attempt = id ? find_attempt(*id) : nullptr;
-  return attempt == nullptr || !attempt->is_replaying();
+  if (!id) {
+    return true;
+  }
+  loader_.resume_attempt(*id);
+  ShardAttempt* attempt = find_attempt(*id);
+  if (attempt == nullptr) {
+    return !loader_.has_attempt(*id);
+  }
+  const std::optional<CutId> cut = peek_envelope_cut(message);
+  return !attempt->is_replaying() && (!cut || attempt->get_recorder().request_cut(*cut));
 }
 
 std::optional<Message> WorkShard::make_stub(const Message& message) {
@@ -177,6 +220,12 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                             attempt->get_link().set_core_share(share.core_share);
                           }
                         },
+                        [&](CutRequest& request) { handle_cut_request(sender, request); },
+                        [&](LoadRequest& request) {
+                          if (!has_attempt_ended(request.attempt)) {
+                            loader_.handle_request(request);
+                          }
+                        },
                         [&](AttemptEnd& end) { end_attempt(end.attempt); },
                         [&](AttemptStop& stop) { stop_attempt(stop.attempt); },
                         [&](ProgramEnd& end) { forget_program(end.program); },
@@ -187,10 +236,11 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
 void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   ShardAttempt* attempt = find_attempt(envelope.attempt);
   if (attempt == nullptr) {
-    if (!envelope.info || ended_attempts_.contains(envelope.attempt)) {
+    if (!envelope.info || has_attempt_ended(envelope.attempt)) {
       return;
     }
     attempt = &add_attempt(envelope.attempt, {});
+    attempt->get_recorder().make_empty_cut(envelope.checkpoint_context->value_or(CheckpointContext()).last_cut);
     update_shared_items();
   }
   if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
@@ -199,6 +249,20 @@ void WorkShard::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
     services_.platform.reach_fault_point("steal.received");
   }
   attempt->handle_envelope(sender, std::move(envelope));
+}
+
+void WorkShard::handle_cut_request(ShardId sender, const CutRequest& request) {
+  const AttemptId& id = request.attempt;
+  if (has_attempt_ended(id) || loader_.has_attempt(id)) {
+    shard_.send_message(sender, encode_shard_message(PartReport{id, request.cut.number}));
+    return;
+  }
+  if (!attempts_.contains(id)) {
+    // The first message of the attempt is still on its way here, and may have to be recorded.
+    add_attempt(id, {}).get_recorder().make_empty_cut(request.cut);
+    update_shared_items();
+  }
+  attempts_.at(id).get_recorder().handle_request(request);
 }
 
 void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty()); }
@@ -215,8 +279,9 @@ void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
   if (ShardAttempt* attempt = find_attempt(probe.attempt)) {
     attempt->get_link().send_report(probe.probe_id);
   } else {
-    // The first message of the attempt is still on its way here.
-    shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, {true}}));
+    // Unless the shard is loading its part, the first message of the attempt is still on its way here.
+    const Activity activity{.is_passive = !loader_.has_attempt(probe.attempt)};
+    shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, activity}));
   }
 }
 
@@ -231,12 +296,13 @@ void WorkShard::stop_attempt(const AttemptId& id) {
 
 void WorkShard::end_attempt(const AttemptId& id) {
   ended_attempts_.insert(id);
+  loader_.cancel_attempt(id);
   if (const ShardAttempt* attempt = find_attempt(id); attempt != nullptr && attempt->is_replaying()) {
     shard_.resume_channels();  // Messages of other programs may wait behind those of this attempt.
   }
   if (attempts_.erase(id) > 0) {
     if (!NEAP_HAS_DEFECT("leaked_attempt")) {
-      journal_.erase_prefix(make_record_key(kAttemptKeyPrefix, id));
+      journal_.erase_prefix(make_attempt_key_prefix(id));
     }
     get_shared_items().forget_program(id.program);
     update_shared_items();

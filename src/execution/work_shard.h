@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "execution/checkpoints/part_loader.h"
 #include "execution/shard_attempt.h"
 #include "execution/task_dispatcher.h"
 #include "program/shared_items.h"
@@ -12,10 +13,11 @@ namespace neap {
 /// The contents of a durable or recomputable shard: its share of each running attempt, and its shared items.
 class WorkShard : public StateMachine {
  public:
-  WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters, Shard& shard,
-            const RecordMap& records);
+  WorkShard(MemoryServices& services, TaskDispatcher& dispatcher, EngineCounters& counters,
+            CheckpointStore* checkpoint_store, Shard& shard, const RecordMap& records);
 
   void collect_changes(std::vector<Mutation>& mutations) override;
+  void handle_batch_cut() override;
   Duration get_batch_delay() const override;
   bool is_delaying_move() const override;
   void prepare_close() override { is_closing_ = true; }
@@ -25,6 +27,8 @@ class WorkShard : public StateMachine {
   std::optional<Message> restore_message(const Message& stub) override;
   void release_stub(const Message& stub) override;
 
+  /// Ends the attempts of programs that have been relocated since, because their catalog shard may never do so.
+  void handle_view_change();
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
  private:
@@ -39,6 +43,8 @@ class WorkShard : public StateMachine {
   /// To be called when an attempt has started or ended here.
   void update_shared_items();
   void forget_program(const ProgramUid& program);
+  void handle_cut_request(ShardId sender, const CutRequest& request);
+  bool has_attempt_ended(const AttemptId& id) const;
   void handle_probe(ShardId sender, const AttemptProbe& probe);
   void stop_attempt(const AttemptId& id);
   void end_attempt(const AttemptId& id);
@@ -46,11 +52,13 @@ class WorkShard : public StateMachine {
   MemoryServices& services_;
   TaskDispatcher& dispatcher_;
   EngineCounters& counters_;
+  CheckpointStore* checkpoint_store_;
   Shard& shard_;
   RecordJournal journal_;
   TombstoneSet ended_attempts_;
   SharedItems shared_items_;
   std::map<AttemptId, ShardAttempt> attempts_;
+  PartLoader loader_;
   BatchPolicy policy_;  ///< Of the last batch.
   TimePoint earliest_batch_time_;
   Timer move_timer_{services_.platform.loop};

@@ -59,7 +59,25 @@ struct ReplaceAuditRecord {
   bool operator==(const ReplaceAuditRecord&) const = default;
 };
 
-using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord>;
+/// Compare-and-swap of a program's entry. An empty value stands for no entry.
+struct ReplaceProgramHome {
+  Uid program;
+  std::optional<ProgramHome> expected_home;
+  std::optional<ProgramHome> home;
+
+  bool operator==(const ReplaceProgramHome&) const = default;
+};
+
+/// Creates recomputable shards, unless any shard has been created since the sender's view.
+struct AddShards {
+  ShardId first_shard = kNoShard;
+  uint32_t shard_count = 0;
+
+  bool operator==(const AddShards&) const = default;
+};
+
+using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
+                                  ReplaceProgramHome, AddShards>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

@@ -17,7 +17,8 @@ enum class Service : uint8_t {
   kRecovery,
   kOffload,
   kOverlay,
-  kAudit
+  kAudit,
+  kCheckpoint
 };
 
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.

@@ -108,6 +108,16 @@ struct AuditRecord {
   bool operator==(const AuditRecord&) const = default;
 };
 
+/// The catalog shard of a program that takes checkpoints: see program_homes.h.
+struct ProgramHome {
+  ShardId shard = kNoShard;
+  uint64_t relocation_count = 0;
+  uint64_t min_checkpoint_number = 0;  ///< An earlier checkpoint may contain a wrong result.
+  bool is_running = true;              ///< Otherwise the entry only leads to the result of a relocated program.
+
+  bool operator==(const ProgramHome&) const = default;
+};
+
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
 struct View {
   Uid cluster_id;
@@ -124,6 +134,7 @@ struct View {
   uint64_t term = 0;        ///< The Raft term in which it did.
   RecoveryHistory recovery;
   AppendedField<std::map<SiteId, AuditRecord>> audit_records;
+  AppendedField<std::map<Uid, ProgramHome>> program_homes;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

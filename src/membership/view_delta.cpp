@@ -51,7 +51,8 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .next_shard_id = next.next_shard_id,
           .history_id = next.history_id,
           .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery),
-          .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records))};
+          .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records)),
+          .program_homes = AppendedField(compute_edits(*previous.program_homes, *next.program_homes))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -59,6 +60,8 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(delta.shards, view.shards, change.shards);
   std::vector<SiteId> audited_sites;
   apply_edits(*delta.audit_records, *view.audit_records, audited_sites);
+  std::vector<Uid> programs;
+  apply_edits(*delta.program_homes, *view.program_homes, programs);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
   if (delta.recovery) {

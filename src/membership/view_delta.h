@@ -15,8 +15,11 @@ struct ViewDelta {
   uint64_t history_id = 0;
   std::optional<RecoveryHistory> recovery;  ///< Set if it changed.
   AppendedField<std::map<SiteId, std::optional<AuditRecord>>> audit_records;
+  AppendedField<std::map<Uid, std::optional<ProgramHome>>> program_homes;
 
-  bool is_empty() const { return sites.empty() && shards.empty() && !recovery && audit_records->empty(); }
+  bool is_empty() const {
+    return sites.empty() && shards.empty() && !recovery && audit_records->empty() && program_homes->empty();
+  }
 };
 
 ViewDelta compute_delta(const View& previous, const View& next);

@@ -5,6 +5,7 @@
 
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
+#include "membership/program_homes.h"
 
 namespace neap {
 namespace {
@@ -123,15 +124,27 @@ bool is_shard_suspect(const View& view, const ShardConfig& config) {
 }
 
 bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
+  if (const auto* replacement = std::get_if<ReplaceProgramHome>(&proposal)) {
+    return find_program_home(view, replacement->program) == replacement->expected_home &&
+           replacement->home != replacement->expected_home;
+  }
+  if (const auto* addition = std::get_if<AddShards>(&proposal)) {
+    return addition->first_shard == view.next_shard_id && addition->shard_count > 0;
+  }
   if (const auto* replacement = std::get_if<ReplaceAuditRecord>(&proposal)) {
     const auto current = view.audit_records->find(replacement->site);
     return current == view.audit_records->end() ? view.audit_records->size() < kMaxSiteCount
                                                 : replacement->record.version == current->second.version + 1;
   }
-  const auto [shard, epoch] =
-      std::visit(Overloaded{[](const ReplaceAuditRecord& /*replacement*/) { return std::pair<ShardId, uint64_t>(); },
-                            [](const auto& change) { return std::pair(change.shard, change.expected_epoch); }},
-                 proposal);
+  const auto [shard, epoch] = std::visit(
+      [](const auto& change) {
+        if constexpr (requires { change.expected_epoch; }) {
+          return std::pair(change.shard, change.expected_epoch);
+        } else {
+          return std::pair<ShardId, uint64_t>();
+        }
+      },
+      proposal);
   const auto entry = view.shards.find(shard);
   if (entry == view.shards.end() || entry->second.epoch != epoch) {
     return false;
@@ -166,6 +179,15 @@ void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_v
     (abandonment->replica == config.primary ? config.is_primary_abandoned : config.is_backup_abandoned) = true;
   } else if (const auto* replacement = std::get_if<ReplaceAuditRecord>(&proposal)) {
     draft.audit_records->insert_or_assign(replacement->site, replacement->record);
+  } else if (const auto* change = std::get_if<ReplaceProgramHome>(&proposal)) {
+    draft.program_homes->erase(change->program);
+    if (change->home) {
+      draft.program_homes->emplace(change->program, *change->home);
+    }
+  } else if (const auto* addition = std::get_if<AddShards>(&proposal)) {
+    for (size_t index = 0; index < std::min<size_t>(addition->shard_count, kMaxSiteCount); ++index) {
+      draft.shards[draft.next_shard_id++] = {.kind = ShardKind::kRecomputable};
+    }
   } else if (const auto* loss = std::get_if<AbandonShard>(&proposal)) {
     draft.shards.erase(loss->shard);
   } else if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {

@@ -66,7 +66,7 @@ class ItemSpaceHost {
   virtual ~ItemSpaceHost() = default;
 
   virtual void send_item_message(ShardId receiver, ItemMessage message) = 0;
-  /// The result is the same in every shard, and never changes.
+  /// The result is the same in every shard, and does not change while an attempt uses the item.
   virtual ShardId find_directory(const ItemId& item) const { return item.directory_shard; }
   /// Receives, at the item's owner, a payload of ItemSpace::send_to_owner().
   virtual void handle_payload(const ItemId& /*item*/, const Message& /*payload*/) {}

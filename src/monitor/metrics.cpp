@@ -67,6 +67,12 @@ void add_program_samples(MetricSet& metrics, const ProgramProgress& progress) {
   metrics.add_sample("program_late", "1 if the deadline is missed or is expected to be", progress.is_late, labels);
   metrics.add_sample("program_stalled", "1 if the program makes no progress", progress.outlook == Outlook::kStalled,
                      labels);
+  metrics.add_sample("program_rollbacks_total", "Returns to a checkpoint or to the start", program.rollback_count,
+                     labels);
+  if (program.checkpoint_unix_ms != 0) {
+    metrics.add_sample("program_checkpoint_timestamp_seconds", "Last checkpoint", program.checkpoint_unix_ms / 1e3,
+                       labels);
+  }
   if (program.total_units != 0) {
     metrics.add_sample("program_progress_ratio", "Completed fraction, as the program reports it",
                        static_cast<double>(program.completed_units) / program.total_units, labels);

@@ -37,6 +37,8 @@ struct SiteLimits {
   size_t min_large_shard_bytes = size_t{32} << 20U;
   /// A recomputable shard whose replicas have been suspect for this long is lost if a write waits for its copy.
   Duration blocked_write_timeout = std::chrono::seconds(10);
+  /// The progress that any number of crashes may cost a program in its first ten minutes: see CheckpointIntervals.
+  Duration max_progress_loss = std::chrono::seconds(60);
   /// The share of a site's task time that another site repeats, to find wrong results.
   double audit_fraction = 0.01;
   /// The replicas of a site verify their records at this total rate, 4 MB/s, and each pauses between its passes.

@@ -8,6 +8,7 @@
 
 #include "base/message.h"
 #include "platform/event_loop.h"
+#include "platform/file_store.h"
 
 namespace neap {
 
@@ -53,6 +54,7 @@ class Storage {
   /// Applies `mutations` in order and atomically, after all earlier batches. `on_synced` runs on the event loop once
   /// they would survive a power loss. Concurrent batches share one fsync.
   virtual void write_batch(std::vector<Mutation> mutations, Callback on_synced) = 0;
+  virtual FileStore& get_file_store() = 0;
 };
 
 }  // namespace neap

@@ -27,7 +27,9 @@ constexpr auto kNames = std::to_array<std::string_view>({
     // Bytes by purpose.
     "sent_background_bytes",
     "sent_channel_bytes",
+    "sent_checkpoint_bytes",
     "sent_log_bytes",
+    "written_checkpoint_bytes",
 });
 
 }  // namespace

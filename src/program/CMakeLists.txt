@@ -1,1 +1,1 @@
-neap_add_layer(program USES neap_memory)
+neap_add_layer(program USES neap_checkpoint neap_memory)

@@ -4,6 +4,26 @@
 
 namespace neap {
 
+void ShardCounts::add_counts(const ShardCounts& other) {
+  sent_count += other.sent_count;
+  received_count += other.received_count;
+  for (const auto count : kAttemptCounts) {
+    totals.*count += other.totals.*count;
+  }
+  totals.has_read_named_item |= other.totals.has_read_named_item;
+}
+
+std::optional<CutId> peek_envelope_cut(const Message& message) {
+  Decoder decoder(message);
+  int32_t alternative_index = 0;
+  AttemptId attempt;
+  std::optional<AttemptInfo> info;
+  decoder(alternative_index, attempt, info);
+  const auto context =
+      info ? *std::get<AttemptEnvelope>(decode_shard_message(message)).checkpoint_context : std::nullopt;
+  return context ? std::optional(context->last_cut) : std::nullopt;
+}
+
 Message encode_shard_message(const ShardMessage& message) { return encode(message); }
 
 ShardMessage decode_shard_message(const Message& message) { return decode<ShardMessage>(message); }

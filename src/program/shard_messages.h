@@ -8,14 +8,16 @@
 #include <variant>
 #include <vector>
 
+#include "checkpoint/stored_object.h"
 #include "membership/working_sites.h"
 #include "memory/element_directory.h"
 #include "memory/item_messages.h"
+#include "program/checkpoint_context.h"
 #include "program/frame.h"
 
 namespace neap {
 
-/// One run of a program. A new attempt starts from nothing when a shard of the previous one is lost.
+/// One run of a program. A new attempt starts from a checkpoint, or from nothing, when a shard is lost.
 struct AttemptId {
   ProgramUid program;
   uint64_t number = 0;
@@ -80,7 +82,8 @@ struct AttemptEnvelope {
   AttemptId attempt;
   std::optional<AttemptInfo> info;  ///< In the first message from each sender.
   AttemptMessage message;
-  AppendedField<std::optional<SiteFilter>> site_filter;  ///< With `info`, if the attempt has one.
+  AppendedField<std::optional<SiteFilter>> site_filter;                ///< With `info`, if the attempt has one.
+  AppendedField<std::optional<CheckpointContext>> checkpoint_context;  ///< With `info`, after the first cut.
 };
 
 /// The stub (see shard.h) of an encoded AttemptEnvelope.
@@ -96,6 +99,9 @@ struct AttemptTotals {
   uint64_t total_units = 0;
   bool has_read_named_item = false;
 };
+
+inline constexpr std::array kAttemptCounts{&AttemptTotals::task_count, &AttemptTotals::run_time_ns,
+                                           &AttemptTotals::completed_units, &AttemptTotals::total_units};
 
 /// The state that termination detection compares between two reports.
 struct Activity {
@@ -128,6 +134,7 @@ struct AttemptOutput {
   uint64_t depth = 0;
   uint64_t call_index = 0;
   TaskOutput output;
+  AppendedField<uint64_t> last_cut_number;  ///< Only later checkpoints include the output.
 };
 
 struct AttemptFailure {
@@ -187,14 +194,73 @@ struct ChunkDeletion {
   Uid upload_id;
 };
 
+// Checkpoints: see catalog/checkpoints/checkpoint_round.h and program_checkpointer.h.
+
+struct ShardCounts {
+  uint64_t sent_count = 0;
+  uint64_t received_count = 0;
+  AttemptTotals totals;
+
+  void add_counts(const ShardCounts& other);
+  /// For the sum of all shards, modulo 2^64. The message with the entry frame is the one that none of them sent.
+  uint64_t count_messages_in_flight() const { return 1 + sent_count - received_count; }
+};
+
+struct CutRequest {
+  AttemptId attempt;
+  CutId cut;
+  bool is_complete = false;
+};
+
+struct CutReport {
+  AttemptId attempt;
+  uint64_t number = 0;
+  ShardCounts counts;  ///< At the cut, plus the recorded messages.
+  bool has_state = false;
+};
+
+struct PartReport {
+  AttemptId attempt;
+  uint64_t number = 0;
+  std::optional<StoredObject> part;  ///< Empty if the shard cannot take part in this cut.
+};
+
+/// To another catalog shard.
+struct InputsRequest {
+  AttemptId attempt;
+  uint64_t number = 0;
+};
+
+struct InputsReport {
+  AttemptId attempt;
+  uint64_t number = 0;
+  bool has_inputs = false;
+  std::optional<StoredObject> inputs;
+};
+
+struct LoadRequest {
+  AttemptId attempt;
+  StoredObject part;
+  CheckpointContext context;
+  bool is_resumed = false;  ///< Set in a second request, which needs only `attempt`.
+};
+
+struct LoadReport {
+  AttemptId attempt;
+  bool is_loaded = false;  ///< Otherwise the part is gone.
+};
+
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
-                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
-                                  ProgramEnd, ChunkDeletion, AttemptLoss>;
+using ShardMessage =
+    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
+                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
+                 AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, LoadRequest, LoadReport>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);
 /// Returns the attempt of an encoded AttemptEnvelope without decoding the rest, or nullopt for any other message.
 std::optional<AttemptId> peek_envelope_attempt(const Message& message);
+/// Returns the cut that an encoded AttemptEnvelope marks, if it marks one.
+std::optional<CutId> peek_envelope_cut(const Message& message);
 
 }  // namespace neap

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "membership/program_homes.h"
 #include "memory/item_space.h"
 #include "program/shard_messages.h"
 #include "program/tombstone_set.h"
@@ -12,7 +13,10 @@ class SharedItems : private ItemSpaceHost {
   static constexpr const char* kKeyPrefix = "s";
 
   SharedItems(MemoryServices& services, Shard& shard, const TombstoneSet& tombstones, const RecordMap& records)
-      : shard_(shard), tombstones_(tombstones), space_(services, shard, *this, kKeyPrefix, records) {}
+      : membership_(services.membership),
+        shard_(shard),
+        tombstones_(tombstones),
+        space_(services, shard, *this, kKeyPrefix, records) {}
 
   ItemSpace& get_space() { return space_; }
 
@@ -21,9 +25,16 @@ class SharedItems : private ItemSpaceHost {
     shard_.send_message(receiver, encode_shard_message(std::move(message)));
   }
 
+  ShardId find_directory(const ItemId& item) const override {
+    return item.kind == ItemKind::kInput
+               ? follow_relocation(membership_.get_view(), {item.high, item.low}, item.directory_shard)
+               : item.directory_shard;
+  }
+
   /// Only durable programs mark shared items, and they have one attempt.
   bool has_program_ended(uint64_t program_tag) const override { return tombstones_.contains_program_tag(program_tag); }
 
+  const Membership& membership_;
   Shard& shard_;
   const TombstoneSet& tombstones_;
   ItemSpace space_;

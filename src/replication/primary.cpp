@@ -133,6 +133,7 @@ void Primary::cut_batch() {
   batch.generation = store_.get_generation();
   batch.write_count = store_.get_write_count();
   update_scheduler();
+  state_machine_->handle_batch_cut();
   context_.get_platform().reach_fault_point("replication.batch_cut");
 }
 

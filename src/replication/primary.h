@@ -31,6 +31,9 @@ class Primary final : public Shard {
   void resume_channels() override;
   void call_when_saved(Callback on_saved) override;
   std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations, Callback on_staged) override;
+  void scan_records(std::string_view prefix, const Storage::Visitor& visitor) const override {
+    store_.scan_prefix(prefix, visitor);
+  }
   Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
   bool report_damage(std::string_view description) override {
     context_.report_damage(description);

@@ -79,6 +79,8 @@ class Shard {
   /// an optimization: nothing is saved by it, and a follower that lacks a buffer receives it with the batch.
   [[nodiscard]] virtual std::unique_ptr<StagedChanges> stage_changes(std::span<const Mutation> mutations,
                                                                      Callback on_staged) = 0;
+  /// Visits the records under `prefix` as of the last batch, in key order and without `prefix`.
+  virtual void scan_records(std::string_view /*prefix*/, const Storage::Visitor& /*visitor*/) const {}
   /// Returns `part.data` in the storage in which this site's replica keeps the parts of the value.
   virtual Buffer place_part(const ValuePart& part) { return part.data; }
   /// Reports a checksum mismatch in the value that `description` names. If it returns true, no further batch is cut,
@@ -98,6 +100,8 @@ class StateMachine {
 
   /// Appends the net changes since the previous call. It must not call the Shard.
   virtual void collect_changes(std::vector<Mutation>& mutations) = 0;
+  /// Called once Shard::scan_records() shows the collected changes, before any other event.
+  virtual void handle_batch_cut() {}
   /// Called when a batch is due. Returns how much longer it, and so each message in it, should wait. It is called again
   /// after that time, and after each event loop callback that sends a message.
   virtual Duration get_batch_delay() const { return {}; }

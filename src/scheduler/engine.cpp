@@ -7,6 +7,7 @@
 #include "catalog/gateway.h"
 #include "execution/checking/shard_checking_executor.h"
 #include "execution/work_shard.h"
+#include "membership/program_homes.h"
 #include "program/salvage.h"
 #include "replication/shard_reset.h"
 #include "scheduler/blocked_write_monitor.h"
@@ -36,8 +37,10 @@ class HostedMachine final : public Machine {
 
 class SiteEngine final : public Engine {
  public:
-  SiteEngine(Platform& platform, Membership& membership, Messenger& messenger, Executor& executor)
+  SiteEngine(Platform& platform, Membership& membership, Messenger& messenger, Executor& executor,
+             CheckpointStore* checkpoint_store)
       : membership_(membership),
+        checkpoint_store_(checkpoint_store),
         memory_{platform, membership, {platform, membership, messenger}},
         checking_executor_(executor, membership),
         executor_(checking_executor_, platform.loop, counters_, send_request_,
@@ -72,6 +75,14 @@ class SiteEngine final : public Engine {
                      [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); }},
           decode<StealMessage>(message));
     });
+    if (checkpoint_store != nullptr) {
+      checkpoint_store->set_retention_handler([this](SiteId holder, const ProgramUid& program) {
+        if (const auto home = catalog_shards_.find(get_home_shard(membership_.get_view(), program));
+            home != catalog_shards_.end()) {
+          home->second->answer_retention_query(holder, program);
+        }
+      });
+    }
     messenger.add_interruption_handler([this](SiteId peer) {
       thief_.handle_interruption(peer);
       gateway_.handle_interruption(peer);
@@ -80,15 +91,17 @@ class SiteEngine final : public Engine {
 
   std::unique_ptr<StateMachine> restore_state_machine(Shard& shard, const RecordMap& records) override {
     if (shard.get_kind() == ShardKind::kCatalog) {
-      return host_machine(catalog_shards_, shard.get_id(), memory_, membership_, shard, records);
+      return host_machine(catalog_shards_, shard.get_id(), memory_, membership_, checkpoint_store_, shard, records);
     }
     if (records.contains(kResetMarkerKey)) {
       const RecordMap no_records;
-      auto machine = host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, no_records);
+      auto machine = host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, checkpoint_store_,
+                                  shard, no_records);
       machine->initial_mutations = salvage_work_shard(memory_, shard, records);
       return machine;
     }
-    return host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, shard, records);
+    return host_machine(work_shards_, shard.get_id(), memory_, dispatcher_, counters_, checkpoint_store_, shard,
+                        records);
   }
 
   RequestId submit_request(catalog::Request request, ReplyHandler on_reply) override {
@@ -166,6 +179,9 @@ class SiteEngine final : public Engine {
     for (const auto& [id, shard] : catalog_shards_) {
       shard->handle_view_change();
     }
+    for (const auto& [id, shard] : work_shards_) {
+      shard->handle_view_change();
+    }
     for (const SiteId site : change.sites) {
       if (!view.sites.contains(site)) {
         victim_.cancel_lifeline(site);
@@ -177,6 +193,7 @@ class SiteEngine final : public Engine {
   }
 
   Membership& membership_;
+  CheckpointStore* checkpoint_store_;
   MemoryServices memory_;
   EngineCounters counters_;
   std::map<ShardId, CatalogShard*> catalog_shards_;
@@ -200,8 +217,8 @@ class SiteEngine final : public Engine {
 }  // namespace
 
 std::unique_ptr<Engine> create_engine(Platform& platform, Membership& membership, Messenger& messenger,
-                                      Executor& executor) {
-  return std::make_unique<SiteEngine>(platform, membership, messenger, executor);
+                                      Executor& executor, CheckpointStore* checkpoint_store) {
+  return std::make_unique<SiteEngine>(platform, membership, messenger, executor, checkpoint_store);
 }
 
 }  // namespace neap

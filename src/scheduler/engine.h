@@ -12,6 +12,8 @@
 
 namespace neap {
 
+class CheckpointStore;
+
 /// The dataflow machine of one site. It supplies the contents of the shards of which the site is the primary, runs
 /// their frames, steals when idle and routes client requests. It must outlive the state machines that it restores.
 class Engine : public StateMachineFactory {
@@ -34,8 +36,9 @@ class Engine : public StateMachineFactory {
   virtual EngineCounters get_counters() const = 0;
 };
 
-/// The engine does not use the platform's network or storage directly.
+/// The engine does not use the platform's network or storage directly. Without a `checkpoint_store`, programs take no
+/// checkpoints.
 std::unique_ptr<Engine> create_engine(Platform& platform, Membership& membership, Messenger& messenger,
-                                      Executor& executor);
+                                      Executor& executor, CheckpointStore* checkpoint_store = nullptr);
 
 }  // namespace neap

@@ -16,8 +16,12 @@ Site::Site(Platform& platform, Executor& executor, MembershipOptions options, Ca
     : platform_(platform),
       on_exit_(std::move(on_exit)),
       membership_service_(platform, std::move(options)),
-      engine_(
-          create_engine(platform, membership_service_.get_membership(), membership_service_.get_messenger(), executor)),
+      checkpoint_store_(platform, membership_service_.get_membership(), membership_service_.get_messenger(),
+                        [this](const checkpoint::ReplicaRange& range, const Storage::Visitor& visitor) {
+                          replica_manager_.scan_records(range.shard, range.key_prefix, visitor);
+                        }),
+      engine_(create_engine(platform, membership_service_.get_membership(), membership_service_.get_messenger(),
+                            executor, &checkpoint_store_)),
       replica_manager_(platform, membership_service_.get_membership(), membership_service_.get_messenger(), *engine_),
       status_service_(platform.loop, membership_service_.get_membership(), membership_service_.get_last_known_view(),
                       membership_service_.get_messenger(), platform.network.get_local_address(),

@@ -5,6 +5,7 @@
 // - There is no successor or no quorum. The replicas are closed to disk, and the site stays an offline member.
 #pragma once
 
+#include "checkpoint/checkpoint_store.h"
 #include "membership/membership_service.h"
 #include "replication/replica_manager.h"
 #include "site/client_service.h"
@@ -49,6 +50,7 @@ class Site final : public SiteLifeCycle {
   Platform& platform_;
   Callback on_exit_;
   MembershipService membership_service_;
+  CheckpointStore checkpoint_store_;
   std::unique_ptr<Engine> engine_;
   ReplicaManager replica_manager_;
   StatusService status_service_;

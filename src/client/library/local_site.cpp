@@ -74,6 +74,7 @@ class AbsentStorage final : public Storage {
   void write_batch(std::vector<Mutation> /*mutations*/, Callback /*on_synced*/) override {
     fail_assertion("the local runtime writes nothing to disk", __FILE__, __LINE__);
   }
+  FileStore& get_file_store() override { fail_assertion("the local runtime has no files", __FILE__, __LINE__); }
 };
 
 class LocalSite final : public LoopbackNetwork, private SiteLifeCycle {

@@ -46,7 +46,7 @@ FrameGraph::FrameGraph(MemoryServices& services, AttemptLink& link, const std::s
       on_ready_(std::move(on_ready)),
       frames_(link.get_shard(), key_prefix + 'f', records),
       anchors_(link.get_shard(), key_prefix + 'a', records),
-      items_(services, link.get_shard(), *this, key_prefix + 'i', records),
+      items_(services, link.get_shard(), *this, key_prefix + kItemKeyByte, records),
       reclaimer_(platform_, items_, anchors_, ElementRanges(link.get_shard(), key_prefix + 'r', records)) {
   for (Frame* frame : frames_.list_frames()) {
     if (frame->header.kind == FrameKind::kKeyed) {
@@ -165,10 +165,11 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
                       slot.index,
                       {depth + token.origin.depth_offset, std::move(token.value)},
                       result.is_fused() ? token.origin.microthread : microthread};
-    if (slot.shard == link_.get_shard().get_id() || slot.shard <= kCatalogShardCount) {
+    if (const ShardId shard = link_.resolve_shard(slot.shard);
+        shard == link_.get_shard().get_id() || shard <= kCatalogShardCount) {
       accept_token(std::move(message));
     } else {
-      link_.send_to_peer(slot.shard, std::move(message));
+      link_.send_to_peer(shard, std::move(message));
     }
   }
   for (KeyedToken& token : result.keyed_tokens) {

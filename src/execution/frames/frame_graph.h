@@ -24,6 +24,9 @@ FrameId make_keyed_frame_id(const ItemId& anchor, uint32_t microthread, uint64_t
 /// and its waiting frames follow as tokens.
 class FrameGraph : private ItemSpaceHost {
  public:
+  /// Follows the attempt's key prefix.
+  static constexpr char kItemKeyByte = 'i';
+
   /// The time between two barriers: joins that run as the only ready frame here, and create frames.
   struct Round {
     TimePoint begin_time = TimePoint::min();
@@ -73,7 +76,9 @@ class FrameGraph : private ItemSpaceHost {
 
  private:
   void send_item_message(ShardId receiver, ItemMessage message) override;
-  ShardId find_directory(const ItemId& item) const override { return link_.get_info().directory.find_shard(item); }
+  ShardId find_directory(const ItemId& item) const override {
+    return link_.resolve_shard(link_.get_info().directory.find_shard(item));
+  }
   void handle_payload(const ItemId& item, const Message& payload) override;
   void handle_undeliverable_payload(const ItemId& item, const Message& payload) override;
   Message export_attachment(const ItemId& item, std::vector<Message>& payloads) override;

@@ -96,7 +96,7 @@ void AttemptReplay::abandon_attempt(std::string_view reason) {
   platform.logger.warn("cannot recompute the items of program {}: {}", format_uid(memory_.program), reason);
   is_abandoned_ = true;
   cancel_runs();
-  link_.get_shard().send_message(get_catalog_shard(memory_.program), encode_shard_message(AttemptLoss{link_.get_id()}));
+  link_.send_to_catalog(AttemptLoss{link_.get_id()});
   platform.reach_fault_point("lineage.replay_abandoned");
 }
 

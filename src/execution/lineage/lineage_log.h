@@ -46,6 +46,13 @@ class LineageLog {
   Message resolve_references(Message message) const;
   void release_references(const Message& message);
 
+  /// Starts a flush with the next batch, or after the current flush. Returns the argument for is_flushed().
+  uint64_t request_flush() {
+    generation_.is_overdue = true;
+    return generation_.number;
+  }
+  bool is_flushed(uint64_t generation_number) const { return generation_number < oldest_generation_number_; }
+
   void set_mode(Mode mode) { mode_ = mode; }
   /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own.
   void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count);

@@ -16,6 +16,9 @@ using BodyId = uint64_t;
 inline constexpr char kBodyKeyByte = 'B';        ///< Followed by a BodyId. The value is a Buffer.
 inline constexpr char kLoggedTaskKeyByte = 'T';  ///< Followed by a LogKey. The value is a LoggedTask.
 
+/// A checkpoint omits these tables, and stores the bodies that the other records refer to.
+constexpr bool is_lineage_table(char key_byte) { return key_byte == kBodyKeyByte || key_byte == kLoggedTaskKeyByte; }
+
 /// Ascends in the order in which the tasks ended.
 struct LogKey {
   uint64_t generation = 0;

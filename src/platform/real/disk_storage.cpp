@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/assert.h"
+#include "platform/real/disk_file_store.h"
 #include "platform/real/lmdb_store.h"
 
 namespace neap {
@@ -20,7 +21,10 @@ constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
 class DiskStorage final : public Storage {
  public:
   DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory)
-      : loop_(loop), store_(data_directory), writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
+      : loop_(loop),
+        store_(data_directory),
+        files_(open_disk_file_store(loop, data_directory / "checkpoints")),
+        writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
 
   void scan_prefix(std::string_view prefix, const Visitor& visitor) override { store_.scan_prefix(prefix, visitor); }
 
@@ -38,6 +42,8 @@ class DiskStorage final : public Storage {
     lock.unlock();
     queue_changed_.notify_all();
   }
+
+  FileStore& get_file_store() override { return *files_; }
 
  private:
   struct Batch {
@@ -97,6 +103,7 @@ class DiskStorage final : public Storage {
 
   RealEventLoop& loop_;
   LmdbStore store_;
+  std::unique_ptr<FileStore> files_;
   /// One for each unsynced batch. Only the loop's thread runs or destroys them.
   const std::shared_ptr<std::deque<Callback>> callbacks_ = std::make_shared<std::deque<Callback>>();
 

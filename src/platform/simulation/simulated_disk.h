@@ -10,6 +10,7 @@ namespace neap {
 /// assign the snapshot (an old disk) or `{}` (an empty disk) while the host has no process.
 struct SimulatedDisk {
   std::map<std::string, Message, std::less<>> records;
+  std::map<std::string, Buffer> files;  ///< Those of the FileStore.
   /// While set, a batch that contains a kPut ends the process.
   bool is_full = false;
   /// While set, scan_prefix() throws StorageError at the first record. Inside a callback, that ends the process.

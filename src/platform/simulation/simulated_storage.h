@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "platform/simulation/simulated_file_store.h"
 #include "platform/simulation/simulated_host.h"
 
 namespace neap {
@@ -13,6 +14,7 @@ class SimulatedStorage final : public Storage {
 
   void scan_prefix(std::string_view prefix, const Visitor& visitor) override;
   void write_batch(std::vector<Mutation> mutations, Callback on_synced) override;
+  FileStore& get_file_store() override { return files_; }
   /// Applies a random prefix of the unsynced batches, as the end of the process does.
   void apply_random_prefix();
 
@@ -32,6 +34,7 @@ class SimulatedStorage final : public Storage {
   EventLoop& loop_;
   std::deque<Batch> unsynced_;
   Timer sync_timer_;
+  SimulatedFileStore files_{host_, loop_};
 };
 
 }  // namespace neap

@@ -129,7 +129,7 @@ TEST(Integrity, ScrubbingRepairsIdleDurableReplicasWithNoRollback) {
   EXPECT_EQ(fixture.damage_all_replicas("marker"), 2);
 }
 
-/// A recomputable program holds one checkpointed item, and waits.
+/// A recomputable program holds one flushed item, and waits.
 class IdleItemFixture : public IntegrityFixture {
  public:
   explicit IdleItemFixture(Duration scrub_pause = 24h) : IntegrityFixture(scrub_pause) {
@@ -153,12 +153,12 @@ class IdleItemFixture : public IntegrityFixture {
   size_t primary_index = 0;
 };
 
-TEST(Integrity, CheckpointedItemIsRepairedFromTheBackup) {
+TEST(Integrity, FlushedItemIsRepairedFromTheBackup) {
   IdleItemFixture fixture;
   ASSERT_EQ(fixture.damage_primary(), 1);
   fixture.expect_right_output();
   EXPECT_EQ(fixture.sum_counter(&ReplicationCounters::repaired_record_count), 1);
-  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+  EXPECT_EQ(get_program(fixture.client, fixture.program).attempt_number, 1);
 }
 
 TEST(Integrity, ScrubbedBackupSurvivesTheCrashOfThePrimary) {
@@ -167,7 +167,7 @@ TEST(Integrity, ScrubbedBackupSurvivesTheCrashOfThePrimary) {
   fixture.simulator.run_for(2 * kDefaultSiteLimits.scrub_pause);
   fixture.cluster.kill_site(fixture.primary_index);
   fixture.expect_right_output();
-  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+  EXPECT_EQ(get_program(fixture.client, fixture.program).attempt_number, 1);
 }
 
 TEST(Integrity, DamagedBackupIsNotReplicatedWhenThePrimaryLeaves) {
@@ -176,14 +176,14 @@ TEST(Integrity, DamagedBackupIsNotReplicatedWhenThePrimaryLeaves) {
   fixture.cluster.stop_site(fixture.primary_index);
   ASSERT_TRUE(fixture.cluster.wait_until_exited(fixture.primary_index));
   fixture.expect_right_output();
-  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+  EXPECT_EQ(get_program(fixture.client, fixture.program).attempt_number, 1);
 }
 
-TEST(Integrity, ProgramRestartsIfBothReplicasAreDamaged) {
+TEST(Integrity, ProgramRollsBackIfBothReplicasAreDamaged) {
   IdleItemFixture fixture;
   ASSERT_EQ(fixture.damage_primary() + fixture.damage_backup(), 2);
   fixture.expect_right_output();
-  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 1);
+  EXPECT_EQ(fixture.count_fault_point("rollback.resumed"), 1);
 }
 
 TEST(Integrity, SiteThatDamagesEveryValueExits) {

@@ -28,7 +28,7 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
     check_election(site_index);
   } else if (name == "membership.sole_voter_round_repeated" && is_cluster_erased(site_index)) {
     erased_cluster_voter_ = cluster_.get_site(site_index).get_report().process;
-  } else if (name == "revocation.timed_out") {
+  } else if (name == "revocation.timed_out" || name == "rollback.wait_ended") {
     const View& view = cluster_.get_site(site_index).get_view();
     for (const auto& [shard, config] : view.shards) {
       if (is_shard_suspect(view, config)) {
@@ -148,6 +148,11 @@ void InvariantMonitor::record_view(size_t site_index) {
   }
   site_indexes_[site.get_report().process] = site_index;
   if (view.number > view_.number) {
+    for (const auto& [program, home] : *view.program_homes) {
+      if (home.relocation_count > 0) {
+        relocated_programs_.insert(program);
+      }
+    }
     has_lost_shard_ |= std::ranges::any_of(view_.shards, [&](const auto& entry) {
       return entry.second.epoch > 0 && view.is_shard_lost(entry.first) && !timed_out_shards_.contains(entry.first);
     });
@@ -218,13 +223,16 @@ void InvariantMonitor::check_owners() {
     if (site == nullptr) {
       continue;
     }
-    scan_item_states(site->get_replica_manager(), shard,
-                     [&](std::string_view key, const ItemId& id, const ItemState& state) {
-                       if (state.is_owned && !owners.emplace(key, shard).second) {
-                         fail_check("one_owner", fmt::format("shards {} and {} both own {}",
-                                                             owners.at(std::string(key)), shard, describe_item(id)));
-                       }
-                     });
+    scan_item_states(
+        site->get_replica_manager(), shard, [&](std::string_view key, const ItemId& id, const ItemState& state) {
+          // A relocation copies the inputs, which never change, and their former owners keep them until the program
+          // ends.
+          const bool is_copied = id.kind == ItemKind::kInput && relocated_programs_.contains({id.high, id.low});
+          if (state.is_owned && !is_copied && !owners.emplace(key, shard).second) {
+            fail_check("one_owner", fmt::format("shards {} and {} both own {}", owners.at(std::string(key)), shard,
+                                                describe_item(id)));
+          }
+        });
   }
   checked_owner_count_ += owners.size();
 }

@@ -62,6 +62,7 @@ class InvariantMonitor {
   uint64_t& checked_batch_count_;
   uint64_t& checked_owner_count_;
   View view_;
+  std::set<Uid> relocated_programs_;
   SiteId rolled_back_voter_ = kNoSite;  ///< A voter that has got an old disk since the last election.
   std::set<SiteId> destroyed_sites_;
   ProcessId erased_cluster_voter_;  ///< The last process for which is_cluster_erased() held.

@@ -42,6 +42,12 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
       return fmt::format("a surplus replica of shard {} on disk", shard);
     }
   }
+  if (!disk.files.empty()) {
+    return "the checkpoint file " + disk.files.begin()->first;
+  }
+  if (!view.program_homes->empty()) {
+    return "the home of program " + format_uid(view.program_homes->begin()->first);
+  }
   const EngineCounters engine = site.get_report().engine;
   if (engine.program_count + engine.frame_count + engine.running_task_count + engine.private_item_count > 0) {
     return fmt::format("{} frames of {} programs", engine.frame_count, engine.program_count);

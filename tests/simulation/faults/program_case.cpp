@@ -59,9 +59,10 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 }
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
-  for (const std::string name : {"accumulation_rounds", "contended_writers", "element_reuse", "fast_producer",
-                                 "fibonacci", "hashed_ring", "hot_items", "invalid_programs", "named_item_programs",
-                                 "named_operations", "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
+  for (const std::string name :
+       {"accumulation_rounds", "contended_writers", "element_reuse", "fast_producer", "fibonacci", "hashed_ring",
+        "hot_items", "invalid_programs", "long_chains", "named_item_programs", "named_operations", "racy_accesses",
+        "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -195,6 +196,12 @@ ProgramCase ProgramGenerator::draw_element_reuse() {
 ProgramCase ProgramGenerator::draw_fast_producer() {
   const std::string mode = random_.draw_value({"spawned", "keyed", "keyed"});
   return compare_with_single_machine(make_case("fast_producer", mode, random_.draw_count(2, 12)));
+}
+
+ProgramCase ProgramGenerator::draw_long_chains(uint64_t step_count) {
+  is_durable_ = false;
+  return compare_with_single_machine(make_case("long_chains", random_.draw_count(1, 8), step_count,
+                                               random_.draw_value({1, 1000, 9000}), 0, step_count / 4));
 }
 
 ProgramCase ProgramGenerator::draw_fork_join() {

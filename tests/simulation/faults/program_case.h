@@ -58,6 +58,8 @@ class ProgramGenerator {
                    uint32_t key_count);
 
   ProgramCase draw_program();
+  /// Returns a program that is not durable, and runs at least `step_count` tasks one after another.
+  ProgramCase draw_long_chains(uint64_t step_count);
   /// Returns a program that is not durable, and reads named items.
   ProgramCase draw_named_reader() {
     is_durable_ = false;

@@ -5,6 +5,7 @@
 #include "faults/faulty_site.h"
 #include "faults/item_workload.h"
 #include "faults/leak_check.h"
+#include "faults/loss_bound_check.h"
 #include "faults/program_workload.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
@@ -69,6 +70,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.select_error = [&faulty_site](size_t index, const Task& task) {
     return faulty_site.select_error(index, task);
   };
+  options.host.limits.max_progress_loss = RandomSource(options.seed + 1).draw_value<Duration>({300ms, 1200ms, 6s, 60s});
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
@@ -147,15 +149,15 @@ class Scenario {
     }
     injector_.heal_cluster();
     if (is_progress_promised_) {
+      demand_bounded_loss();
       demand_completion();
     } else {
       simulator_.run_for(kObservationPeriod);
       finish_item_operations(kObservationPeriod);
       ++report_.counters[cluster_.is_stable() ? "scenario.uncovered_and_recovered" : "scenario.uncovered_and_stalled"];
     }
-    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted()) {
-      fail_check("no_lost_frames",
-                 "a shard was lost although no site crashed, was away for minutes or blocked a write");
+    if (!has_cut_power_) {
+      check_lost_shards();
     }
     check_history();
     faulty_site_.check_attribution(monitor_.get_newest_view());
@@ -168,6 +170,13 @@ class Scenario {
  private:
   [[noreturn]] void fail_progress(const std::string& detail) {
     fail_check("progress", detail + describe_cluster(cluster_, monitor_.get_newest_view()));
+  }
+
+  void check_lost_shards() {
+    if (monitor_.has_lost_shard() && !injector_.is_shard_loss_permitted()) {
+      fail_check("no_lost_frames",
+                 "a shard was lost although no site crashed, and no write or program had waited for it");
+    }
   }
 
   void demand_stability() {
@@ -244,6 +253,22 @@ class Scenario {
     wait_until_idle();
   }
 
+  /// A shorter bound than the one that is checked may be less than the duration of one checkpoint.
+  void demand_bounded_loss() try {
+    constexpr int64_t kMaxStepCount = 1500;
+    const Duration loss_bound = cluster_.get_host(0).get_options().limits.max_progress_loss;
+    const int64_t step_count =
+        2 * kLossCheckBoundCount * loss_bound / cluster_.get_executor_options().max_task_duration;
+    if (loss_bound >= 6s && step_count <= kMaxStepCount) {
+      demand_stability();
+      check_lost_shards();
+      has_cut_power_ = true;
+      check_loss_bound(cluster_, programs_, generator_.draw_long_chains(step_count), random_, report_.counters);
+    }
+  } catch (const ClientError& error) {
+    fail_progress(error.what());
+  }
+
   void demand_completion() try {
     demand_stability();
     if (!simulator_.run_until([this] { return programs_.is_idle(); }, kCompletionTimeout)) {
@@ -282,6 +307,7 @@ class Scenario {
   RandomSource random_;
   bool is_progress_promised_;
   bool is_injecting_ = false;
+  bool has_cut_power_ = false;  ///< After the faults, for the check of the loss bound.
   uint32_t key_count_;
   HistoryRecorder recorder_;
   TaskValueObserver task_values_;

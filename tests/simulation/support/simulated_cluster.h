@@ -50,6 +50,7 @@ class SimulatedCluster {
 
   /// Starts a site with an empty disk on a new host, and returns its index.
   size_t add_site();
+  const InProcessExecutorOptions& get_executor_options() const { return options_.executor; }
   /// Applies to the sites that start from now on.
   void set_executor_options(const InProcessExecutorOptions& options) { options_.executor = options; }
   /// Kills the site if it is running, and starts it on its current disk.

@@ -5,6 +5,7 @@
 #include "catalog/program_coordinator.h"
 #include "catalog/write_history.h"
 #include "execution/attempt_link.h"
+#include "execution/checkpoints/checkpoint_part.h"
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/element_ranges.h"
 #include "membership/view_delta.h"
@@ -40,6 +41,12 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<AttemptOutput>("AttemptOutput");
   types.add_decoded_type<AttemptTotals>("AttemptTotals");
   types.add_decoded_type<Buffer>("Buffer");
+  types.add_decoded_type<CheckpointPart>("CheckpointPart");
+  types.add_decoded_type<CheckpointState>("CheckpointState");
+  types.add_decoded_type<checkpoint::ObjectIndex>("ObjectIndex");
+  types.add_decoded_type<LoadRequest>("LoadRequest");
+  types.add_decoded_type<ProgramManifest>("ProgramManifest");
+  types.add_decoded_type<StoredInput>("StoredInput");
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
   types.add_decoded_type<DeltaSet>("DeltaSet");
   types.add_decoded_type<ElementRanges::Range>("ElementRange");

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/gateway.h"
+#include "checkpoint/protocol.h"
 #include "client/client_protocol.h"
 #include "execution/lineage/lineage_records.h"
 #include "execution/sampling/audit_protocol.h"
@@ -40,6 +41,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<AuditMessage>("AuditMessage");
   types.add_type<replication::BodyEntry>("BodyEntry");
   types.add_type<BodyMessage>("BodyMessage");
+  types.add_type<checkpoint::Envelope>("CheckpointEnvelope");
   types.add_type<client_protocol::ClientMessage>("ClientMessage");
   types.add_type<ConnectionHello>("ConnectionHello");
   types.add_type<EnvelopeStub>("EnvelopeStub");

@@ -54,6 +54,7 @@ add_defect_test(mixed_attempts program_result)
 add_defect_test(forgotten_outcome progress)
 add_defect_test(leaked_attempt no_leak)
 add_defect_test(ignored_checksums program_result)
+add_defect_test(unrecorded_channel program_result)
 
 add_test(NAME InjectedDefect.SwitchesAreNotInTheProduct
          COMMAND grep --count --no-filename NEAP_INJECTED_DEFECT $<TARGET_FILE:simulate_defects> $<TARGET_FILE:neap>

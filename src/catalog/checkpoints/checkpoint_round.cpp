@@ -1,0 +1,103 @@
+#include "catalog/checkpoints/checkpoint_round.h"
+
+#include "replication/shard_health.h"
+
+namespace neap {
+
+CheckpointRound::CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, CutId cut,
+                                 const ShardCounts& base_counts)
+    : services_(services), attempt_(attempt), cut_(cut), counts_(base_counts) {}
+
+void CheckpointRound::send_request(ShardId shard) {
+  const View& view = services_.get_view();
+  awaited_epochs_[shard] = view.shards.contains(shard) ? view.shards.at(shard).epoch : 0;
+  services_.shard.send_message(shard, shard <= kCatalogShardCount
+                                          ? encode_shard_message(InputsRequest{attempt_, cut_.number})
+                                          : encode_shard_message(CutRequest{attempt_, cut_, is_cut_complete_}));
+}
+
+void CheckpointRound::add_participant(ShardId shard) {
+  if (!is_cut_complete_ && !awaited_epochs_.contains(shard)) {
+    ++participant_count_;
+    send_request(shard);
+  }
+}
+
+void CheckpointRound::add_receiver(ShardId shard) {
+  receivers_.insert(shard);
+  add_participant(shard);
+}
+
+void CheckpointRound::add_input_shard(ShardId shard) {
+  if (const View& view = services_.get_view(); !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
+    send_request(shard);
+  }
+}
+
+void CheckpointRound::handle_report(ShardId sender, const CutReport& report) {
+  if (is_cut_complete_ || !awaited_epochs_.contains(sender)) {
+    return;
+  }
+  reports_[sender] = report;
+  if (reports_.size() < participant_count_) {
+    return;
+  }
+  ShardCounts sum = counts_;
+  for (const auto& [shard, latest] : reports_) {
+    sum.add_counts(latest.counts);
+  }
+  if (sum.count_messages_in_flight() == 0) {
+    counts_ = sum;
+    complete_cut();
+  }
+}
+
+void CheckpointRound::complete_cut() {
+  is_cut_complete_ = true;
+  for (const auto& [shard, report] : reports_) {
+    if (cut_.is_stored && report.has_state) {
+      send_request(shard);
+    } else {
+      awaited_epochs_.erase(shard);
+    }
+  }
+  services_.platform.reach_fault_point("checkpoint.cut_completed");
+}
+
+void CheckpointRound::handle_report(ShardId sender, const PartReport& report) {
+  if (awaited_epochs_.erase(sender) > 0) {
+    has_failed_ |= !report.part;
+    parts_[sender] = report.part.value_or(StoredObject());
+  }
+}
+
+void CheckpointRound::handle_report(ShardId sender, const InputsReport& report) {
+  if (awaited_epochs_.erase(sender) > 0) {
+    has_failed_ |= report.has_inputs && !report.inputs;
+    inputs_[sender] = report.inputs;
+  }
+}
+
+void CheckpointRound::handle_view_change() {
+  const View& view = services_.get_view();
+  std::erase_if(awaited_epochs_, [&view](const auto& entry) {
+    return entry.first <= kCatalogShardCount && get_shard_health(view, view.shards.at(entry.first)).is_unavailable;
+  });
+  for (const auto& [shard, epoch] : awaited_epochs_) {
+    if (view.shards.contains(shard) && view.shards.at(shard).epoch != epoch) {
+      send_request(shard);
+    }
+  }
+}
+
+std::map<ShardId, ShardCounts> CheckpointRound::list_empty_shards() const {
+  std::map<ShardId, ShardCounts> shards;
+  for (const auto& [shard, report] : reports_) {
+    if (!report.has_state && !receivers_.contains(shard)) {
+      shards[shard] = report.counts;
+    }
+  }
+  return shards;
+}
+
+}  // namespace neap

@@ -1,0 +1,110 @@
+#include "catalog/checkpoints/checkpoint_schedule.h"
+
+#include <ranges>
+
+namespace neap {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// The interval is a random part of the loss bound in this range, so that programs do not store all at once. The rest
+/// is for the checkpoint itself, and for its retries.
+constexpr uint64_t kMinIntervalPercent = 65;
+constexpr uint64_t kMaxIntervalPercent = 75;
+
+}  // namespace
+
+CheckpointSchedule::CheckpointSchedule(const CheckpointServices& services, CheckpointState& state)
+    : services_(services), state_(state), origin_time_(services.get_time()) {
+  if (state.attempt.origin_unix_ms != 0) {
+    // After a failover, only wall clocks tell the age of the origin. In case they are wrong, a checkpoint follows soon.
+    const milliseconds age(services.platform.loop.get_unix_time_ms() - state.attempt.origin_unix_ms);
+    const CheckpointIntervals intervals = services.get_intervals();
+    const Duration loss_bound = intervals.compute_loss_bound(get_elapsed_time(origin_time_));
+    set_origin(services.get_time() - std::clamp(age, {}, std::chrono::ceil<milliseconds>(loss_bound)));
+    attempt_start_time_ = origin_time_;
+    latest_due_time_ = services.get_time() + intervals.first_checkpoint_delay;
+  }
+}
+
+void CheckpointSchedule::set_origin(TimePoint time) {
+  EventLoop& loop = services_.platform.loop;
+  origin_time_ = time;
+  latest_due_time_ = TimePoint::max();
+  retry_delay_ = {};
+  state_.attempt.origin_unix_ms = loop.get_unix_time_ms() - (loop.get_time() - time) / milliseconds(1);
+  const uint64_t percent =
+      kMinIntervalPercent + loop.generate_random() % (kMaxIntervalPercent - kMinIntervalPercent + 1);
+  interval_fraction_ = static_cast<double>(percent) / 100;
+}
+
+Duration CheckpointSchedule::get_elapsed_time(TimePoint time) const {
+  return Duration(state_.checkpoint ? state_.checkpoint->elapsed_ns : 0) + (time - origin_time_);
+}
+
+size_t CheckpointSchedule::count_lost_copies() const {
+  size_t max_count = 0;
+  const auto add_object = [&](const StoredObject& object) {
+    max_count = std::max(max_count, object.holders.size() - object.count_live_holders(services_.get_view()));
+  };
+  std::ranges::for_each(std::views::values(state_.inputs), add_object);
+  if (state_.manifest && state_.checkpoint) {
+    add_object(*state_.manifest);
+    std::ranges::for_each(std::views::values(state_.checkpoint->parts), add_object);
+  }
+  return max_count;
+}
+
+bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
+  const CheckpointIntervals intervals = services_.get_intervals();
+  const TimePoint now = services_.get_time();
+  const size_t lost_copy_count = count_lost_copies();
+  if (now < retry_time_ || (state_.checkpoint && !has_progressed && lost_copy_count == 0)) {
+    return false;
+  }
+  const Duration loss_bound =
+      lost_copy_count > 0 ? intervals.base_loss : intervals.compute_loss_bound(get_elapsed_time(now));
+  // A state that is too large for the bound is stored for at most half of the time.
+  Duration interval =
+      std::min(std::chrono::duration_cast<Duration>(loss_bound * interval_fraction_), loss_bound - 2 * last_duration_);
+  if (!state_.checkpoint || lost_copy_count > unrepairable_count_ + 1) {
+    interval = intervals.first_checkpoint_delay;
+  }
+  if (state_.max_interval_ns > 0) {
+    interval = std::min(interval, Duration(state_.max_interval_ns));
+  }
+  return now >= std::min(origin_time_ + std::max(interval, 2 * last_duration_), latest_due_time_);
+}
+
+Duration CheckpointSchedule::compute_max_wait(TimePoint absence_time) const {
+  const CheckpointIntervals intervals = services_.get_intervals();
+  const Duration cost = absence_time - origin_time_;
+  const Duration slack = intervals.compute_loss_bound(get_elapsed_time(absence_time)) - cost - intervals.min_wait;
+  return std::max(std::min(cost, slack), intervals.min_wait);
+}
+
+void CheckpointSchedule::record_attempt_loss() {
+  const Duration lifetime = services_.get_time() - std::exchange(attempt_start_time_, services_.get_time());
+  state_.max_interval_ns = std::max(lifetime / 8, services_.get_intervals().tick_interval).count();
+  last_duration_ = {};
+  record_attempt_start();
+}
+
+void CheckpointSchedule::record_checkpoint(TimePoint cut_time) {
+  set_origin(cut_time);
+  // One slow checkpoint may only have waited for a failover.
+  const Duration duration = services_.get_time() - cut_time;
+  last_duration_ = std::min(duration, std::exchange(previous_duration_, duration));
+  unrepairable_count_ = count_lost_copies();
+  const Duration max_interval(2 * state_.max_interval_ns);
+  const bool is_short = max_interval < services_.get_intervals().compute_loss_bound(get_elapsed_time(cut_time));
+  state_.max_interval_ns = is_short ? max_interval.count() : 0;
+}
+
+void CheckpointSchedule::record_failure() {
+  const CheckpointIntervals intervals = services_.get_intervals();
+  retry_delay_ = std::clamp(2 * retry_delay_, intervals.tick_interval, intervals.min_wait);
+  retry_time_ = services_.get_time() + retry_delay_;
+}
+
+}  // namespace neap

@@ -1,0 +1,76 @@
+// What a catalog shard stores about a program's checkpoints.
+#pragma once
+
+#include "catalog/catalog_protocol.h"
+#include "checkpoint/checkpoint_store.h"
+#include "checkpoint/intervals.h"
+#include "program/record_journal.h"
+#include "program/shard_messages.h"
+
+namespace neap {
+
+struct Checkpoint {
+  uint64_t number = 0;
+  int64_t elapsed_ns = 0;  ///< The program's run time at the cut, without the time that was rolled back.
+  AttemptTotals totals;
+  std::map<ShardId, StoredObject> parts;  ///< Not empty.
+};
+
+struct CheckpointState {
+  catalog::CheckpointStatus status;
+  std::optional<Checkpoint> checkpoint;
+  std::optional<StoredObject> manifest;
+  /// Each holds the StoredInputs of one catalog shard.
+  std::map<ShardId, StoredObject> inputs;
+  std::set<ShardId> archived_shards;  ///< The catalog shards that are in `inputs`, or have no input.
+
+  uint64_t last_cut_number = 0;
+  /// As in ProgramHome.
+  uint64_t min_checkpoint_number = 0;
+  uint64_t relocation_count = 0;
+  bool is_relocation_due = false;
+
+  // Since the entry frame was last sent.
+  uint64_t first_attempt_number = 0;
+  std::set<ShardId> used_shards;  ///< Those that took part, and that have no successor.
+  std::vector<ShardId> directory_shards;
+  ShardSuccessors successors;
+
+  struct Attempt {
+    /// What no participant counts: the checkpoint that it resumed from, and the lost shards that had no state.
+    ShardCounts base_counts;
+    bool is_loading = false;
+    int64_t origin_unix_ms = 0;  ///< Of its start, or of the checkpoint's cut if that is later.
+  };
+  Attempt attempt;
+  uint32_t resumed_attempt_count = 0;
+  /// If not 0, it shortens the interval after a rollback. It doubles with each checkpoint.
+  int64_t max_interval_ns = 0;
+};
+
+struct StoredInput {
+  ItemId id;
+  Buffer value;
+};
+
+/// The root of a checkpoint: with the objects that it names, enough to resume a program whose catalog shard is gone.
+struct ProgramManifest {
+  Message record;  ///< An encoded ProgramCoordinator::Record.
+  std::vector<AttemptOutput> outputs;
+  CheckpointState state;
+};
+
+/// What the checkpoint components of one catalog shard share.
+struct CheckpointServices {
+  Platform& platform;
+  Membership& membership;
+  Shard& shard;
+  RecordJournal& journal;
+  CheckpointStore* store;  ///< Null where no checkpoints are taken.
+
+  const View& get_view() const { return membership.get_view(); }
+  TimePoint get_time() const { return platform.loop.get_time(); }
+  CheckpointIntervals get_intervals() const { return CheckpointIntervals(*platform.limits); }
+};
+
+}  // namespace neap

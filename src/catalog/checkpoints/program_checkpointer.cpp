@@ -1,0 +1,247 @@
+#include "catalog/checkpoints/program_checkpointer.h"
+
+#include <ranges>
+
+#include "catalog/program_output.h"
+#include "membership/program_homes.h"
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+CheckpointState load_state(const catalog::ProgramStatus& status, const RecordMap& records) {
+  const auto record = records.find(make_record_key(ProgramCheckpointer::kKeyPrefix, status.program));
+  return record == records.end() ? CheckpointState{.first_attempt_number = status.attempt_number}
+                                 : decode<CheckpointState>(record->second);
+}
+
+}  // namespace
+
+ProgramCheckpointer::ProgramCheckpointer(const CheckpointServices& services, CheckpointHost& host,
+                                         const catalog::ProgramStatus& status, bool is_durable,
+                                         const RecordMap& records)
+    : services_(services),
+      host_(host),
+      program_(status.program),
+      is_enabled_(services.store != nullptr && !is_durable),
+      is_closing_(status.phase > catalog::ProgramPhase::kRunning),
+      state_(load_state(status, records)) {
+  if (status.phase == catalog::ProgramPhase::kRunning) {
+    schedule_tick();
+  }
+}
+
+void ProgramCheckpointer::save_state() {
+  services_.journal.put_record(make_record_key(kKeyPrefix, program_), encode(state_));
+}
+
+void ProgramCheckpointer::schedule_tick() {
+  if (!is_enabled_) {
+    return;
+  }
+  tick_timer_.start(services_.get_intervals().tick_interval, [this] {
+    schedule_tick();
+    if (std::exchange(last_task_count_, host_.get_task_count()) != host_.get_task_count()) {
+      progress_time_ = services_.get_time();
+    }
+    check_absent_shards();
+    check_absent_holders();
+    if (!round_ && is_attempt_running() && host_.is_attempt_open()) {
+      start_due_round();
+    }
+  });
+}
+
+void ProgramCheckpointer::begin_attempt(const ElementDirectory& directory) {
+  if (is_enabled_) {
+    state_.directory_shards = directory.shards;
+    schedule_.record_attempt_start();
+    save_state();
+    schedule_tick();
+  }
+}
+
+bool ProgramCheckpointer::update_home(bool is_needed) {
+  const std::optional<ProgramHome> current = find_program_home(services_.get_view(), program_);
+  std::optional<ProgramHome> home;
+  if (state_.relocation_count > 0 || (!is_closing_ && (is_needed || current || state_.manifest))) {
+    home = {services_.shard.get_id(), state_.relocation_count, state_.min_checkpoint_number, !is_closing_};
+  }
+  if (home != current && (!current || current->relocation_count <= state_.relocation_count)) {
+    services_.membership.propose_change(ReplaceProgramHome{program_, current, home});
+  }
+  return home == current;
+}
+
+bool ProgramCheckpointer::close_home() {
+  is_closing_ = true;
+  tick_timer_.cancel();
+  return update_home(false);
+}
+
+void ProgramCheckpointer::end_program() {
+  state_ = {.status = state_.status,
+            .last_cut_number = state_.last_cut_number,
+            .min_checkpoint_number = state_.min_checkpoint_number,
+            .relocation_count = state_.relocation_count,
+            .first_attempt_number = state_.first_attempt_number};
+  save_state();
+}
+
+void ProgramCheckpointer::handle_view_change() {
+  update_home(false);
+  if (round_) {
+    round_->handle_view_change();
+    advance_round();
+  }
+}
+
+void ProgramCheckpointer::handle_attempt_report(ShardId sender, const AttemptReport& report) {
+  if (report.frame_count > 0) {
+    idle_times_.erase(sender);
+  } else if (!empty_shards_.contains(sender) &&
+             std::exchange(activities_[sender], report.activity) != report.activity) {
+    idle_times_[sender] = services_.get_time();
+  }
+  for (const ShardId peer : report.new_peers) {
+    empty_shards_.erase(peer);
+    if (round_) {
+      round_->add_receiver(peer);
+    }
+  }
+  if (round_) {
+    round_->add_participant(sender);
+  }
+}
+
+void ProgramCheckpointer::start_due_round() {
+  const TimePoint idle_limit = services_.get_time() - services_.get_intervals().min_wait;
+  if (schedule_.is_checkpoint_due(host_.get_task_count() > state_.status.task_count)) {
+    if (update_home(true)) {
+      start_round(true);
+    }
+  } else if (host_.get_participants().size() > 1 &&
+             std::ranges::any_of(idle_times_, [idle_limit](const auto& entry) { return entry.second <= idle_limit; })) {
+    start_round(false);
+  }
+}
+
+void ProgramCheckpointer::start_round(bool is_stored) {
+  round_ = std::make_shared<CheckpointRound>(services_, host_.get_attempt(), CutId{++state_.last_cut_number, is_stored},
+                                             state_.attempt.base_counts);
+  save_state();
+  idle_times_.clear();
+  for (const ShardId shard : host_.get_participants()) {
+    round_->add_participant(shard);
+  }
+  const View& view = services_.get_view();
+  const auto lacks_copy = [&view](const StoredObject& object) {
+    return object.count_live_holders(view) < std::min(StoredObject::kCopyCount, view.sites.size());
+  };
+  for (ShardId shard = 1; is_stored && shard <= kCatalogShardCount; ++shard) {
+    const bool is_due =
+        state_.relocation_count > 0
+            ? shard == services_.shard.get_id() && std::ranges::any_of(std::views::values(state_.inputs), lacks_copy)
+            : !state_.archived_shards.contains(shard) ||
+                  (state_.inputs.contains(shard) && lacks_copy(state_.inputs.at(shard)));
+    if (is_due) {
+      round_->add_input_shard(shard);
+    }
+  }
+  services_.platform.reach_fault_point(is_stored ? "checkpoint.started" : "checkpoint.unstored_cut_started");
+}
+
+void ProgramCheckpointer::advance_round() {
+  if (round_->has_failed()) {
+    schedule_.record_failure();
+    end_round();
+    services_.platform.reach_fault_point("checkpoint.failed");
+  } else if (round_->is_finished() && !std::exchange(is_round_finished_, true)) {
+    services_.membership.synchronize_view([this, round = std::weak_ptr(round_)] {
+      if (!round.expired()) {
+        host_.handle_view_change();
+      }
+      if (!round.expired()) {
+        confirm_round();
+      }
+    });
+  }
+}
+
+void ProgramCheckpointer::confirm_round() {
+  empty_shards_ = round_->list_empty_shards();
+  // The state of a shard that has failed the program may lack the token or frame that caused the failure.
+  if (round_->get_parts().empty() || !host_.is_attempt_open()) {
+    end_round();
+  } else {
+    store_manifest();
+  }
+}
+
+void ProgramCheckpointer::apply_round(CheckpointState& state) const {
+  const TimePoint cut_time = round_->get_start_time();
+  state.checkpoint = {round_->get_cut().number, schedule_.get_elapsed_time(cut_time).count(), round_->get_totals(),
+                      round_->get_parts()};
+  state.used_shards.insert(host_.get_participants().begin(), host_.get_participants().end());
+  for (const auto& [shard, inputs] : round_->get_inputs()) {
+    state.archived_shards.insert(shard);
+    if (inputs && state.relocation_count > 0) {
+      state.inputs.clear();
+    }
+    if (inputs) {
+      state.inputs[shard] = *inputs;
+    }
+  }
+  state.status.unix_ms =
+      services_.platform.loop.get_unix_time_ms() - (services_.get_time() - cut_time) / std::chrono::milliseconds(1);
+  state.status.task_count = round_->get_totals().task_count;
+}
+
+void ProgramCheckpointer::store_manifest() {
+  CheckpointState next_state = state_;
+  apply_round(next_state);
+  manifest_upload_ = services_.store->store_object(
+      program_, encode(host_.make_manifest(next_state)), {round_->get_cut().number, true},
+      {services_.shard.get_id(), ProgramOutput::make_key_prefix(program_)},
+      [this](std::optional<StoredObject> manifest) {
+        if (manifest) {
+          apply_round(state_);
+          state_.manifest = std::move(manifest);
+          schedule_.record_checkpoint(round_->get_start_time());
+          save_state();
+          services_.platform.logger.debug(
+              "program {} has a checkpoint of {} tasks, which took {} ms", format_uid(program_),
+              state_.status.task_count,
+              (services_.get_time() - round_->get_start_time()) / std::chrono::milliseconds(1));
+          services_.platform.reach_fault_point("checkpoint.committed");
+        } else {
+          schedule_.record_failure();
+        }
+        end_round();
+      });
+}
+
+void ProgramCheckpointer::end_round() {
+  round_.reset();
+  is_round_finished_ = false;
+  manifest_upload_.reset();
+}
+
+checkpoint::RetentionReply ProgramCheckpointer::list_retained_objects(SiteId holder) const {
+  checkpoint::RetentionReply reply{state_.last_cut_number + (round_ ? 0 : 1)};
+  const auto retain_object = [&](const StoredObject& object) {
+    if (std::ranges::count(object.holders, holder) > 0) {
+      reply.roots.insert(object.root);
+    }
+  };
+  std::ranges::for_each(std::views::values(state_.inputs), retain_object);
+  if (state_.checkpoint) {
+    std::ranges::for_each(std::views::values(state_.checkpoint->parts), retain_object);
+  }
+  if (state_.manifest) {
+    reply.roots.insert(state_.manifest->root);  // After a relocation, its absent holders are unknown.
+  }
+  return reply;
+}
+
+}  // namespace neap

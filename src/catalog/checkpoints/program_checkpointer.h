@@ -1,0 +1,134 @@
+// The checkpoints of one program that is not durable, on behalf of its ProgramCoordinator.
+//
+// Taking one: a CheckpointRound stores the parts. A current view then shows that no participant was lost, and so none
+// has read a stale named item. The manifest is stored last, and the state that names it releases the older objects.
+//
+// Resuming from one: lost shards get successors, every shard with a part loads it (LoadRequest -> LoadReport), and then
+// all of them resume. That is a new attempt, so no message of the previous one reaches it.
+#pragma once
+
+#include "catalog/checkpoints/checkpoint_round.h"
+#include "catalog/checkpoints/checkpoint_schedule.h"
+
+namespace neap {
+
+/// The coordinator, as its checkpointer sees it.
+class CheckpointHost {
+ public:
+  virtual ~CheckpointHost() = default;
+
+  virtual AttemptId get_attempt() const = 0;
+  virtual const std::set<ShardId>& get_participants() const = 0;
+  virtual uint64_t get_task_count() const = 0;
+  /// Returns false once the attempt has terminated or failed.
+  virtual bool is_attempt_open() const = 0;
+  /// Returns the record, and the outputs that the checkpoint of `state` includes.
+  virtual ProgramManifest make_manifest(const CheckpointState& state) const = 0;
+  virtual void handle_view_change() = 0;
+  /// Starts a new attempt from the checkpoint, or from the entry frame if there is none. `shard_state` completes the
+  /// message "attempt N used a shard that ...".
+  virtual void restart_program(std::string_view shard_state) = 0;
+  /// Discards the attempt and the checkpoint, and computes the program again, or fails it with `reason` if that is
+  /// impossible. Every wrong result leads here.
+  virtual void recompute_program(const std::string& reason) = 0;
+};
+
+class ProgramCheckpointer {
+ public:
+  static constexpr const char* kKeyPrefix = "k";
+
+  /// It does not call `host` during construction.
+  ProgramCheckpointer(const CheckpointServices& services, CheckpointHost& host, const catalog::ProgramStatus& status,
+                      bool is_durable, const RecordMap& records);
+
+  const CheckpointState& get_state() const { return state_; }
+  /// Returns whether the program cannot go on until its catalog shard has loaded its stored inputs.
+  bool needs_relocation() const;
+  /// Returns what a rollback waits for, or an empty string.
+  std::string describe_rollback() const;
+
+  // The life cycle, in order.
+  /// The entry frame was sent.
+  void begin_attempt(const ElementDirectory& directory);
+  void handle_attempt_report(ShardId sender, const AttemptReport& report);
+  void handle_report(ShardId sender, const LoadReport& report);
+  void handle_report(ShardId sender, const auto& report) {
+    if (round_ && report.number == round_->get_cut().number) {
+      round_->handle_report(sender, report);
+      advance_round();
+    }
+  }
+  void handle_view_change();
+  /// If the lost `shard` had no state, adds it to the attempt's base counts and returns true.
+  bool retire_shard(ShardId shard);
+  /// To be called before end_attempt() if another attempt repeats its work. Returns false if it had yet to start.
+  bool count_rollback();
+  /// To be called while the host still has the attempt's participants.
+  void end_attempt();
+  /// The host's new attempt starts from the entry frame.
+  void discard_checkpoint();
+  /// The host's new attempt starts from the checkpoint.
+  void count_resumed_attempt();
+  /// Asks shards to load the checkpoint, and returns them. Returns none if the view does not permit that yet.
+  std::set<ShardId> start_loading();
+  /// No attempt starts until the program has been relocated.
+  void demand_relocation();
+  /// Returns whether no other shard can take the program over any more, so that its outcome may be published.
+  bool close_home();
+  /// Releases all stored objects, and keeps the status.
+  void end_program();
+
+  checkpoint::RetentionReply list_retained_objects(SiteId holder) const;
+
+ private:
+  bool is_attempt_running() const { return !host_.get_participants().empty() && !state_.attempt.is_loading; }
+  void schedule_tick();
+  void save_state();
+  /// Proposes the entry that the view should have, and returns whether it has it.
+  bool update_home(bool is_needed);
+
+  void start_due_round();
+  void start_round(bool is_stored);
+  void advance_round();
+  void confirm_round();
+  void store_manifest();
+  void apply_round(CheckpointState& state) const;
+  void end_round();
+
+  // program_rollback.cpp
+  /// Returns the shards whose absence stalls the program.
+  std::set<ShardId> list_required_shards() const;
+  /// Returns the holders of a part of which no copy is on a live site, or none.
+  std::vector<SiteId> find_absent_holders() const;
+  void check_absent_shards();
+  void check_absent_holders();
+
+  CheckpointServices services_;
+  CheckpointHost& host_;
+  ProgramUid program_;
+  bool is_enabled_;
+  bool is_closing_;
+  CheckpointState state_;
+  CheckpointSchedule schedule_{services_, state_};
+
+  std::shared_ptr<CheckpointRound> round_;
+  bool is_round_finished_ = false;
+  CheckpointStore::Handle manifest_upload_;
+  /// The participants that are known to have no state, and their counts. Their loss needs no rollback.
+  std::map<ShardId, ShardCounts> empty_shards_;
+  /// When other participants ran out of frames, if that was after the last cut.
+  std::map<ShardId, TimePoint> idle_times_;
+  std::map<ShardId, Activity> activities_;  ///< From the last report with no frames.
+  std::set<ShardId> loading_shards_;
+  std::map<ShardId, TimePoint> absence_times_;
+  std::optional<TimePoint> holder_absence_time_;
+  uint64_t last_task_count_ = 0;
+  TimePoint progress_time_ = services_.get_time();
+  Timer tick_timer_{services_.platform.loop};
+};
+
+/// Returns whether the machines of a catalog shard have crashed or are cut off, so that it may never be available
+/// again.
+bool is_catalog_shard_absent(const View& view, ShardId shard);
+
+}  // namespace neap

@@ -1,0 +1,97 @@
+// The part of ProgramCoordinator that resumes a program from its checkpoint.
+#include "catalog/program_coordinator.h"
+#include "membership/program_homes.h"
+
+namespace neap {
+
+AttemptId ProgramCoordinator::get_attempt() const {
+  return {record_.status.program,
+          (checkpointer_.get_state().relocation_count << kRelocationShift) + record_.status.attempt_number};
+}
+
+ProgramManifest ProgramCoordinator::make_manifest(const CheckpointState& state) const {
+  return {encode(record_), output_.list_checkpoint_entries(state.checkpoint ? state.checkpoint->number : 0), state};
+}
+
+void ProgramCoordinator::reset_detector() {
+  detector_ = TerminationDetector(checkpointer_.get_state().attempt.base_counts);
+  for (const ShardId shard : record_.participants) {
+    detector_.add_participant(shard);
+  }
+}
+
+bool ProgramCoordinator::retire_lost_participants() {
+  const auto is_lost = [&view = context_.membership.get_view()](ShardId shard) { return view.is_shard_lost(shard); };
+  if (std::erase_if(record_.participants,
+                    [&](ShardId shard) { return is_lost(shard) && checkpointer_.retire_shard(shard); }) > 0) {
+    save_record();
+    reset_detector();
+    probe_participants();
+  }
+  return std::ranges::any_of(record_.participants, is_lost);
+}
+
+void ProgramCoordinator::roll_back_program(const std::string& reason) {
+  const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
+  if (!checkpoint) {
+    return recompute_program(reason);
+  }
+  if (checkpointer_.count_rollback()) {
+    const std::string detail =
+        fmt::format("{}; it rolls back to its checkpoint of {} tasks", reason, checkpoint->totals.task_count);
+    context_.platform.logger.warn("program {}: {}", format_uid(record_.status.program), detail);
+    context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), detail);
+  }
+  // The checkpoint keeps results of the attempt, so they stay subject to its audits.
+  const Record previous = record_;
+  end_attempt();
+  record_.task_sites = previous.task_sites;
+  record_.dispute_timeouts_ns = previous.dispute_timeouts_ns;
+  schedule_dispute_timeout();
+  output_.keep_checkpoint_entries(checkpoint->number);
+  ++record_.status.attempt_number;
+  checkpointer_.count_resumed_attempt();
+  progress_ = checkpoint->totals;
+  advance_progress();
+  save_record();
+  load_checkpoint();
+}
+
+bool ProgramCoordinator::load_checkpoint() {
+  if (const CheckpointState& state = checkpointer_.get_state(); !state.checkpoint && !state.is_relocation_due) {
+    return false;
+  }
+  record_.participants = checkpointer_.start_loading();
+  if (!record_.participants.empty()) {
+    reset_detector();
+    save_record();
+  }
+  return true;
+}
+
+void ProgramCoordinator::handle_reset() {
+  if (is_closing()) {
+    return;
+  }
+  if (checkpointer_.get_state().manifest) {
+    checkpointer_.demand_relocation();
+    roll_back_program("a recovery reset the shards");
+  } else {
+    publish_outcome(catalog::ProgramPhase::kFailed, "a recovery lost durable shards before the program ended");
+  }
+}
+
+void ProgramCoordinator::handle_lost_inputs() {
+  if (checkpointer_.get_state().is_relocation_due) {
+    publish_outcome(catalog::ProgramPhase::kFailed, "a recovery lost all copies of some inputs of the program");
+  }
+}
+
+void ProgramCoordinator::resume_relocated_program(const std::vector<AttemptOutput>& outputs) {
+  for (const AttemptOutput& output : outputs) {
+    output_.add_entry(output);
+  }
+  roll_back_program("its record or its inputs were in a catalog shard that is unavailable");
+}
+
+}  // namespace neap

@@ -1,0 +1,60 @@
+// Keeps the objects that make up checkpoints on the disks of the pool. It knows nothing about their contents.
+//
+// An object is a list of blocks, which are named by their contents (object_blocks.h). Holders pull them:
+//
+//   StoreRequest   -> StoreReply      Repeated until the holder has synced the object. The holder skips the blocks that
+//                                     are on its disk, and takes those that it can from its replica of the shard.
+//   BlockRequest   -> BlockReply      From memory or from the disk, behind all batches and tokens.
+//   RetentionQuery -> RetentionReply  Each holder periodically asks the program's catalog shard what to keep, so a site
+//                                     that was away removes its files too.
+//   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone.
+#pragma once
+
+#include "checkpoint/manifest_search.h"
+#include "checkpoint/object_receiver.h"
+#include "checkpoint/object_upload.h"
+
+namespace neap {
+
+class CheckpointStore {
+ public:
+  /// Cancels its operation when destroyed, which the operation's handler may do. It must not outlive the store.
+  using Handle = std::unique_ptr<checkpoint::Transfer>;
+  /// `contents` is empty if some block is on no holder that is still a member.
+  using LoadHandler = absl::AnyInvocable<void(std::optional<Message> contents)>;
+  using ReplicaScanner = std::function<void(const checkpoint::ReplicaRange& range, const Storage::Visitor& visitor)>;
+  using RetentionHandler = std::function<void(SiteId holder, const Uid& program)>;
+
+  CheckpointStore(Platform& platform, const Membership& membership, Messenger& messenger, ReplicaScanner scan_replica);
+
+  [[nodiscard]] Handle store_object(const Uid& program, const Message& contents, checkpoint::ObjectLabel label,
+                                    checkpoint::ReplicaRange replica_range, checkpoint::ObjectUpload::Handler on_end);
+  /// Waits for absent holders if the live ones lack a block.
+  [[nodiscard]] Handle load_object(const Uid& program, const StoredObject& object, LoadHandler on_end);
+  [[nodiscard]] Handle find_manifest(const Uid& program, checkpoint::ManifestSearch::Handler on_end);
+
+  /// `handler` may answer with send_retention(). It runs only if the local view is as new as the holder's.
+  void set_retention_handler(RetentionHandler handler) { retention_handler_ = std::move(handler); }
+  void send_retention(SiteId holder, const Uid& program, checkpoint::RetentionReply reply) const {
+    context_.send_payload(holder, program, std::move(reply));
+  }
+
+ private:
+  /// The program, the sender, and the object's root and number.
+  using ReceiverKey = std::tuple<Uid, SiteId, BlockId, uint64_t>;
+
+  checkpoint::ProgramFiles& open_program(const Uid& program);
+  void handle_envelope(SiteId sender, const checkpoint::Envelope& envelope);
+  void receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request);
+  void serve_block(SiteId requester, const Uid& program, const BlockId& block);
+  void schedule_retention_queries();
+
+  checkpoint::SiteContext context_;
+  ReplicaScanner scan_replica_;
+  RetentionHandler retention_handler_;
+  std::map<Uid, checkpoint::ProgramFiles> programs_;
+  std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
+  Timer retention_timer_{context_.platform.loop};
+};
+
+}  // namespace neap

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+
+#include "platform/site_limits.h"
+
+namespace neap {
+
+/// The times that govern checkpoints. All scale with SiteLimits::max_progress_loss; the comments give the defaults.
+struct CheckpointIntervals {
+  explicit CheckpointIntervals(const SiteLimits& limits) : base_loss(limits.max_progress_loss) {}
+
+  /// Returns the progress that a program may lose after `run_time`: a tenth of it, from 60 s to 10 minutes.
+  Duration compute_loss_bound(Duration run_time) const { return std::clamp(run_time / 10, base_loss, 10 * base_loss); }
+
+  Duration base_loss;
+  /// 1 s: the resolution of a program's schedule, and its shortest interval.
+  Duration tick_interval = base_loss / 60;
+  /// 10 s: a shorter program pays nothing, and a longer one soon has a third copy of its record and inputs.
+  Duration first_checkpoint_delay = base_loss / 6;
+  /// 5 s: about what any rollback costs, and so the shortest wait for an absent machine.
+  Duration min_wait = base_loss / 12;
+  /// 10 s: the programs of an unavailable catalog shard take no checkpoints, and would soon exceed their loss bound.
+  Duration relocation_delay = base_loss / 6;
+  /// 5 s: obsolete files remain for this long.
+  Duration retention_query_interval = base_loss / 12;
+};
+
+}  // namespace neap

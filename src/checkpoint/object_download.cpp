@@ -1,0 +1,106 @@
+#include "checkpoint/object_download.h"
+
+namespace neap::checkpoint {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Covers a round trip and an fsync at the rate of an office link.
+constexpr uint64_t kWindowBytes = uint64_t{4} << 20U;
+constexpr Duration kMinTimeout = 2s;
+constexpr Duration kMaxTimeout = 32s;
+
+}  // namespace
+
+ObjectDownload::ObjectDownload(SiteContext& context, const Uid& program, StoredObject object)
+    : Transfer(context, program), object_(std::move(object)), waiting_blocks_{object_.root} {
+  std::ranges::stable_partition(object_.holders, [this](SiteId site) { return site == get_local_site(); });
+  step_timer_.start({}, [this] { fill_window(); });
+}
+
+void ObjectDownload::fill_window() {
+  while (!has_ended_ && !waiting_blocks_.empty() && window_bytes_ < kWindowBytes) {
+    const BlockId block = waiting_blocks_.front();
+    waiting_blocks_.pop_front();
+    window_bytes_ += block.byte_count;
+    if (const auto contents = take_local_block(block); contents && contents->is_intact()) {
+      accept_block(block, *contents);
+      continue;
+    }
+    if (requests_.empty()) {
+      start_timeout(kMinTimeout);
+    }
+    request_block(block);
+  }
+  if (window_bytes_ == 0) {
+    end_download(true);
+  }
+}
+
+void ObjectDownload::request_block(const BlockId& block) {
+  const std::set<SiteId>& lacking_sites = requests_[block];
+  bool may_exist = false;
+  for (const SiteId site : object_.holders) {
+    const SiteInfo* info = lacking_sites.contains(site) ? nullptr : get_view().find_site(site);
+    if (info != nullptr && info->is_live()) {
+      return send_payload(site, BlockRequest{block});
+    }
+    may_exist |= info != nullptr && !info->is_replaced;
+  }
+  if (!may_exist) {
+    end_download(false);
+  }
+}
+
+void ObjectDownload::start_timeout(Duration timeout) {
+  timeout_timer_.start(timeout, [this, timeout] {
+    if (requests_.empty() || has_ended_) {
+      return;
+    }
+    // Requests to a live holder may only be slow, and each repetition adds to its queue.
+    start_timeout(object_.count_live_holders(get_view()) == 0 ? kMinTimeout : std::min(2 * timeout, kMaxTimeout));
+    std::ranges::rotate(object_.holders, object_.holders.begin() + 1);
+    for (const auto& [block, lacking_sites] : requests_) {
+      request_block(block);
+    }
+  });
+}
+
+void ObjectDownload::handle_payload(SiteId sender, const Payload& payload) {
+  const auto* reply = std::get_if<BlockReply>(&payload);
+  if (reply == nullptr || has_ended_ || !requests_.contains(reply->block)) {
+    return;
+  }
+  start_timeout(kMinTimeout);
+  if (reply->contents && compute_block_id(*reply->contents) == reply->block && reply->contents->is_intact()) {
+    requests_.erase(reply->block);
+    accept_block(reply->block, *reply->contents);
+  } else if (requests_[reply->block].insert(sender).second) {
+    request_block(reply->block);
+  }
+}
+
+void ObjectDownload::accept_block(const BlockId& block, const Buffer& contents) {
+  if (block == object_.root) {
+    index_ = decode_index(contents);
+    std::ranges::copy_if(std::set(index_.blocks.begin(), index_.blocks.end()), std::back_inserter(waiting_blocks_),
+                         [this](const BlockId& other) { return is_block_needed(other); });
+  }
+  handle_block(block, contents);
+}
+
+void ObjectDownload::finish_block(const BlockId& block) {
+  window_bytes_ -= block.byte_count;
+  ++finished_block_count_;
+  if (!has_ended_ && !step_timer_.is_pending()) {
+    step_timer_.start({}, [this] { fill_window(); });
+  }
+}
+
+void ObjectDownload::end_download(bool is_complete) {
+  if (!std::exchange(has_ended_, true)) {
+    step_timer_.start({}, [this, is_complete] { handle_end(is_complete); });
+  }
+}
+
+}  // namespace neap::checkpoint

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "checkpoint/object_blocks.h"
+#include "checkpoint/transfer.h"
+
+namespace neap::checkpoint {
+
+/// Fetches the root of an object and then its other blocks, a window at a time, and verifies them. It asks one holder
+/// until that one is silent, dead or lacks a block.
+class ObjectDownload : public Transfer {
+ public:
+  ObjectDownload(SiteContext& context, const Uid& program, StoredObject object);
+
+  void handle_payload(SiteId sender, const Payload& payload) override;
+  uint64_t get_finished_block_count() const { return finished_block_count_; }
+
+ protected:
+  virtual bool is_block_needed(const BlockId& /*block*/) { return true; }
+  virtual std::optional<Buffer> take_local_block(const BlockId& /*block*/) { return std::nullopt; }
+  /// The block stays in the window until finish_block() is called, which may be inside this call.
+  virtual void handle_block(const BlockId& block, const Buffer& contents) = 0;
+  /// Called once. It may destroy the download. `is_complete` is false if no holder has some block.
+  virtual void handle_end(bool is_complete) = 0;
+
+  void finish_block(const BlockId& block);
+  void end_download(bool is_complete);
+  const BlockId& get_root() const { return object_.root; }
+  const ObjectIndex& get_index() const { return index_; }
+
+ private:
+  void fill_window();
+  void request_block(const BlockId& block);
+  void accept_block(const BlockId& block, const Buffer& contents);
+  void start_timeout(Duration timeout);
+
+  StoredObject object_;  ///< Its first holder is the preferred one.
+  ObjectIndex index_;
+  std::deque<BlockId> waiting_blocks_;
+  /// The unanswered requests, with the holders that lack the block.
+  std::map<BlockId, std::set<SiteId>> requests_;
+  uint64_t window_bytes_ = 0;
+  uint64_t finished_block_count_ = 0;
+  bool has_ended_ = false;
+  Timer step_timer_{get_platform().loop};
+  Timer timeout_timer_{get_platform().loop};
+};
+
+}  // namespace neap::checkpoint

@@ -1,0 +1,70 @@
+#include "checkpoint/object_receiver.h"
+
+namespace neap::checkpoint {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+ObjectReceiver::ObjectReceiver(SiteContext& context, const Uid& program, ProgramFiles& files, SiteId sender,
+                               const StoreRequest& request, BlockMap local_blocks, Callback on_end)
+    : ObjectDownload(context, program, {request.root, {sender}}),
+      files_(files),
+      lease_(std::make_shared<ProgramFiles::BlockLease>(files.lease_blocks())),
+      sender_(sender),
+      label_(request.label),
+      local_blocks_(std::move(local_blocks)),
+      on_end_(std::move(on_end)) {}
+
+void ObjectReceiver::report_progress() {
+  expiry_timer_.start(kRequestTimeout, [this] { end_request(StoreReply::State::kFetching); });
+  if (get_finished_block_count() > 0) {
+    send_reply(StoreReply::State::kFetching);
+  }
+}
+
+std::optional<Buffer> ObjectReceiver::take_local_block(const BlockId& block) {
+  const auto entry = local_blocks_.extract(block);
+  return entry ? std::optional(entry.mapped()) : std::nullopt;
+}
+
+FileStore::WriteHandler ObjectReceiver::make_write_handler(Callback on_synced) {
+  return [this, token = std::weak_ptr(lease_), on_synced = std::move(on_synced)](const std::string& error) mutable {
+    if (token.expired()) {
+      return;
+    }
+    if (error.empty()) {
+      return on_synced();
+    }
+    get_platform().logger.warn("another site must store a checkpoint of program {}: {}", format_uid(get_program()),
+                               error);
+    end_request(StoreReply::State::kRefused);
+  };
+}
+
+void ObjectReceiver::handle_block(const BlockId& block, const Buffer& contents) {
+  get_platform().trace.add_count("written_checkpoint_bytes", contents.size());
+  files_.write_block(block, contents, make_write_handler([this, block] { finish_block(block); }));
+}
+
+void ObjectReceiver::handle_end(bool is_complete) {
+  if (!is_complete) {
+    return end_request(StoreReply::State::kRefused);
+  }
+  files_.add_object(get_root(), label_, get_index(), make_write_handler([this] {
+                      get_platform().reach_fault_point("checkpoint.object_synced");
+                      end_request(StoreReply::State::kStored);
+                    }));
+}
+
+void ObjectReceiver::send_reply(StoreReply::State state) const {
+  send_payload(sender_, StoreReply{get_root(), label_.number, state, get_finished_block_count()});
+}
+
+void ObjectReceiver::end_request(StoreReply::State state) {
+  send_reply(state);
+  std::exchange(on_end_, nullptr)();
+}
+
+}  // namespace neap::checkpoint

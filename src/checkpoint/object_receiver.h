@@ -1,0 +1,39 @@
+#pragma once
+
+#include "checkpoint/object_download.h"
+#include "checkpoint/program_files.h"
+
+namespace neap::checkpoint {
+
+/// A holder's side of an ObjectUpload: writes the blocks that the disk lacks, and fetches only those that are not in
+/// `local_blocks` either.
+class ObjectReceiver final : public ObjectDownload {
+ public:
+  /// `on_end` must destroy the receiver.
+  ObjectReceiver(SiteContext& context, const Uid& program, ProgramFiles& files, SiteId sender,
+                 const StoreRequest& request, BlockMap local_blocks, Callback on_end);
+
+  /// Answers a repetition of the request. The receiver ends if these stop.
+  void report_progress();
+
+ private:
+  bool is_block_needed(const BlockId& block) override { return !files_.has_block(block); }
+  std::optional<Buffer> take_local_block(const BlockId& block) override;
+  void handle_block(const BlockId& block, const Buffer& contents) override;
+  void handle_end(bool is_complete) override;
+  /// Returns a handler that does nothing once the receiver is destroyed.
+  FileStore::WriteHandler make_write_handler(Callback on_synced);
+  void send_reply(StoreReply::State state) const;
+  void end_request(StoreReply::State state);
+
+  ProgramFiles& files_;
+  /// Its weak pointers expire with the receiver.
+  std::shared_ptr<ProgramFiles::BlockLease> lease_;
+  SiteId sender_;
+  ObjectLabel label_;
+  BlockMap local_blocks_;
+  Callback on_end_;
+  Timer expiry_timer_{get_platform().loop};
+};
+
+}  // namespace neap::checkpoint

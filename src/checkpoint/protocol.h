@@ -1,0 +1,77 @@
+// The messages of Service::kCheckpoint; checkpoint_store.h describes the protocol. Any of them may be lost or repeated.
+#pragma once
+
+#include <variant>
+
+#include "checkpoint/stored_object.h"
+#include "membership/membership.h"
+#include "membership/messenger.h"
+#include "platform/platform.h"
+
+namespace neap::checkpoint {
+
+/// What a holder knows about an object, besides its contents.
+struct ObjectLabel {
+  uint64_t number = 0;  ///< Of the checkpoint for which it was stored.
+  bool is_manifest = false;
+};
+
+/// The records in which the replicas of a shard may already have an object's large buffers.
+struct ReplicaRange {
+  ShardId shard = kNoShard;
+  std::string key_prefix;
+};
+
+struct StoreRequest {
+  BlockId root;
+  ObjectLabel label;
+  ReplicaRange replica_range;
+};
+
+struct StoreReply {
+  enum class State : uint8_t { kFetching, kStored, kRefused };
+
+  BlockId root;
+  uint64_t number = 0;
+  State state = State::kFetching;
+  uint64_t finished_block_count = 0;
+};
+
+struct BlockRequest {
+  BlockId block;
+};
+
+struct BlockReply {
+  BlockId block;
+  std::optional<Buffer> contents;  ///< Empty if the sender has no intact copy.
+};
+
+/// To the primary of the program's catalog shard.
+struct RetentionQuery {
+  uint64_t view_number = 0;
+};
+
+/// The holder keeps `roots`, and the objects whose number is at least `min_open_number`. No other is ever needed again,
+/// so a late reply is harmless.
+struct RetentionReply {
+  uint64_t min_open_number = UINT64_MAX;
+  std::set<BlockId> roots;
+};
+
+struct ManifestQuery {};
+
+/// Names the sender's newest manifest.
+struct ManifestReply {
+  uint64_t number = 0;  ///< 0 if it has none.
+  BlockId root;
+};
+
+using Payload = std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply,
+                             ManifestQuery, ManifestReply>;
+
+struct Envelope {
+  Uid program;
+  Payload payload;
+};
+
+}  // namespace neap::checkpoint

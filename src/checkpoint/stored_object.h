@@ -1,0 +1,28 @@
+#pragma once
+
+#include "membership/view.h"
+
+namespace neap {
+
+/// Identifies a block by its contents.
+struct BlockId {
+  Uid hash;
+  uint64_t byte_count = 0;
+
+  auto operator<=>(const BlockId&) const = default;
+};
+
+/// An immutable value on the disks of several sites: see checkpoint_store.h.
+struct StoredObject {
+  /// So many copies survive the loss of any two machines.
+  static constexpr size_t kCopyCount = 3;
+
+  BlockId root;  ///< Of the block that lists the others.
+  std::vector<SiteId> holders;
+
+  size_t count_live_holders(const View& view) const {
+    return std::ranges::count_if(holders, [&view](SiteId site) { return view.is_site_live(site); });
+  }
+};
+
+}  // namespace neap

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "checkpoint/protocol.h"
+
+namespace neap::checkpoint {
+
+class Transfer;
+
+/// What the transfers of one site share.
+struct SiteContext {
+  Platform& platform;
+  const Membership& membership;
+  Messenger& messenger;
+  std::map<uint64_t, Transfer*> transfers;
+  uint64_t last_transfer_id = 0;
+
+  void send_payload(SiteId receiver, const Uid& program, Payload payload) const;
+};
+
+/// An exchange with other sites about one program. Its destructor cancels it.
+class Transfer {
+ public:
+  Transfer(SiteContext& context, const Uid& program)
+      : context_(context), program_(program), id_(++context.last_transfer_id) {
+    context.transfers[id_] = this;
+  }
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  virtual ~Transfer() { context_.transfers.erase(id_); }
+
+  const Uid& get_program() const { return program_; }
+  /// Receives every message about the program.
+  virtual void handle_payload(SiteId sender, const Payload& payload) = 0;
+  /// Returns null unless other sites may fetch `block` from this transfer.
+  virtual const Buffer* find_block(const BlockId& /*block*/) const { return nullptr; }
+
+ protected:
+  Platform& get_platform() const { return context_.platform; }
+  const View& get_view() const { return context_.membership.get_view(); }
+  SiteId get_local_site() const { return context_.membership.get_local_process().site; }
+  void send_payload(SiteId receiver, Payload payload) const {
+    context_.send_payload(receiver, program_, std::move(payload));
+  }
+
+ private:
+  SiteContext& context_;
+  Uid program_;
+  uint64_t id_;
+};
+
+}  // namespace neap::checkpoint

@@ -1,0 +1,173 @@
+#include "execution/checkpoints/part_recorder.h"
+
+#include "base/injected_defect.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The messages that were in flight at a cut arrive close together, and share a report.
+constexpr Duration kReportDelay = 20ms;
+/// These bound the memory of a cut that some other shard never makes.
+constexpr Duration kCaptureTimeout = 2min;
+constexpr uint64_t kMaxRecordedBytes = uint64_t{1} << 30U;
+
+}  // namespace
+
+bool PartRecorder::request_cut(CutId cut) {
+  if (cut.number <= link_.get_last_cut().number) {
+    return true;
+  }
+  if (!due_cut_ || due_cut_->number < cut.number) {
+    due_cut_ = cut;
+    link_.get_shard().call_when_saved([] {});  // Makes the batch prompt.
+  }
+  return false;
+}
+
+void PartRecorder::make_empty_cut(CutId cut) {
+  if (cut.number > 0) {
+    start_capture(cut);
+  }
+}
+
+void PartRecorder::start_capture(CutId cut) {
+  link_.record_cut(cut);
+  capture_ = std::make_shared<Capture>(Capture{link_.get_counts()});
+  report_timer_.cancel();
+  expiry_timer_.start(kCaptureTimeout, [this] { end_capture(std::nullopt); });
+}
+
+void PartRecorder::prepare_batch(LineageLog& lineage) {
+  if (const std::optional<CutId> cut = std::exchange(due_cut_, std::nullopt)) {
+    is_cutting_ = true;
+    start_capture(*cut);
+    if (cut->is_stored) {
+      capture_->awaited_generation = lineage.request_flush();
+      capture_->is_flush_saved = false;
+    }
+  }
+}
+
+void PartRecorder::finish_batch(const LineageLog& lineage) {
+  if (std::exchange(is_cutting_, false)) {
+    capture_records(lineage.get_bodies());
+    capture_->is_requested = true;  // The catalog shard asks every shard that has a state.
+    schedule_report({});
+    link_.get_shard().resume_channels();
+    link_.get_platform().reach_fault_point("checkpoint.cut");
+  }
+  if (capture_ && capture_->awaited_generation && lineage.is_flushed(*capture_->awaited_generation)) {
+    capture_->awaited_generation.reset();
+    link_.get_shard().call_when_saved([this, capture = std::weak_ptr(capture_)] {
+      if (!capture.expired()) {
+        capture_->is_flush_saved = true;
+        start_upload();
+      }
+    });
+  }
+}
+
+void PartRecorder::capture_records(const BodyTable& bodies) {
+  std::vector<CheckpointPart::Record>& records = capture_->part.records;
+  std::set<BodyId> body_ids;
+  link_.get_shard().scan_records(key_prefix_, [&](std::string_view key, Message value) {
+    const char table = key.front();
+    if (table == AttemptLink::kKeyByte || is_lineage_table(table)) {
+      return;
+    }
+    capture_->has_records = true;
+    if (link_.get_last_cut().is_stored) {
+      for (const Buffer& attachment : value.attachments) {
+        if (const std::optional<BodyId> id = parse_body_reference(attachment)) {
+          body_ids.insert(*id);
+        }
+      }
+      records.push_back({std::string(key), std::move(value)});
+    }
+  });
+  for (const BodyId id : body_ids) {
+    Mutation mutation = bodies.make_mutation(id);
+    records.push_back({mutation.key.substr(key_prefix_.size()), std::move(mutation.value)});
+  }
+}
+
+void PartRecorder::record_envelope(ShardId sender, const AttemptEnvelope& envelope) {
+  if (!capture_ || capture_->is_complete) {
+    return;
+  }
+  const CutId cut = link_.get_last_cut();
+  if (const auto& context = *envelope.checkpoint_context; context && context->last_cut.number >= cut.number) {
+    NEAP_ASSERT(context->last_cut.number == cut.number);
+    capture_->marked_senders.insert(sender);
+  }
+  if (capture_->marked_senders.contains(sender)) {
+    return;
+  }
+  ++capture_->message_count;
+  schedule_report(kReportDelay);
+  if (cut.is_stored && !NEAP_HAS_DEFECT("unrecorded_channel")) {
+    capture_->part.messages.push_back({sender, encode(envelope.message)});
+    capture_->message_bytes += capture_->part.messages.back().message.get_byte_count();
+    link_.get_platform().reach_fault_point("checkpoint.message_recorded");
+  }
+  if (capture_->message_bytes > kMaxRecordedBytes) {
+    end_capture(std::nullopt);
+  }
+}
+
+void PartRecorder::handle_request(const CutRequest& request) {
+  if (!request_cut(request.cut)) {
+    return;
+  }
+  if (!capture_ || request.cut.number != link_.get_last_cut().number) {
+    link_.send_to_catalog(PartReport{link_.get_id(), request.cut.number});
+    return;
+  }
+  capture_->is_requested = true;
+  if (request.is_complete) {
+    capture_->is_complete = true;
+    expiry_timer_.cancel();
+    start_upload();
+  } else {
+    schedule_report({});
+  }
+}
+
+void PartRecorder::schedule_report(Duration delay) {
+  if (!capture_->is_requested || report_timer_.is_pending()) {
+    return;
+  }
+  report_timer_.start(delay, [this] {
+    link_.send_report(0);  // It names the peers, which must cut too, and the sites that have run tasks.
+    CutReport report{link_.get_id(), link_.get_last_cut().number, capture_->counts,
+                     capture_->has_records || capture_->message_count > 0};
+    report.counts.received_count += capture_->message_count;
+    link_.send_to_catalog(report);
+  });
+}
+
+void PartRecorder::start_upload() {
+  if (!capture_->is_complete || !capture_->is_flush_saved || capture_->upload) {
+    return;
+  }
+  CheckpointPart part = std::exchange(capture_->part, {});
+  part.info = link_.get_info();
+  part.site_filter = link_.get_site_filter();
+  capture_->upload =
+      store_->store_object(link_.get_id().program, encode(part), {link_.get_last_cut().number},
+                           {link_.get_shard().get_id(), key_prefix_ + kBodyKeyByte},
+                           [this](std::optional<StoredObject> object) { end_capture(std::move(object)); });
+  link_.get_platform().reach_fault_point("checkpoint.upload_started");
+}
+
+void PartRecorder::end_capture(std::optional<StoredObject> object) {
+  if (std::exchange(capture_, nullptr)->is_requested) {
+    link_.send_to_catalog(PartReport{link_.get_id(), link_.get_last_cut().number, std::move(object)});
+  }
+  report_timer_.cancel();
+  expiry_timer_.cancel();
+}
+
+}  // namespace neap

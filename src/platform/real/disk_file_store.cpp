@@ -1,0 +1,201 @@
+#include "platform/real/disk_file_store.h"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "platform/real/file_system.h"
+
+namespace neap {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A file has this extension until it is synced.
+constexpr const char* kPartialExtension = ".partial";
+/// Left free for the site's Storage, which cannot survive a full disk. A small disk keeps a quarter.
+constexpr uintmax_t kReservedBytes = uintmax_t{1} << 30U;
+/// Consecutive writes are started together, so that they share the file system's journal commits.
+constexpr size_t kMaxGroupSize = 32;
+
+/// Calls read() or write() until all of `bytes` is transferred.
+template <class Byte>
+void transfer_bytes(auto system_call, const char* call_name, const FileDescriptor& file, std::span<Byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(system_call(file.get_number(), bytes.data(), bytes.size()));
+    if (check_system_call(count, call_name) == 0) {
+      throw std::system_error(EIO, std::generic_category(), call_name);
+    }
+    bytes = bytes.subspan(count);
+  }
+}
+
+std::optional<Buffer> read_contents(const fs::path& path) try {
+  const FileDescriptor file(path, O_RDONLY);
+  const uintmax_t file_bytes = fs::file_size(path);
+  uint64_t size = 0;
+  transfer_bytes(::read, "read", file, std::as_writable_bytes(std::span(&size, 1)));
+  if (size > file_bytes || (1 + count_checksum_chunks(size)) * sizeof(uint64_t) + size != file_bytes) {
+    return std::nullopt;
+  }
+  Buffer contents = Buffer::allocate(size);
+  transfer_bytes(::read, "read", file, std::as_writable_bytes(contents.allocate_checksums()));
+  transfer_bytes(::read, "read", file, std::span(contents.get_mutable_data(), size));
+  return contents.is_intact() ? std::optional(contents) : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+class DiskFileStore final : public FileStore {
+ public:
+  DiskFileStore(RealEventLoop& loop, fs::path directory) : loop_(loop), directory_(std::move(directory)) {}
+
+  std::vector<std::string> list_files() override {
+    std::vector<std::string> names;
+    std::error_code error;  // The directory may not exist yet.
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+      if (entry.path().extension() == kPartialExtension) {
+        fs::remove(entry.path(), error);
+      } else {
+        names.push_back(entry.path().filename());
+      }
+    }
+    return names;
+  }
+
+  void write_file(std::string name, Buffer contents, WriteHandler on_written) override {
+    add_operation({Operation::Kind::kWrite, std::move(name), std::move(contents)},
+                  [on_written = std::move(on_written)](const Operation& write) mutable { on_written(write.error); });
+  }
+
+  void read_file(std::string name, ReadHandler on_read) override {
+    add_operation({Operation::Kind::kRead, std::move(name)},
+                  [on_read = std::move(on_read)](const Operation& read) mutable { on_read(read.contents); });
+  }
+
+  void remove_file(std::string name) override {
+    add_operation({Operation::Kind::kRemove, std::move(name)}, [](const Operation& /*removal*/) {});
+  }
+
+ private:
+  struct Operation {
+    enum class Kind : uint8_t { kWrite, kRead, kRemove };
+
+    Kind kind = Kind::kWrite;
+    std::string name;
+    std::optional<Buffer> contents;
+    std::string error;
+  };
+  using Completion = absl::AnyInvocable<void(const Operation& operation)>;
+
+  void add_operation(Operation operation, Completion on_complete) {
+    if (!thread_.joinable()) {
+      thread_ = std::jthread([this](const std::stop_token& stop) { run_operations(stop); });
+    }
+    completions_->push_back(std::move(on_complete));
+    const std::lock_guard lock(mutex_);
+    queue_.push_back(std::move(operation));
+    queue_changed_.notify_one();
+  }
+
+  /// Returns consecutive operations of one kind, or none once `stop` is requested.
+  std::vector<Operation> take_group(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); });
+    std::vector<Operation> group;
+    while (!stop.stop_requested() && !queue_.empty() && group.size() < kMaxGroupSize &&
+           (group.empty() || queue_.front().kind == group.front().kind)) {
+      group.push_back(std::move(queue_.front()));
+      queue_.pop_front();
+    }
+    return group;
+  }
+
+  void run_operations(const std::stop_token& stop) {
+    for (auto group = take_group(stop); !group.empty(); group = take_group(stop)) {
+      const std::string error = group.front().kind == Operation::Kind::kWrite ? write_group(group) : "";
+      for (Operation& operation : group) {
+        operation.error = error;
+        if (operation.kind == Operation::Kind::kRead) {
+          operation.contents = read_contents(directory_ / operation.name);
+        } else if (operation.kind == Operation::Kind::kRemove) {
+          ::unlink((directory_ / operation.name).c_str());
+        }
+      }
+      loop_.post_callback([weak = std::weak_ptr(completions_), group] {
+        // A callback may destroy the store.
+        for (size_t index = 0; index < group.size() && !weak.expired(); ++index) {
+          Completion on_complete = std::move(weak.lock()->front());
+          weak.lock()->pop_front();
+          on_complete(group[index]);
+        }
+      });
+    }
+  }
+
+  fs::path get_partial_path(size_t index) const { return directory_ / (std::to_string(index) + kPartialExtension); }
+
+  FileDescriptor start_write(const fs::path& path, const Buffer& contents) const {
+    if (!contents.is_intact()) {
+      throw std::runtime_error("checksum mismatch in memory");
+    }
+    const uint64_t size = contents.size();
+    if (const fs::space_info space = fs::space(directory_);
+        space.available < size + std::min(kReservedBytes, space.capacity / 4)) {
+      throw std::runtime_error(fmt::format("only {} bytes of disk space are free", space.available));
+    }
+    FileDescriptor file(path, O_WRONLY | O_CREAT | O_TRUNC);
+    check_system_call(file.get_number(), "open");
+    for (const auto bytes :
+         {std::as_bytes(std::span(&size, 1)), std::as_bytes(contents.get_checksums()), contents.as_span()}) {
+      transfer_bytes(::write, "write", file, bytes);
+    }
+    ::sync_file_range(file.get_number(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    return file;
+  }
+
+  /// Returns an empty string if all files are synced.
+  std::string write_group(const std::vector<Operation>& group) const try {
+    create_synced_directories(directory_);
+    std::vector<FileDescriptor> files;
+    files.reserve(group.size());
+    for (const Operation& write : group) {
+      files.push_back(start_write(get_partial_path(files.size()), write.contents.value_or(Buffer())));
+    }
+    for (const FileDescriptor& file : files) {
+      check_system_call(::fdatasync(file.get_number()), "fdatasync");
+      // The file is rarely read, so it should not displace the cache of the desktop's user.
+      ::posix_fadvise(file.get_number(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    for (size_t index = 0; index < group.size(); ++index) {
+      fs::rename(get_partial_path(index), directory_ / group[index].name);
+    }
+    check_system_call(sync_directory_entry(directory_ / group.front().name) ? 0 : -1, "fsync");
+    return "";
+  } catch (const std::runtime_error& error) {
+    for (size_t index = 0; index < group.size(); ++index) {
+      ::unlink(get_partial_path(index).c_str());
+    }
+    return fmt::format("cannot write to {}: {}", directory_.string(), error.what());
+  }
+
+  RealEventLoop& loop_;
+  const fs::path directory_;
+  /// One for each unfinished operation. Only the loop's thread runs or destroys them.
+  const std::shared_ptr<std::deque<Completion>> completions_ = std::make_shared<std::deque<Completion>>();
+  std::mutex mutex_;
+  std::condition_variable_any queue_changed_;
+  std::deque<Operation> queue_;
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileStore> open_disk_file_store(RealEventLoop& loop, const fs::path& directory) {
+  return std::make_unique<DiskFileStore>(loop, directory);
+}
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_module(long_chains SOURCES long_chains.cpp OPTIONS -Wall -Wextra -Wshadow)

@@ -1,0 +1,1 @@
+neap_add_test(checkpoint_test USES neap_checkpoint neap_platform_real)

@@ -1,0 +1,70 @@
+#include "platform/real/disk_file_store.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace neap {
+namespace {
+
+class DiskFileStoreTest : public testing::Test {
+ protected:
+  DiskFileStoreTest() { contents.add_checksums(); }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  std::string write_file(const std::string& name) {
+    std::string result;
+    store->write_file(name, contents, [&](const std::string& error) {
+      result = error;
+      loop.stop_loop();
+    });
+    loop.run_loop();
+    return result;
+  }
+
+  std::optional<Buffer> read_file(const std::string& name) {
+    std::optional<Buffer> result;
+    store->read_file(name, [&](std::optional<Buffer> buffer) {
+      result = std::move(buffer);
+      loop.stop_loop();
+    });
+    loop.run_loop();
+    return result;
+  }
+
+  std::filesystem::path directory =
+      std::filesystem::temp_directory_path() / ("neap-files-" + std::to_string(::getpid()));
+  Buffer contents = Buffer::copy_from(std::string(100'000, 'x'));
+  RealEventLoop loop;
+  std::unique_ptr<FileStore> store = open_disk_file_store(loop, directory);
+};
+
+TEST_F(DiskFileStoreTest, ListsOnlyCompleteFilesAfterARestart) {
+  EXPECT_EQ(write_file("removed"), "");
+  store->remove_file("removed");
+  EXPECT_EQ(write_file("kept"), "");
+  std::ofstream(directory / "0.partial") << "half";
+  store = open_disk_file_store(loop, directory);
+  EXPECT_THAT(store->list_files(), testing::ElementsAre("kept"));
+  EXPECT_FALSE(std::filesystem::exists(directory / "0.partial"));
+  EXPECT_TRUE(read_file("kept") == contents);
+  EXPECT_FALSE(read_file("removed"));
+}
+
+TEST_F(DiskFileStoreTest, DetectsDamageInTheSizeTheChecksumsAndTheContents) {
+  for (const int offset : {0, 7, 10, 90'000}) {
+    EXPECT_EQ(write_file("file"), "");
+    std::fstream(directory / "file").seekp(offset).put('?');
+    EXPECT_FALSE(read_file("file")) << offset;
+  }
+}
+
+TEST_F(DiskFileStoreTest, RefusesContentsThatWereDamagedInMemory) {
+  contents.get_mutable_data()[0] = std::byte{0};
+  EXPECT_THAT(write_file("file"), testing::HasSubstr("checksum mismatch"));
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
+}  // namespace
+}  // namespace neap
