@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Compares the cluster's finish estimates with the actual finishes of forecasts.
 
-It submits the scenarios to the cluster of NEAP_CONNECT and NEAP_KEY_FILE. For each, it prints the worst errors of the two
-ends of the estimate once a quarter of its run time has passed, relative to that run time.
+It submits the scenarios to the cluster of NEAP_CONNECT and NEAP_KEY_FILE. For each, it prints the worst errors of the
+two ends of the estimate once a quarter of its run time has passed, relative to that run time.
 """
 
 import argparse

@@ -12,7 +12,7 @@ constexpr double kUnknown = std::numeric_limits<double>::infinity();
 constexpr double kCostWindowFraction = 0.25;
 /// The use of cores is measured over this fraction of the time that the samples cover.
 constexpr double kUseWindowFraction = 0.2;
-constexpr double kMinUseWindowMs = 10'000;
+constexpr double kMinUseWindowMs = 30'000;
 constexpr double kMaxUseWindowMs = 600'000;
 constexpr double kUseWindowMsPerSite = 30;  // Three intervals of a shard's progress reports.
 /// The remaining time is uncertain by this fraction once kSettledFraction of the work is done, and by more before.

@@ -172,6 +172,7 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
   }
   const std::vector<FinishEstimate> estimates = estimate_finishes(history.open_programs, pool);
   std::vector<ProgramProgress> programs;
+  programs.reserve(history.open_programs.size() + ended.size());
   for (const OpenProgram& open : history.open_programs) {
     programs.push_back(assess_open_program(open, estimates[programs.size()],
                                            find_predecessors(open.program, programs, estimates), status, unix_ms));

@@ -8,7 +8,6 @@ import resource
 import signal
 from pathlib import Path
 
-import pytest
 from osgeo import gdal
 
 from commands import NEAP_FLOOD, get_module_path, wait_until

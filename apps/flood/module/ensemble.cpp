@@ -38,6 +38,9 @@ void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input,
                           static_cast<uint32_t>(job.progress.floors.size()),
                           static_cast<uint32_t>(forecast.cycle.initial_states.size())};
   job.cost_profile = cost_profile;
+  if (job.completed_units > 0) {
+    context.add_progress(0, std::exchange(job.completed_units, 0));  // The attempt repeats that work.
+  }
   job.progress = MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors);
   job.existing_tiles.clear();
   job.update_counts = {};

@@ -75,7 +75,7 @@ struct MemberJob {
   neap::Slot<MemberPeaks> result;
   CostProfile cost_profile;
   MemberProgress progress;
-  uint64_t completed_units = 0;           ///< By the attempt that got furthest.
+  uint64_t completed_units = 0;           ///< By the current attempt.
   std::vector<TileIndex> existing_tiles;  ///< Sorted.
   UpdateCounts update_counts;             ///< Of the current attempt.
 };

@@ -179,7 +179,7 @@ function renderChart(samples) {
 }
 
 function createProgressBar(program) {
-  if (!program.total_units) return program.task_count ? `${formatCount(program.task_count)} tasks` : "";
+  if (!program.total_units) return program.task_count ? `Tasks: ${formatCount(program.task_count)}` : "";
   const percentage = `${Math.floor((100 * program.completed_units) / program.total_units)}%`;
   const bar = createElement("span", "progress", percentage);
   bar.style.setProperty("--fraction", percentage);
