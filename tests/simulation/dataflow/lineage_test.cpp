@@ -12,10 +12,15 @@ constexpr uint64_t kTileCount = 24;
 constexpr uint64_t kTileBytes = 512 << 10U;
 constexpr uint64_t kStepCount = 150;
 
+/// An audit would fail an irreproducible program before a failover replays it.
+constexpr SiteLimits kNoAudits{.audit_fraction = 0};
+
 class LineageFixture : public DataflowFixture {
  public:
-  explicit LineageFixture(size_t site_count)
-      : DataflowFixture({.site_count = site_count, .executor = {.min_task_duration = 2ms, .max_task_duration = 2ms}}) {}
+  explicit LineageFixture(size_t site_count, const SiteLimits& limits = {})
+      : DataflowFixture({.site_count = site_count,
+                         .host = {.limits = limits},
+                         .executor = {.min_task_duration = 2ms, .max_task_duration = 2ms}}) {}
 
   ProgramUid submit_ring(bool is_irreproducible = false) {
     return submit_module("hashed_ring", {std::to_string(kTileCount), std::to_string(kTileBytes / sizeof(int64_t)),
@@ -177,7 +182,7 @@ TEST(Lineage, LeaverStagesALargeFlushBeforeItsShardMoves) {
 }
 
 TEST(Lineage, ProgramRestartsIfATaskDoesNotReproduceItsOutputs) {
-  LineageFixture fixture(4);
+  LineageFixture fixture(4, kNoAudits);
   const ProgramUid program = fixture.submit_ring(true);
   fixture.cluster.kill_site(fixture.find_busiest_site());
   EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
@@ -219,7 +224,8 @@ TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndFlushes) {
 /// Pauses a site just after a batch with a stub. The batch reaches the backup, but its packets are never released.
 class UnsentMessageFixture : public DataflowFixture {
  public:
-  explicit UnsentMessageFixture(uint64_t seed) : DataflowFixture(make_options(seed)) {
+  explicit UnsentMessageFixture(uint64_t seed, const SiteLimits& limits = {})
+      : DataflowFixture(make_options(seed, limits)) {
     simulator.set_fault_point_hook([this, seed](SimulatedHost& host, std::string_view name) {
       if (name == "lineage.stub_created" && sender_ == nullptr && simulator.get_fault_point_count(name) >= 4 * seed) {
         sender_ = &host;
@@ -239,8 +245,9 @@ class UnsentMessageFixture : public DataflowFixture {
   Simulator& simulator = cluster.get_simulator();
 
  private:
-  static SimulatedClusterOptions make_options(uint64_t seed) {
-    SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 50ms}};
+  static SimulatedClusterOptions make_options(uint64_t seed, const SiteLimits& limits) {
+    SimulatedClusterOptions options{
+        .seed = seed, .site_count = 4, .host = {.limits = limits}, .executor = {.max_task_duration = 50ms}};
     options.host.limits.checkpoint_run_time_per_byte = 1ms;
     options.host.limits.min_staged_packet_bytes = seed % 2 == 0 ? 4096 : SIZE_MAX;
     return options;
@@ -270,7 +277,7 @@ TEST(Lineage, ChannelsResumeIfAnAttemptEndsBeforeItsMessagesAreRecomputed) {
   int outlived_count = 0;
   for (uint64_t seed = 1; seed <= 24; ++seed) {
     const bool is_irreproducible = seed % 4 < 2;
-    UnsentMessageFixture fixture(seed);
+    UnsentMessageFixture fixture(seed, is_irreproducible ? kNoAudits : SiteLimits());
     const ProgramUid program =
         fixture.submit_module("hashed_ring", {"14", "4000", "600", "40", is_irreproducible ? "1" : "0"});
     if (!is_irreproducible &&
