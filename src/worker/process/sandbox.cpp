@@ -60,7 +60,7 @@ void check_seccomp_call(int result) {
   }
 }
 
-void install_system_call_filter() {
+void install_system_call_filter(std::span<const pid_t> helper_threads) {
   const std::unique_ptr<void, void (*)(void*)> filter(::seccomp_init(SCMP_ACT_TRAP), ::seccomp_release);
   const auto allow_call = [&filter](int number, std::initializer_list<scmp_arg_cmp> conditions) {
     check_seccomp_call(
@@ -94,6 +94,9 @@ void install_system_call_filter() {
     allow_call(SCMP_SYS(write), {match_argument(0, descriptor)});
     allow_call(SCMP_SYS(writev), {match_argument(0, descriptor)});
   }
+  for (const pid_t thread : helper_threads) {
+    allow_call(SCMP_SYS(sched_setaffinity), {match_argument(0, thread)});
+  }
   // The dynamic loader.
   for (const int number : {SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(fstat), SCMP_SYS(close)}) {
     allow_call(number, {match_argument(0, kModuleDescriptor)});
@@ -112,7 +115,8 @@ void lower_priority() {
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
 
-void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena) {
+void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena,
+                   std::span<const pid_t> helper_threads) {
   lower_priority();
   configure_c_library();
   install_fault_handlers({&fault_report, site_arena, protect_clock_pages()});
@@ -120,7 +124,7 @@ void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_ar
   // Setting it fails only if the hard limit is 0 already.
   const rlimit core_limit{1, 1};
   ::setrlimit(RLIMIT_CORE, &core_limit);
-  install_system_call_filter();
+  install_system_call_filter(helper_threads);
 }
 
 }  // namespace neap

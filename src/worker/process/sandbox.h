@@ -9,6 +9,7 @@ void lower_priority();
 
 /// Irreversibly confines this process as docs/sandbox.md describes. A later violation is recorded in `fault_report`,
 /// and ends the process. Throws std::system_error.
-void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena);
+void enter_sandbox(FaultReport& fault_report, std::span<const std::byte> site_arena,
+                   std::span<const pid_t> helper_threads = {});
 
 }  // namespace neap

@@ -1,6 +1,7 @@
 #include "worker/process/thread_team.h"
 
 #include <pthread.h>
+#include <unistd.h>
 #include <x86gprintrin.h>
 
 #include "worker/fiber.h"
@@ -24,17 +25,25 @@ ThreadTeam::ThreadTeam(CoreTable& cores, uint32_t index) : cores_(cores), index_
   ::pthread_attr_setguardsize(&attributes, kStackGuardBytes);
   const auto run_thread = [](void* team) -> void* { static_cast<ThreadTeam*>(team)->run_helper(); };
   Lock lock(mutex_);
+  helpers_.reserve(kMaxThreadCount);
+  size_t helper_count = 0;
   for (uint32_t count = 1; count < std::min(cores.get_core_count(), kMaxThreadCount); ++count) {
     pthread_t thread{};
-    helper_count_ += ::pthread_create(&thread, &attributes, run_thread, this) == 0 ? 1 : 0;
+    helper_count += ::pthread_create(&thread, &attributes, run_thread, this) == 0 ? 1 : 0;
   }
   ::pthread_attr_destroy(&attributes);
-  caller_condition_.wait(lock, [this] { return idle_helper_count_ == helper_count_; });
+  caller_condition_.wait(lock, [&] { return helpers_.size() == helper_count; });
+}
+
+std::vector<pid_t> ThreadTeam::list_helper_threads() const {
+  std::vector<pid_t> threads(helpers_.size());
+  std::ranges::transform(helpers_, threads.begin(), &Helper::thread);
+  return threads;
 }
 
 void ThreadTeam::mark_running(uint8_t priority) {
   priority_ = priority;
-  cores_.set_use(index_, {1, 1, priority});
+  cores_.set_use(index_, {1, 1, priority}, cpus_.get_current_cpu());
 }
 
 void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
@@ -43,7 +52,7 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   loop_ = loop;
   loop_.min_range_length = std::max(loop.min_range_length, 1U);
   statistics_.useful_thread_count = std::clamp<uint32_t>(loop.part_count / loop_.min_range_length,
-                                                         statistics_.useful_thread_count, helper_count_ + 1);
+                                                         statistics_.useful_thread_count, helpers_.size() + 1);
   std::fegetenv(&floating_point_state_);
   allocation_policy_ = allocation_policy;
   allocation_policy_.allocated_bytes = 0;
@@ -51,7 +60,11 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   caller_condition_.wait(lock, [this] { return running_count_ == helper_wake_count_; });
   // A helper that has not got a core yet must not delay the task.
   change_running_count(1 - running_count_);
-  idle_helper_count_ += std::exchange(helper_wake_count_, 0);
+  helper_wake_count_ = 0;
+  for (Helper* helper : helpers_) {
+    helper->state = Helper::State::kIdle;
+  }
+  mark_running(priority_);
   allocation_policy.allocated_bytes += allocation_policy_.allocated_bytes;
   is_loop_split_ = false;
 }
@@ -59,12 +72,19 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
 void ThreadTeam::run_helper() {
   install_signal_stack();
   Lock lock(mutex_);
+  Helper helper{::gettid()};
+  helpers_.push_back(&helper);
   while (true) {
-    ++idle_helper_count_;
+    helper.state = Helper::State::kIdle;
+    helper.last_cpu = cpus_.get_current_cpu();
     if (ranges_.empty()) {
       caller_condition_.notify_one();
     }
-    helper_condition_.wait(lock, [this] { return helper_wake_count_ > 0; });
+    helper.condition.wait(lock, [&helper] { return helper.state == Helper::State::kWoken; });
+    helper.state = Helper::State::kRunning;
+    if (std::exchange(helper.bound_cpu, 0) != 0) {
+      cpus_.unbind_thread(helper.thread);
+    }
     record_elapsed_ticks();
     --helper_wake_count_;
     std::fesetenv(&floating_point_state_);
@@ -79,6 +99,7 @@ void ThreadTeam::run_ranges(Range range, Lock& lock) {
   ranges_.push_back(&range);
   while (range.count_unclaimed_parts() > 0) {
     range.first_part = range.next_part++;
+    range.cpu = cpus_.get_current_cpu();
     range.claim_next_part = [](abi::PartRange* claiming_range) {
       auto& own_range = static_cast<Range&>(*claiming_range);
       return own_range.team->claim_part(own_range);
@@ -125,10 +146,12 @@ bool ThreadTeam::claim_part(Range& range) {
   const ThreadLimits limits = cores_.compute_limits(index_, priority_);
   if (range.count_unclaimed_parts() > 0 && running_count_ - helper_wake_count_ > limits.keep_count) {
     ++paused_count_;
+    range.cpu = 0;
     change_running_count(-1);
     pause_condition_.wait(lock, [this] { return pause_wake_count_ > 0; });
     --pause_wake_count_;
   }
+  range.cpu = cpus_.get_current_cpu();
   if (range.count_unclaimed_parts() == 0) {
     return false;
   }
@@ -150,23 +173,33 @@ int ThreadTeam::count_useful_threads() const {
   for (const Range* range : ranges_) {
     thread_count += std::max((range->count_unclaimed_parts() + 1) / loop_.min_range_length, 1U);
   }
-  return static_cast<int>(std::min<uint64_t>(thread_count, helper_count_ + 1));
+  return static_cast<int>(std::min<uint64_t>(thread_count, helpers_.size() + 1));
 }
 
 void ThreadTeam::wake_threads(int thread_count) {
+  publish_use();
   for (; running_count_ < thread_count && paused_count_ > 0; change_running_count(1)) {
     --paused_count_;
     ++pause_wake_count_;
     pause_condition_.notify_one();
   }
-  while (running_count_ < std::min(thread_count, count_useful_threads()) && idle_helper_count_ > 0) {
-    change_running_count(1);
-    is_loop_split_ = true;
-    --idle_helper_count_;
-    ++helper_wake_count_;
-    helper_condition_.notify_one();
+  thread_count = std::min(thread_count, count_useful_threads());
+  for (Helper* helper : helpers_) {
+    if (running_count_ < thread_count && helper->state == Helper::State::kIdle) {
+      wake_helper(*helper);
+    }
   }
-  publish_use();
+}
+
+void ThreadTeam::wake_helper(Helper& helper) {
+  if (const CpuMask cpu = cpus_.bind_thread(helper.thread, cores_.get_busy_cpu_mask(), helper.last_cpu); cpu != 0) {
+    helper.bound_cpu = cpu;
+  }
+  helper.state = Helper::State::kWoken;
+  change_running_count(1);
+  is_loop_split_ = true;
+  ++helper_wake_count_;
+  helper.condition.notify_one();
 }
 
 void ThreadTeam::record_elapsed_ticks() {
@@ -182,9 +215,18 @@ void ThreadTeam::change_running_count(int change) {
 }
 
 void ThreadTeam::publish_use() {
+  CpuMask cpu_mask = 0;
+  for (const Range* range : ranges_) {
+    cpu_mask |= range->cpu;
+  }
+  for (const Helper* helper : helpers_) {
+    cpu_mask |= helper->state == Helper::State::kWoken ? helper->bound_cpu : 0;
+  }
   // The caller keeps its core between the end of the last range and its own wake-up.
-  cores_.set_use(index_, {static_cast<uint8_t>(std::max(running_count_, 1)),
-                          static_cast<uint8_t>(count_useful_threads()), priority_});
+  cores_.set_use(
+      index_,
+      {static_cast<uint8_t>(std::max(running_count_, 1)), static_cast<uint8_t>(count_useful_threads()), priority_},
+      cpu_mask);
 }
 
 }  // namespace neap

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "worker/parallel_loop.h"
+#include "worker/process/cpu_selector.h"
 #include "worker/process/module_allocator.h"
 #include "worker/ring/core_table.h"
 
@@ -31,6 +32,8 @@ class ThreadTeam final : public LoopRunner {
   /// refuses a thread, the team is smaller.
   ThreadTeam(CoreTable& cores, uint32_t index);
 
+  std::vector<pid_t> list_helper_threads() const;
+
   /// These two tell the other workers whether the calling thread needs a core.
   void mark_running(uint8_t priority);
   void mark_sleeping() { cores_.set_use(index_, {}); }
@@ -48,11 +51,23 @@ class ThreadTeam final : public LoopRunner {
     ThreadTeam* team = nullptr;
     uint32_t next_part = 0;
     uint32_t end_part = 0;
+    CpuMask cpu = 0;
 
     uint32_t count_unclaimed_parts() const { return end_part - next_part; }
   };
 
+  struct Helper {
+    enum class State : uint8_t { kIdle, kWoken, kRunning };
+
+    pid_t thread = 0;
+    State state = State::kIdle;
+    CpuMask bound_cpu = 0;
+    CpuMask last_cpu = 0;
+    std::condition_variable condition;
+  };
+
   [[noreturn]] void run_helper();
+  void wake_helper(Helper& helper);
   /// Runs `range`, and then further ones while the limits permit. The thread then counts as stopped.
   void run_ranges(Range range, Lock& lock);
   /// Takes the end of the longest range, or returns an empty range if that is too short.
@@ -68,11 +83,11 @@ class ThreadTeam final : public LoopRunner {
 
   CoreTable& cores_;
   uint32_t index_;
+  CpuSelector cpus_{cores_.get_core_count()};
   uint8_t priority_ = 0;
   std::atomic<bool> is_loop_split_ = false;
 
   std::mutex mutex_;
-  std::condition_variable helper_condition_;
   std::condition_variable pause_condition_;
   std::condition_variable caller_condition_;
   abi::ParallelLoop loop_;
@@ -80,8 +95,7 @@ class ThreadTeam final : public LoopRunner {
   /// The caller's, whose `allocated_bytes` sums those of the helpers.
   AllocationPolicy allocation_policy_;
   std::vector<Range*> ranges_;
-  int helper_count_ = 0;
-  int idle_helper_count_ = 0;
+  std::vector<Helper*> helpers_;
   int running_count_ = 1;  ///< Includes the threads that have been woken, and have not noticed yet.
   int paused_count_ = 0;
   int helper_wake_count_ = 0;

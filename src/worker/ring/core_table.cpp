@@ -9,12 +9,26 @@ void CoreTable::reset_use(uint32_t index) {
   index_end_ = std::max(index_end_.load(), index + 1);
 }
 
+void CoreTable::set_use(uint32_t index, CoreUse use, uint64_t cpu_mask) {
+  Entry& entry = entries_[index % entries_.size()];
+  entry.use.store(use, std::memory_order_relaxed);
+  entry.cpu_mask.store(cpu_mask, std::memory_order_relaxed);
+}
+
+uint64_t CoreTable::get_busy_cpu_mask() const {
+  uint64_t cpu_mask = 0;
+  for (size_t index = get_index_end(); index-- > 0;) {
+    cpu_mask |= entries_[index].cpu_mask.load(std::memory_order_relaxed);
+  }
+  return cpu_mask;
+}
+
 ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
-  const auto core_count = static_cast<int>(std::min<size_t>(core_count_, uses_.size()));
+  const auto core_count = static_cast<int>(std::min<size_t>(core_count_, entries_.size()));
   ThreadLimits limits{core_count, core_count};
-  const size_t index_end = std::min<size_t>(index_end_, uses_.size());
+  const size_t index_end = get_index_end();
   for (size_t other_index = 0; other_index < index_end; ++other_index) {
-    const CoreUse use = uses_[other_index].load(std::memory_order_relaxed);
+    const CoreUse use = entries_[other_index].use.load(std::memory_order_relaxed);
     if (other_index != index && use.running_thread_count > 0) {
       const int claimed_count = std::max(use.useful_thread_count, use.running_thread_count);
       limits.start_count -= use.priority > priority ? claimed_count : use.running_thread_count;

@@ -4,6 +4,7 @@
 // cores go to the parallel loops of the highest priority, and among equal ones to the first that takes them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -31,13 +32,23 @@ class CoreTable {
   uint32_t get_core_count() const { return core_count_; }
   /// For the site, before it starts worker `index` and after that has ended.
   void reset_use(uint32_t index);
-  void set_use(uint32_t index, CoreUse use) { uses_[index % uses_.size()].store(use, std::memory_order_relaxed); }
+  /// `cpu_mask` has the CPUs on which the worker's threads were last seen.
+  void set_use(uint32_t index, CoreUse use, uint64_t cpu_mask = 0);
+  uint64_t get_busy_cpu_mask() const;
   ThreadLimits compute_limits(uint32_t index, uint8_t priority) const;
 
  private:
+  /// Workers write theirs for each task, so no two share a cache line.
+  struct alignas(64) Entry {
+    std::atomic<CoreUse> use;
+    std::atomic<uint64_t> cpu_mask;
+  };
+
+  size_t get_index_end() const { return std::min<size_t>(index_end_, entries_.size()); }
+
   std::atomic<uint32_t> core_count_;
   std::atomic<uint32_t> index_end_;
-  std::array<std::atomic<CoreUse>, 2048> uses_;
+  std::array<Entry, 2048> entries_;
 };
 
 }  // namespace neap
