@@ -11,6 +11,7 @@ constexpr size_t kReadBudgetBytes = size_t{256} << 10;
 constexpr int kMaxWriteCountPerStep = 4;
 constexpr size_t kWriteBytes = size_t{64} << 10;
 constexpr Duration kRetransmissionCheckInterval = std::chrono::milliseconds(500);
+constexpr Duration kTransferLimitTime = std::chrono::milliseconds(50);
 /// A connection's buffers take about 200 KiB, and allocating them for each message would double its cost in user space.
 constexpr Duration kBufferRetentionTime = std::chrono::milliseconds(100);
 
@@ -43,6 +44,9 @@ void Connection::start_inbound(TcpSocket socket) {
 
 void Connection::send_message(Port port, Priority priority, Message message) {
   NEAP_ASSERT(!is_closing_);
+  if (port == Port::kSite && priority == Priority::kBulk) {
+    context_.transfer_limit_end_time = context_.loop.get_time() + kTransferLimitTime;
+  }
   writer_.append_message(port, priority, std::move(message));
   if (const size_t limit = context_.options.max_send_queue_bytes; writer_.get_pending_byte_count() > limit) {
     fail_connection({DisconnectReason::kReset, fmt::format("the send queue exceeds {} bytes", limit)});
@@ -280,6 +284,9 @@ void Connection::write_output() {
   for (int count = 0; count < kMaxWriteCountPerStep && is_flushed && state_ == State::kEstablished; ++count) {
     encrypt_frames();
     write_close_frames();
+    if (tls_->get_output_byte_count() == 0) {
+      break;
+    }
     is_flushed = tls_->flush_output();
   }
   const auto next_write_time = writer_.find_next_write_time();
@@ -299,7 +306,12 @@ void Connection::write_output() {
 void Connection::encrypt_frames() {
   if (writer_.get_pending_byte_count() > 0) {
     last_activity_time_ = context_.loop.get_time();
-    while (tls_->get_output_byte_count() < kWriteBytes && writer_.write_frame(*tls_, last_activity_time_)) {
+    if (TransferWindow& window = writer_.get_window(); window.get_free_bytes() < kWriteBytes) {
+      window.record_sample(last_activity_time_, tls_->get_sent_byte_count(), read_path_sample(socket_.native_handle()));
+    }
+    const bool limits_transfers = last_activity_time_ < context_.transfer_limit_end_time;
+    while (tls_->get_output_byte_count() < kWriteBytes &&
+           writer_.write_frame(*tls_, last_activity_time_, limits_transfers)) {
     }
   }
 }

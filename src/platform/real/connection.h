@@ -45,6 +45,8 @@ struct ConnectionContext {
   /// The connections that have been used since their buffers were last released.
   std::vector<std::weak_ptr<Connection>> buffer_holders{};
   TimePoint buffer_release_time{};
+  /// Until then, the site exchanges tokens or batches, so its large transfers keep to their TransferWindows.
+  TimePoint transfer_limit_end_time{};
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {

@@ -8,6 +8,9 @@
 namespace neap {
 namespace {
 
+/// A shorter backlog of bulk messages consists of tokens and batches, which must not wait for a round trip.
+constexpr size_t kMinLargeBulkBytes = size_t{512} << 10U;
+
 WireFrameKind get_data_kind(Priority priority, bool is_compressed) {
   if (priority == Priority::kBackground) {
     return is_compressed ? WireFrameKind::kCompressedBackgroundData : WireFrameKind::kBackgroundData;
@@ -29,12 +32,18 @@ size_t FrameWriter::get_pending_byte_count() const {
   return byte_count;
 }
 
-bool FrameWriter::write_frame(TlsStream& tls, TimePoint now) {
+bool FrameWriter::has_large_transfer(const Stream& stream) {
+  return stream.priority == Priority::kBackground ||
+         (stream.priority == Priority::kBulk && stream.messages.get_pending_byte_count() >= kMinLargeBulkBytes);
+}
+
+bool FrameWriter::write_frame(TlsStream& tls, TimePoint now, bool limits_transfers) {
   for (const Priority priority : order_) {
     Stream& stream = streams_.at(static_cast<size_t>(priority));
     const size_t payload_size =
         std::min(stream.messages.get_pending_byte_count(), kMaxFrameBytes - sizeof(WireFrameHeader));
-    if (payload_size == 0 || stream.next_write_time > now) {
+    const bool is_large = has_large_transfer(stream);
+    if (payload_size == 0 || stream.next_write_time > now || (is_large && window_.is_full())) {
       continue;
     }
     std::array<std::byte, kMaxFrameBytes> storage;
@@ -46,6 +55,9 @@ bool FrameWriter::write_frame(TlsStream& tls, TimePoint now) {
     const auto frame = std::span(storage).first(sizeof(WireFrameHeader) + sent_size);
     std::ranges::copy(WireFrameHeader(kind, sent_size).as_span(), frame.begin());
     tls.write_bytes(frame);
+    if (is_large && limits_transfers) {
+      window_.add_bytes(tls.get_sent_byte_count() + tls.get_output_byte_count(), frame.size());
+    }
     stream.next_write_time = egress_.reserve_transmission(now, stream.priority, frame.size()) - LinkShaper::kLookahead;
     if (priority == order_[1]) {
       std::swap(order_[1], order_[2]);
@@ -59,7 +71,9 @@ std::optional<TimePoint> FrameWriter::find_next_write_time() const {
   std::optional<TimePoint> time;
   for (const Stream& stream : streams_) {
     if (stream.messages.get_pending_byte_count() > 0) {
-      time = std::min(time.value_or(TimePoint::max()), stream.next_write_time);
+      const bool is_blocked = window_.is_full() && has_large_transfer(stream);
+      time = std::min(time.value_or(TimePoint::max()),
+                      std::max(stream.next_write_time, is_blocked ? window_.get_next_sample_time() : TimePoint::min()));
     }
   }
   return time;

@@ -5,6 +5,7 @@
 #include "platform/link_shaper.h"
 #include "platform/real/message_stream.h"
 #include "platform/real/tls_stream.h"
+#include "platform/real/transfer_window.h"
 
 namespace neap {
 
@@ -16,8 +17,10 @@ class FrameWriter {
 
   void append_message(Port port, Priority priority, Message message);
   size_t get_pending_byte_count() const;
-  /// Returns false if no frame is due at `now`.
-  bool write_frame(TlsStream& tls, TimePoint now);
+  /// Returns false if no frame is due at `now`. With `limits_transfers`, a frame of a large transfer takes room in the
+  /// window.
+  bool write_frame(TlsStream& tls, TimePoint now, bool limits_transfers = false);
+  TransferWindow& get_window() { return window_; }
   /// Returns when the next frame is due, or nothing if the queue is empty.
   std::optional<TimePoint> find_next_write_time() const;
 
@@ -28,6 +31,9 @@ class FrameWriter {
     TimePoint next_write_time;
   };
 
+  static bool has_large_transfer(const Stream& stream);
+
+  TransferWindow window_;
   LinkShaper& egress_;
   bool compresses_bulk_;
   std::array<Stream, kPriorityCount> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk},

@@ -132,6 +132,7 @@ bool TlsStream::flush_output() {
       return false;
     }
     output_offset_ += byte_count;
+    sent_byte_count_ += byte_count;
   }
   output_.clear();
   output_offset_ = 0;

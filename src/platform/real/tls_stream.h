@@ -43,6 +43,7 @@ class TlsStream {
   /// Encrypts `bytes` into the output buffer, so that several records share one system call.
   void write_bytes(std::span<const std::byte> bytes);
   size_t get_output_byte_count() const { return output_.size() - output_offset_; }
+  uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   /// Returns false if output remains. A send error is reported by read_bytes(), after the input that preceded it.
   bool flush_output();
   /// Frees the buffers that are empty. They are allocated again on demand.
@@ -57,6 +58,7 @@ class TlsStream {
   bool is_awaiting_input_ = false;  ///< The last read failed, possibly inside a record.
   std::string output_;
   size_t output_offset_ = 0;
+  uint64_t sent_byte_count_ = 0;
   uint64_t write_count_ = 0;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
