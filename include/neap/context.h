@@ -244,7 +244,7 @@ class Context {
 
   /// Announces that the task has finished reading or writing `elements`, a part of an item. Their checksums are then
   /// computed while they are in the cache. As a pass advances, release all that is behind it: only the new chunks cost
-  /// time. A later write to them fails the program.
+  /// time. A later write to them can fail the program.
   template <class T, size_t kExtent>
   void release_elements(std::span<T, kExtent> elements) const {
     // The SDK zeroes padding when the task ends.

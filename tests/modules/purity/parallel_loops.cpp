@@ -46,7 +46,8 @@ void write_elements(neap::Context& context, neap::Rewrite<uint64_t> item, size_t
       context.release_elements(elements.first((range.get_part() + 1) * kPartLength).subspan(begin));
     } while (range.claim_next_part());
   });
-  context.release_elements(elements);
+  // No range need have covered the whole of the first chunk.
+  context.release_elements(elements.first((32U << 10U) / sizeof(uint64_t)));
   elements[7] += writes_late ? 1 : 0;
   item.truncate_elements(kept_count);
   context.spawn<sum_elements>(context.create_frame<print_sum>(), item.get_item());
