@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/appended_field.h"
 #include "base/buffer.h"
 #include "replication/value_parts.h"
 #include "task/item_id.h"
@@ -209,7 +210,7 @@ struct ProgramStatus {
   uint64_t total_units = 0;
   uint32_t shard_count = 0;
   LogTail log;  ///< In the reply to GetProgram and CancelProgram only.
-  CheckpointStatus checkpoint;
+  AppendedField<CheckpointStatus> checkpoint;
 };
 
 struct Explanation {

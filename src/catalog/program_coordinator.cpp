@@ -66,7 +66,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
   catalog::ProgramStatus status = record_.status;
-  status.checkpoint = checkpointer_.get_state().status;
+  *status.checkpoint = checkpointer_.get_state().status;
   if (!has_ended() && !record_.pending_outcome && !record_.stop) {
     status.task_count = progress_.task_count;
     status.run_time_ns = progress_.run_time_ns;

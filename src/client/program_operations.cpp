@@ -115,9 +115,9 @@ ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
           .shard_count = status.shard_count,
           .dropped_log_line_count = status.log.dropped_line_count,
           .log_lines = status.log.lines,
-          .checkpoint_unix_ms = status.checkpoint.unix_ms,
-          .checkpoint_task_count = status.checkpoint.task_count,
-          .rollback_count = status.checkpoint.rollback_count};
+          .checkpoint_unix_ms = status.checkpoint->unix_ms,
+          .checkpoint_task_count = status.checkpoint->task_count,
+          .rollback_count = status.checkpoint->rollback_count};
 }
 
 Buffer read_module_file(const std::filesystem::path& path) {

@@ -38,6 +38,7 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<AttemptId>("AttemptId");
   types.add_decoded_type<AttemptLink::Counts>("AttemptLinkCounts");
   types.add_decoded_type<AttemptLink::State>("AttemptLinkState");
+  types.add_decoded_type<AttemptMessage>("AttemptMessage");
   types.add_decoded_type<AttemptOutput>("AttemptOutput");
   types.add_decoded_type<AttemptTotals>("AttemptTotals");
   types.add_decoded_type<Buffer>("Buffer");
