@@ -82,7 +82,7 @@ void CatalogShard::expire_programs(Duration elapsed) {
 
 void CatalogShard::begin_salvage() {
   journal_.erase_record(kResetMarkerKey);
-  get_shared_items().reset_coherence();
+  get_shared_items().get_salvager().reset_coherence();
   for (auto& [program, coordinator] : programs_) {
     if (!coordinator.has_ended()) {
       coordinator.handle_reset();
@@ -158,9 +158,9 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                      drop_program(end.program);  // It has ended in another home.
                    }
                    ended_programs_.insert({end.program});
-                   get_shared_items().forget_program(end.program);
+                   get_shared_items().get_reclaimer().forget_program(end.program);
                    // The owner of a named item may hold the program's depth marks without having taken part in it.
-                   for (const ShardId owner : get_shared_items().list_registered_owners()) {
+                   for (const ShardId owner : get_shared_items().get_reclaimer().list_registered_owners()) {
                      context_.shard.send_message(owner, message);
                    }
                  },

@@ -265,13 +265,13 @@ void WorkShard::handle_cut_request(ShardId sender, const CutRequest& request) {
   attempts_.at(id).get_recorder().handle_request(request);
 }
 
-void WorkShard::update_shared_items() { get_shared_items().set_has_programs(!attempts_.empty()); }
+void WorkShard::update_shared_items() { get_shared_items().get_reclaimer().set_has_programs(!attempts_.empty()); }
 
 void WorkShard::forget_program(const ProgramUid& program) {
   // A participant forgets the program when its attempt ends.
   if (const auto next = attempts_.lower_bound({program}); next == attempts_.end() || next->first.program != program) {
     ended_attempts_.insert({program});
-    get_shared_items().forget_program(program);
+    get_shared_items().get_reclaimer().forget_program(program);
   }
 }
 
@@ -304,7 +304,7 @@ void WorkShard::end_attempt(const AttemptId& id) {
     if (!NEAP_HAS_DEFECT("leaked_attempt")) {
       journal_.erase_prefix(make_attempt_key_prefix(id));
     }
-    get_shared_items().forget_program(id.program);
+    get_shared_items().get_reclaimer().forget_program(id.program);
     update_shared_items();
     services_.platform.reach_fault_point("attempt.ended");
   }

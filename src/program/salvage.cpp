@@ -13,7 +13,7 @@ constexpr const char* kBarrierKey = "!salvage";
 std::vector<Mutation> salvage_work_shard(MemoryServices& services, Shard& shard, const RecordMap& records) {
   RecordJournal journal(shard);
   const TombstoneSet tombstones(journal, {});
-  SharedItems(services, shard, tombstones, records).get_space().reset_coherence();
+  SharedItems(services, shard, tombstones, records).get_space().get_salvager().reset_coherence();
   for (ShardId catalog_shard = 1; catalog_shard <= kCatalogShardCount; ++catalog_shard) {
     shard.send_message(catalog_shard, encode_shard_message(ItemMessage(SalvageEnd{})));
   }

@@ -132,7 +132,7 @@ class SiteEngine final : public Engine {
   std::unique_ptr<HostedMachine<Machine>> host_machine(std::map<ShardId, Machine*>& machines, ShardId id,
                                                        Arguments&... arguments) {
     auto machine = std::make_unique<HostedMachine<Machine>>(arguments...);
-    machine->get_shared_items().forget_lost_shards();
+    machine->get_shared_items().get_reclaimer().forget_lost_shards();
     machine->on_destroyed = [this, &machines, id] {
       machines.erase(id);
       thief_.refresh_lifelines();
@@ -159,7 +159,7 @@ class SiteEngine final : public Engine {
 
   bool is_write_blocked_by(ShardId holder) const {
     const auto is_blocked = [holder](const auto& entry) {
-      return entry.second->get_shared_items().is_blocked_by(holder);
+      return entry.second->get_shared_items().get_reclaimer().is_blocked_by(holder);
     };
     return std::ranges::any_of(catalog_shards_, is_blocked) || std::ranges::any_of(work_shards_, is_blocked);
   }
@@ -170,10 +170,10 @@ class SiteEngine final : public Engine {
     const size_t lost_shard_count = view.next_shard_id - 1 - view.shards.size();
     if (std::exchange(lost_shard_count_, lost_shard_count) != lost_shard_count) {
       for (const auto& [id, shard] : catalog_shards_) {
-        shard->get_shared_items().forget_lost_shards();
+        shard->get_shared_items().get_reclaimer().forget_lost_shards();
       }
       for (const auto& [id, shard] : work_shards_) {
-        shard->get_shared_items().forget_lost_shards();
+        shard->get_shared_items().get_reclaimer().forget_lost_shards();
       }
     }
     for (const auto& [id, shard] : catalog_shards_) {

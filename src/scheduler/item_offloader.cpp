@@ -46,7 +46,7 @@ bool ItemOffloader::should_offload() const {
 void ItemOffloader::send_probe() {
   std::set<ShardKind> kinds;
   for (FrameRunner* runner : dispatcher_.get_runners()) {
-    if (!runner->get_link().is_throttled() && runner->get_graph().get_items().find_cold_items()) {
+    if (!runner->get_link().is_throttled() && runner->get_graph().get_items().get_evictor().find_cold_items()) {
       kinds.insert(runner->get_link().get_shard().get_kind());
     }
   }

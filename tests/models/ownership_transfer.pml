@@ -1,5 +1,5 @@
 /* One item on three shards: hints, the directory, read copies, revocation and ownership transfer.
- * It models item_routing.cpp, item_coherence.cpp and item_space.cpp in src/memory, and keeps their function names.
+ * It models ItemRouter, ItemOwnership and PermissionSharing in src/memory, and keeps their function names.
  *
  * It checks that there is one owner, that each access sees the last write, that each frame gets its permission, and,
  * as an acceptance cycle, that no message is forwarded forever.

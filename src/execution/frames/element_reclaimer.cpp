@@ -11,7 +11,7 @@ ElementReclaimer::ElementReclaimer(Platform& platform, ItemSpace& items, AnchorT
 }
 
 void ElementReclaimer::add_candidate(const ItemId& id) {
-  if (!items_.owns_absent_element(id)) {
+  if (!items_.get_reclaimer().owns_absent_element(id)) {
     return;
   }
   old_candidates_.erase(id);
@@ -29,7 +29,7 @@ void ElementReclaimer::reclaim_candidates() {
     if (anchors_.get_frame_count(id) > 0 || is_reclaimed(id)) {
       continue;
     }
-    if (const std::optional<AbsentElement> state = items_.release_element(id)) {
+    if (const std::optional<AbsentElement> state = items_.get_reclaimer().release_element(id)) {
       ranges_.insert_element(id, {*state, anchors_.take_anchor(id).attachment.fired_keys});
       platform_.reach_fault_point("element.reclaimed");
     }

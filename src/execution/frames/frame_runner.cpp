@@ -317,7 +317,7 @@ void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors
 }
 
 size_t FrameRunner::give_cold_items(ShardId receiver, size_t max_bytes) {
-  const size_t byte_count = graph_.get_items().offload_cold_items(receiver, max_bytes);
+  const size_t byte_count = graph_.get_items().get_evictor().offload_cold_items(receiver, max_bytes);
   on_frame_removed_();
   return byte_count;
 }

@@ -50,7 +50,7 @@ class FrameRunner {
   /// Moves frames that were taken from the ready queue to `receiver`.
   void give_frames(ShardId receiver, std::span<Frame* const> frames);
   void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
-  /// See ItemSpace::offload_cold_items().
+  /// See ItemEvictor::offload_cold_items().
   size_t give_cold_items(ShardId receiver, size_t max_bytes);
   /// Returns the anchors that cannot move now, because a frame of theirs is fetching or running.
   absl::flat_hash_set<ItemId> list_running_anchors() const;

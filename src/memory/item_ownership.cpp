@@ -1,0 +1,102 @@
+#include "memory/item_ownership.h"
+
+#include "base/assert.h"
+#include "base/injected_defect.h"
+
+namespace neap {
+
+void ItemOwnership::serve_queue(Item& item) {
+  ItemState& state = item.state;
+  while (!state.queue.empty() && state.awaited_releases.empty() && !item.is_write_pinned) {
+    PermissionRequest request = state.queue.front();
+    if (rounds_.should_move_to_root(item, request)) {
+      request.permission = Permission::kWrite;
+      context_.services.platform.reach_fault_point("ownership.moved_to_root");
+    }
+    if (state.shared_permission != request.permission) {
+      if (state.shared_permission == Permission::kRead &&
+          NEAP_HAS_DEFECT(is_shared_item(item.id) ? "skipped_named_invalidation" : "skipped_invalidation")) {
+        state.holders.clear();
+      }
+      if (state.shared_permission && !state.holders.empty()) {
+        sharing_.revoke_holders(item);
+      }
+      if (item.has_remote_holders() || item.delta_pin_count > 0) {
+        return;
+      }
+      access_.switch_permission(item, request.permission);
+      if (request.permission == Permission::kRead) {
+        rounds_.push_copies(item);
+      } else if (is_delta(request.permission)) {
+        rounds_.record_delta_phase(item.id);
+      }
+    }
+    state.queue.erase(state.queue.begin());
+    entries_.mark_changed(item, ItemTable::kState);
+    if (request.requester == context_.shard_id) {
+      item.requested_permissions &= ~get_permission_bit(request.permission);
+      access_.wake_waiters(item, request.permission);
+    } else if (request.permission == Permission::kWrite) {
+      transfer_ownership(item, request.requester);
+    } else {
+      sharing_.grant_permission(item, request);
+    }
+  }
+}
+
+void ItemOwnership::offer_ownership(const ItemId& id, ShardId receiver) {
+  Item& item = entries_.get_item(id);
+  if (item.waits.empty() && access_.try_pinnable_permission(item, Permission::kWrite)) {
+    transfer_ownership(item, receiver);
+  } else if (item.state.is_owned &&
+             std::ranges::count(item.state.queue, receiver, &PermissionRequest::requester) == 0) {
+    router_.accept_message(item, {.item = id, .origin = receiver, .content = Permission::kWrite});
+  }
+}
+
+void ItemOwnership::transfer_ownership(Item& item, ShardId receiver) {
+  ItemState& state = item.state;
+  NEAP_ASSERT(state.is_owned && !state.shared_permission && item.deltas.empty());
+  std::vector<Message> payloads;
+  context_.host.send_item_message(
+      receiver, OwnershipTransfer{item.id, state.value, std::move(state.marks), item.body, state.move_count + 1,
+                                  std::exchange(state.queue, {}), context_.host.export_attachment(item.id, payloads)});
+  entries_.clear_value(item);
+  // The channel is FIFO, so whatever this shard sends to `receiver` from now on arrives after the item.
+  router_.record_owner(item, receiver, state.move_count + 1);
+  if (NEAP_HAS_DEFECT("retained_ownership")) {
+    state.is_owned = true;
+  }
+  for (Message& payload : payloads) {
+    router_.send_to_owner(item.id, std::move(payload));
+  }
+  context_.services.platform.reach_fault_point("ownership.sent");
+}
+
+void ItemOwnership::handle_message(ShardId sender, OwnershipTransfer& transfer) {
+  Item& item = entries_.insert_item(transfer.item);
+  ItemState& state = item.state;
+  if (NEAP_HAS_DEFECT("skipped_named_invalidation")) {
+    state.shared_permission.reset();  // The assertion would end the run before its history is checked.
+  }
+  NEAP_ASSERT(!state.is_owned && !state.shared_permission);
+  state.value = transfer.value;
+  context_.erase_ended_marks(transfer.marks);
+  state.marks = std::move(transfer.marks);
+  item.body = std::move(transfer.body);
+  // The local writer goes first, or the item could leave again unused.
+  state.queue.insert(state.queue.begin(), transfer.queue.begin(), transfer.queue.end());
+  state.queue.insert(state.queue.begin(), {context_.shard_id, Permission::kWrite});
+  item.requested_permissions = 0;
+  entries_.mark_changed(item, ItemTable::kAllParts);
+  entries_.schedule_item(item);
+  context_.host.import_attachment(item.id, transfer.attachment);
+  router_.record_owner(item, context_.shard_id, transfer.move_count);
+  if (!context_.is_directory(item.id) && sender != context_.host.find_directory(item.id)) {
+    context_.host.send_item_message(context_.host.find_directory(item.id), OwnerNotice{item.id, transfer.move_count});
+  }
+  ++context_.services.counters.migrated_item_count;
+  context_.services.platform.reach_fault_point("ownership.received");
+}
+
+}  // namespace neap

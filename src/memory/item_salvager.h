@@ -1,0 +1,29 @@
+#pragma once
+
+#include "memory/local_access.h"
+
+namespace neap {
+
+/// Returns shared items to their directories after a shard reset, which has dropped every message under way.
+class ItemSalvager {
+ public:
+  ItemSalvager(const ItemSpaceContext& context, ItemEntries& entries, ItemRouter& router, LocalAccess& access)
+      : context_(context), entries_(entries), router_(router), access_(access) {}
+
+  /// Before any other use of the ItemSpace: voids all permissions and requests, and sends the owned items to their
+  /// directories. A directory holds back requests for the others until a SalvagedItem or SalvageEnd arrives.
+  void reset_coherence();
+
+  void handle_message(ShardId sender, SalvagedItem& salvaged);
+  void handle_message(ShardId sender, SalvageEnd& end);
+
+ private:
+  void mark_lost(Item& item);
+
+  const ItemSpaceContext& context_;
+  ItemEntries& entries_;
+  ItemRouter& router_;
+  LocalAccess& access_;
+};
+
+}  // namespace neap

@@ -1,0 +1,175 @@
+#include "memory/local_access.h"
+
+#include "base/assert.h"
+
+namespace neap {
+
+bool LocalAccess::try_permission(Item& item, Permission permission) {
+  const ItemState& state = item.state;
+  if (item.is_write_pinned) {
+    return false;
+  }
+  item.is_recently_used = true;
+  if (state.shared_permission == permission) {
+    rounds_.mark_used(item);
+    return state.is_owned || permission != Permission::kRead || load_copy_body(item);
+  }
+  if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
+    return false;
+  }
+  if (state.shared_permission && permission == Permission::kRead) {
+    rounds_.push_copies(item);
+  }
+  // An owner with no holders reads under its write permission.
+  switch_permission(item, permission == Permission::kRead ? Permission::kWrite : permission);
+  return true;
+}
+
+bool LocalAccess::try_pinnable_permission(Item& item, Permission permission) {
+  return (item.state.is_owned ? item.state.queue.empty() : !item.state.is_revoked) && try_permission(item, permission);
+}
+
+void LocalAccess::switch_permission(Item& item, Permission permission) {
+  NEAP_ASSERT(item.state.is_owned && !item.has_remote_holders() && item.delta_pin_count == 0);
+  const auto shared = permission == Permission::kWrite ? std::nullopt : std::optional(permission);
+  const auto previous = std::exchange(item.state.shared_permission, shared);
+  if (previous == shared) {
+    return;
+  }
+  item.body_handle.reset();
+  entries_.mark_changed(item, ItemTable::kState);
+  if (previous && !item.deltas.empty()) {
+    set_value(item, std::exchange(item.deltas, {}).apply_to(item.body, *previous));
+    entries_.mark_changed(item, ItemTable::kDeltas);
+  }
+}
+
+bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
+  const ValueHeader& value = item.state.value;
+  if (item.body.size() == value.size) {
+    return true;
+  }
+  if (!item.body_handle) {
+    item.body_handle = context_.services.body_exchange.fetch_body(
+        value.version, value.size, sources, item.state.owner, [this, &item] { entries_.schedule_item(item); },
+        make_damage_reporter(item.id));
+  }
+  const Buffer* body = item.body_handle->get_body();
+  if (body != nullptr) {
+    item.body = *body;
+  }
+  return body != nullptr;
+}
+
+void LocalAccess::offer_body(Item& item) {
+  if (item.state.shared_permission == Permission::kRead && item.body.size() > kMaxSmallBodyBytes && !item.body_handle) {
+    item.body_handle =
+        context_.services.body_exchange.offer_body(item.state.value.version, item.body, make_damage_reporter(item.id));
+  }
+}
+
+Callback LocalAccess::make_damage_reporter(const ItemId& id) {
+  return [this, id] { context_.shard.report_damage(describe_item(id)); };
+}
+
+void LocalAccess::add_waiter(Item& item, const Item::Wait& wait) {
+  item.waits.push_back(wait);
+  entries_.schedule_item(item);
+}
+
+void LocalAccess::remove_waiter(Item& item, const ItemWaiter& waiter) {
+  item.waits.erase(std::ranges::find(item.waits, &waiter, &Item::Wait::waiter));
+  entries_.schedule_item(item);
+}
+
+void LocalAccess::wake_waiters(Item& item, Permission permission) {
+  // A waiter may add or remove waits, so no iterator survives a call; the count keeps later arrivals for a later turn.
+  for (size_t remaining = item.waits.size(); remaining > 0; --remaining) {
+    const auto wait = std::ranges::find_if(item.waits, [&](const Item::Wait& candidate) {
+      return candidate.permission == permission && (!candidate.needs_existence || item.state.value.exists);
+    });
+    if (wait == item.waits.end() || !try_permission(item, permission)) {
+      return;
+    }
+    ItemWaiter* waiter = wait->waiter;
+    item.waits.erase(wait);
+    waiter->handle_permission(&item);
+  }
+}
+
+void LocalAccess::pin_item(Item& item, Permission permission) {
+  NEAP_ASSERT(!item.is_write_pinned);
+  if (permission == Permission::kWrite) {
+    item.is_write_pinned = true;
+  } else {
+    ++item.delta_pin_count;
+  }
+}
+
+void LocalAccess::unpin_item(Item& item, Permission permission) {
+  if (permission == Permission::kWrite) {
+    item.is_write_pinned = false;
+  } else {
+    --item.delta_pin_count;
+  }
+  if (!item.state.queue.empty() || !item.waits.empty() || item.state.is_revoked || !item.state.value.exists) {
+    entries_.schedule_item(item);
+  }
+}
+
+void LocalAccess::set_value(Item& item, std::optional<Buffer> body, bool is_manifest) {
+  NEAP_ASSERT(item.state.is_owned && !item.has_remote_holders());
+  EventLoop& loop = context_.services.platform.loop;
+  const bool exists = body.has_value();
+  if (exists && !item.state.value.exists) {
+    prefetch_next_element(item.id);
+  }
+  item.body = std::move(body).value_or(Buffer());
+  item.state.value = {
+      {loop.generate_random(), loop.generate_random()}, static_cast<uint32_t>(item.body.size()), exists};
+  item.state.value.is_manifest = is_manifest;
+  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody);
+  if (!exists && item.id.kind == ItemKind::kSingle) {
+    if (!context_.is_directory(item.id)) {
+      context_.host.send_item_message(context_.host.find_directory(item.id), FreeNotice{item.id});
+    }
+    router_.mark_freed(item);
+  } else if (!exists || !item.waits.empty()) {
+    entries_.schedule_item(item);
+  }
+}
+
+void LocalAccess::prefetch_next_element(const ItemId& created) {
+  if (created.kind != ItemKind::kElement || created.directory_shard != context_.shard_id) {
+    return;
+  }
+  created_run_length_ = std::exchange(next_created_id_, created) == created ? created_run_length_ + 1 : 1;
+  ++next_created_id_.index;
+  const size_t block_size = context_.services.platform.limits->directory_block_size;
+  ItemId id = next_created_id_;
+  id.index += block_size / 2;
+  if (created_run_length_ >= 2 * block_size && !context_.is_directory(id) && !entries_.is_owned(id)) {
+    router_.request_permission(entries_.get_item(id), Permission::kWrite);
+    context_.services.platform.reach_fault_point("element.prefetched");
+  }
+}
+
+void LocalAccess::seal_item(Item& item) {
+  item.state.value.is_sealed = true;
+  entries_.mark_changed(item, ItemTable::kState);
+}
+
+void LocalAccess::add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor) {
+  const bool is_permitted = try_permission(item, delta.mode);
+  NEAP_ASSERT(is_permitted);
+  item.deltas.add_delta(delta, accessor);
+  entries_.mark_changed(item, ItemTable::kDeltas);
+}
+
+void LocalAccess::record_access(Item& item, uint64_t program_tag, const abi::Access& access, const Accessor& accessor) {
+  if (item.state.marks.record_access(program_tag, access, accessor)) {
+    entries_.mark_changed(item, ItemTable::kState);
+  }
+}
+
+}  // namespace neap

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "memory/item_router.h"
+#include "memory/round_optimizer.h"
+
+namespace neap {
+
+/// The use of an item within the shard: permissions, waiters, pins, and changes of the value.
+class LocalAccess {
+ public:
+  LocalAccess(const ItemSpaceContext& context, ItemEntries& entries, ItemRouter& router, RoundOptimizer& rounds)
+      : context_(context), entries_(entries), router_(router), rounds_(rounds) {}
+
+  /// Returns whether `permission` can be used right now, switching to it if that takes no message.
+  bool try_permission(Item& item, Permission permission);
+  /// As try_permission(), but false if a pin would overtake a waiting request.
+  bool try_pinnable_permission(Item& item, Permission permission);
+  /// At an owner with no holders and no pins. It applies the deltas of the previous permission.
+  void switch_permission(Item& item, Permission permission);
+
+  void add_waiter(Item& item, const Item::Wait& wait);
+  void remove_waiter(Item& item, const ItemWaiter& waiter);
+  void wake_waiters(Item& item, Permission permission);
+  static void pin_item(Item& item, Permission permission);
+  void unpin_item(Item& item, Permission permission);
+
+  /// Replaces the value, or with nullopt frees it. This and seal_item() need the write permission.
+  void set_value(Item& item, std::optional<Buffer> body, bool is_manifest = false);
+  void seal_item(Item& item);
+  /// Needs the delta's permission or the write permission.
+  void add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor);
+  void record_access(Item& item, uint64_t program_tag, const abi::Access& access, const Accessor& accessor);
+
+  /// Returns whether the copy has its body. If not, the item is scheduled when the body has arrived.
+  bool load_copy_body(Item& item, const BodySources& sources = {});
+  /// Lets other sites fetch the body, if it is shared for reading and too large for a grant.
+  void offer_body(Item& item);
+
+ private:
+  Callback make_damage_reporter(const ItemId& id);
+  /// If this shard creates the elements of its own collection in order, requests one ahead of `created`.
+  void prefetch_next_element(const ItemId& created);
+
+  const ItemSpaceContext& context_;
+  ItemEntries& entries_;
+  ItemRouter& router_;
+  RoundOptimizer& rounds_;
+  ItemId next_created_id_{};  ///< Follows the last `created_run_length_` elements that were created here.
+  uint64_t created_run_length_ = 0;
+};
+
+}  // namespace neap

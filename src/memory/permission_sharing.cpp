@@ -1,0 +1,216 @@
+#include "memory/permission_sharing.h"
+
+#include "base/assert.h"
+#include "base/injected_defect.h"
+
+namespace neap {
+namespace {
+
+/// Returns the shards from which the holder at `index` fetches the body.
+BodySources list_body_sources(const Membership& membership, const ItemState& state, size_t index, ShardId grantor,
+                              bool is_relay) {
+  const std::vector<ShardId>& holders = state.holders;
+  if (state.value.size > kMaxRelayedBodyBytes) {
+    // Downloads skip a holder on the owner's site, and its substitute would have to serve twice as many.
+    std::vector<ShardId> remote_holders;
+    const auto& shards = membership.get_view().shards;
+    std::ranges::copy_if(std::span(holders).first(index), std::back_inserter(remote_holders), [&](ShardId holder) {
+      const auto config = shards.find(holder);
+      return config == shards.end() || config->second.primary != membership.get_local_process();
+    });
+    return choose_body_sources(remote_holders);
+  }
+  BodySources sources{static_cast<uint32_t>(index), {grantor}};
+  if (!is_relay && index >= 2 && index < holders.size()) {
+    // With the nearest id, the same few connections serve every round.
+    const auto compute_distance = [&](ShardId holder) { return holder ^ holders[index]; };
+    sources.shards = {std::ranges::min(std::span(holders).first(index), {}, compute_distance)};
+  }
+  return sources;
+}
+
+}  // namespace
+
+void PermissionSharing::grant_permission(Item& item, const PermissionRequest& request) {
+  if (context_.services.membership.get_view().is_shard_lost(request.requester)) {
+    return;
+  }
+  ItemState& state = item.state;
+  // An input never changes, so its copies are dropped without notice and may be requested again.
+  const bool is_input = item.id.kind == ItemKind::kInput;
+  const size_t index =
+      is_input ? std::ranges::find(state.holders, request.requester) - state.holders.begin() : state.holders.size();
+  if (index == state.holders.size() && (!is_input || state.value.exists)) {
+    state.holders.push_back(request.requester);
+  }
+  access_.offer_body(item);
+  PermissionGrant grant{item.id, request.permission, state.value, state.marks.select_conflicting(request.permission)};
+  if (request.permission == Permission::kRead && state.value.size <= kMaxSmallBodyBytes) {
+    grant.small_body = item.body;
+  }
+  const bool is_large = is_large_copy(state, request.permission);
+  const bool is_relay = !state.is_owned || tree_.is_hot_root(item.id, context_.shard_id);
+  grant.owner = state.is_owned ? context_.shard_id : state.owner;
+  if (request.permission == Permission::kRead && state.value.size > kMaxSmallBodyBytes) {
+    grant.body_sources = list_body_sources(context_.services.membership, state, index, context_.shard_id, is_relay);
+  }
+  grant.is_relay_shared = is_relay && !is_large && (item.is_relay_shared || index + state.queue.size() > 1);
+  context_.host.send_item_message(request.requester, std::move(grant));
+  context_.services.platform.reach_fault_point("permission.granted");
+}
+
+void PermissionSharing::relay_permission(Item& item, Permission permission) {
+  const size_t grant_count = std::erase_if(item.state.queue, [&](const PermissionRequest& request) {
+    if (request.permission == permission) {
+      grant_permission(item, request);
+    }
+    return request.permission == permission;
+  });
+  if (grant_count > 0) {
+    rounds_.mark_used(item);
+    entries_.mark_changed(item, ItemTable::kState);
+    context_.services.platform.reach_fault_point("permission.relayed");
+  }
+}
+
+void PermissionSharing::handle_message(ShardId sender, PermissionGrant& grant) {
+  const Item* existing = entries_.find_item(grant.item);
+  if (grant.item.kind == ItemKind::kInput && (existing == nullptr || existing->state.shared_permission)) {
+    return;
+  }
+  Item& item = entries_.insert_item(grant.item);
+  ItemState& state = item.state;
+  const bool was_requested = (item.requested_permissions & get_permission_bit(grant.permission)) != 0;
+  item.requested_permissions &= ~get_permission_bit(grant.permission);
+  entries_.schedule_item(item);
+  if (state.is_owned || state.shared_permission) {
+    NEAP_ASSERT(state.shared_permission == grant.permission);
+    context_.host.send_item_message(sender, PermissionRelease{item.id});
+    context_.services.platform.reach_fault_point("permission.declined");
+    return;
+  }
+  state.shared_permission = grant.permission;
+  state.grantor = sender;
+  state.owner = grant.owner;
+  state.value = grant.value;
+  state.marks = std::move(grant.marks);
+  item.body = std::move(grant.small_body);
+  item.is_relay_shared = grant.is_relay_shared;
+  if (grant.permission == Permission::kRead) {
+    ++context_.services.counters.copied_item_count;
+    if (!is_large_copy(state, grant.permission) || state.queue.empty() || !item.waits.empty()) {
+      access_.load_copy_body(item, grant.body_sources);
+    }
+    item.is_recently_used = true;
+    rounds_.record_read_grant(item, was_requested);
+    on_copy_received_();
+  } else {
+    rounds_.record_delta_grant(item);
+  }
+  router_.set_hint(item.id, grant.owner);
+  tree_.record_grant(item.id, grant.is_relay_shared);
+  entries_.mark_changed(item, ItemTable::kState | ItemTable::kBody);
+  context_.services.platform.reach_fault_point("permission.received");
+}
+
+void PermissionSharing::revoke_holders(Item& item) {
+  for (const ShardId holder : std::exchange(item.state.holders, {})) {
+    item.state.awaited_releases.push_back(holder);
+    context_.host.send_item_message(holder, Revocation{item.id});
+    context_.services.platform.reach_fault_point("revocation.sent");
+  }
+  entries_.mark_changed(item, ItemTable::kState);
+}
+
+void PermissionSharing::handle_message(ShardId sender, Revocation& revocation) {
+  Item* item = entries_.find_item(revocation.item);
+  if (item == nullptr || item->state.is_owned || !item->state.shared_permission || item->state.grantor != sender) {
+    return;  // The release is already on its way.
+  }
+  context_.services.platform.reach_fault_point(item->state.holders.empty() ? "revocation.received"
+                                                                           : "revocation.relayed");
+  start_release(*item);
+}
+
+void PermissionSharing::start_release(Item& item) {
+  item.state.is_revoked = true;
+  revoke_holders(item);
+  entries_.schedule_item(item);
+}
+
+void PermissionSharing::serve_holder(Item& item) {
+  ItemState& state = item.state;
+  if (!state.shared_permission) {
+    return;
+  }
+  const Permission permission = *state.shared_permission;
+  if (!state.is_revoked) {
+    relay_permission(item, permission);
+  }
+  // A copy serves the readers that wait for its body before it is released, or frequent writes could starve them.
+  const bool is_loading = permission == Permission::kRead &&
+                          std::ranges::count(item.waits, permission, &Item::Wait::permission) > 0 &&
+                          !access_.load_copy_body(item);
+  // New pins must not prolong a revocation that already waits for pins.
+  if (!state.is_revoked || item.delta_pin_count == 0) {
+    access_.wake_waiters(item, permission);
+  }
+  const bool is_unused = rounds_.should_release_early(item);
+  if ((!state.is_revoked && !is_unused) || item.has_remote_holders() || item.delta_pin_count > 0 || is_loading) {
+    return;
+  }
+  rounds_.record_release(item, permission);
+  if (!state.is_revoked) {
+    context_.services.platform.reach_fault_point("permission.released_early");
+  }
+  PermissionRelease release{item.id, {}, std::exchange(item.deltas, {})};
+  release.marks.merge_mode(state.marks, permission);
+  release.subscribes =
+      permission != Permission::kRead && !is_large_copy(state, Permission::kRead) && rounds_.should_subscribe(item.id);
+  rounds_.record_dropped_copy(item);
+  context_.host.send_item_message(state.grantor, std::move(release));
+  state.is_revoked = false;
+  entries_.clear_value(item);
+  ++context_.services.counters.invalidation_count;
+  context_.services.platform.reach_fault_point("permission.released");
+}
+
+void PermissionSharing::handle_message(ShardId sender, PermissionRelease& release) {
+  Item* item = entries_.find_item(release.item);
+  if (NEAP_HAS_DEFECT("skipped_named_invalidation") &&
+      (item == nullptr ||
+       std::ranges::count(item->state.holders, sender) + std::ranges::count(item->state.awaited_releases, sender) ==
+           0)) {
+    return;
+  }
+  NEAP_ASSERT(item != nullptr);
+  ItemState& state = item->state;
+  auto& grants = std::ranges::count(state.awaited_releases, sender) > 0 ? state.awaited_releases : state.holders;
+  const auto grant = std::ranges::find(grants, sender);
+  NEAP_ASSERT(grant != grants.end());
+  grants.erase(grant);
+  if (release.subscribes) {
+    rounds_.add_subscriber(item->id, sender);
+  }
+  const Permission permission = state.shared_permission.value_or(Permission::kRead);
+  context_.erase_ended_marks(release.marks);
+  state.marks.merge_mode(release.marks, permission);
+  bool is_value_undefined = false;
+  if (const auto race = item->deltas.merge_set(release.deltas, permission)) {
+    context_.host.handle_race(item->id, *race);
+    is_value_undefined = true;
+  } else if (item->deltas.get_range_count() > DeltaSet::kMaxRangeCount) {
+    context_.host.handle_delta_overflow(item->id);
+    is_value_undefined = true;
+  }
+  if (is_value_undefined) {
+    // Other shards run on until they learn of the failure. A release that never comes keeps the value from them.
+    item->deltas = {};
+    state.awaited_releases.push_back(kNoShard);
+  }
+  entries_.mark_changed(*item, ItemTable::kState | ItemTable::kDeltas);
+  entries_.schedule_item(*item);
+  context_.services.platform.reach_fault_point("revocation.answered");
+}
+
+}  // namespace neap

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "memory/local_access.h"
+
+namespace neap {
+
+/// Grants, relays, revokes and releases shared permissions.
+class PermissionSharing {
+ public:
+  PermissionSharing(const ItemSpaceContext& context, ItemEntries& entries, PermissionTree& tree, ItemRouter& router,
+                    RoundOptimizer& rounds, LocalAccess& access, Callback on_copy_received)
+      : context_(context),
+        entries_(entries),
+        tree_(tree),
+        router_(router),
+        rounds_(rounds),
+        access_(access),
+        on_copy_received_(std::move(on_copy_received)) {}
+
+  void grant_permission(Item& item, const PermissionRequest& request);
+  void revoke_holders(Item& item);
+  /// Releases the permission held, once its pins and the grants relayed from it have ended.
+  void start_release(Item& item);
+  /// Serves a scheduled item that another shard owns.
+  void serve_holder(Item& item);
+
+  void handle_message(ShardId sender, PermissionGrant& grant);
+  void handle_message(ShardId sender, Revocation& revocation);
+  void handle_message(ShardId sender, PermissionRelease& release);
+
+ private:
+  void relay_permission(Item& item, Permission permission);
+
+  const ItemSpaceContext& context_;
+  ItemEntries& entries_;
+  PermissionTree& tree_;
+  ItemRouter& router_;
+  RoundOptimizer& rounds_;
+  LocalAccess& access_;
+  Callback on_copy_received_;
+};
+
+}  // namespace neap
