@@ -97,6 +97,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
       command.add_flag("--frequent-checkpoints", site.trade_offs.checkpoints_frequently,
                        "Shorten the replay after a crash"),
       command.add_flag("--ship-each-write", site.trade_offs.ships_each_write, "Replicate every change at once"),
+      command.add_flag("--replicate-received", site.trade_offs.replicates_received_bodies,
+                       "Copy each received token and item to the backup"),
       command.add_flag("--offload-early", site.trade_offs.offloads_before_spilling,
                        "Move cold items to other sites instead of spilling them"),
       command.add_flag("--move-frames", site.trade_offs.moves_frames_to_items, "Run a frame where its written item is"),

@@ -51,6 +51,16 @@ struct ReportShardSize {
   bool operator==(const ReportShardSize&) const = default;
 };
 
+/// Compare-and-swap of ShardConfig::lenders, which keeps the epoch: it is applied if their version is that of
+/// `lenders`, and increments it.
+struct ReplaceLenders {
+  ShardId shard = kNoShard;
+  uint64_t expected_epoch = 0;
+  ShardLenders lenders;
+
+  bool operator==(const ReplaceLenders&) const = default;
+};
+
 /// Compare-and-swap of a site's record: it is applied if the version of `record` follows the current one.
 struct ReplaceAuditRecord {
   SiteId site = kNoSite;
@@ -77,7 +87,7 @@ struct AddShards {
 };
 
 using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
-                                  ReplaceProgramHome, AddShards>;
+                                  ReplaceProgramHome, AddShards, ReplaceLenders>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

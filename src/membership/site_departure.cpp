@@ -68,21 +68,30 @@ bool SiteDeparture::awaits_absent_replica() const {
     return replica.site == process.site && replica != process && !view_.is_site_live(partner.site);
   };
   const auto lacks_values = [&](const ShardConfig& config) {
-    return config.is_backup_incomplete() && config.has_holder(process.site) &&
+    return config.is_backup_incomplete() && config.depends_on(process.site) &&
            !(view_.has_process(config.primary) && view_.is_site_live(config.primary.site)) &&
            !(!config.is_backup_abandoned && view_.is_site_live(config.backup.site) &&
              view_.is_site_live(config.predecessor));
   };
+  const auto is_live = [&](const ProcessId& replica) {
+    return view_.has_process(replica) && view_.is_site_live(replica.site);
+  };
+  const auto has_stalled_loans = [&](const ShardConfig& config) {
+    return config.depends_on(process.site) &&
+           (!config.lenders.awaited_sites.empty() ||
+            (!config.has_holder(process.site) && !is_live(config.primary) && !is_live(config.backup)));
+  };
   return check_count_ >= kResumeCheckCount && std::ranges::any_of(view_.shards, [&](const auto& entry) {
            return is_stalled(entry.second.primary, entry.second.backup) ||
-                  is_stalled(entry.second.backup, entry.second.primary) || lacks_values(entry.second);
+                  is_stalled(entry.second.backup, entry.second.primary) || lacks_values(entry.second) ||
+                  has_stalled_loans(entry.second);
          });
 }
 
 size_t SiteDeparture::count_replicas() const {
   const SiteId site = replica_.get_process().site;
   return static_cast<size_t>(
-      std::ranges::count_if(view_.shards, [site](const auto& entry) { return entry.second.has_holder(site); }));
+      std::ranges::count_if(view_.shards, [site](const auto& entry) { return entry.second.depends_on(site); }));
 }
 
 void SiteDeparture::handle_view() {

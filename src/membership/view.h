@@ -52,6 +52,16 @@ enum class ShardKind : uint8_t {
   kRecomputable,  ///< In memory: frames and items of all other programs.
 };
 
+/// The sites that hold some values of a recomputable shard in place of its backup: see replication/borrower.h.
+struct ShardLenders {
+  uint64_t version = 0;  ///< Increases with every change, which happens only by compare-and-swap on it.
+  std::set<ProcessId> processes;
+  /// Unless it is empty, the primary lacks a value that only these sites can have. A new epoch clears it.
+  std::set<SiteId> awaited_sites;
+
+  bool operator==(const ShardLenders&) const = default;
+};
+
 struct ShardConfig {
   ShardKind kind = ShardKind::kRecomputable;
   /// Increases with every change of `primary` or `backup`, which happens only by compare-and-swap on it. The exception
@@ -72,12 +82,31 @@ struct ShardConfig {
   uint64_t byte_count = 0;
   /// A large durable shard keeps an older copy here, on which nothing depends: see replication/standby_refresher.h.
   SiteId standby = kNoSite;
+  ShardLenders lenders;
 
   bool is_backup_incomplete() const { return predecessor != kNoSite; }
   /// Returns whether the shard depends on the copy of `site`.
   bool has_holder(SiteId site) const { return site == primary.site || site == backup.site || site == predecessor; }
+  /// Returns whether the shard depends on the copy or on a loan of `site`.
+  bool depends_on(SiteId site) const {
+    return has_holder(site) || std::ranges::count(lenders.processes, site, &ProcessId::site) > 0;
+  }
   bool operator==(const ShardConfig&) const = default;
 };
+
+/// Disk format 1 has no `lenders`, so a flag in the byte of `kind` announces them.
+template <class Archive>
+void serialize(Archive& archive, ShardConfig& config) {
+  constexpr uint8_t kLendersFlag = 0x80;
+  uint8_t tag = static_cast<uint8_t>(config.kind) | (config.lenders.version > 0 ? kLendersFlag : 0U);
+  archive(tag, config.epoch, config.primary, config.backup, config.target_primary, config.target_backup,
+          config.is_primary_abandoned, config.is_backup_abandoned, config.reset_epoch, config.predecessor,
+          config.byte_count, config.standby);
+  config.kind = static_cast<ShardKind>(tag % kLendersFlag);
+  if (tag >= kLendersFlag) {
+    archive(config.lenders);
+  }
+}
 
 /// The lasting effects of `neap recover`: see recovery_order.h.
 struct RecoveryHistory {

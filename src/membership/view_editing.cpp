@@ -66,6 +66,7 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
     return;
   }
   ++config.epoch;
+  config.lenders.awaited_sites.clear();
   if (config.backup.site == kNoSite ||
       (can_hold_replica(draft, config, proposal.primary) && can_hold_replica(draft, config, proposal.backup))) {
     const ShardConfig previous = config;
@@ -80,6 +81,10 @@ void apply_reconfiguration(View& draft, const ReconfigureShard& proposal, uint64
 }
 
 bool lacks_all_copies(const ShardConfig& config, absl::FunctionRef<bool(SiteId)> is_site_dead) {
+  if (const std::set<SiteId>& holders = config.lenders.awaited_sites;
+      !holders.empty() && std::ranges::all_of(holders, is_site_dead)) {
+    return true;
+  }
   return config.kind == ShardKind::kRecomputable &&
          (config.is_primary_abandoned || is_site_dead(config.primary.site)) &&
          (config.is_backup_abandoned || is_site_dead(config.backup.site) || is_site_dead(config.predecessor));
@@ -157,6 +162,9 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
   if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {
     return report->byte_count != config.byte_count;
   }
+  if (const auto* replacement = std::get_if<ReplaceLenders>(&proposal)) {
+    return replacement->lenders.version == config.lenders.version;
+  }
   if (std::holds_alternative<AbandonShard>(proposal)) {
     return is_shard_suspect(view, config);
   }
@@ -192,6 +200,8 @@ void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_v
     draft.shards.erase(loss->shard);
   } else if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {
     draft.shards.at(report->shard).byte_count = report->byte_count;
+  } else if (const auto* update = std::get_if<ReplaceLenders>(&proposal)) {
+    ++(draft.shards.at(update->shard).lenders = update->lenders).version;
   } else {
     apply_reconfiguration(draft, std::get<ReconfigureShard>(proposal), sender_view_number);
   }
@@ -213,6 +223,9 @@ void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, boo
   absl::flat_hash_set<SiteId> replica_sites;
   for (const auto& [shard, config] : draft.shards) {
     replica_sites.insert({config.primary.site, config.backup.site, config.predecessor});
+    for (const ProcessId& lender : config.lenders.processes) {
+      replica_sites.insert(lender.site);
+    }
   }
   std::erase_if(draft.sites, [&](const auto& entry) {
     const auto& [site, info] = entry;

@@ -22,8 +22,12 @@ struct SiteLimits {
   size_t max_backlog_frame_count = 32768;
   /// A microthread whose calls take longer does not run in fused tasks.
   Duration max_fused_call_time = std::chrono::microseconds(250);
-  /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
+  /// A task with at least this many bytes of large outputs may be logged instead of having them replicated, and a
+  /// received body of this size may stay with its sender as a loan: see replication/borrower.h.
   size_t min_lineage_bytes = size_t{16} << 10U;
+  /// A loan is replicated after one to two times this long, which frees the lender's memory. It exceeds the time for
+  /// which a lineage log keeps its inputs.
+  Duration min_loan_time = std::chrono::seconds(40);
   /// A received packet of at least this size travels to the backup in the background before it is delivered.
   size_t min_staged_packet_bytes = size_t{2} << 20U;
   /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.

@@ -30,6 +30,10 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "sent_checkpoint_bytes",
     "sent_log_bytes",
     "written_checkpoint_bytes",
+    "borrowed_bytes",
+    "fetched_loan_bytes",
+    "replicated_loan_bytes",
+    "flushed_bytes",
 });
 
 }  // namespace

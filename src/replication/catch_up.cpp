@@ -11,6 +11,8 @@ std::vector<Change> CatchUp::walk_records() {
     Change& change = changes.emplace_back(Change{{Mutation::Kind::kPut, key}, record.version});
     if (held_versions_.contains(record.version)) {
       change.value_state = ValueState::kRetained;
+    } else if (const LoanId* loan = store_.find_loan(key)) {
+      change = make_placeholder(key, record.version, *loan);
     } else if (record.value.attachments.empty()) {
       change.mutation.value = record.value;
     } else {

@@ -15,9 +15,11 @@ constexpr size_t kMaxDelayedBytes = size_t{64} << 10U;
 
 }  // namespace
 
-Inbox::Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, Callback on_staged)
+Inbox::Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, const Borrower& borrower,
+             Callback on_staged)
     : context_(context),
       stagings_(stagings),
+      borrower_(borrower),
       on_staged_(std::move(on_staged)),
       receipt_timer_(context.get_platform().loop) {
   store.scan_prefix(kReceivedCountPrefix, [this](std::string_view key, const Message& value) {
@@ -55,11 +57,15 @@ void Inbox::deliver_segment(SiteId source, const ChannelSegment& segment, StateM
 void Inbox::accept_packet(Channel& channel, const Message& contents) noexcept {
   Packet& packet = channel.waiting_packets.emplace_back(
       Packet{decode<PacketContents>(contents).messages, contents.get_byte_count()});
+  ++waiting_packet_count_;
   std::vector<Buffer> bodies;
   size_t body_bytes = 0;
   for (const Message& message : packet.messages) {
-    std::ranges::copy(message.attachments, std::back_inserter(bodies));
-    body_bytes += message.get_byte_count() - message.header.size();
+    for (const Buffer& body : message.attachments) {
+      if (!borrower_.is_offered(body)) {
+        body_bytes += bodies.emplace_back(body).size();
+      }
+    }
   }
   if (body_bytes >= context_.get_platform().limits->min_staged_packet_bytes) {
     packet.is_staging = true;
@@ -90,6 +96,7 @@ void Inbox::deliver_packets(ShardId sender, Channel& channel, StateMachine& stat
       context_.get_platform().reach_fault_point("replication.delivery_paused");
       break;
     }
+    --waiting_packet_count_;
     uncollected_bytes_ += packet.byte_count;
     channel.bytes_since_receipt += packet.byte_count;
     if (packet.staging) {
@@ -108,7 +115,7 @@ void Inbox::deliver_packets(ShardId sender, Channel& channel, StateMachine& stat
 
 void Inbox::drop_if_lost(ShardId sender) {
   if (channels_.contains(sender) && context_.get_view().is_shard_lost(sender)) {
-    channels_.erase(sender);
+    waiting_packet_count_ -= channels_.extract(sender).mapped().waiting_packets.size();
     changed_senders_.insert(sender);
   }
 }

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "replication/replica_store.h"
+#include "replication/borrower.h"
 #include "replication/sliding_window.h"
 #include "replication/staging.h"
 
@@ -13,8 +13,8 @@ namespace neap::replication {
 /// The receiving ends of a shard's channels (see outbox.h).
 ///
 /// A received packet waits, with the later ones of its channel, while the state machine cannot handle it. The sender's
-/// window bounds them. A large packet also waits until it is staged: its bodies would otherwise travel to the backup in
-/// a batch, and delay every message of the shard.
+/// window bounds them. A large packet also waits until it is staged, unless its bodies are loans: they would otherwise
+/// travel to the backup in a batch, and delay every message of the shard.
 class Inbox {
  public:
   struct ReceivedCount {
@@ -24,7 +24,8 @@ class Inbox {
 
   /// Restores the counts. They may never have been saved, so each is acknowledged only after another batch.
   /// `on_staged` must arrange a call of resume_channels().
-  Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, Callback on_staged);
+  Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, const Borrower& borrower,
+        Callback on_staged);
 
   /// Passes the messages of the new packets to `state_machine`. `source` is the site that sent `segment`.
   void deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine);
@@ -33,6 +34,7 @@ class Inbox {
   /// Drops the channel from `sender` if that shard is lost.
   void drop_if_lost(ShardId sender);
 
+  bool has_waiting_packets() const { return waiting_packet_count_ > 0; }
   bool has_changes() const { return !changed_senders_.empty(); }
   /// Returns whether so much has arrived that a sender's window could fill before the age limit.
   bool is_receipt_urgent() const { return uncollected_bytes_ >= kWindowBytes / 4; }
@@ -71,11 +73,13 @@ class Inbox {
 
   const ShardContext& context_;
   StagingTable& stagings_;
+  const Borrower& borrower_;
   Callback on_staged_;
   absl::btree_map<ShardId, Channel> channels_;
   /// Of the packets delivered since the last batch.
   std::vector<std::unique_ptr<StagedChanges>> uncollected_stagings_;
   absl::btree_set<ShardId> changed_senders_;
+  size_t waiting_packet_count_ = 0;
   size_t uncollected_bytes_ = 0;
   absl::btree_set<ShardId> delayed_senders_;
   Timer receipt_timer_;

@@ -20,8 +20,12 @@ LogReceiver::LogReceiver(const ShardContext& context, ReplicaStore& store, const
       store_(store),
       primary_(primary),
       stream_id_(request.stream_id),
-      needs_snapshot_(!store.is_complete_at(request.position)),
-      prefetched_records_(needs_snapshot_ ? std::move(prefetched_records) : VersionedRecords()) {}
+      // The primary may have forgotten a loan, as this copy does below, so it must confirm each placeholder.
+      needs_snapshot_(!store.is_complete_at(request.position) || store.has_placeholders()),
+      prefetched_records_(needs_snapshot_ ? std::move(prefetched_records) : VersionedRecords()) {
+  // Another primary now decides when they are released.
+  store.forget_loans([](const LoanId& /*loan*/) { return true; });
+}
 
 void LogReceiver::send_opened() const {
   LogOpened opened{stream_id_, needs_snapshot_, {}};

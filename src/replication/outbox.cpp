@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "replication/loan_table.h"
 #include "replication/record_key.h"
 
 namespace neap::replication {
@@ -21,9 +22,11 @@ Outbox::Channel::Channel(const ShardContext& context, ShardId receiver, uint64_t
       written_count(first_index),
       window(context, first_index, [this, &context, receiver](Segment segment) {
         if (destination.site != kNoSite) {
-          context.send_payload(destination.site, receiver, Priority::kBulk,
-                               ChannelSegment{context.get_id(), std::move(segment),
-                                              context.get_platform().loop.get_time().time_since_epoch().count()});
+          const std::optional<LoanOffer> offer = context.get_loan_table().lend_bodies(receiver, segment.entries);
+          context.send_payload(
+              destination.site, receiver, Priority::kBulk,
+              ChannelSegment{context.get_id(), std::move(segment),
+                             context.get_platform().loop.get_time().time_since_epoch().count(), offer});
         }
       }) {}
 

@@ -12,7 +12,7 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
       followers_(context, store),
       stagings_(context.get_platform(), followers_),
       outbox_(context, store, state_machine_),
-      inbox_(context, store, stagings_, [this] { resume_channels(); }),
+      inbox_(context, store, stagings_, borrower_, [this] { resume_channels(); }),
       scheduler_(
           context.get_platform().loop, [this] { return state_machine_->get_batch_delay(); }, [this] { cut_batch(); }),
       next_version_(context.get_platform().loop.generate_random()),
@@ -93,13 +93,24 @@ void Primary::cut_batch() {
   }
   std::vector<Outbox::Packet> packets = outbox_.form_packets();
   std::vector<Mutation> mutations;
+  borrower_.collect_changes(mutations);
   state_machine_->collect_changes(mutations);
   for (const auto& [kind, key, value] : mutations) {
     NEAP_ASSERT(!key.empty() && key.size() <= kMaxRecordKeyBytes && !key.starts_with(kReservedKeyByte));
     NEAP_ASSERT(value.get_byte_count() <= kMaxRecordBytes);
   }
   outbox_.collect_changes(mutations);
-  if (!std::ranges::all_of(mutations, &Message::is_intact, &Mutation::value)) {
+  std::vector<Inbox::ReceivedCount> received_counts = inbox_.collect_changes(mutations);
+  std::vector<Change> changes;
+  changes.reserve(mutations.size());
+  for (Mutation& mutation : mutations) {
+    changes.push_back({std::move(mutation), next_version_++});
+  }
+  const std::vector<Change> borrowed_changes = borrower_.insert_placeholders(changes);
+  if (!inbox_.has_waiting_packets()) {
+    borrower_.discard_offers();
+  }
+  if (!std::ranges::all_of(changes, [](const Change& change) { return change.mutation.value.is_intact(); })) {
     context_.report_damage("a value of the next batch");
     return;
   }
@@ -113,14 +124,9 @@ void Primary::cut_batch() {
   message_send_times_.clear();
   context_.get_platform().trace.add_time("message_batching_ns", batching_time);
   batch.packets = std::move(packets);
-  batch.received_counts = inbox_.collect_changes(mutations);
+  batch.received_counts = std::move(received_counts);
   batch.callbacks = std::exchange(next_batch_callbacks_, {});
 
-  std::vector<Change> changes;
-  changes.reserve(mutations.size());
-  for (Mutation& mutation : mutations) {
-    changes.push_back({std::move(mutation), next_version_++});
-  }
   // An empty batch keeps the position, so it needs no fsync. The first of an epoch is an exception: it saves what this
   // primary inherited, which must then outrank the unsaved batches that earlier primaries left on their disks.
   LogPosition position = store_.get_position().value_or(LogPosition{});
@@ -130,6 +136,9 @@ void Primary::cut_batch() {
   batch.number = followers_.send_batch(changes, position);
   batch.position = position;
   store_.apply_batch(std::move(changes), position);
+  for (const Change& change : borrowed_changes) {
+    store_.fill_placeholder(change);
+  }
   batch.generation = store_.get_generation();
   batch.write_count = store_.get_write_count();
   update_scheduler();
@@ -216,6 +225,7 @@ void Primary::handle_view_change(const ViewChange& change) {
     outbox_.update_route(shard);
     inbox_.drop_if_lost(shard);
   }
+  borrower_.update_lenders();
   advance_pipeline();
 }
 
@@ -235,10 +245,12 @@ void Primary::handle_payload(const ProcessId& sender, const Payload& payload) {
                  },
                  [&](const ChannelSegment& segment) {
                    if (!is_stopped()) {
+                     borrower_.handle_segment(sender, segment);
                      inbox_.deliver_segment(sender.site, segment, *state_machine_);
                    }
                  },
                  [&](const ChannelReceipt& receipt) { outbox_.handle_receipt(receipt); },
+                 [&](const LoanQuery& query) { borrower_.handle_query(sender, query); },
                  [](const auto&) {},
              },
              payload);

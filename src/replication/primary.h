@@ -34,6 +34,9 @@ class Primary final : public Shard {
   void scan_records(std::string_view prefix, const Storage::Visitor& visitor) const override {
     store_.scan_prefix(prefix, visitor);
   }
+  bool is_borrowed(const std::string& key, const Buffer& body) const override {
+    return borrower_.is_offered(body) || store_.find_loan(key) != nullptr;
+  }
   Buffer place_part(const ValuePart& part) override { return store_.place_part(part); }
   bool report_damage(std::string_view description) override {
     context_.report_damage(description);
@@ -79,6 +82,7 @@ class Primary final : public Shard {
   ReplicaStore& store_;
   Followers followers_;
   StagingTable stagings_;
+  Borrower borrower_{context_, store_, stagings_, *this};
   Outbox outbox_;
   Inbox inbox_;
   BatchScheduler scheduler_;

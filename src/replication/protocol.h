@@ -1,5 +1,5 @@
-// The messages of Service::kReplication. The protocols are described in log_sender.h, outbox.h, recovery.h and
-// value_fetcher.h.
+// The messages of Service::kReplication. The protocols are described in log_sender.h, outbox.h, recovery.h,
+// value_fetcher.h and borrower.h.
 #pragma once
 
 #include <optional>
@@ -20,11 +20,21 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-/// Whether a kPut carries its value. Only a snapshot omits values.
+/// Identifies a body that a site has sent and retains.
+struct LoanId {
+  ProcessId lender;
+  uint64_t index = 0;
+
+  auto operator<=>(const LoanId&) const = default;
+};
+
+using StoredLoan = std::pair<LoanId, Buffer>;
+
+/// Whether a kPut carries its value. Only a snapshot or a placeholder omits it.
 enum class ValueState : uint8_t {
   kPresent,
   kRetained,  ///< The follower holds this version.
-  kMissing,   ///< A later change supplies or replaces it.
+  kMissing,   ///< A later change supplies or replaces it. In a placeholder, an encoded LoanId stands for it.
 };
 
 struct Change {
@@ -100,10 +110,30 @@ struct PacketContents {
   std::vector<uint32_t> stub_indexes;  ///< In a record only: the messages that are stubs.
 };
 
+/// The attachments of a segment that have at least `min_body_bytes` are loans with consecutive indexes.
+struct LoanOffer {
+  uint64_t epoch = 0;  ///< Of the receiving shard.
+  uint64_t first_index = 0;
+  uint64_t min_body_bytes = 0;
+};
+
+/// Covers the sender's loans below `end_index`, and all loans of its earlier processes.
+struct LoanQuery {
+  uint64_t end_index = 0;
+};
+
+struct LoanReport {
+  ShardId borrower = kNoShard;
+  ProcessId lender;
+  uint64_t end_index = 0;
+  std::vector<uint64_t> needed_indexes;  ///< In ascending order.
+};
+
 struct ChannelSegment {
   ShardId sender = kNoShard;
   Segment segment;
   int64_t send_time_ns = 0;  ///< By the monotonic clock of the sending site, for the trace counters.
+  std::optional<LoanOffer> loan_offer;
 };
 
 struct ChannelReceipt {
@@ -123,6 +153,7 @@ inline constexpr size_t kReplyBytes = size_t{4} << 20;
 struct ValueRequest {
   uint64_t request_id = 0;
   std::vector<std::pair<std::string, uint64_t>> records;  ///< Keys and versions.
+  std::vector<LoanId> loans;  ///< Empty, or one for each record. The receiver may then have no replica.
 };
 
 struct ValueReply {
@@ -142,7 +173,7 @@ struct PrefetchReply {
 };
 
 using Payload = std::variant<OpenLog, LogOpened, LogSegment, LogReceipt, ChannelSegment, ChannelReceipt, DiskReport,
-                             ValueRequest, ValueReply, PrefetchRequest, PrefetchReply>;
+                             ValueRequest, ValueReply, PrefetchRequest, PrefetchReply, LoanQuery, LoanReport>;
 
 struct Envelope {
   /// The sender's view. A receiver that is behind keeps a message that it cannot use yet.

@@ -40,10 +40,13 @@ const Record* RecordRepairer::find_first_record() const {
              : nullptr;
 }
 
-SiteId RecordRepairer::select_source(const Record& record) const {
+SiteId RecordRepairer::select_source(const std::string& key, const Record& record) const {
   const ShardConfig& config = context_.get_config();
   if (config.primary.site != context_.get_local_process().site) {
     return config.primary.site;
+  }
+  if (const LoanId* loan = store_.find_loan(key)) {
+    return loan->lender.site;
   }
   return config.is_backup_incomplete() && store_.is_shared(record) ? config.predecessor : config.backup.site;
 }
@@ -58,13 +61,16 @@ void RecordRepairer::repair_records() {
       }
       const Message value = store_.read_disk_value(key);
       finish_first_record(&value, "the disk");
-    } else if (record == nullptr || !context_.get_view().is_site_live(select_source(*record))) {
+    } else if (record == nullptr || !context_.get_view().is_site_live(select_source(key, *record))) {
       finish_first_record(nullptr, kReplicaSource);
     } else {
-      if (std::exchange(source_site_, select_source(*record)) != select_source(*record)) {
+      if (std::exchange(source_site_, select_source(key, *record)) != select_source(key, *record)) {
+        const LoanId* loan = store_.find_loan(key);
         request_id_ = context_.allocate_stream_id();
-        context_.send_payload(source_site_, context_.get_id(), Priority::kBulk,
-                              ValueRequest{request_id_, {{key, damaged.version}}});
+        context_.send_payload(
+            source_site_, context_.get_id(), Priority::kBulk,
+            ValueRequest{
+                request_id_, {{key, damaged.version}}, loan != nullptr ? std::vector{*loan} : std::vector<LoanId>()});
         probe_timer_.start();
       }
       return;

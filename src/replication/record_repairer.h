@@ -1,8 +1,8 @@
 // Replaces the records of a replica whose values are damaged in memory or in the spill file, one at a time.
 //
 // A durable replica reads the record from its disk, which is fail-stop and accepts no damaged value. A recomputable one
-// sends a ValueRequest to the other replica, with the timeout of value_fetcher.h. A version names one value for ever,
-// so the copy's position does not change.
+// sends a ValueRequest to the other replica or to the lender, with the timeout of value_fetcher.h. A version names one
+// value for ever, so the copy's position does not change.
 #pragma once
 
 #include <map>
@@ -40,7 +40,7 @@ class RecordRepairer {
   void repair_records();
   /// Returns the first of `damaged_records_`, or null if a batch has replaced it.
   const Record* find_first_record() const;
-  SiteId select_source(const Record& record) const;
+  SiteId select_source(const std::string& key, const Record& record) const;
   /// Removes the first of `damaged_records_`. `value` is null if `source` has no intact copy.
   void finish_first_record(const Message* value, std::string_view source);
 

@@ -77,8 +77,18 @@ void Replica::advance_failover() {
 void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
   if (context_.get_config().primary != context_.get_local_process()) {
     primary_.reset();
+    loan_fetcher_.reset();
     return;
   }
+  if (store_.has_placeholders()) {
+    if (!loan_fetcher_) {
+      loan_fetcher_ = std::make_unique<LoanFetcher>(context_, store_);
+    }
+    loan_fetcher_->request_values();
+    return;
+  }
+  const auto segments =
+      loan_fetcher_ ? std::exchange(loan_fetcher_, {})->take_segments() : LoanFetcher::DeferredSegments();
   if (!primary_ || (is_new_epoch && primary_->is_stopped())) {
     if (!rollback_.check_restorable()) {
       return;
@@ -89,6 +99,9 @@ void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
     primary_ = std::make_unique<Primary>(context_, store_, factory_);
   }
   primary_->handle_view_change(change);
+  for (const auto& [sender, segment] : segments) {
+    primary_->handle_payload(sender, segment);
+  }
   context_.report_size(store_.get_byte_count());  // The size may have changed while the last report was pending.
 }
 
@@ -115,18 +128,22 @@ void Replica::handle_payload(const ProcessId& sender, const Payload& payload) {
     handle_log_segment(sender, *segment);
   } else if (const auto* report = std::get_if<DiskReport>(&payload)) {
     recovery_.handle_disk_report(sender, *report);
-  } else if (const auto* values = std::get_if<ValueRequest>(&payload)) {
-    context_.send_payload(sender.site, context_.get_id(), Priority::kBackground, answer_value_request(store_, *values));
   } else if (const auto* reply = std::get_if<ValueReply>(&payload)) {
     rollback_.get_repairer().handle_reply(*reply);
     if (fetcher_) {
       fetcher_->handle_reply(*reply);
+    }
+    if (loan_fetcher_) {
+      loan_fetcher_->handle_reply(sender.site, *reply);
+      update_primary_role({}, false);
     }
   } else if (const auto* prefetch = std::get_if<PrefetchRequest>(&payload)) {
     context_.send_payload(sender.site, context_.get_id(), Priority::kBackground,
                           answer_prefetch_request(store_, *prefetch));
   } else if (const auto* records = std::get_if<PrefetchReply>(&payload)) {
     prefetcher_.handle_reply(*records);
+  } else if (const auto* packets = std::get_if<ChannelSegment>(&payload); packets != nullptr && loan_fetcher_) {
+    loan_fetcher_->defer_segment(sender, *packets);
   } else if (primary_) {
     primary_->handle_payload(sender, payload);
     context_.report_size(store_.get_byte_count());

@@ -2,10 +2,12 @@
 //
 // Invariant: each process that a configuration names holds, for as long as it lives, a copy that includes every saved
 // batch. So either of them may become primary at any time, and a backup that sees its primary fail proposes the swap.
-// An incomplete backup first fetches its missing values from the predecessor.
-// A candidate can be named by a proposal in flight, so it keeps its copy until the epoch of its stream has passed.
+// An incomplete backup first fetches its missing values from the predecessor, and a new primary those of its
+// placeholders. A candidate can be named by a proposal in flight, so it keeps its copy until the epoch of its stream
+// has passed.
 #pragma once
 
+#include "replication/loan_fetcher.h"
 #include "replication/log_receiver.h"
 #include "replication/prefetcher.h"
 #include "replication/primary.h"
@@ -65,6 +67,7 @@ class Replica {
   bool has_logged_postponement_ = false;
   std::unique_ptr<LogReceiver> receiver_;
   std::optional<ValueFetcher> fetcher_;
+  std::unique_ptr<LoanFetcher> loan_fetcher_;
   std::unique_ptr<Primary> primary_;
 };
 

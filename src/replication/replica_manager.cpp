@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/codec.h"
+#include "replication/loan_table.h"
 #include "replication/replica.h"
 
 namespace neap {
@@ -19,6 +20,7 @@ class ReplicaManager::Implementation {
         factory_(factory),
         life_cycle_timer_(platform.loop),
         view_timer_(platform.loop) {
+    site_.loan_table = &loan_table_;
     replication::ReplicaStore::load_stores(platform.storage,
                                            [this](ShardId shard) -> auto& { return add_replica(shard).get_store(); });
     membership.add_view_handler([this](const ViewChange& change) { handle_view_change(change); });
@@ -40,6 +42,7 @@ class ReplicaManager::Implementation {
         replica.close();
       }
       replicas_.clear();
+      loan_table_.close();
       site_.platform.storage.write_batch({}, std::move(on_closed));
       site_.platform.reach_fault_point("replication.closing");
     });
@@ -47,6 +50,7 @@ class ReplicaManager::Implementation {
 
   ReplicationCounters get_counters() const {
     ReplicationCounters counters = site_.counters;
+    counters.lent_bytes = loan_table_.get_byte_count();
     for (const auto& [shard, replica] : replicas_) {
       counters.primary_count += replica.has_state_machine() ? 1 : 0;
       counters.replica_count += replica.get_store().get_position() ? 1 : 0;
@@ -144,6 +148,13 @@ class ReplicaManager::Implementation {
     Replica* replica = entry != replicas_.end() ? &entry->second : nullptr;
     if (state_ == State::kAwaitingAdmission || needs_newer_view(message.envelope)) {
       defer_message(std::move(message));
+    } else if (const auto* report = std::get_if<replication::LoanReport>(&message.envelope.payload)) {
+      loan_table_.handle_report(*report);
+    } else if (const auto* request = std::get_if<replication::ValueRequest>(&message.envelope.payload)) {
+      const ShardId shard = message.envelope.shard;
+      site_.send_payload(
+          message.sender.site, shard, Priority::kBackground,
+          answer_value_request(loan_table_, shard, replica != nullptr ? &replica->get_store() : nullptr, *request));
     } else if (replica != nullptr && !crosses_reset(message.envelope)) {
       replica->handle_payload(message.sender, message.envelope.payload);
     }
@@ -161,6 +172,7 @@ class ReplicaManager::Implementation {
   bool needs_newer_view(const Envelope& envelope) const {
     return envelope.view_number > site_.membership.get_view().number &&
            (std::holds_alternative<ChannelSegment>(envelope.payload) ||
+            std::holds_alternative<replication::LoanQuery>(envelope.payload) ||
             std::holds_alternative<replication::OpenLog>(envelope.payload) ||
             std::holds_alternative<replication::DiskReport>(envelope.payload));
   }
@@ -181,6 +193,7 @@ class ReplicaManager::Implementation {
   }
 
   replication::SiteContext site_;
+  replication::LoanTable loan_table_{site_};
   StateMachineFactory& factory_;
   State state_ = State::kAwaitingAdmission;
   Timer life_cycle_timer_;

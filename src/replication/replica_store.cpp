@@ -28,6 +28,10 @@ Record decode_record(const Message& value) {
 
 }  // namespace
 
+Change make_placeholder(std::string key, uint64_t version, const LoanId& loan) {
+  return {{Mutation::Kind::kPut, std::move(key), encode(loan)}, version, ValueState::kMissing};
+}
+
 void apply_change(VersionedRecords& records, Change change, uint64_t generation,
                   absl::FunctionRef<void(VersionedRecords::value_type&)> on_displaced) {
   if (change.mutation.kind == Mutation::Kind::kPut) {
@@ -67,10 +71,54 @@ void ReplicaStore::load_record(std::string_view key, const Message& value) {
     displaced_records_.push_back(decode_record(value));
   } else {
     const auto entry = records_.emplace_hint(records_.end(), key.substr(1), decode_record(value));
+    if (entry->second.is_missing) {
+      add_missing_value(entry->first, entry->second.value);
+    }
     part_assembler_.place_record(entry->first, entry->second.value);
     byte_count_ += count_bytes(*entry);
-    missing_count_ += entry->second.is_missing ? 1 : 0;
   }
+}
+
+void ReplicaStore::add_missing_value(const std::string& key, Message& value) {
+  if (value.header.empty()) {
+    ++missing_count_;
+    return;
+  }
+  const LoanId& loan = loans_[key] = decode<LoanId>(std::exchange(value, {}));
+  ++loan_counts_[loan.lender];
+  ++placeholder_count_;
+}
+
+void ReplicaStore::decrement_loan_count(const LoanId& loan) {
+  if (--loan_counts_.at(loan.lender) == 0) {
+    loan_counts_.erase(loan.lender);
+  }
+}
+
+const LoanId* ReplicaStore::find_loan(const std::string& key) const {
+  const auto entry = loans_.find(key);
+  return entry != loans_.end() ? &entry->second : nullptr;
+}
+
+void ReplicaStore::fill_placeholder(const Change& change) {
+  const auto entry = records_.find(change.mutation.key);
+  if (entry != records_.end() && entry->second.is_missing && entry->second.version == change.version &&
+      loans_.contains(entry->first)) {
+    entry->second.value = change.mutation.value;
+    entry->second.is_missing = false;
+    byte_count_ += static_cast<int64_t>(change.mutation.value.get_byte_count());
+    --placeholder_count_;
+  }
+}
+
+void ReplicaStore::forget_loans(absl::FunctionRef<bool(const LoanId&)> is_forgotten) {
+  absl::erase_if(loans_, [&](const auto& entry) {
+    const bool is_erased = is_forgotten(entry.second) && !records_.at(entry.first).is_missing;
+    if (is_erased) {
+      decrement_loan_count(entry.second);
+    }
+    return is_erased;
+  });
 }
 
 void ReplicaStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const {
@@ -101,7 +149,7 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
   if (position == position_ && changes.empty()) {
     return;
   }
-  NEAP_ASSERT(!is_complete_at(position));
+  NEAP_ASSERT(!is_complete_at(position) || has_placeholders());
   ++generation_;
   position_ = position;
   if (is_durable_) {
@@ -117,17 +165,26 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
   const auto displace_record = [this](VersionedRecords::value_type& entry) {
     Record& record = entry.second;
     byte_count_ -= count_bytes(entry);
-    missing_count_ -= record.is_missing ? 1 : 0;
+    const auto loan = record.is_missing || !record.value.attachments.empty() ? loans_.find(entry.first) : loans_.end();
+    (loan != loans_.end() ? placeholder_count_ : missing_count_) -= record.is_missing ? 1 : 0;
+    if (loan != loans_.end()) {
+      decrement_loan_count(loan->second);
+      loans_.erase(loan);
+    }
     if (!is_durable_ && !record.value.attachments.empty()) {
       displaced_records_.push_back({record.version, std::move(record.value), false, generation_});
     }
   };
   for (Change& change : changes) {
+    if (change.value_state == ValueState::kMissing) {
+      // The record that it replaces may have a loan under the same key.
+      apply_change(records_, {{Mutation::Kind::kErase, change.mutation.key}}, generation_, displace_record);
+      add_missing_value(change.mutation.key, change.mutation.value);
+    }
     if (change.mutation.kind == Mutation::Kind::kPut) {
       part_assembler_.place_record(change.mutation.key, change.mutation.value);
       byte_count_ += static_cast<int64_t>(change.mutation.key.size() + change.mutation.value.get_byte_count());
     }
-    missing_count_ += change.value_state == ValueState::kMissing ? 1 : 0;
     apply_change(records_, std::move(change), generation_, displace_record);
   }
 }
@@ -178,7 +235,9 @@ void ReplicaStore::close(const ProcessId& process) {
   if (!is_durable_) {
     mutations.push_back({Mutation::Kind::kErasePrefix, key_prefix_});
     for (const auto& [key, record] : records_) {
-      mutations.push_back(make_record_mutation(key, record));
+      const LoanId* loan = record.is_missing ? find_loan(key) : nullptr;
+      mutations.push_back(
+          make_record_mutation(key, loan != nullptr ? Record{record.version, encode(*loan), true} : record));
     }
     for (const Record& record : displaced_records_) {
       mutations.push_back(

@@ -6,12 +6,16 @@
 // A copy is *incomplete* while the values of some records are missing. It may lack only *shared* records: those that
 // the primary's partner, the other site with a complete copy, is known to hold. The two can differ by unsaved batches,
 // so each retains the large records that its own batches displace, until it knows that the other has those batches.
+//
+// A record may be a *loan* (see borrower.h). If its value is missing, it is a *placeholder*, which does not make the
+// copy incomplete.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "replication/protocol.h"
@@ -27,6 +31,8 @@ struct Record {
 };
 
 using VersionedRecords = absl::btree_map<std::string, Record, std::less<>>;
+
+Change make_placeholder(std::string key, uint64_t version, const LoanId& loan);
 
 /// Applies `change`, and passes each record that it replaces or erases to `on_displaced` first.
 void apply_change(VersionedRecords& records, Change change, uint64_t generation,
@@ -52,6 +58,17 @@ class ReplicaStore {
   /// Calls `visitor` with the rest of the key and the value of each record under `prefix`, in key order. It
   /// skips missing values.
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) const;
+
+  /// Returns the loans by key, and their number by lender.
+  const absl::btree_map<std::string, LoanId>& get_loans() const { return loans_; }
+  const std::map<ProcessId, size_t>& get_loan_counts() const { return loan_counts_; }
+  /// Returns null unless the record under `key` is a loan.
+  const LoanId* find_loan(const std::string& key) const;
+  bool has_placeholders() const { return placeholder_count_ > 0; }
+  /// Supplies the value of a placeholder, if there is one with the key and version of `change`. It stays a loan.
+  void fill_placeholder(const Change& change);
+  /// Makes ordinary records of the loans that have their value and for which `is_forgotten` holds.
+  void forget_loans(absl::FunctionRef<bool(const LoanId&)> is_forgotten);
 
   /// Counts the changes of the copy in this process.
   uint64_t get_generation() const { return generation_; }
@@ -87,6 +104,9 @@ class ReplicaStore {
 
  private:
   void load_record(std::string_view key, const Message& value);
+  /// Counts a record whose value is missing, and clears `value`, which is that of a placeholder unless it is empty.
+  void add_missing_value(const std::string& key, Message& value);
+  void decrement_loan_count(const LoanId& loan);
   Mutation make_record_mutation(std::string_view key, const Record& record) const;
   void write_mutations(std::vector<Mutation> mutations);
   void write_with_position(std::vector<Mutation> mutations);
@@ -100,7 +120,10 @@ class ReplicaStore {
   VersionedRecords records_;
   PartAssembler part_assembler_;
   int64_t byte_count_ = 0;
-  size_t missing_count_ = 0;
+  size_t missing_count_ = 0;  ///< Without placeholders.
+  size_t placeholder_count_ = 0;
+  absl::btree_map<std::string, LoanId> loans_;
+  std::map<ProcessId, size_t> loan_counts_;
   uint64_t generation_ = 0;
   std::optional<uint64_t> shared_generation_;
   /// Each has the generation that displaced it. Only a recomputable copy has them.

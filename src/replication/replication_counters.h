@@ -10,6 +10,7 @@ struct ReplicationCounters {
   uint64_t primary_count = 0;  ///< Shards whose state machine runs here.
   uint64_t replica_count = 0;  ///< Copies held in any role.
   uint64_t held_bytes = 0;     ///< Keys and values of those copies.
+  uint64_t lent_bytes = 0;     ///< Bodies that the site has sent, and retains for their receivers.
 
   // Totals since the process started.
   uint64_t saved_batch_count = 0;

@@ -81,6 +81,8 @@ class Shard {
                                                                      Callback on_staged) = 0;
   /// Visits the records under `prefix` as of the last batch, in key order and without `prefix`.
   virtual void scan_records(std::string_view /*prefix*/, const Storage::Visitor& /*visitor*/) const {}
+  /// Returns whether the backup lacks `body`, which is or will be the value under `key`, since a lender holds it.
+  virtual bool is_borrowed(const std::string& /*key*/, const Buffer& /*body*/) const { return false; }
   /// Returns `part.data` in the storage in which this site's replica keeps the parts of the value.
   virtual Buffer place_part(const ValuePart& part) { return part.data; }
   /// Reports a checksum mismatch in the value that `description` names. If it returns true, no further batch is cut,

@@ -5,16 +5,17 @@
 
 namespace neap::replication {
 
-void ShardContext::send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
-  const Envelope envelope{get_view().number, shard, std::move(payload), get_view().recovery.reset_view_number};
+void SiteContext::send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
+  const View& view = membership.get_view();
+  const Envelope envelope{view.number, shard, std::move(payload), view.recovery.reset_view_number};
   Message message = encode(envelope);
   if (const auto* segment = std::get_if<LogSegment>(&envelope.payload)) {
-    site_.platform.trace.add_count(segment->is_body_stream ? "sent_background_bytes" : "sent_log_bytes",
-                                   message.get_byte_count());
+    platform.trace.add_count(segment->is_body_stream ? "sent_background_bytes" : "sent_log_bytes",
+                             message.get_byte_count());
   } else if (std::holds_alternative<ChannelSegment>(envelope.payload)) {
-    site_.platform.trace.add_count("sent_channel_bytes", message.get_byte_count());
+    platform.trace.add_count("sent_channel_bytes", message.get_byte_count());
   }
-  site_.messenger.send_message(receiver, Service::kReplication, priority, std::move(message));
+  messenger.send_message(receiver, Service::kReplication, priority, std::move(message));
 }
 
 void ShardContext::propose_replicas(const ProcessId& primary, const ProcessId& backup, std::string_view fault_point) {
@@ -28,6 +29,11 @@ void ShardContext::propose_backup(const ProcessId& backup, bool is_incomplete, s
 
 void ShardContext::propose_abandonment(const ProcessId& replica) {
   propose_once(AbandonReplica{id_, config_.epoch, replica}, "replication.abandonment_proposed");
+}
+
+void ShardContext::propose_lenders(ShardLenders lenders) {
+  site_.membership.propose_change(ReplaceLenders{id_, config_.epoch, std::move(lenders)});
+  site_.platform.reach_fault_point("replication.lenders_proposed");
 }
 
 void ShardContext::report_size(uint64_t byte_count) {

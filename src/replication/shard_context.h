@@ -8,6 +8,8 @@
 
 namespace neap::replication {
 
+class LoanTable;
+
 /// What all replicas of a site share.
 struct SiteContext {
   Platform& platform;
@@ -16,6 +18,10 @@ struct SiteContext {
   ReplicationCounters counters;
   uint64_t last_stream_id = 0;
   TimePoint next_scrub_time = TimePoint::min();
+  LoanTable* loan_table = nullptr;
+
+  /// Sends `payload` to the replica of `shard` on `receiver`. The caller has verified its values.
+  void send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const;
 };
 
 /// What the components of one replica share: its shard's configuration, and the ways to reach peers and voters.
@@ -28,6 +34,7 @@ class ShardContext {
   ReplicationCounters& get_counters() const { return site_.counters; }
   const View& get_view() const { return site_.membership.get_view(); }
   ProcessId get_local_process() const { return site_.membership.get_local_process(); }
+  LoanTable& get_loan_table() const { return *site_.loan_table; }
   uint64_t allocate_stream_id() { return ++site_.last_stream_id; }
 
   const ShardConfig& get_config() const { return config_; }
@@ -51,8 +58,9 @@ class ShardContext {
     return site_.next_scrub_time - now;
   }
 
-  /// Sends `payload` to the replica of `shard` on `receiver`. The caller has verified its values.
-  void send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const;
+  void send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const {
+    site_.send_payload(receiver, shard, priority, std::move(payload));
+  }
 
   /// Proposes the next configuration and reaches `fault_point`. A replica makes at most one proposal in an epoch, so
   /// further calls do nothing until the epoch changes. Epoch 0 is exempt, because the voters may drop its proposals.
@@ -68,6 +76,7 @@ class ShardContext {
     site_.membership.propose_change(AbandonReplica{id_, config_.epoch, config_.primary});
     site_.membership.propose_change(AbandonReplica{id_, config_.epoch, config_.backup});
   }
+  void propose_lenders(ShardLenders lenders);
   /// Updates ShardConfig::byte_count if it is far from `byte_count`. Call it after each change of either.
   void report_size(uint64_t byte_count);
 

@@ -28,6 +28,15 @@ ShardHealth get_shard_health(const View& view, const ShardConfig& config) {
       health.awaited_sites.push_back(config.predecessor);
     }
   }
+  for (const ProcessId& lender : config.lenders.processes) {
+    health.is_under_replicated |= !is_process_live(view, lender);
+  }
+  for (const SiteId holder : config.lenders.awaited_sites) {
+    health.is_under_replicated = health.is_unavailable = true;
+    if (!view.is_site_live(holder) && std::ranges::count(health.awaited_sites, holder) == 0) {
+      health.awaited_sites.push_back(holder);
+    }
+  }
   health.is_moving = (config.target_primary != kNoSite && config.target_primary != config.primary.site) ||
                      (config.target_backup != kNoSite && config.target_backup != config.backup.site);
   return health;

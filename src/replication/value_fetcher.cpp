@@ -1,17 +1,20 @@
 #include "replication/value_fetcher.h"
 
+#include "base/codec.h"
+#include "replication/loan_table.h"
+
 namespace neap::replication {
-namespace {
 
-constexpr size_t kMaxRequestedCount = 512;
-
-}  // namespace
-
-ValueReply answer_value_request(const ReplicaStore& store, const ValueRequest& request) {
+ValueReply answer_value_request(const LoanTable& loans, ShardId shard, const ReplicaStore* store,
+                                const ValueRequest& request) {
   ValueReply reply{request.request_id};
   size_t reply_bytes = 0;
   for (const auto& [key, version] : request.records) {
-    const Message* value = store.find_value(key, version);
+    const Buffer* body =
+        request.loans.empty() ? nullptr : loans.find_body(shard, request.loans.at(reply.changes.size()));
+    const Message lent_value = body != nullptr ? encode(*body) : Message();
+    const Message* stored_value = store != nullptr ? store->find_value(key, version) : nullptr;
+    const Message* value = body != nullptr ? &lent_value : stored_value;
     reply.lacks_value = value == nullptr || (reply_bytes < kReplyBytes && !value->is_intact());
     if (reply.lacks_value || reply_bytes >= kReplyBytes) {
       break;
@@ -36,7 +39,7 @@ void ValueFetcher::request_values() {
   const VersionedRecords& records = store_.get_records();
   for (auto entry = records.lower_bound(first_key_);
        entry != records.end() && request.records.size() < kMaxRequestedCount; ++entry) {
-    if (entry->second.is_missing) {
+    if (entry->second.is_missing && store_.find_loan(entry->first) == nullptr) {
       request.records.emplace_back(entry->first, entry->second.version);
     }
   }

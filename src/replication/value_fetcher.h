@@ -12,7 +12,11 @@
 
 namespace neap::replication {
 
-ValueReply answer_value_request(const ReplicaStore& store, const ValueRequest& request);
+inline constexpr size_t kMaxRequestedCount = 512;
+
+/// Answers from the site's loans to `shard`, and from its copy of the shard unless `store` is null.
+ValueReply answer_value_request(const LoanTable& loans, ShardId shard, const ReplicaStore* store,
+                                const ValueRequest& request);
 
 class ValueFetcher {
  public:

@@ -265,7 +265,9 @@ void LineageLog::finish_flush(Flush flush, std::vector<Mutation>& mutations) {
   bodies_.release_bodies(std::exchange(previous_read_ids_, std::move(flush.generation.read_ids)));
   bodies_.release_bodies(flush.body_ids);
   if (!NEAP_HAS_DEFECT("truncated_lineage")) {
+    const uint64_t derived_bytes = bodies_.get_derived_bytes();
     bodies_.save_bodies(flush.body_ids);
+    platform_.trace.add_count("flushed_bytes", derived_bytes - bodies_.get_derived_bytes());
   }
   platform_.reach_fault_point("lineage.flush_finished");
 }

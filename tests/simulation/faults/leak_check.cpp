@@ -33,6 +33,9 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
       return fmt::format("a recorded size of {} bytes, which can retain a standby, for shard {} of {} bytes",
                          recorded_bytes, replica.shard, replica.byte_count);
     }
+    if (!view.shards.at(replica.shard).lenders.processes.empty()) {
+      return fmt::format("a lender of shard {} in its view", replica.shard);
+    }
     if (const std::string leak = find_leaked_record(site.get_replica_manager(), replica.shard); !leak.empty()) {
       return fmt::format("{} in shard {}", leak, replica.shard);
     }
@@ -47,6 +50,9 @@ std::string find_site_leak(Site& site, const SimulatedDisk& disk) {
   }
   if (!view.program_homes->empty()) {
     return "the home of program " + format_uid(view.program_homes->begin()->first);
+  }
+  if (const uint64_t lent_bytes = site.get_report().replication.lent_bytes; lent_bytes > 0) {
+    return fmt::format("loans of {} bytes", lent_bytes);
   }
   const EngineCounters engine = site.get_report().engine;
   if (engine.program_count + engine.frame_count + engine.running_task_count + engine.private_item_count > 0) {

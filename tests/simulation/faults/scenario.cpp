@@ -67,6 +67,9 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.has_private_memory = true;
   options.host.limits.scrub_pause = trade_off_random.draw_value<Duration>({1s, 10s, 1h});
   options.host.limits.audit_fraction = RandomSource(options.seed + 1).draw_value({0.01, 0.01, 0.2});
+  RandomSource loan_random(options.seed + 2);
+  options.host.limits.min_loan_time = loan_random.draw_value<Duration>({500ms, 4s, 20s});
+  options.host.trade_offs.replicates_received_bodies = loan_random.draw_chance(0.1);
   options.select_error = [&faulty_site](size_t index, const Task& task) {
     return faulty_site.select_error(index, task);
   };

@@ -13,6 +13,7 @@ struct Value {
   uint64_t message_index = 0;
   Buffer padding;
   std::map<ShardId, WriteId> causal_writes;
+  std::string body_key;
 };
 
 Buffer get_padding(size_t byte_count) {
@@ -35,7 +36,8 @@ CheckingStateMachine::CheckingStateMachine(Shard& shard, const RecordMap& record
     if (key == kSummaryKey) {
       summary_ = decode<Summary>(value);
     } else {
-      checksums_[key] = compute_checksum(key, decode<Value>(value));
+      checksums_[key] = compute_checksum(
+          key, key.starts_with(kBodyKeyPrefix) ? Value{.padding = decode<Buffer>(value)} : decode<Value>(value));
       data_checksum += checksums_[key];
     }
   }
@@ -90,9 +92,10 @@ void CheckingStateMachine::erase_records(Mutation::Kind kind, const std::string&
   mutations_.push_back({kind, key});
 }
 
-void CheckingStateMachine::send_message(ShardId receiver, size_t byte_count) {
+void CheckingStateMachine::send_message(ShardId receiver, size_t byte_count, const std::string& body_key) {
   record_write();
-  Value value{summary_.write, summary_.sent_counts[receiver]++, get_padding(byte_count), summary_.causal_writes};
+  Value value{summary_.write, summary_.sent_counts[receiver]++, get_padding(byte_count), summary_.causal_writes,
+              body_key};
   value.causal_writes[shard_.get_id()] = summary_.write;
   shard_.send_message(receiver, encode(value));
 }
@@ -129,6 +132,12 @@ void CheckingStateMachine::handle_message(ShardId sender, const Message& message
   }
   record_saved_write(sender, value.write);
   record_write();
+  if (!value.body_key.empty()) {
+    const std::string key = kBodyKeyPrefix + value.body_key;
+    const uint64_t checksum = compute_checksum(key, {.padding = value.padding});
+    summary_.data_checksum += checksum - std::exchange(checksums_[key], checksum);
+    mutations_.push_back({Mutation::Kind::kPut, key, encode(value.padding)});
+  }
 }
 
 }  // namespace neap

@@ -15,6 +15,7 @@ class CheckingStateMachine final : public StateMachine {
   using SavedHandler = std::function<void(ShardId shard, WriteId write)>;
 
   static constexpr std::string_view kSummaryKey = "summary";
+  static constexpr const char* kBodyKeyPrefix = "body/";
 
   /// The record under kSummaryKey, which every write changes.
   struct Summary {
@@ -38,7 +39,8 @@ class CheckingStateMachine final : public StateMachine {
   void stage_records(size_t record_count, size_t byte_count);
   bool is_staging() const { return staged_changes_ != nullptr; }
   void erase_records(Mutation::Kind kind, const std::string& key);
-  void send_message(ShardId receiver, size_t byte_count);
+  /// If `body_key` is not empty, the receiver stores the message's body as a record under it, which can be a loan.
+  void send_message(ShardId receiver, size_t byte_count, const std::string& body_key = "");
   /// Has the present state confirmed, as for the reply to a read or a write.
   void confirm_state(Callback on_confirmed = [] {});
   const Summary& get_summary() const { return summary_; }

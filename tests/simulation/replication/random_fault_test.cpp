@@ -44,6 +44,8 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
     options.link_mbit = generate_below(4) == 0 ? 100 : 1000;
     options.sync_latency = generate_below(4) == 0 ? 20ms : 1ms;
     options.limits.min_large_shard_bytes = 100'000;
+    options.limits.min_lineage_bytes = 2048;
+    options.limits.min_loan_time = GetParam() % 2 == 0 ? 2s : 40s;
     cluster.add_site(options);
   }
 
@@ -72,11 +74,28 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void send_body() {
+    std::vector<ShardId> shards;
+    for (const auto& [shard, config] : cluster.get_view().shards) {
+      if (config.kind == ShardKind::kRecomputable) {
+        shards.push_back(shard);
+      }
+    }
+    if (auto* sender = shards.empty() ? nullptr : cluster.find_state_machine(shards[generate_below(shards.size())])) {
+      const ShardId receiver = shards[generate_below(shards.size())];
+      const size_t byte_count = generate_below(100'000);
+      sender->send_message(receiver, byte_count, std::to_string(generate_below(20)));
+    }
+  }
+
   void run_load(Duration duration) {
     for (const TimePoint end = simulator.get_time() + duration; simulator.get_time() < end && !HasFailure();) {
       Site& site = select_site();
       for (uint64_t count = generate_below(8); count > 0 && !site.state_machines.empty(); --count) {
         run_operation(site);
+      }
+      if (sends_bodies) {
+        send_body();
       }
       simulator.run_for(simulator.generate_duration(16ms));
     }
@@ -240,11 +259,14 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t> {
 
   size_t count_lost_shards() const { return cluster.get_view().next_shard_id - 1 - cluster.get_view().shards.size(); }
 
+  void run_rounds();
+
+  bool sends_bodies = false;
   ReplicatedCluster cluster{GetParam(), 0};
   Simulator& simulator = cluster.get_simulator();
 };
 
-TEST_P(RandomFaultTest, KeepsPromisesAndRecovers) {
+void RandomFaultTest::run_rounds() {
   for (uint64_t count = 3 + generate_below(4); count > 0; --count) {
     add_random_site();
     run_load(simulator.generate_duration(100ms));
@@ -266,6 +288,15 @@ TEST_P(RandomFaultTest, KeepsPromisesAndRecovers) {
   for (const auto& [name, count] : simulator.get_fault_point_counts()) {
     RecordProperty(name, std::to_string(count));
   }
+}
+
+TEST_P(RandomFaultTest, KeepsPromisesAndRecovers) { run_rounds(); }
+
+using RandomLoanTest = RandomFaultTest;
+
+TEST_P(RandomLoanTest, KeepsPromisesWhileShardsBorrowBodies) {
+  sends_bodies = true;
+  run_rounds();
 }
 
 using RandomRepairTest = RandomFaultTest;
@@ -310,6 +341,7 @@ auto generate_seeds(uint64_t default_count) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, generate_seeds(400), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomLoanTest, generate_seeds(200), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRepairTest, generate_seeds(200), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultTest, testing::Values(103683, 103707, 104505, 700634),
                          testing::PrintToStringParamName());

@@ -15,6 +15,8 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<std::vector<ProcessId>>("ReplicaClosure");
   types.add_decoded_type<std::optional<replication::LogPosition>>("ReplicaPosition");
   types.add_decoded_type<replication::Record>("ReplicaRecord");
+  types.add_decoded_type<replication::LoanId>("LoanId");
+  types.add_decoded_type<replication::StoredLoan>("StoredLoan");
   types.add_decoded_type<SiteRecord>("SiteRecord");
   return types;
 }

@@ -1,0 +1,237 @@
+#include "replication/borrower.h"
+
+#include <ranges>
+
+#include "base/codec.h"
+
+namespace neap::replication {
+namespace {
+
+/// Bounds the view's size, and the sites that must not crash together with the primary.
+constexpr size_t kMaxLenderCount = 24;
+/// A site is listed once it has sent this many times SiteLimits::min_lineage_bytes, so that one message causes no view.
+constexpr uint64_t kMinLenderBodyCount = 16;
+/// A sender is idle after this fraction of SiteLimits::min_loan_time without a large body.
+constexpr int kIdleTimeDivisor = 2;
+/// Values are replicated in steps of this size, so that little is sent for records that are erased meanwhile.
+constexpr size_t kStagingBytes = size_t{8} << 20U;
+
+/// Returns the body of a value that is an encoded Buffer, or null.
+const Buffer* find_sole_body(const Message& value) {
+  if (value.attachments.size() != 1 || value.header.size() != sizeof(uint32_t)) {
+    return nullptr;
+  }
+  const Buffer& body = value.attachments.front();
+  const auto size = static_cast<uint32_t>(body.size());
+  return std::ranges::equal(value.header.as_span(), std::as_bytes(std::span(&size, 1))) ? &body : nullptr;
+}
+
+}  // namespace
+
+Borrower::Borrower(ShardContext& context, ReplicaStore& store, StagingTable& stagings, Shard& shard)
+    : context_(context), store_(store), stagings_(stagings), shard_(shard) {
+  // This site cannot be both holders. A follower with placeholders takes a snapshot, which then has these values.
+  store.forget_loans(
+      [site = context.get_local_process().site](const LoanId& loan) { return loan.lender.site == site; });
+}
+
+bool Borrower::is_suitable(const ProcessId& lender) const {
+  const View& view = context_.get_view();
+  const SiteInfo* local = view.find_site(context_.get_local_process().site);
+  const SiteInfo* backup = view.find_site(context_.get_config().backup.site);
+  const SiteInfo* remote = view.find_site(lender.site);
+  return local != nullptr && backup != nullptr && remote != nullptr && remote != local && remote->process == lender &&
+         remote->state == SiteState::kActive && (remote->zone != local->zone || backup->zone == local->zone) &&
+         (remote->get_host() != local->get_host() || backup->get_host() == local->get_host()) &&
+         !platform_.trade_offs.replicates_received_bodies;
+}
+
+bool Borrower::accepts_offers(const ProcessId& lender) const {
+  const auto sender = senders_.find(lender);
+  return context_.get_config().lenders.processes.contains(lender) && is_suitable(lender) &&
+         (sender == senders_.end() || sender->second.status == Status::kOpen);
+}
+
+bool Borrower::is_idle(const Sender& sender) const {
+  return platform_.loop.get_time() - sender.receive_time >= platform_.limits->min_loan_time / kIdleTimeDivisor;
+}
+
+void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& segment) {
+  const ShardConfig& config = context_.get_config();
+  if (config.kind != ShardKind::kRecomputable) {
+    return;
+  }
+  const std::optional<LoanOffer>& offer = segment.loan_offer;
+  const auto queried = queried_indexes_.find(sender);
+  const bool is_accepted = offer && offer->epoch == config.epoch && accepts_offers(sender) &&
+                           (queried == queried_indexes_.end() || offer->first_index >= queried->second);
+  const size_t min_body_bytes = offer ? offer->min_body_bytes : platform_.limits->min_lineage_bytes;
+  uint64_t next_index = offer ? offer->first_index : 0;
+  uint64_t byte_count = 0;
+  for (const Message& packet : segment.segment.entries) {
+    for (const Buffer& body : packet.attachments) {
+      if (body.size() >= min_body_bytes) {
+        byte_count += body.size();
+        if (is_accepted) {
+          offers_[make_address(body)] = {{sender, next_index++}, body};
+        }
+      }
+    }
+  }
+  if (byte_count == 0) {
+    return;
+  }
+  Sender& entry = senders_[sender];
+  entry.received_bytes += byte_count;
+  entry.receive_time = platform_.loop.get_time();
+  if (!config.lenders.processes.contains(sender)) {
+    update_lenders();
+  }
+}
+
+void Borrower::handle_query(const ProcessId& sender, const LoanQuery& query) {
+  if (const uint64_t epoch = context_.get_config().epoch; std::exchange(query_epoch_, epoch) != epoch) {
+    queried_indexes_.clear();
+  }
+  uint64_t& queried_index = queried_indexes_[sender];
+  // An offer that is older than the previous query waits behind a paused channel, or was never used.
+  absl::erase_if(offers_, [&](const auto& entry) {
+    return entry.second.loan.lender == sender && entry.second.loan.index < queried_index;
+  });
+  queried_index = std::max(queried_index, query.end_index);
+
+  LoanReport report{context_.get_id(), sender, query.end_index};
+  const auto report_loan = [&](const LoanId& loan) {
+    if (loan.lender.site == sender.site) {
+      report.needed_indexes.push_back(loan.index);
+    }
+  };
+  std::ranges::for_each(std::views::values(offers_), report_loan, &Offer::loan);
+  for (const auto& [key, loan] : store_.get_loans()) {
+    report_loan(loan);
+  }
+  std::ranges::sort(report.needed_indexes);
+  shard_.call_when_saved([this, report = std::move(report)] {
+    context_.send_payload(report.lender.site, context_.get_id(), Priority::kControl, report);
+  });
+}
+
+std::vector<Change> Borrower::insert_placeholders(std::span<Change> changes) {
+  std::vector<Change> borrowed_changes;
+  for (Change& change : offers_.empty() ? std::span<Change>() : changes) {
+    const Buffer* body = find_sole_body(change.mutation.value);
+    if (const auto offer = body != nullptr ? offers_.find(make_address(*body)) : offers_.end();
+        offer != offers_.end()) {
+      platform_.trace.add_count("borrowed_bytes", body->size());
+      borrowed_changes.push_back(change);
+      change = make_placeholder(change.mutation.key, change.version, offer->second.loan);
+      platform_.reach_fault_point("replication.value_borrowed");
+    }
+  }
+  return borrowed_changes;
+}
+
+void Borrower::update_lenders() {
+  const std::set<ProcessId>& lenders = context_.get_config().lenders.processes;
+  for (const ProcessId& lender : lenders) {
+    const Sender& sender =
+        senders_.try_emplace(lender, Sender{.receive_time = platform_.loop.get_time()}).first->second;
+    if (sender.status == Status::kOpen && !store_.get_loan_counts().contains(lender) &&
+        (is_idle(sender) || !is_suitable(lender))) {
+      retire_lender(lender);
+    }
+  }
+  std::erase_if(senders_, [&](const auto& entry) {
+    return !lenders.contains(entry.first) && (entry.second.status == Status::kRetired || is_idle(entry.second));
+  });
+  absl::erase_if(offers_, [this](const auto& entry) { return !accepts_offers(entry.second.loan.lender); });
+  propose_lenders();
+  stage_due_values();
+  if (!senders_.empty() && !age_timer_.is_pending()) {
+    recent_generation_ = store_.get_generation();
+    age_timer_.start(platform_.limits->min_loan_time, [this] { advance_loan_age(); });
+  }
+}
+
+void Borrower::advance_loan_age() {
+  expired_generation_ = recent_generation_;
+  update_lenders();
+}
+
+void Borrower::retire_lender(const ProcessId& lender) {
+  senders_.at(lender).status = Status::kRetiring;
+  shard_.call_when_saved([this, lender] {
+    senders_.at(lender).status = Status::kRetired;
+    update_lenders();
+  });
+}
+
+void Borrower::propose_lenders() {
+  const ShardConfig& config = context_.get_config();
+  const std::pair base(config.epoch, config.lenders.version);
+  if (proposal_base_ == base) {
+    return;
+  }
+  ShardLenders lenders{config.lenders.version, config.lenders.processes};
+  std::erase_if(lenders.processes,
+                [this](const ProcessId& lender) { return senders_.at(lender).status == Status::kRetired; });
+  for (const auto& [process, sender] : senders_) {
+    if (sender.status == Status::kOpen && lenders.processes.size() < kMaxLenderCount &&
+        sender.received_bytes >= kMinLenderBodyCount * platform_.limits->min_lineage_bytes && is_suitable(process)) {
+      lenders.processes.insert(process);
+    }
+  }
+  if (lenders != config.lenders) {
+    proposal_base_ = base;
+    context_.propose_lenders(std::move(lenders));
+  }
+}
+
+void Borrower::stage_due_values() {
+  const auto are_all_suitable = [this] {
+    return std::ranges::all_of(std::views::keys(store_.get_loan_counts()),
+                               std::bind_front(&Borrower::is_suitable, this));
+  };
+  if (staging_ || (!expired_generation_ && are_all_suitable())) {
+    return;
+  }
+  std::vector<Buffer> bodies;
+  size_t byte_count = 0;
+  BodyPriority priority = BodyPriority::kOrdinary;
+  for (auto entry = store_.get_loans().begin(); entry != store_.get_loans().end() && byte_count < kStagingBytes;
+       ++entry) {
+    const Record& record = store_.get_records().at(entry->first);
+    const bool is_urgent = !is_suitable(entry->second.lender);
+    if (is_urgent || record.generation <= expired_generation_) {
+      priority = is_urgent ? BodyPriority::kUrgent : priority;
+      byte_count += bodies.emplace_back(record.value.attachments.front()).size();
+      staged_records_.emplace_back(entry->first, record.version);
+    }
+  }
+  if (bodies.empty()) {
+    expired_generation_.reset();
+    return;
+  }
+  platform_.trace.add_count("replicated_loan_bytes", byte_count);
+  staging_ = stagings_.add_staging(std::move(bodies), priority, [this] {
+    is_staged_ = true;
+    shard_.call_when_saved([this] { update_lenders(); });
+  });
+  platform_.reach_fault_point("replication.loan_replication_started");
+}
+
+void Borrower::collect_changes(std::vector<Mutation>& mutations) {
+  if (!std::exchange(is_staged_, false)) {
+    return;
+  }
+  for (const auto& [key, version] : std::exchange(staged_records_, {})) {
+    const auto record = store_.get_records().find(key);
+    if (record != store_.get_records().end() && record->second.version == version) {
+      mutations.push_back({Mutation::Kind::kPut, key, record->second.value});
+      offers_.erase(make_address(record->second.value.attachments.front()));
+    }
+  }
+  staging_.reset();
+}
+
+}  // namespace neap::replication

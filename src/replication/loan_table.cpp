@@ -1,0 +1,129 @@
+#include "replication/loan_table.h"
+
+#include "base/codec.h"
+#include "base/injected_defect.h"
+#include "replication/record_key.h"
+
+namespace neap::replication {
+namespace {
+
+/// Followed by the borrower, and by the incarnation and the index of a LoanId. The value is a StoredLoan.
+constexpr std::string_view kDiskPrefix = "loan/";
+/// A body that its borrower no longer needs stays for about this long, or until this much more has been lent.
+constexpr Duration kQueryInterval = std::chrono::seconds(1);
+constexpr uint64_t kMaxBytesPerQuery = uint64_t{32} << 20U;
+
+}  // namespace
+
+LoanTable::LoanTable(SiteContext& site) : site_(site) {
+  site.platform.storage.scan_prefix(kDiskPrefix, [this](std::string_view key, const Message& value) {
+    auto [loan, body] = decode<StoredLoan>(value);
+    Account& account = accounts_[parse_key_number<ShardId>(key.substr(kDiskPrefix.size()))];
+    account.is_on_disk = true;
+    add_loan(account, loan, std::move(body));
+  });
+}
+
+std::optional<LoanOffer> LoanTable::lend_bodies(ShardId borrower, std::span<const Message> packets) {
+  const ProcessId lender = site_.membership.get_local_process();
+  const auto& shards = site_.membership.get_view().shards;
+  const auto shard = shards.find(borrower);
+  // A site that is short of memory may be sending an item in order to free it.
+  if (shard == shards.end() || !shard->second.lenders.processes.contains(lender) ||
+      site_.platform.is_under_memory_pressure()) {
+    return std::nullopt;
+  }
+  const LoanOffer offer{shard->second.epoch, next_index_, site_.platform.limits->min_lineage_bytes};
+  for (const Message& packet : packets) {
+    for (const Buffer& body : packet.attachments) {
+      if (body.size() >= offer.min_body_bytes) {
+        add_loan(accounts_[borrower], {lender, next_index_++}, body);
+      }
+    }
+  }
+  return next_index_ > offer.first_index ? std::optional(offer) : std::nullopt;
+}
+
+void LoanTable::add_loan(Account& account, const LoanId& loan, Buffer body) {
+  byte_count_ += body.size();
+  account.bytes_since_query += body.size();
+  account.bodies.emplace_hint(account.bodies.end(), loan, std::move(body));
+  const bool is_query_due = account.bytes_since_query >= kMaxBytesPerQuery;
+  if (is_query_due || !query_timer_.is_pending()) {
+    query_timer_.start(is_query_due ? Duration() : kQueryInterval, [this] { send_queries(); });
+  }
+}
+
+void LoanTable::send_queries() {
+  for (auto next = accounts_.begin(); next != accounts_.end();) {
+    auto& [borrower, account] = *next++;
+    if (site_.membership.get_view().is_shard_lost(borrower)) {
+      release_loans(borrower, [](const LoanId& /*loan*/) { return true; });
+    } else {
+      send_query(borrower, account);
+    }
+  }
+  if (!accounts_.empty()) {
+    query_timer_.start(kQueryInterval, [this] { send_queries(); });
+  }
+}
+
+void LoanTable::send_query(ShardId borrower, Account& account) {
+  account.bytes_since_query = 0;
+  const auto& shards = site_.membership.get_view().shards;
+  if (const auto shard = shards.find(borrower); shard != shards.end()) {
+    // It has the priority of the offers, because it voids those that it overtakes.
+    site_.send_payload(shard->second.primary.site, borrower, Priority::kBulk, LoanQuery{next_index_});
+    site_.platform.reach_fault_point("replication.loans_queried");
+  }
+}
+
+void LoanTable::handle_report(const LoanReport& report) {
+  if (report.lender == site_.membership.get_local_process() && accounts_.contains(report.borrower)) {
+    release_loans(report.borrower, [&report](const LoanId& loan) {
+      return (loan.lender != report.lender || loan.index < report.end_index) &&
+             (NEAP_HAS_DEFECT("released_loan") || !std::ranges::binary_search(report.needed_indexes, loan.index));
+    });
+    site_.platform.reach_fault_point("replication.loans_released");
+  }
+}
+
+void LoanTable::release_loans(ShardId borrower, const std::function<bool(const LoanId&)>& is_released) {
+  Account& account = accounts_.at(borrower);
+  absl::erase_if(account.bodies, [&](const auto& entry) {
+    const bool is_erased = is_released(entry.first);
+    byte_count_ -= is_erased ? entry.second.size() : 0;
+    return is_erased;
+  });
+  if (account.bodies.empty()) {
+    if (account.is_on_disk) {
+      site_.platform.storage.write_batch({{Mutation::Kind::kErasePrefix, make_key(kDiskPrefix, borrower)}}, [] {});
+    }
+    accounts_.erase(borrower);
+  }
+}
+
+const Buffer* LoanTable::find_body(ShardId borrower, const LoanId& loan) const {
+  const auto account = accounts_.find(borrower);
+  if (account == accounts_.end()) {
+    return nullptr;
+  }
+  const auto entry = account->second.bodies.find(loan);
+  return entry != account->second.bodies.end() ? &entry->second : nullptr;
+}
+
+void LoanTable::close() {
+  query_timer_.cancel();
+  for (const auto& [borrower, account] : accounts_) {
+    std::vector<Mutation> mutations{{Mutation::Kind::kErasePrefix, make_key(kDiskPrefix, borrower)}};
+    for (const auto& [loan, body] : account.bodies) {
+      if (body.is_intact()) {
+        mutations.push_back({Mutation::Kind::kPut, make_key(kDiskPrefix, borrower, loan.lender.incarnation, loan.index),
+                             encode(StoredLoan{loan, body})});
+      }
+    }
+    site_.platform.storage.write_batch(std::move(mutations), [] {});
+  }
+}
+
+}  // namespace neap::replication
