@@ -1,4 +1,5 @@
 #include "checkpoint/object_upload.h"
+#include "checkpoint/holder_selection.h"
 
 namespace neap::checkpoint {
 namespace {
@@ -7,42 +8,17 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStallTimeout = 10s;
+constexpr Duration kSubstitutionDelay = 8s;
 constexpr size_t kMinCopyCount = 2;
 
 }  // namespace
-
-SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const std::vector<SiteId>& holders,
-                     const std::set<SiteId>& excluded_sites) {
-  std::set<std::string_view> hosts;
-  std::set<std::string_view> zones;
-  for (const SiteId holder : holders) {
-    if (const SiteInfo* info = view.find_site(holder)) {
-      hosts.insert(info->get_host());
-      zones.insert(info->zone);
-    }
-  }
-  const bool needs_other_zone = holders.size() + 1 == StoredObject::kCopyCount && zones.size() == 1;
-  const SiteId backup_site = view.shards.contains(shard) ? view.shards.at(shard).backup.site : kNoSite;
-  const auto rank_site = [&](const SiteInfo& info) {
-    const SiteId site = info.process.site;
-    return std::tuple(needs_other_zone && zones.contains(info.zone), hosts.contains(info.get_host()),
-                      site != local_site && site != backup_site, site - local_site);
-  };
-  const SiteInfo* best = nullptr;
-  for (const auto& [site, info] : view.sites) {
-    if (info.state == SiteState::kActive && !excluded_sites.contains(site) &&
-        (best == nullptr || rank_site(info) < rank_site(*best))) {
-      best = &info;
-    }
-  }
-  return best == nullptr ? kNoSite : best->process.site;
-}
 
 ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, const Message& contents, ObjectLabel label,
                            ReplicaRange replica_range, Handler on_end)
     : Transfer(context, program),
       request_{split_object(contents, blocks_), label, std::move(replica_range)},
-      on_end_(std::move(on_end)) {
+      on_end_(std::move(on_end)),
+      substitution_time_(get_platform().loop.get_time() + kSubstitutionDelay) {
   poll_holders();
 }
 
@@ -60,6 +36,14 @@ void ObjectUpload::poll_holders() {
       drop_holder(site);
     }
   }
+  // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
+  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount &&
+      get_platform().loop.get_time() >= substitution_time_) {
+    substitution_time_ = TimePoint::max();
+    std::vector<SiteId> finished_holders = holders_;
+    std::erase(finished_holders, unfinished_holders_.begin()->first);
+    add_holder(finished_holders);
+  }
   add_holders();
 }
 
@@ -69,17 +53,24 @@ void ObjectUpload::drop_holder(SiteId site) {
   get_platform().reach_fault_point("checkpoint.holder_replaced");
 }
 
+bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
+  const SiteId site =
+      select_holder(get_view(), request_.replica_range.shard, get_local_site(), other_holders, asked_sites_);
+  if (site == kNoSite) {
+    return false;
+  }
+  asked_sites_.insert(site);
+  holders_.push_back(site);
+  unfinished_holders_[site].change_time = get_platform().loop.get_time();
+  send_payload(site, request_);
+  return true;
+}
+
 void ObjectUpload::add_holders() {
-  while (holders_.size() < StoredObject::kCopyCount) {
-    const SiteId site =
-        select_holder(get_view(), request_.replica_range.shard, get_local_site(), holders_, asked_sites_);
-    if (site == kNoSite) {
-      break;
-    }
-    asked_sites_.insert(site);
-    holders_.push_back(site);
-    unfinished_holders_[site].change_time = get_platform().loop.get_time();
-    send_payload(site, request_);
+  while (holders_.size() < StoredObject::kCopyCount && add_holder(holders_)) {
+  }
+  if (holders_.size() > StoredObject::kCopyCount && unfinished_holders_.size() == 1) {
+    drop_holder(unfinished_holders_.begin()->first);
   }
   if (unfinished_holders_.empty()) {
     timer_.start({}, [this] {

@@ -5,12 +5,6 @@
 
 namespace neap::checkpoint {
 
-/// Returns the best further holder for an object of `shard` on `local_site`, or kNoSite if none is left. The copies get
-/// different hosts, and two zones, where the pool has them. Within that, the shard's replicas come first, since they
-/// have most of the bytes, and then the sites that follow `local_site` by id, which spreads the load evenly.
-SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const std::vector<SiteId>& holders,
-                     const std::set<SiteId>& excluded_sites);
-
 /// Has an object stored by StoredObject::kCopyCount sites, and replaces those that fail, refuse or stall.
 class ObjectUpload final : public Transfer {
  public:
@@ -31,11 +25,14 @@ class ObjectUpload final : public Transfer {
 
   void poll_holders();
   void drop_holder(SiteId site);
+  /// Returns false if no site is left.
+  bool add_holder(const std::vector<SiteId>& other_holders);
   void add_holders();
 
   BlockMap blocks_;
   StoreRequest request_;
   Handler on_end_;
+  TimePoint substitution_time_;
   std::vector<SiteId> holders_;
   std::map<SiteId, Progress> unfinished_holders_;
   std::set<SiteId> asked_sites_;

@@ -10,8 +10,8 @@ from test_recovery import recover_cluster, start_site, stop_sites
 
 # Two chains of 1,200 steps on items of 1 MB, with one input.
 ARGUMENTS = [2, 1200, 125_000, 1, 0]
-# At five cycles an iteration, a chain takes over 15 s even at 6 GHz.
-DELAY_COUNT = 16_000_000
+# At five cycles an iteration, a chain takes over 12 s even at 6 GHz. The first checkpoint is due after 10 s.
+DELAY_COUNT = 13_000_000
 
 
 def list_checkpoint_files(cluster, indices):

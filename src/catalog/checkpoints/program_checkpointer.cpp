@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "catalog/program_output.h"
+#include "checkpoint/holder_selection.h"
 #include "membership/program_homes.h"
 #include "memory/record_key.h"
 
@@ -135,9 +136,7 @@ void ProgramCheckpointer::start_round(bool is_stored) {
     round_->add_participant(shard);
   }
   const View& view = services_.get_view();
-  const auto lacks_copy = [&view](const StoredObject& object) {
-    return object.count_live_holders(view) < std::min(StoredObject::kCopyCount, view.sites.size());
-  };
+  const auto lacks_copy = [&view](const StoredObject& object) { return checkpoint::lacks_copies(view, object); };
   for (ShardId shard = 1; is_stored && shard <= kCatalogShardCount; ++shard) {
     const bool is_due =
         state_.relocation_count > 0

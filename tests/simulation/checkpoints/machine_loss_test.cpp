@@ -113,5 +113,22 @@ TEST_P(MachineLoss, ProgramResumesAfterARecoveryWithoutAQuorum) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MachineLoss, testing::Range<uint64_t>(1, 9));
 
+TEST(ZoneLoss, InputsFollowIntoAZoneThatJoinsLater) {
+  SimulatedClusterOptions options = CheckpointFixture::make_options(3);
+  options.configure_site = [](size_t index, MembershipOptions& site) { site.zone = index < 3 ? "first" : "second"; };
+  CheckpointFixture fixture(options);
+  fixture.submit_chains({.chain_count = 3, .duration = 100s});
+  fixture.run_until_fault_point("checkpoint.committed");
+  for (int count = 0; count < 3; ++count) {
+    fixture.cluster.add_site();
+  }
+  fixture.run_for(60s);
+  fixture.cut_power({0, 1, 2});
+  fixture.run_for(5s);
+  recover_cluster(fixture.client, plan_recovery(fixture.client));
+  fixture.expect_undisturbed_result();
+  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+}
+
 }  // namespace
 }  // namespace neap

@@ -121,6 +121,16 @@ TEST(Checkpoints, ProgramFinishesWhileAllMachinesCrashEverySixSeconds) {
   EXPECT_GT(fixture.get_info().rollback_count, 100);
 }
 
+TEST(Checkpoints, OneSlowDiskDelaysNoCheckpointPastTheLossBound) {
+  Fixture fixture(Fixture::make_options(5));
+  fixture.submit_chains({.chain_count = 5, .duration = 100s, .item_bytes = 6 << 20, .input_count = 0});
+  fixture.run_until_fault_point("checkpoint.committed");
+  fixture.cluster.get_host(2).set_options({.disk_bytes_per_s = 1e6 / 2});
+  fixture.run_until_fault_point("checkpoint.started");
+  EXPECT_LT(fixture.run_until_fault_point("checkpoint.committed"), 15s);
+  EXPECT_GT(fixture.count_fault_point("checkpoint.holder_replaced"), 0);
+}
+
 TEST(Checkpoints, DamagedFilesAreNeverLoaded) {
   for (const size_t damaged_site_count : {2, 3}) {
     Fixture fixture(Fixture::make_options(3));

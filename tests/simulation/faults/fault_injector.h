@@ -16,6 +16,8 @@ class FaultInjector {
   void inject_random_fault();
   /// Cuts off both replicas of a recomputable shard that holds a copy of a named item. Returns false if there is none.
   bool isolate_reader(Duration duration);
+  /// Makes a program that has a checkpoint roll back, or takes the replicas of its catalog shard away for `duration`.
+  void interrupt_checkpointed_program(Duration duration);
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Damages `value` if a fault waits for a value with `role`.
   void handle_task_value(TaskValueObserver::Role role, const Buffer& value);

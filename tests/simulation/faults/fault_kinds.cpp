@@ -184,6 +184,28 @@ bool FaultInjector::isolate_reader(Duration duration) {
   return false;
 }
 
+void FaultInjector::interrupt_checkpointed_program(Duration duration) {
+  const View& view = monitor_.get_newest_view();
+  if (view.program_homes->empty() || !is_effect_covered(ProcessEffect::kCrash)) {
+    return;
+  }
+  is_shard_loss_permitted_ = true;
+  ++counters_["fault.outage_after_checkpoint"];
+  const ShardConfig& home = view.shards.at(view.program_homes->begin()->second.shard);
+  const auto primary = monitor_.find_site_index(home.primary.site);
+  const auto backup = monitor_.find_site_index(home.backup.site);
+  if (!primary || !backup || random_.draw_chance(0.5)) {
+    (this->*random_.draw_value({&FaultInjector::crash_replica_pair, &FaultInjector::cut_all_power}))(draw_site());
+  } else if (random_.draw_chance(0.5)) {
+    isolate_pair(*primary, *backup, duration);
+  } else {
+    for (const size_t index : {*primary, *backup}) {
+      cluster_.kill_site(index);
+      supervisor_.set_downtime(index, duration);
+    }
+  }
+}
+
 void FaultInjector::isolate_replica_pair(size_t index) { isolate_pair(index, draw_partner(index)); }
 
 void FaultInjector::isolate_pair(size_t first_index, size_t second_index, Duration min_duration) {

@@ -58,6 +58,12 @@ class ProgramGenerator {
                    uint32_t key_count);
 
   ProgramCase draw_program();
+  ProgramCase draw_recomputable_program() {
+    const double probability = std::exchange(durable_probability_, 0);
+    ProgramCase program = draw_program();
+    durable_probability_ = probability;
+    return program;
+  }
   /// Returns a program that is not durable, and runs at least `step_count` tasks one after another.
   ProgramCase draw_long_chains(uint64_t step_count);
   /// Returns a program that is not durable, and reads named items.

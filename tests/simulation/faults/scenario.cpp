@@ -150,6 +150,7 @@ class Scenario {
     if (faulty_site_.is_enabled()) {
       run_with_faulty_site();
     }
+    run_checkpoint_outages();
     injector_.heal_cluster();
     if (is_progress_promised_) {
       demand_bounded_loss();
@@ -242,6 +243,22 @@ class Scenario {
       injector_.inject_random_fault();
     }
     ++report_.counters["scenario.faulty_site"];
+  }
+
+  /// Programs roll back and are relocated again and again. Random faults relocate one in under 0.5% of the seeds.
+  void run_checkpoint_outages() {
+    const Duration loss_bound = cluster_.get_host(0).get_options().limits.max_progress_loss;
+    for (size_t count = loss_bound < 6s ? random_.draw_value({0, 2, 5}) : 0; count > 0; --count) {
+      programs_.start_program(generator_.draw_recomputable_program());
+      const uint64_t checkpoint_count = simulator_.get_fault_point_count("checkpoint.committed");
+      for (int poll_count = 0; poll_count < 500; ++poll_count) {
+        simulator_.run_for(10ms);
+        if (simulator_.get_fault_point_count("checkpoint.committed") > checkpoint_count) {
+          injector_.interrupt_checkpointed_program(random_.draw_duration(500ms, 6s));
+          break;
+        }
+      }
+    }
   }
 
   void finish_item_operations(Duration timeout) {

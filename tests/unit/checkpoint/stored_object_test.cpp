@@ -2,7 +2,8 @@
 
 #include <random>
 
-#include "checkpoint/object_upload.h"
+#include "checkpoint/holder_selection.h"
+#include "checkpoint/object_blocks.h"
 
 namespace neap::checkpoint {
 namespace {

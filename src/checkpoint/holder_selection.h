@@ -1,0 +1,17 @@
+#pragma once
+
+#include "checkpoint/stored_object.h"
+
+namespace neap::checkpoint {
+
+/// Returns the best further holder for an object of `shard` on `local_site`, or kNoSite if none is left. The copies get
+/// different hosts, and two zones, where the pool has them. Within that, the shard's replicas come first, since they
+/// have most of the bytes, and then the sites that follow `local_site` by id, which spreads the load evenly.
+SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const std::vector<SiteId>& holders,
+                     const std::set<SiteId>& excluded_sites);
+
+/// Returns whether the live copies of `object` are on fewer sites, hosts or zones than select_holder() would give it
+/// now.
+bool lacks_copies(const View& view, const StoredObject& object);
+
+}  // namespace neap::checkpoint
