@@ -1,1 +1,1 @@
-neap_add_layer(checkpoint USES neap_membership PRIVATE_USES absl::strings)
+neap_add_layer(checkpoint USES neap_replication PRIVATE_USES absl::strings)

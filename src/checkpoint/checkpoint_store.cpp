@@ -138,8 +138,8 @@ void CheckpointStore::serve_block(SiteId requester, const Uid& program, const Bl
     context_.send_payload(requester, program, BlockReply{block, std::move(contents)});
   };
   for (const auto& [id, transfer] : context_.transfers) {
-    if (const Buffer* contents = transfer->find_block(block); contents != nullptr && contents->is_intact()) {
-      return send_reply(*contents);
+    if (transfer->get_program() == program && transfer->serve_block(requester, block)) {
+      return;
     }
   }
   if (checkpoint::ProgramFiles& files = open_program(program); files.has_block(block)) {

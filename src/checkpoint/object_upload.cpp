@@ -1,5 +1,6 @@
 #include "checkpoint/object_upload.h"
 #include "checkpoint/holder_selection.h"
+#include "replication/shard_health.h"
 
 namespace neap::checkpoint {
 namespace {
@@ -9,7 +10,24 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStallTimeout = 10s;
 constexpr Duration kSubstitutionDelay = 8s;
+constexpr Duration kMaxPause = 20s;
 constexpr size_t kMinCopyCount = 2;
+
+bool is_copying_large_shard(const View& view, SiteId site) {
+  const auto is_leaving = [&view](const ProcessId& replica) {
+    return view.has_process(replica) && view.sites.at(replica.site).state == SiteState::kLeaving;
+  };
+  return std::ranges::any_of(view.shards, [&](const auto& entry) {
+    const ShardConfig& config = entry.second;
+    if (config.byte_count == 0 ||
+        (!config.has_holder(site) && site != config.target_primary && site != config.target_backup)) {
+      return false;
+    }
+    const ShardHealth health = get_shard_health(view, config);
+    return !health.is_unavailable &&
+           (health.is_under_replicated || is_leaving(config.primary) || is_leaving(config.backup));
+  });
+}
 
 }  // namespace
 
@@ -22,13 +40,32 @@ ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, const Messa
   poll_holders();
 }
 
-const Buffer* ObjectUpload::find_block(const BlockId& block) const {
+bool ObjectUpload::is_paused(SiteId holder) const {
+  return holder != get_local_site() && get_platform().loop.get_time() - start_time_ < kMaxPause &&
+         (is_copying_large_shard(get_view(), get_local_site()) || is_copying_large_shard(get_view(), holder));
+}
+
+bool ObjectUpload::serve_block(SiteId requester, const BlockId& block) {
   const auto found = blocks_.find(block);
-  return found == blocks_.end() ? nullptr : &found->second;
+  if (found == blocks_.end() || !unfinished_holders_.contains(requester)) {
+    return false;
+  }
+  if (is_paused(requester)) {
+    paused_requests_.emplace(requester, block);
+    get_platform().reach_fault_point("checkpoint.upload_paused");
+  } else {
+    send_payload(requester, BlockReply{block, found->second});
+  }
+  return true;
 }
 
 void ObjectUpload::poll_holders() {
   timer_.start(kPollInterval, [this] { poll_holders(); });
+  for (const auto& [requester, block] : std::exchange(paused_requests_, {})) {
+    if (serve_block(requester, block)) {
+      unfinished_holders_.at(requester).change_time = get_platform().loop.get_time();
+    }
+  }
   for (const auto& [site, progress] : std::map(unfinished_holders_)) {
     if (get_view().is_site_live(site) && get_platform().loop.get_time() - progress.change_time < kStallTimeout) {
       send_payload(site, request_);
@@ -37,7 +74,7 @@ void ObjectUpload::poll_holders() {
     }
   }
   // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
-  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount &&
+  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount && paused_requests_.empty() &&
       get_platform().loop.get_time() >= substitution_time_) {
     substitution_time_ = TimePoint::max();
     std::vector<SiteId> finished_holders = holders_;

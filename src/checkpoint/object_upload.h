@@ -6,6 +6,9 @@
 namespace neap::checkpoint {
 
 /// Has an object stored by StoredObject::kCopyCount sites, and replaces those that fail, refuse or stall.
+///
+/// It pauses while either end copies a large shard after a failure or for a leave. Sharing the link would prolong the
+/// time in which one more crash loses that shard.
 class ObjectUpload final : public Transfer {
  public:
   /// `object` is empty if fewer than two sites have stored it. The handler may destroy the upload.
@@ -15,7 +18,7 @@ class ObjectUpload final : public Transfer {
                ReplicaRange replica_range, Handler on_end);
 
   void handle_payload(SiteId sender, const Payload& payload) override;
-  const Buffer* find_block(const BlockId& block) const override;
+  bool serve_block(SiteId requester, const BlockId& block) override;
 
  private:
   struct Progress {
@@ -23,6 +26,7 @@ class ObjectUpload final : public Transfer {
     TimePoint change_time;
   };
 
+  bool is_paused(SiteId holder) const;
   void poll_holders();
   void drop_holder(SiteId site);
   /// Returns false if no site is left.
@@ -33,6 +37,8 @@ class ObjectUpload final : public Transfer {
   StoreRequest request_;
   Handler on_end_;
   TimePoint substitution_time_;
+  TimePoint start_time_ = get_platform().loop.get_time();
+  std::set<std::pair<SiteId, BlockId>> paused_requests_;
   std::vector<SiteId> holders_;
   std::map<SiteId, Progress> unfinished_holders_;
   std::set<SiteId> asked_sites_;

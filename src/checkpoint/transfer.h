@@ -31,8 +31,8 @@ class Transfer {
   const Uid& get_program() const { return program_; }
   /// Receives every message about the program.
   virtual void handle_payload(SiteId sender, const Payload& payload) = 0;
-  /// Returns null unless other sites may fetch `block` from this transfer.
-  virtual const Buffer* find_block(const BlockId& /*block*/) const { return nullptr; }
+  /// Returns whether this transfer answers the request, now or later.
+  virtual bool serve_block(SiteId /*requester*/, const BlockId& /*block*/) { return false; }
 
  protected:
   Platform& get_platform() const { return context_.platform; }

@@ -123,6 +123,8 @@ TEST(ZoneLoss, InputsFollowIntoAZoneThatJoinsLater) {
     fixture.cluster.add_site();
   }
   fixture.run_for(60s);
+  EXPECT_GT(fixture.get_info().checkpoint_task_count, 0);  // The client also learns of the new sites.
+  fixture.run_for(1s);
   fixture.cut_power({0, 1, 2});
   fixture.run_for(5s);
   recover_cluster(fixture.client, plan_recovery(fixture.client));

@@ -73,7 +73,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.select_error = [&faulty_site](size_t index, const Task& task) {
     return faulty_site.select_error(index, task);
   };
-  options.host.limits.max_progress_loss = RandomSource(options.seed + 1).draw_value<Duration>({300ms, 1200ms, 6s, 60s});
+  options.host.limits.max_progress_loss = RandomSource(options.seed + 2).draw_value<Duration>({300ms, 1200ms, 6s, 60s});
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
@@ -147,10 +147,10 @@ class Scenario {
     if (cluster_.get_site_count() >= 5 && random_.draw_chance(0.3)) {
       run_isolated_reader();
     }
+    run_checkpoint_outages();
     if (faulty_site_.is_enabled()) {
       run_with_faulty_site();
     }
-    run_checkpoint_outages();
     injector_.heal_cluster();
     if (is_progress_promised_) {
       demand_bounded_loss();
@@ -273,13 +273,13 @@ class Scenario {
     wait_until_idle();
   }
 
-  /// A shorter bound than the one that is checked may be less than the duration of one checkpoint.
+  /// A bound under 6 s may be less than the duration of one checkpoint, and a quarantine discards checkpoints.
   void demand_bounded_loss() try {
     constexpr int64_t kMaxStepCount = 1500;
     const Duration loss_bound = cluster_.get_host(0).get_options().limits.max_progress_loss;
     const int64_t step_count =
         2 * kLossCheckBoundCount * loss_bound / cluster_.get_executor_options().max_task_duration;
-    if (loss_bound >= 6s && step_count <= kMaxStepCount) {
+    if (loss_bound >= 6s && step_count <= kMaxStepCount && !faulty_site_.is_enabled()) {
       demand_stability();
       check_lost_shards();
       has_cut_power_ = true;

@@ -78,17 +78,22 @@ class SimulatedNight {
     const MachineModel& machine = options_.machine;
     sites_.resize(schedule_.get_initial_site_count());
     std::iota(sites_.begin(), sites_.end(), 0);
-    return {.seed = options_.benchmark.seed,
-            .site_count = sites_.size(),
-            .host = {.latency = convert_seconds(machine.link_rtt_ms * 0.225e-3),
-                     .jitter = convert_seconds(machine.link_rtt_ms * 0.05e-3),
-                     .link_mbit = machine.link_mbit,
-                     .message_cpu_time = convert_seconds(machine.message_cpu_us / 1e6),
-                     .kibibyte_cpu_time = convert_seconds(machine.kibibyte_cpu_us / 1e6),
-                     .handshake_cpu_time = 4ms},
-            .executor = {.worker_count = options_.benchmark.worker_count},
-            .configure_site = [this](size_t index, MembershipOptions&) { starting_host_index_ = index; },
-            .wrap_executor = std::bind_front(&SimulatedNight::wrap_executor, this)};
+    SimulatedClusterOptions options{
+        .seed = options_.benchmark.seed,
+        .site_count = sites_.size(),
+        .host = {.latency = convert_seconds(machine.link_rtt_ms * 0.225e-3),
+                 .jitter = convert_seconds(machine.link_rtt_ms * 0.05e-3),
+                 .link_mbit = machine.link_mbit,
+                 .message_cpu_time = convert_seconds(machine.message_cpu_us / 1e6),
+                 .kibibyte_cpu_time = convert_seconds(machine.kibibyte_cpu_us / 1e6),
+                 .handshake_cpu_time = 4ms},
+        .executor = {.worker_count = options_.benchmark.worker_count},
+        .configure_site = [this](size_t index, MembershipOptions&) { starting_host_index_ = index; },
+        .wrap_executor = std::bind_front(&SimulatedNight::wrap_executor, this)};
+    if (!options_.takes_checkpoints) {
+      options.host.limits.max_progress_loss = 24h;
+    }
+    return options;
   }
 
   std::unique_ptr<Executor> wrap_executor(Executor& executor, EventLoop& loop) {

@@ -29,6 +29,7 @@ struct NightOptions {
   bench::NightSize size;
   ForecastModel forecast;
   MachineModel machine;
+  bool takes_checkpoints = true;
 };
 
 /// Returns a report with fields of `neap bench --json`. `correct` means that every program succeeded.

@@ -50,6 +50,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--link-mbit", machine.link_mbit, "Bandwidth of each machine")->check(CLI::NonNegativeNumber);
   app.add_option("--link-rtt-ms", machine.link_rtt_ms, "Round trip")->check(CLI::NonNegativeNumber);
   app.add_option("--speed-ratio", machine.speed_ratio, "Fastest to slowest machine")->check(CLI::Range(1.0, 100.0));
+  app.add_flag("--no-checkpoints{false}", options.night.takes_checkpoints, "Shows what checkpoints cost");
   app.add_option("--daemon-cost-factor", options.daemon_cost_factor, "Multiplies all CPU costs of a daemon")
       ->check(CLI::NonNegativeNumber);
   app.add_option("--daemon-interference", machine.daemon_interference,
