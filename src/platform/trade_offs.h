@@ -20,7 +20,7 @@ struct TradeOffs {
   /// then spreads to sites that join, and 60 to 70% less stays on disk. Off because a night under a tight cap is no
   /// faster, and sends about a fifth more bytes (journal/memory-cap.md). Turn it on if disks are slower than links.
   bool offloads_before_spilling = false;
-  /// Checkpoints logged task outputs at 30 MB for each second of run time, instead of about 10. That halves the replay
+  /// Flushes logged task outputs at 30 MB for each second of run time, instead of about 10. That halves the replay
   /// after a crash. Off because it doubles the bytes sent, which costs more than rare crashes do
   /// (journal/message-stubs.md). Turn it on if stalls matter, or if each site crashes every few minutes.
   bool checkpoints_frequently = false;

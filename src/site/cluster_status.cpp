@@ -179,7 +179,7 @@ std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
                                            {"retransmission_count", replication.retransmission_count},
                                            {"checksum_mismatch_count", replication.checksum_mismatch_count},
                                            {"repaired_record_count", replication.repaired_record_count},
-                                           {"rollback_count", replication.rollback_count},
+                                           {"shard_revert_count", replication.rollback_count},
                                            {"scrubbed_bytes", replication.scrubbed_bytes},
                                            {"promotion_count", replication.promotion_count},
                                            {"catch_up_count", replication.catch_up_count}};

@@ -49,7 +49,7 @@ def test_damaged_tile_memory_is_repaired_counted_and_logged(start_cluster):
 
     cluster.put_item("resume", b"1")
     assert cluster.run_neap("result", program_id).stdout == EXPECTED_OUTPUT
-    assert sum_counter(cluster, "rollback_count") > 0
+    assert sum_counter(cluster, "shard_revert_count") > 0
     assert any("checksum mismatch" in path.read_text() for path in cluster.directory.glob("*.log"))
 
 
@@ -81,4 +81,4 @@ def test_stale_pointer_write_leaves_the_item_unchanged_on_a_cluster(start_cluste
     cluster = start_cluster(2, "--workers", 0)
     start_cluster(1, "--workers", 1, join=cluster)
     assert cluster.run_neap("run", MODULE, "--", "stale").stdout == EXPECTED_OUTPUT
-    assert sum_counter(cluster, "rollback_count") > 0
+    assert sum_counter(cluster, "shard_revert_count") > 0
