@@ -23,6 +23,8 @@ class TaskDispatcher {
   virtual void request_dispatch() = 0;
   /// Returns 0 once the workers are stopped.
   virtual uint32_t get_worker_count() const = 0;
+  /// Returns whether the workers have stopped, and the site's anchors are about to leave ahead of its shards.
+  virtual bool is_evacuating() const = 0;
 
   virtual Executor& get_executor() = 0;
   virtual AuditSender& get_audit_sender() = 0;

@@ -81,7 +81,8 @@ BatchPolicy WorkShard::select_batch_policy() const {
     // Until the move can begin, unlogged tasks would only fill the link.
     const bool is_move_due =
         config.target_primary == config.backup.site && !config.is_backup_incomplete() && !is_replaying();
-    policy.lineage_mode = has_workers && !is_move_due ? LineageLog::Mode::kLogging : LineageLog::Mode::kMoving;
+    policy.lineage_mode = (has_workers && !is_move_due) || dispatcher_.is_evacuating() ? LineageLog::Mode::kLogging
+                                                                                       : LineageLog::Mode::kMoving;
   }
   return policy;
 }
@@ -138,7 +139,8 @@ bool WorkShard::is_replaying() const {
 
 bool WorkShard::is_delaying_move() const {
   // The next primary would repeat a replay from its start.
-  return is_awaiting_receipts_ || (is_replaying() && dispatcher_.get_worker_count() > 0) ||
+  return is_awaiting_receipts_ || (!attempts_.empty() && dispatcher_.is_evacuating()) ||
+         (is_replaying() && dispatcher_.get_worker_count() > 0) ||
          (policy_.lineage_mode == LineageLog::Mode::kMoving &&
           std::ranges::any_of(attempts_, [](const auto& entry) { return entry.second.has_unfinished_flush(); }));
 }

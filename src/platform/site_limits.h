@@ -4,6 +4,10 @@
 
 namespace neap {
 
+namespace placement {
+struct Parameters;
+}
+
 /// Bounds on what a site accumulates.
 struct SiteLimits {
   /// Programs that send on a channel pause while this much of it is unacknowledged. It is two send windows, so that a
@@ -52,6 +56,7 @@ struct SiteLimits {
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.
   Duration upload_timeout = std::chrono::days(1);
+  const placement::Parameters* placement = nullptr;  ///< Null selects the defaults.
 };
 
 inline constexpr SiteLimits kDefaultSiteLimits;

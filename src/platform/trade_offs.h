@@ -28,6 +28,8 @@ struct TradeOffs {
   /// data may then crash together with no rollback, unless one is the other's backup. Off because those bytes cross the
   /// links twice, and tokens wait behind them (journal/loans.md). Turn it on if links are idle and such crashes common.
   bool replicates_received_bodies = false;
+  /// Balances anchors between two sites at a time, instead of by one plan for all sites of a collection.
+  bool balances_pairwise = false;
 };
 
 }  // namespace neap

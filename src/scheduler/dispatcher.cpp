@@ -15,6 +15,8 @@ constexpr Duration kThrottlePollInterval = 5ms;
 constexpr Duration kTimeSlice = 50ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
 constexpr Duration kTaskOverhead = 2us;
+/// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
+constexpr Duration kMinBackfillTime = 2ms;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ Dispatcher::Dispatcher(Platform& platform, Executor& executor, AuditSender& audi
 
 void Dispatcher::add_runner(FrameRunner& runner) {
   runners_.push_back(&runner);
+  runner.get_graph().get_anchors().get_loads().set_speed(speed_);
   retain_program(runner.get_link().get_id().program);
 }
 
@@ -65,11 +68,57 @@ std::vector<FrameRunner*> Dispatcher::list_backlogged_runners() const {
   std::vector<FrameRunner*> backlogged;
   std::ranges::copy_if(runners_, std::back_inserter(backlogged),
                        [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
-  std::ranges::stable_sort(backlogged, {}, [this](const FrameRunner* runner) {
-    const AttemptLink& link = runner->get_link();
-    return std::pair(link.get_urgency().deadline_unix_ms, programs_.at(link.get_id().program).run_time / kTimeSlice);
-  });
+  std::ranges::stable_sort(backlogged, {}, [this](const FrameRunner* runner) { return get_rank(*runner); });
   return backlogged;
+}
+
+std::tuple<int64_t, int64_t, double> Dispatcher::get_rank(const FrameRunner& runner) const {
+  const AttemptLink& link = runner.get_link();
+  const Duration run_time = programs_.at(link.get_id().program).run_time;
+  const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
+  if (anchors.anchor_count > 0 && runner.get_graph().is_coupled() && run_time < run_time_floor_ - kTimeSlice) {
+    return {link.get_urgency().deadline_unix_ms, INT64_MIN, -1.0 * anchors.remaining_time / anchors.run_time};
+  }
+  return {link.get_urgency().deadline_unix_ms, run_time / kTimeSlice, 0};
+}
+
+uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
+  const auto is_earlier = [&](const FrameRunner* other) {
+    return other != &runner && get_rank(*other) < get_rank(runner);
+  };
+  return static_cast<uint8_t>(std::max<ptrdiff_t>(UINT8_MAX - 1 - std::ranges::count_if(runners_, is_earlier), 0));
+}
+
+bool Dispatcher::needs_idle_core(const FrameRunner& runner) const {
+  if (runner.get_graph().is_coupled()) {
+    return std::lround(programs_.at(runner.get_link().get_id().program).thread_count) > 1;
+  }
+  return runner.get_mean_run_time() >= kMinBackfillTime && std::ranges::any_of(runners_, [&](const FrameRunner* other) {
+           return other->get_graph().is_coupled() && get_rank(*other) < get_rank(runner);
+         });
+}
+
+bool Dispatcher::has_idle_core() const {
+  auto thread_count = static_cast<int64_t>(replayed_tasks_.size());
+  for (const auto& [task, runner] : running_tasks_) {
+    thread_count += std::lround(programs_.at(runner->get_link().get_id().program).thread_count);
+  }
+  return thread_count < get_worker_count();
+}
+
+void Dispatcher::set_evacuating(bool is_evacuating) {
+  if (std::exchange(is_evacuating_, is_evacuating) && !is_evacuating) {
+    for (const FrameRunner* runner : runners_) {
+      runner->get_link().get_shard().call_when_saved([] {});  // The batch lets the shard move.
+    }
+  }
+}
+
+void Dispatcher::set_speed(double speed) {
+  speed_ = speed;
+  for (const FrameRunner* runner : runners_) {
+    runner->get_graph().get_anchors().get_loads().set_speed(speed);
+  }
 }
 
 void Dispatcher::request_dispatch() {
@@ -97,7 +146,8 @@ void Dispatcher::dispatch_tasks() {
         platform_.reach_fault_point("attempt.throttled");
         continue;
       }
-      while (executor_.has_capacity() && runner->submit_next_task()) {
+      const bool is_limited = needs_idle_core(*runner);
+      while (executor_.has_capacity() && (!is_limited || has_idle_core()) && runner->submit_next_task()) {
       }
       if (runner->is_fan_out_exhausted()) {
         break;  // A less urgent program's task would delay the next ones of this program.
@@ -154,12 +204,14 @@ void Dispatcher::close_program(const ProgramUid& program) {
 
 void Dispatcher::submit_task(FrameRunner& runner, Task task) {
   running_tasks_[task.id] = &runner;
+  task.priority = compute_priority(runner);
   executor_.submit_task(std::move(task));
 }
 
 void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
   replayed_tasks_[task.id] = &replay;
   task.is_recomputable = true;
+  task.priority = UINT8_MAX;
   task.must_copy_outputs = replay.get_link().get_shard().has_recent_damage();
   executor_.submit_task(std::move(task));
 }
@@ -187,12 +239,16 @@ void Dispatcher::handle_task_result(TaskResult result) {
   }
   FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
   const Duration task_time(result.run_time_ns);
-  Duration& run_time = programs_.at(runner.get_link().get_id().program).run_time;
+  Program& program = programs_.at(runner.get_link().get_id().program);
+  program.thread_count =
+      std::lerp(program.thread_count, result.useful_thread_count, 1.0 * task_time / (task_time + kTimeSlice));
+  Duration& run_time = program.run_time;
   const TimeShare share = compute_time_share(runner, runners_);
   run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice - share.credit);
   run_time_floor_ = std::max(run_time_floor_, run_time);
   run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * share.charge_rate);
   total_run_time_ += task_time;
+  spanning_run_time_ += runner.get_graph().is_coupled() ? task_time : Duration();
   runner.handle_task_result(std::move(result));
 }
 

@@ -30,6 +30,13 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
 
   void request_dispatch() override;
   void stop_workers();
+  bool is_evacuating() const override { return is_evacuating_; }
+  void set_evacuating(bool is_evacuating);
+  /// Returns the total run time of the attempts whose keyed frames wait for other shards.
+  Duration get_spanning_run_time() const { return spanning_run_time_; }
+  bool is_replaying() const { return !replays_.empty(); }
+  /// Sets the speed by which all runners convert between their run times and work.
+  void set_speed(double speed);
   uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
   bool has_idle_worker() const { return running_tasks_.size() + replayed_tasks_.size() < get_worker_count(); }
   void fill_counters(EngineCounters& counters) const;
@@ -50,12 +57,22 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
     uint32_t reference_count = 0;
     uint32_t open_count = 0;
     Duration run_time{};
+    double thread_count = 1;  ///< That a task can use: a mean, weighted by run time.
   };
 
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
   bool take_back_task(TaskId task) override;
   void handle_capacity_change() override { dispatch_tasks(); }
+  /// The least runs first: by deadline, then by weighted run time. Among the programs that have run for less than their
+  /// share, the spanning collection with the most remaining rounds is first.
+  std::tuple<int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
+  uint8_t compute_priority(const FrameRunner& runner) const;
+  /// Returns whether a task of `runner` starts only if the parallel loops of the running ones leave a core idle.
+  /// Backfill would otherwise take cores from a spanning collection. And if the tasks of that run a few at a time, the
+  /// tokens of the first travel while the others run.
+  bool needs_idle_core(const FrameRunner& runner) const;
+  bool has_idle_core() const;
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
   void release_program(const ProgramUid& program);
@@ -74,8 +91,11 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;
   bool is_stopped_ = false;
+  bool is_evacuating_ = false;
+  double speed_ = 1;
   uint64_t committed_frame_count_ = 0;
   Duration total_run_time_{};
+  Duration spanning_run_time_{};
   IdleAccount idle_account_{platform_};
   Timer dispatch_timer_;
   Timer throttle_timer_{platform_.loop};

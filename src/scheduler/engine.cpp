@@ -48,16 +48,21 @@ class SiteEngine final : public Engine {
         audit_sender_(platform, membership, messenger, counters_),
         auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_}, messenger),
         dispatcher_(
-            platform, executor_, audit_sender_, [this] { victim_.place_frames(); },
+            platform, executor_, audit_sender_,
+            [this] {
+              victim_.place_frames();
+              balancer_.place_anchors();
+            },
             [this] {
               thief_.update_search();
               victim_.schedule_push();
               offloader_.schedule_check();
             }),
         gossip_(platform.loop),
-        thief_(platform, membership, messenger, dispatcher_, gossip_,
+        balancer_(platform, membership, messenger, dispatcher_, [this](ShardKind kind) { return select_shard(kind); }),
+        thief_(platform, membership, messenger, dispatcher_, balancer_, gossip_,
                [this](ShardKind kind) { return select_shard(kind); }),
-        victim_(platform, membership, messenger, dispatcher_, gossip_, thief_),
+        victim_(platform, membership, messenger, dispatcher_, balancer_, gossip_, thief_),
         offloader_(platform, membership, messenger, dispatcher_),
         gateway_(platform, membership, messenger, [this](ShardId id) {
           const auto found = catalog_shards_.find(id);
@@ -65,15 +70,11 @@ class SiteEngine final : public Engine {
         }) {
     membership.add_view_handler([this](const ViewChange& change) { handle_view_change(change); });
     messenger.set_message_handler(Service::kScheduler, [this](const ProcessId& sender, const Message& message) {
-      std::visit(
-          Overloaded{[&](const StealRequest& request) { victim_.handle_request(sender.site, request); },
-                     [&](const StealReply& reply) { thief_.handle_reply(sender.site, reply); },
-                     [&](const MigrationProgress& progress) {
-                       thief_.handle_progress(sender.site, progress);
-                       dispatcher_.request_dispatch();
-                     },
-                     [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); }},
-          decode<StealMessage>(message));
+      std::visit(Overloaded{[&](const StealRequest& request) { victim_.handle_request(sender.site, request); },
+                            [&](const StealReply& reply) { thief_.handle_reply(sender.site, reply); },
+                            [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); },
+                            [&](const auto& content) { balancer_.handle_message(sender.site, content); }},
+                 decode<SchedulerMessage>(message));
     });
     if (checkpoint_store != nullptr) {
       checkpoint_store->set_retention_handler([this](SiteId holder, const ProgramUid& program) {
@@ -112,7 +113,7 @@ class SiteEngine final : public Engine {
   void stop_workers() override {
     dispatcher_.stop_workers();
     auditor_.stop_audits();
-    victim_.begin_leave();
+    balancer_.begin_leave();
   }
 
   void set_replica_reader(ReplicaReader read_replica) override { auditor_.set_replica_reader(std::move(read_replica)); }
@@ -138,7 +139,7 @@ class SiteEngine final : public Engine {
       thief_.refresh_lifelines();
     };
     machines[id] = machine.get();
-    victim_.schedule_merge();
+    balancer_.restart_plans();
     thief_.refresh_lifelines();
     dispatcher_.request_dispatch();
     return machine;
@@ -206,6 +207,7 @@ class SiteEngine final : public Engine {
   Auditor auditor_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
+  Balancer balancer_;
   Thief thief_;
   Victim victim_;
   ItemOffloader offloader_;

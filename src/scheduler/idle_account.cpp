@@ -5,8 +5,6 @@
 namespace neap {
 namespace {
 
-/// A token takes a few round trips. A site that waits this long waits for a failover, a transfer or a slow site.
-constexpr Duration kMinStallTime = std::chrono::milliseconds(100);
 constexpr std::string_view kTokenCause = "idle_awaiting_tokens_ns";
 
 std::string_view find_idle_cause(size_t task_count, std::span<FrameRunner* const> runners) {

@@ -6,6 +6,9 @@
 
 namespace neap {
 
+/// A token takes a few round trips. A site that waits this long waits for a failover, a transfer or a slow site.
+inline constexpr Duration kMinStallTime = std::chrono::milliseconds(100);
+
 class FrameRunner;
 
 /// Gives each second in which a worker has no task a cause, in the trace counters `idle_*_ns`.

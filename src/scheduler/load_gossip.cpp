@@ -33,14 +33,9 @@ std::vector<LoadHint> LoadGossip::list_hints(const LoadHint& local_hint) const {
       hints.push_back(hint);
     }
   }
-  auto end = hints.begin() + static_cast<ptrdiff_t>(std::min(hints.size(), kMaxForwardedHintCount));
+  const auto end = hints.begin() + static_cast<ptrdiff_t>(std::min(hints.size(), kMaxForwardedHintCount));
   std::ranges::partial_sort(hints, end, {},
                             [](const LoadHint& hint) { return std::pair(hint.deadline_unix_ms, -get_weight(hint)); });
-  const auto spare = std::ranges::min_element(
-      end, hints.end(), {}, [](const LoadHint& hint) { return std::pair(!hint.has_spare_stencil, hint.age_ns); });
-  if (spare != hints.end() && spare->has_spare_stencil) {
-    *end++ = *spare;
-  }
   hints.erase(end, hints.end());
   hints.push_back(local_hint);
   return hints;

@@ -3,117 +3,90 @@
 namespace neap {
 namespace {
 
-/// Some ten round trips of an office link.
-constexpr size_t kChunkBytes = size_t{2} << 20U;
-constexpr ptrdiff_t kMaxBulkMigrationCount = 2;
+/// The receipt for fewer bytes may be delayed, and says nothing about the bandwidth.
+constexpr size_t kMinBulkBytes = size_t{2} << 20U;
 
 }  // namespace
 
-void Migrator::add_anchors(SiteId thief, FrameRunner& runner, ShardId receiver,
-                           std::span<const AnchorTable::Load> anchors) {
-  Migration& migration = migrations_[thief];
-  migration.progress_time = platform_.loop.get_time();
-  AttemptLink& link = runner.get_link();
-  Transfer& transfer = migration.transfers.emplace_back(Transfer{link.get_id(), link.get_shard().get_id(), receiver});
-  for (const AnchorTable::Load& anchor : anchors) {
-    runner.get_graph().get_anchors().begin_departure(anchor);
-    transfer.anchors.push_back(anchor.id);
+void Migrator::start_transfers(const TransferOrder& order) {
+  Migration& migration = migrations_[order.collection] = {order.plan_id, platform_.loop.get_time(), order.transfers};
+  for (const Transfer& transfer : order.transfers) {
+    NEAP_ASSERT(transfer.receiver_shard > kCatalogShardCount);
+    ++migration.pending_counts[transfer.receiver];
   }
+  send_anchors();
 }
 
-ptrdiff_t Migrator::count_bulk_migrations() const {
-  return std::ranges::count_if(migrations_, [](const auto& entry) { return entry.second.is_bulk; });
-}
-
-bool Migrator::is_saturated() const { return count_bulk_migrations() >= kMaxBulkMigrationCount; }
-
-FrameRunner* Migrator::find_runner(const Transfer& transfer) const {
-  const auto found = std::ranges::find_if(dispatcher_.get_runners(), [&](const FrameRunner* runner) {
-    return runner->get_link().get_id() == transfer.attempt &&
-           runner->get_link().get_shard().get_id() == transfer.sender;
-  });
-  return found == dispatcher_.get_runners().end() ? nullptr : *found;
-}
-
-void Migrator::send_chunks() {
-  for (auto entry = migrations_.begin(); entry != migrations_.end();) {
-    entry = advance_migration(entry->first, entry->second) ? std::next(entry) : migrations_.erase(entry);
-  }
-  if (!migrations_.empty() && !timer_.is_pending()) {
-    timer_.start(kMigrationTimeout, [this] { send_chunks(); });
-  }
-}
-
-bool Migrator::advance_migration(SiteId thief, Migration& migration) {
-  const Duration elapsed_time = platform_.loop.get_time() - migration.progress_time;
-  const bool is_abandoned = elapsed_time >= kMigrationTimeout || !is_working_site(membership_.get_view(), thief);
-  for (; !migration.transfers.empty() && (is_abandoned || migration.unsaved_chunk_id == 0);
-       migration.transfers.pop_front()) {
-    const Transfer& transfer = migration.transfers.front();
-    FrameRunner* runner = find_runner(transfer);
-    if (runner != nullptr && is_abandoned) {
-      platform_.reach_fault_point("migration.abandoned");
-      for (const ItemId& anchor : transfer.anchors) {
-        runner->get_graph().get_anchors().end_departure(anchor);
+void Migrator::send_anchors() {
+  for (auto& [collection, migration] : migrations_) {
+    const TransferEnd end{migration.plan_id, collection};
+    for (Transfer& transfer : migration.unsent_transfers) {
+      const std::vector<FrameRunner*> runners = parts_.list_runners(collection.attempt);
+      for (FrameRunner* runner : runners) {
+        send_chunk(end, migration, transfer, *runner);
       }
-    } else if (runner != nullptr) {
-      send_chunk(thief, migration, *runner);
-      if (!transfer.anchors.empty()) {
-        return true;
+      std::erase_if(transfer.anchors, [&](const ItemId& anchor) {
+        return std::ranges::none_of(runners, [&](const FrameRunner* runner) {
+          return runner->get_graph().get_anchors().get_frame_count(anchor) > 0;
+        });
+      });
+      if (transfer.anchors.empty()) {
+        end_chunk(end, transfer.receiver);
       }
     }
+    std::erase_if(migration.unsent_transfers, [](const Transfer& transfer) { return transfer.anchors.empty(); });
   }
-  if (migration.unsaved_chunk_id != 0 && !is_abandoned) {
-    return true;
-  }
-  send_steal_message(messenger_, thief,
-                     MigrationProgress{true, migration.is_bulk, is_abandoned ? 0 : elapsed_time.count()});
-  return false;
 }
 
-void Migrator::send_chunk(SiteId thief, Migration& migration, FrameRunner& runner) {
-  Transfer& transfer = migration.transfers.front();
+void Migrator::send_chunk(const TransferEnd& end, Migration& migration, Transfer& transfer, FrameRunner& runner) {
   FrameGraph& graph = runner.get_graph();
+  Shard& shard = runner.get_link().get_shard();
   const absl::flat_hash_set<ItemId> running_anchors = runner.list_running_anchors();
   std::vector<ItemId> chunk;
   size_t byte_count = 0;
   std::erase_if(transfer.anchors, [&](const ItemId& anchor) {
-    if (byte_count >= kChunkBytes || running_anchors.contains(anchor)) {
+    if (graph.get_anchors().get_frame_count(anchor) == 0 || running_anchors.contains(anchor)) {
       return false;
     }
-    graph.get_anchors().end_departure(anchor);
-    if (graph.get_anchors().get_frame_count(anchor) > 0) {
-      byte_count += graph.get_placement().get_body_size(anchor);
-      chunk.push_back(anchor);
-    }
+    byte_count += graph.get_placement().get_body_size(chunk.emplace_back(anchor));
     return true;
   });
-  if (chunk.empty()) {
+  if (chunk.empty() || shard.get_id() == transfer.receiver_shard) {
     return;
   }
   runner.cancel_runnable_runs();
-  runner.give_anchors(transfer.receiver, chunk);
-  migration.progress_time = platform_.loop.get_time();
-  migration.unsaved_chunk_id = ++last_chunk_id_;
-  migration.is_bulk |= byte_count >= kChunkBytes;
-  Shard& shard = runner.get_link().get_shard();
-  const auto on_saved = [this, thief, id = last_chunk_id_] { handle_saved_chunk(thief, id); };
-  // The receipt for a small chunk may be delayed.
-  byte_count >= kChunkBytes ? shard.call_when_acknowledged(transfer.receiver, on_saved)
-                            : shard.call_when_saved(on_saved);
-  platform_.reach_fault_point("migration.chunk_sent");
+  runner.give_anchors(transfer.receiver_shard, chunk);
+  if (byte_count >= kMinBulkBytes) {
+    migration.byte_count += byte_count;
+    ++migration.pending_counts[transfer.receiver];
+    shard.call_when_acknowledged(transfer.receiver_shard,
+                                 [this, end, receiver = transfer.receiver] { end_chunk(end, receiver); });
+  }
+  platform_.reach_fault_point("transfer.sent");
 }
 
-void Migrator::handle_saved_chunk(SiteId thief, uint64_t chunk_id) {
-  const auto found = migrations_.find(thief);
-  if (found == migrations_.end() || found->second.unsaved_chunk_id != chunk_id) {
-    return;
+void Migrator::end_chunk(const TransferEnd& end, SiteId receiver) {
+  const auto found = migrations_.find(end.collection);
+  if (found != migrations_.end() && found->second.plan_id == end.plan_id &&
+      --found->second.pending_counts.at(receiver) == 0) {
+    found->second.pending_counts.erase(receiver);
+    send_scheduler_message(messenger_, receiver, end);
+    end_timer_.start({}, [this] { end_migrations(); });
   }
-  found->second.unsaved_chunk_id = 0;
-  if (!found->second.transfers.empty()) {
-    send_steal_message(messenger_, thief, MigrationProgress{false, found->second.is_bulk});
-  }
-  timer_.start({}, [this] { send_chunks(); });
+}
+
+void Migrator::end_migrations() {
+  std::vector<TransferEnd> ends;
+  std::erase_if(migrations_, [&](const auto& entry) {
+    const Migration& migration = entry.second;
+    if (migration.pending_counts.empty()) {
+      parts_.record_transfers(static_cast<double>(migration.byte_count),
+                              platform_.loop.get_time() - migration.start_time);
+      ends.push_back({migration.plan_id, entry.first});
+    }
+    return migration.pending_counts.empty();
+  });
+  std::ranges::for_each(ends, on_end_);
 }
 
 }  // namespace neap

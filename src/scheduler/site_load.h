@@ -18,8 +18,6 @@ struct SiteLoad {
   Duration next_round_time{};
   /// The same, with the anchors' weights. Sites with equal round times do not wait for each other, and finish together.
   Duration round_time{};
-  /// What a round takes for the stencils that span sites, which the Dispatcher favours over the others.
-  Duration coupled_round_time{};
   /// `round_time`, plus the time of the other ready frames.
   Duration time{};
   /// A thief's load must be below this for a steal to bring the two closer: `time` less about one and a half frames.
@@ -27,9 +25,6 @@ struct SiteLoad {
   /// If the load is one program's leaves (see ReadyQueue), what each adds to `time`, which is then when the site runs
   /// out of work. Otherwise 0.
   Duration leaf_time{};
-  size_t independent_count = 0;  ///< Of the stencils that wait for no other site.
-  bool is_congested = false;     ///< See CongestionMeter.
-  bool is_coupled = false;       ///< The site has a part of a stencil that spans sites.
 };
 
 SiteLoad measure_load(const Dispatcher& dispatcher, TimePoint now);
@@ -42,9 +37,6 @@ bool is_oldest_frame_a_writer(const FrameRunner& runner);
 
 /// Returns whether the frames of `runner` wait for something other than their next round, and so are no load.
 bool is_dormant(const FrameRunner& runner, TimePoint now);
-
-/// Returns the value for StealRequest::parts.
-std::vector<CollectionPart> list_parts(std::span<FrameRunner* const> runners);
 
 /// Returns the claim of the most urgent program that is running or ready in `runners`.
 Urgency find_highest_urgency(std::span<FrameRunner* const> runners);

@@ -1,7 +1,5 @@
 #include "scheduler/steal_policy.h"
 
-#include "scheduler/anchor_sharing.h"
-
 namespace neap {
 namespace {
 
@@ -10,21 +8,21 @@ using Kind = StealRequest::Kind;
 
 /// A program takes over busy sites from one that has this many times as many cores.
 constexpr float kUnfairShareRatio = 1.25F;
-/// Cutting a collection costs throughput, so that needs a larger ratio.
-constexpr float kStarvedShareRatio = 16;
 /// A moved leaf is saved, sent and has its items fetched, and its token comes back.
 constexpr int kLeafMoveRoundTripCount = 4;
 
+/// Returns the shard in which the thief of `request` takes frames of `runner`, or kNoShard.
+ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
+  const Shard& shard = runner.get_link().get_shard();
+  const ShardId receiver = shard.get_kind() == ShardKind::kDurable ? request.durable_shard : request.recomputable_shard;
+  return receiver == shard.get_id() || runner.get_link().has_failed() ? kNoShard : receiver;
+}
+
 /// Returns whether the program of `runner` should displace the one that a busy thief runs.
-bool has_precedence(const FrameRunner& runner, const StealRequest& request, float share_ratio) {
+bool has_precedence(const FrameRunner& runner, const StealRequest& request) {
   const Urgency urgency = runner.get_link().get_urgency();
-  // Among stencils, equal loads are fair enough: moving tiles for an equal number of cores would scatter them all.
-  if (!request.parts.empty() && runner.get_graph().get_anchors().get_live_count() > 0 &&
-      runner.get_graph().get_ready_queue().get_continuation_count() == 0) {
-    return request.kind == Kind::kBusy && urgency.deadline_unix_ms < request.urgency.deadline_unix_ms;
-  }
   return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
-         Urgency{urgency.deadline_unix_ms, urgency.core_share * share_ratio, UINT64_MAX} < request.urgency;
+         Urgency{urgency.deadline_unix_ms, urgency.core_share * kUnfairShareRatio, UINT64_MAX} < request.urgency;
 }
 
 bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
@@ -78,21 +76,13 @@ bool share_updates(FrameRunner& runner, const StealRequest& request, uint32_t wo
 
 }  // namespace
 
-ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
-  const Shard& shard = runner.get_link().get_shard();
-  const ShardId receiver = shard.get_kind() == ShardKind::kDurable ? request.durable_shard : request.recomputable_shard;
-  return receiver == shard.get_id() || runner.get_link().has_failed() ? kNoShard : receiver;
-}
-
 Duration get_min_victim_load(const StealRequest& request) {
   // A busy thief gains nothing at once, so it only relieves a site that would otherwise finish long after the rest.
-  return request.kind == Kind::kBusy && !request.is_running_low() ? 4 * Duration(request.load_ns) + 100ms
-                                                                  : Duration(request.load_ns);
+  return request.kind == Kind::kBusy && !request.is_running_low ? 4 * Duration(request.load_ns) + 100ms
+                                                                : Duration(request.load_ns);
 }
 
-bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief, const StealRequest& request,
-                  const EventLoop& loop) {
-  const TimePoint now = loop.get_time();
+bool share_frames(const Dispatcher& dispatcher, SiteId thief, const StealRequest& request, TimePoint now) {
   std::vector<FrameRunner*> candidates;
   std::ranges::copy_if(dispatcher.get_runners(), std::back_inserter(candidates), [&](const FrameRunner* runner) {
     return get_receiver(*runner, request) != kNoShard && runner->get_graph().get_frame_count() > 0 &&
@@ -112,26 +102,10 @@ bool share_frames(const Dispatcher& dispatcher, Migrator& migrator, SiteId thief
   // An idle thief whose frames wait for items is about to be as busy as its load says.
   const bool needs_frames =
       request.kind == Kind::kBusy ? is_overloaded : 2 * Duration(request.load_ns - request.round_ns) <= load.time;
-  AnchorSharing anchors(loop, migrator, thief, request, load, worker_count);
-  for (FrameRunner* runner : candidates) {
-    const bool is_entitled = has_precedence(*runner, request, kUnfairShareRatio);
-    if ((needs_frames || is_entitled) &&
-        (share_continuations(*runner, request, now, worker_count) || share_updates(*runner, request, worker_count))) {
-      return true;
-    }
-    if (is_entitled && request.accepts_anchors &&
-        anchors.share_half(*runner, has_precedence(*runner, request, kStarvedShareRatio))) {
-      return true;
-    }
-  }
-  // A site that is busy with other frames has no round time, but must not attract every stencil for that. It takes
-  // tiles of its own program, which would otherwise be left on few sites when the other frames have ended.
-  if (request.kind == Kind::kBusy && !is_overloaded && request.parts.empty()) {
-    std::erase_if(candidates, [&](const FrameRunner* runner) {
-      return runner->get_link().get_urgency().program_tag != request.urgency.program_tag;
-    });
-  }
-  return request.accepts_anchors && anchors.balance_loads(candidates);
+  return std::ranges::any_of(candidates, [&](FrameRunner* runner) {
+    return (needs_frames || has_precedence(*runner, request)) &&
+           (share_continuations(*runner, request, now, worker_count) || share_updates(*runner, request, worker_count));
+  });
 }
 
 }  // namespace neap

@@ -17,8 +17,6 @@ constexpr Duration kBusyProbeInterval = 200ms;
 constexpr Duration kMaxStencilBackoff = 80ms;
 /// About this many sites of the pool follow the hint of a site with twice their load.
 constexpr double kHintFollowerCount = 32;
-/// A thief that is still idle this long into a migration looks for a collection to run meanwhile.
-constexpr Duration kMigrationProbeDelay = 2s;
 constexpr Duration kProbeTimeout = 50ms;
 constexpr Duration kDeliveryTimeout = 250ms;
 /// A site that waits for tokens or items usually gets them within a few round trips.
@@ -36,11 +34,12 @@ Duration get_leaf_probe_delay(const SiteLoad& load) {
 }  // namespace
 
 Thief::Thief(Platform& platform, const Membership& membership, Messenger& messenger, const Dispatcher& dispatcher,
-             LoadGossip& gossip, ShardSelector select_shard)
+             const Balancer& balancer, LoadGossip& gossip, ShardSelector select_shard)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       dispatcher_(dispatcher),
+      balancer_(balancer),
       gossip_(gossip),
       select_shard_(std::move(select_shard)),
       probe_timer_(platform.loop),
@@ -146,21 +145,15 @@ StealRequest Thief::make_request(Kind kind) const {
   StealRequest request{kind, select_shard_(ShardKind::kDurable), select_shard_(ShardKind::kRecomputable)};
   const TimePoint now = platform_.loop.get_time();
   const SiteLoad load = measure_load(dispatcher_, now);
-  request.worker_count = std::max(dispatcher_.get_worker_count(), 1U);
+  request.site = balancer_.describe_site();
   request.load_ns = load.time.count();
   request.round_ns = load.round_time.count();
-  request.coupled_round_ns = load.coupled_round_time.count();
   request.leaf_ns = load.leaf_time.count();
   request.round_trip_ns = round_trip_.count();
   request.urgency = urgency_;
-  request.is_selective = kind == Kind::kBusy || refusal_count_ + 1 < kImmediateProbeCount;
-  request.is_coupled = load.is_coupled;
-  request.is_congested = load.is_congested;
-  request.is_receiving = is_receiving_anchors();
-  request.parts = list_parts(dispatcher_.get_runners());
   request.hints = gossip_.list_hints(make_load_hint(membership_.get_local_process().site, dispatcher_, now));
-  request.accepts_anchors =
-      !was_running_low_ && (kind != Kind::kBusy || request.leaf_ns == 0) && !platform_.is_under_memory_pressure();
+  request.is_running_low = (was_running_low_ || (kind == Kind::kBusy && request.leaf_ns > 0)) &&
+                           request.round_ns == 0 && load.time <= kStealRoundTripCount * round_trip_;
   return request;
 }
 
@@ -188,21 +181,6 @@ const std::vector<ProcessId>& Thief::get_neighbours() {
   return neighbours;
 }
 
-/// Returns a random site with neighbours of the anchors here, or kNoSite.
-SiteId Thief::choose_peer() const {
-  const auto& shards = membership_.get_view().shards;
-  std::vector<SiteId> sites;
-  for (const FrameRunner* runner : dispatcher_.get_runners()) {
-    for (const ShardId shard : runner->get_graph().get_placement().list_peer_shards()) {
-      if (const auto config = shards.find(shard);
-          config != shards.end() && config->second.primary != membership_.get_local_process()) {
-        sites.push_back(config->second.primary.site);
-      }
-    }
-  }
-  return sites.empty() ? kNoSite : sites[platform_.loop.generate_random() % sites.size()];
-}
-
 SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   std::vector<LoadHint> hints(request.hints.begin(), request.hints.end() - 1);
   std::erase_if(hints, [this](const LoadHint& hint) {
@@ -213,10 +191,6 @@ SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   }
   const auto site_rank =
       static_cast<double>(platform_.loop.generate_random() % std::max<size_t>(membership_.get_view().sites.size(), 1));
-  if (const auto spare = std::ranges::find(hints, true, &LoadHint::has_spare_stencil);
-      spare != hints.end() && request.kind == Kind::kIdle && request.is_coupled && site_rank < kHintFollowerCount) {
-    return spare->site;
-  }
   // Thieves that know the same hints spread over those that are about as good as the best.
   std::erase_if(hints, [best = hints.front()](const LoadHint& hint) {
     return hint.deadline_unix_ms > best.deadline_unix_ms || hint.load_ns < best.load_ns * 3 / 4;
@@ -225,7 +199,7 @@ SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   if (hint.deadline_unix_ms < urgency_.deadline_unix_ms) {
     return hint.site;
   }
-  if (request.parts.empty()) {
+  if (request.round_ns == 0) {
     return Duration(hint.load_ns) > get_min_victim_load(request) ? hint.site : kNoSite;
   }
   const double excess_ratio =
@@ -237,20 +211,12 @@ SiteId Thief::choose_victim(const StealRequest& request) {
   if (const SiteId site = choose_hinted_site(request); site != kNoSite) {
     return site;
   }
-  if (const SiteId site = refusal_count_ % 2 == 0 ? choose_peer() : kNoSite; site != kNoSite) {
-    return site;
-  }
   const std::vector<ProcessId>& neighbours = get_neighbours();
   return neighbours.empty() ? kNoSite : neighbours[platform_.loop.generate_random() % neighbours.size()].site;
 }
 
 void Thief::send_probe() {
   if (dispatcher_.get_worker_count() == 0) {
-    return;
-  }
-  if (const Duration delay = migration_start_time_ + kMigrationProbeDelay - platform_.loop.get_time();
-      is_receiving_anchors() && delay > Duration()) {
-    schedule_probe(delay);
     return;
   }
   if (idle_start_time_ && refusal_count_ == 0 && !dispatcher_.list_backlogged_runners().empty()) {
@@ -263,7 +229,7 @@ void Thief::send_probe() {
   probed_site_ = choose_victim(request);
   probe_time_ = platform_.loop.get_time();
   if (probed_site_ != kNoSite) {
-    send_steal_message(messenger_, probed_site_, request);
+    send_scheduler_message(messenger_, probed_site_, request);
     platform_.reach_fault_point("steal.requested");
   }
   probe_timer_.start(probed_site_ != kNoSite ? kProbeTimeout + 4 * round_trip_ : Duration(),
@@ -274,16 +240,9 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
   gossip_.merge_hints(reply.hints);
   empty_victim_count_ = reply.is_victim_empty && !reply.is_work_sent ? empty_victim_count_ + 1 : 0;
   if (victim == probed_site_) {
-    // A slow sample says more about the victim's queue or a new connection than about the link.
-    const Duration sample = platform_.loop.get_time() - probe_time_;
-    round_trip_ = round_trip_ == Duration() ? sample : std::min(sample, round_trip_ + round_trip_ / 8);
+    round_trip_ = smooth_round_trip(round_trip_, platform_.loop.get_time() - probe_time_);
   }
-  if (reply.is_migration_started) {
-    cancel_lifelines();
-    migration_start_time_ = platform_.loop.get_time();
-    await_anchors(victim, kMigrationTimeout);
-    schedule_probe(kMigrationProbeDelay);
-  } else if (reply.is_work_sent && idle_start_time_) {
+  if (reply.is_work_sent && idle_start_time_) {
     platform_.reach_fault_point("steal.announced");
     idle_start_time_ = platform_.loop.get_time();
     refusal_count_ = 0;
@@ -299,25 +258,11 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
   }
 }
 
-void Thief::handle_progress(SiteId victim, const MigrationProgress& progress) {
-  is_migration_bulk_ = progress.is_bulk;
-  await_anchors(victim, progress.is_complete ? Duration(progress.save_time_ns) * 3 / 2 + kMinTransientIdleTime
-                                             : kMigrationTimeout);
-}
-
-void Thief::await_anchors(SiteId victim, Duration timeout) {
-  migration_timers_.try_emplace(victim, platform_.loop).first->second.start(timeout, [this, victim] {
-    migration_timers_.erase(victim);
-    refusal_count_ = 0;
-    schedule_probe({});
-  });
-}
-
 void Thief::handle_refusal() {
   refused_sites_.at(++refusal_count_ % refused_sites_.size()) = probed_site_;
   schedule_probe(get_probe_delay());
   // Several lifelines could each fill the small gap of a loaded site, and overload it.
-  if (refusal_count_ >= kImmediateProbeCount && idle_start_time_ && !is_receiving_anchors() &&
+  if (refusal_count_ >= kImmediateProbeCount && idle_start_time_ &&
       measure_load(dispatcher_, platform_.loop.get_time()).time == Duration()) {
     needs_lifelines_ = true;
     register_lifelines();
@@ -331,16 +276,16 @@ void Thief::register_lifelines() {
   const std::vector<ProcessId>& neighbours = get_neighbours();
   for (const ProcessId& lifeline : lifelines_) {
     if (std::ranges::count(neighbours, lifeline) == 0) {
-      send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
+      send_scheduler_message(messenger_, lifeline.site, LifelineCancellation{});
     }
   }
   const StealRequest request = make_request(Kind::kLifeline);
   const auto get_terms = [](const StealRequest& terms) {
-    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns, terms.accepts_anchors);
+    return std::tuple(terms.durable_shard, terms.recomputable_shard, terms.load_ns);
   };
   for (const ProcessId& neighbour : neighbours) {
     if (!lifelines_.contains(neighbour) || get_terms(request) != get_terms(lifeline_request_)) {
-      send_steal_message(messenger_, neighbour.site, request);
+      send_scheduler_message(messenger_, neighbour.site, request);
     }
   }
   lifelines_ = {neighbours.begin(), neighbours.end()};
@@ -351,7 +296,7 @@ void Thief::cancel_lifelines() {
   needs_lifelines_ = false;
   lifeline_timer_.cancel();
   for (const ProcessId& lifeline : std::exchange(lifelines_, {})) {
-    send_steal_message(messenger_, lifeline.site, LifelineCancellation{});
+    send_scheduler_message(messenger_, lifeline.site, LifelineCancellation{});
   }
 }
 

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <optional>
 #include <set>
 
 #include "membership/membership.h"
 #include "membership/messenger.h"
-#include "scheduler/dispatcher.h"
+#include "scheduler/balancer.h"
 #include "scheduler/load_gossip.h"
 
 namespace neap {
@@ -15,22 +14,15 @@ namespace neap {
 /// Finds work for a site; see steal_messages.h.
 class Thief {
  public:
-  /// Returns the local shard of a kind that takes stolen work, or kNoShard.
-  using ShardSelector = std::function<ShardId(ShardKind kind)>;
-
   Thief(Platform& platform, const Membership& membership, Messenger& messenger, const Dispatcher& dispatcher,
-        LoadGossip& gossip, ShardSelector select_shard);
+        const Balancer& balancer, LoadGossip& gossip, ShardSelector select_shard);
 
   /// Switches between the idle and the busy search, according to whether a worker is idle.
   void update_search();
   /// Brings the neighbours and the registrations up to date with the view and the local shards.
   void refresh_lifelines();
   void handle_reply(SiteId victim, const StealReply& reply);
-  void handle_progress(SiteId victim, const MigrationProgress& progress);
   void handle_interruption(SiteId peer);
-  /// While this holds, the site's measured load is too low.
-  bool is_receiving_anchors() const { return !migration_timers_.empty(); }
-  bool is_receiving_bulk() const { return is_receiving_anchors() && is_migration_bulk_; }
   /// Returns whether the last sites that were probed had no work, and none has arrived since.
   bool is_pool_idle() const { return empty_victim_count_ >= kMinEmptyVictimCount; }
   void record_pool_activity() { empty_victim_count_ = 0; }
@@ -46,11 +38,9 @@ class Thief {
   void update_idle_state();
   /// See StealRequest::is_running_low.
   bool is_running_low() const;
-  SiteId choose_peer() const;
   SiteId choose_hinted_site(const StealRequest& request) const;
   SiteId choose_victim(const StealRequest& request);
   void handle_refusal();
-  void await_anchors(SiteId victim, Duration timeout);
   void register_lifelines();
   void cancel_lifelines();
   StealRequest make_request(StealRequest::Kind kind) const;
@@ -60,6 +50,7 @@ class Thief {
   const Membership& membership_;
   Messenger& messenger_;
   const Dispatcher& dispatcher_;
+  const Balancer& balancer_;
   LoadGossip& gossip_;
   ShardSelector select_shard_;
   std::optional<std::vector<ProcessId>> neighbours_;
@@ -78,9 +69,6 @@ class Thief {
   StealRequest lifeline_request_;
   Timer probe_timer_;
   Timer lifeline_timer_;
-  TimePoint migration_start_time_;
-  bool is_migration_bulk_ = false;
-  std::map<SiteId, Timer> migration_timers_;  ///< By victim.
 };
 
 }  // namespace neap

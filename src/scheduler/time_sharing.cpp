@@ -12,7 +12,7 @@ TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, 
   Duration total_time{};
   int64_t stencil_count = 0;
   for (const FrameRunner* other : runners) {
-    const Duration time = other->get_graph().get_anchors().get_total_run_time();
+    const Duration time = other->get_graph().get_anchors().get_loads().get_total().run_time;
     total_time += time;
     stencil_count += time > Duration() ? 1 : 0;
   }
@@ -24,7 +24,8 @@ TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, 
 }  // namespace
 
 TimeShare compute_time_share(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
-  if (const Duration round_time = runner.get_graph().get_anchors().get_total_run_time(); round_time > Duration()) {
+  if (const Duration round_time = runner.get_graph().get_anchors().get_loads().get_total().run_time;
+      round_time > Duration()) {
     return compute_stencil_share(runner, round_time, runners);
   }
   // A program that has more cores in the pool gets less of this site.

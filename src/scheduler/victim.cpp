@@ -8,7 +8,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPushDelay = 1ms;
-constexpr Duration kSaturationMemory = 1s;
 /// Each site of a burst may have to connect, load the module and fetch the elements that it creates.
 constexpr Duration kCreationDuration = 200ms;
 constexpr Duration kBurstDuration = 20ms;
@@ -18,17 +17,19 @@ constexpr Duration kFirstBurstDuration = 60ms;
 }  // namespace
 
 Victim::Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
-               LoadGossip& gossip, Thief& local_thief)
+               Balancer& balancer, LoadGossip& gossip, Thief& local_thief)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       dispatcher_(dispatcher),
+      balancer_(balancer),
       gossip_(gossip),
       local_thief_(local_thief),
       push_timer_(platform.loop) {}
 
 void Victim::handle_request(SiteId thief, const StealRequest& request) {
   gossip_.merge_hints(request.hints);
+  balancer_.record_thief(thief, request);
   if (request.kind == StealRequest::Kind::kLifeline) {
     cancel_lifeline(thief);
   }
@@ -57,25 +58,13 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
   // A lone frame that an idle worker has not started waits for its module, as it would on the thief.
   const bool is_needed_here =
       dispatcher_.has_idle_worker() && runners.size() == 1 && runners[0]->get_backlog_count() == 1;
-  request.hints = list_hints();
   request.follows_burst = creation_timer_.is_pending();
-  request.accepts_anchors &= !is_first_burst(kCreationDuration) && !migrator_.has_migration(thief) &&
-                             admit_thief(Duration(request.load_ns)) && !local_thief_.is_receiving_anchors();
-  if (is_needed_here || !share_frames(dispatcher_, migrator_, thief, request, platform_.loop)) {
+  if (is_needed_here || !share_frames(dispatcher_, thief, request, platform_.loop.get_time())) {
     return false;
   }
   send_reply(thief, true);
   place_frames();
   return true;
-}
-
-bool Victim::admit_thief(Duration thief_load) {
-  const bool is_lightest = !saturation_timer_.is_pending() || thief_load <= lightest_refused_load_;
-  if (migrator_.is_saturated() && is_lightest) {
-    lightest_refused_load_ = thief_load;
-    saturation_timer_.start(kSaturationMemory, [] {});
-  }
-  return is_lightest && !migrator_.is_saturated();
 }
 
 std::vector<LoadHint> Victim::list_hints() const {
@@ -86,8 +75,7 @@ std::vector<LoadHint> Victim::list_hints() const {
 void Victim::send_reply(SiteId thief, bool is_work_sent) {
   const bool is_empty =
       dispatcher_.has_idle_worker() && measure_load(dispatcher_, platform_.loop.get_time()).time == Duration();
-  send_steal_message(messenger_, thief,
-                     StealReply{is_work_sent, migrator_.has_migration(thief), is_empty, list_hints()});
+  send_scheduler_message(messenger_, thief, StealReply{is_work_sent, is_empty, list_hints()});
 }
 
 bool Victim::is_first_burst(Duration max_age) const {
@@ -110,15 +98,13 @@ void Victim::record_burst(const FrameRunner& runner) {
     first_burst_timer_.start(delay, [this] { schedule_push(); });
   }
   local_thief_.record_pool_activity();
+  balancer_.postpone_plans(kCreationDuration);
   creation_timer_.start(kCreationDuration, [this] { schedule_push(); });
   burst_timer_.start(kBurstDuration, [this] { schedule_push(); });
 }
 
 void Victim::place_frames() {
   for (FrameRunner* runner : dispatcher_.get_runners()) {
-    if (migrator_.count_bulk_migrations() > 0 || local_thief_.is_receiving_bulk()) {
-      runner->get_graph().get_congestion_meter().skip_sample();  // Or each migration would cause the next.
-    }
     // Probes are too slow to notice that the only program's round has ended everywhere.
     const bool is_round_start =
         dispatcher_.get_runners().size() == 1 && !burst_timer_.is_pending() &&
@@ -136,31 +122,11 @@ void Victim::place_frames() {
     if (spreader_.send_frames(*runner) || (may_start_burst && spreader_.start_burst(*runner))) {
       record_burst(*runner);
     }
-    for (const AnchorPlacement::Move& move : runner->get_graph().get_placement().take_moves()) {
-      runner->give_anchors(move.receiver, std::span(&move.anchor, 1));
-      platform_.reach_fault_point("anchor.placed");
-    }
-    place_new_collections(*runner);
-  }
-  migrator_.send_chunks();
-}
-
-void Victim::place_new_collections(FrameRunner& runner) {
-  const Shard& shard = runner.get_link().get_shard();
-  for (const std::vector<ItemId>& anchors :
-       runner.get_graph().get_placement().take_surplus_collections(shard.get_id())) {
-    const ShardId receiver =
-        choose_working_shard(membership_.get_view(), shard.get_kind(), platform_.loop.generate_random(),
-                             runner.get_link().get_site_filter());
-    if (receiver != kNoShard && receiver != shard.get_id()) {
-      runner.give_anchors(receiver, anchors);
-      platform_.reach_fault_point("collection.placed");
-    }
   }
 }
 
 bool Victim::must_evacuate(const FrameRunner* runner) const {
-  // This excludes a leaving site, whose shards are about to move whole: see evacuator.h.
+  // This excludes a leaving site, whose shards are about to move whole.
   return dispatcher_.get_executor().get_worker_count() == 0 || !runner->get_link().may_run_locally();
 }
 

@@ -6,10 +6,7 @@
 #include "membership/membership.h"
 #include "membership/messenger.h"
 #include "scheduler/dispatcher.h"
-#include "scheduler/evacuator.h"
 #include "scheduler/load_gossip.h"
-#include "scheduler/migrator.h"
-#include "scheduler/part_merger.h"
 #include "scheduler/spreader.h"
 #include "scheduler/thief.h"
 
@@ -19,21 +16,17 @@ namespace neap {
 class Victim {
  public:
   Victim(Platform& platform, const Membership& membership, Messenger& messenger, Dispatcher& dispatcher,
-         LoadGossip& gossip, Thief& local_thief);
+         Balancer& balancer, LoadGossip& gossip, Thief& local_thief);
 
   void handle_request(SiteId thief, const StealRequest& request);
   void cancel_lifeline(SiteId thief);
-  /// Sends the frames and anchors that are due to move. It must be called before frames are dispatched.
+  /// Sends the frames that are due to move. It must be called before frames are dispatched.
   void place_frames();
   /// Arranges to push any surplus to the registered thieves.
   void schedule_push();
-  void schedule_merge() { merger_.schedule_merge(); }
-  void begin_leave() { evacuator_.begin_leave(); }
 
  private:
   bool serve_request(SiteId thief, StealRequest request);
-  /// Returns whether a thief may get anchors. When the link is the limit, it is kept for the thieves with least load.
-  bool admit_thief(Duration thief_load);
   void send_reply(SiteId thief, bool is_work_sent);
   std::vector<LoadHint> list_hints() const;
   /// Returns whether the attempt of the last burst has been here for under `max_age`. Other sites may then seem idle
@@ -43,7 +36,6 @@ class Victim {
   bool was_round_worth_spreading(const FrameRunner& runner) const;
   void record_burst(const FrameRunner& runner);
   void push_surplus();
-  void place_new_collections(FrameRunner& runner);
   bool must_evacuate(const FrameRunner* runner) const;
   void evacuate_frames();
 
@@ -51,16 +43,12 @@ class Victim {
   const Membership& membership_;
   Messenger& messenger_;
   Dispatcher& dispatcher_;
+  Balancer& balancer_;
   LoadGossip& gossip_;
   Thief& local_thief_;
-  Migrator migrator_{platform_, membership_, messenger_, dispatcher_};
-  PartMerger merger_{platform_, membership_, dispatcher_, migrator_};
-  Evacuator evacuator_{platform_, membership_, dispatcher_, migrator_};
   std::vector<std::pair<SiteId, StealRequest>> lifeline_requests_;  ///< Oldest first; one for each thief.
   bool is_push_repeated_ = false;
   Timer push_timer_;
-  Timer saturation_timer_{platform_.loop};
-  Duration lightest_refused_load_{};  ///< Valid while that timer is pending.
   Spreader spreader_{platform_, membership_};
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
   TimePoint last_burst_time_ = TimePoint::min();

@@ -1,16 +1,21 @@
 #include "execution/frames/anchor_placement.h"
 
+#include "placement/estimators.h"
+
 namespace neap {
 namespace {
 
-constexpr size_t kMinLargeAnchorCount = 8;
+/// A token this many times smaller than the largest of its frame costs too little to decide where an anchor is placed.
+constexpr size_t kMinorTokenRatio = 8;
+/// The neighbours, and a coordinator or two.
+constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
+constexpr float kMinWeight = 1e-3F;
+/// A first run on a site that is shorter than this consists too much of page faults to be compared.
+constexpr Duration kMinFirstRunTime = std::chrono::milliseconds(80);
 /// An anchor with more frames consumes a backlog, which its producers must not lengthen.
 constexpr uint32_t kMaxStepFrameCount = 4;
 
-ItemId get_sibling(ItemId anchor, uint64_t index) {
-  anchor.index = index;
-  return anchor;
-}
+bool is_sibling(const ItemId& anchor, const ItemId& other) { return other.low == anchor.low && other != anchor; }
 
 }  // namespace
 
@@ -19,16 +24,100 @@ size_t AnchorPlacement::get_body_size(const ItemId& anchor) const {
   return item != nullptr ? item->state.value.size : 0;
 }
 
-bool AnchorPlacement::is_resident(const ItemId& anchor) const {
-  return anchors_.count_first_firings(anchor) > 1 && !anchors_.is_stranded(anchor);
+bool AnchorPlacement::is_resident(const ItemId& anchor) const { return anchors_.count_first_firings(anchor) > 1; }
+
+void AnchorPlacement::record_result(const ItemId& id, const TaskResult& result, bool is_awaited) {
+  ++frame_count_;
+  const Duration run_time(result.run_time_ns);
+  congestion_.record_frame(run_time, shard_.get_congested_time(), is_awaited);
+  AnchorTable::Anchor* anchor = anchors_.find_anchor(id);
+  if (anchor == nullptr) {
+    return;
+  }
+  record_peers(id, result.keyed_tokens);
+  record_tokens(id, *anchor, result.keyed_tokens);
+  record_run_time(*anchor, std::max(run_time, Duration(1)));
+  const float weight = result.anchor_progress > 0 ? std::max(1 - result.anchor_progress, kMinWeight) : 1;
+  if (const float step = std::exchange(anchor->attachment.weight, weight) - weight;
+      step > 0 && anchor->local_run_count > 1) {
+    anchor->profile.progress_step = step;
+  }
+  anchor->profile.thread_count = std::max<uint8_t>(result.useful_thread_count, 1);
+  anchors_.update_load(id);
 }
 
-void AnchorPlacement::record_sent_tokens(const ItemId& anchor, std::span<const KeyedToken> tokens) {
-  ++frame_count_;
-  for (const uint64_t index : anchors_.record_neighbours(anchor, tokens)) {
-    if (const ItemId neighbour = get_sibling(anchor, index); !items_.is_owned(neighbour)) {
-      peer_frame_counts_[items_.get_probable_owner(neighbour)] = frame_count_;
+void AnchorPlacement::record_reads(const ItemId& anchor, std::span<const ItemSnapshot> items) {
+  ReadItem largest;
+  for (const ItemSnapshot& item : items) {
+    if (const ItemId& id = item.access.item; id != anchor && item.body.size() > largest.byte_count) {
+      largest = {static_cast<uint32_t>(id.high + id.low + id.index), static_cast<uint32_t>(item.body.size())};
     }
+  }
+  if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor)) {
+    entry->profile.read_item = largest;
+  }
+}
+
+void AnchorPlacement::record_run_time(AnchorTable::Anchor& anchor, Duration run_time) {
+  const TimePoint now = platform_.loop.get_time();
+  const Duration interval = now - std::exchange(anchor.last_run_time, now);
+  AnchorProfile& profile = anchor.profile;
+  if (anchor.local_run_count++ == 0 && profile.source_shard != kNoShard && run_time < kMinFirstRunTime) {
+    return;
+  }
+  if (profile.source_shard != kNoShard) {
+    get_loads().compare_run_times(std::exchange(profile.source_shard, kNoShard), profile.source_speed,
+                                  Duration(profile.source_run_time_ns), run_time);
+  }
+  anchor.sample_count += anchor.sample_count < UINT32_MAX ? 1 : 0;
+  const double mean_s = placement::smooth_work_s(convert_to_seconds(Duration(anchor.attachment.run_time_ns)),
+                                                 convert_to_seconds(run_time), anchor.sample_count,
+                                                 convert_to_seconds(interval), parameters_);
+  anchor.attachment.run_time_ns = convert_to_duration(mean_s).count();
+}
+
+void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedToken> tokens) {
+  const size_t peer_count = peer_frame_counts_.size();
+  for (const KeyedToken& token : tokens) {
+    if (is_sibling(id, token.anchor) && !items_.is_owned(token.anchor)) {
+      peer_frame_counts_[{id.low, items_.get_probable_owner(token.anchor)}] = frame_count_;
+    }
+  }
+  if (peer_frame_counts_.size() > peer_count) {
+    absl::erase_if(peer_frame_counts_, [this](const auto& peer) { return !is_recent(peer.second); });
+  }
+}
+
+void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedToken> tokens) {
+  size_t max_byte_count = 0;
+  for (const KeyedToken& token : tokens) {
+    max_byte_count = std::max(max_byte_count, is_sibling(id, token.anchor) ? token.value.size() : 0);
+  }
+  std::vector<uint64_t>& indexes = anchor.attachment.neighbour_indexes;
+  indexes.clear();
+  anchor.is_interior = true;
+  size_t byte_count = 0;
+  for (const KeyedToken& token : tokens) {
+    if (is_sibling(id, token.anchor) && token.value.size() * kMinorTokenRatio >= max_byte_count &&
+        indexes.size() <= kMaxStencilReceiverCount) {
+      byte_count += token.value.size();
+      if (std::ranges::count(indexes, token.anchor.index) == 0) {
+        indexes.push_back(token.anchor.index);
+        anchor.is_interior = anchor.is_interior && anchors_.find_anchor(token.anchor) != nullptr;
+      }
+    }
+  }
+  if (indexes.empty()) {
+    return;
+  }
+  anchor.attachment.token_bytes = byte_count / indexes.size();
+  last_coupled_key_ = id.low;
+  if (!anchor.profile.is_coupled) {
+    anchors_.couple_collection(id);
+  }
+  if (indexes.size() > kMaxStencilReceiverCount) {
+    indexes.clear();  // An anchor that feeds so many is next to none of them.
+    anchor.is_interior = false;
   }
 }
 
@@ -39,51 +128,65 @@ void AnchorPlacement::record_received_token(Frame& frame, const KeyedSlotToken& 
   }
 }
 
-void AnchorPlacement::place_frame(Frame& frame, ShardId local_shard) {
+void AnchorPlacement::place_frame(Frame& frame) {
   const ItemId& anchor = frame.header.anchor;
+  if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor);
+      entry != nullptr && entry->attachment.run_time_ns == 0 && anchors_.count_first_firings(anchor) == 1) {
+    entry->profile.is_coupled |= frame.neighbour_shard != kNoShard || anchor.low == last_coupled_key_ ||
+                                 get_loads().get_collections().contains(anchor.low);
+    const Duration time = convert_to_duration(parameters_.default_work_s / get_loads().get_speed());
+    anchors_.set_load(anchor, {1, get_body_size(anchor) == 0 ? 1 : 0, time, time});
+  }
   frame.is_interior = anchors_.is_interior(anchor);
   frame.is_step = anchors_.count_first_firings(anchor) > 1 && anchors_.get_frame_count(anchor) <= kMaxStepFrameCount;
-  if (frame.neighbour_shard == kNoShard || frame.neighbour_shard == local_shard) {
+  if (frame.neighbour_shard == kNoShard || frame.neighbour_shard == shard_.get_id()) {
     return;
   }
-  if (get_body_size(anchor) == 0 &&
-      ((items_.is_directory(anchor) && anchors_.count_first_firings(anchor) == 1) || anchors_.is_stranded(anchor))) {
+  if (get_body_size(anchor) == 0 && items_.is_directory(anchor) && anchors_.count_first_firings(anchor) == 1) {
     moves_.push_back({anchor, frame.neighbour_shard});
   }
 }
 
-std::vector<std::vector<ItemId>> AnchorPlacement::take_surplus_collections(ShardId local_shard) {
-  if (anchors_.get_live_count() < std::exchange(last_live_count_, anchors_.get_live_count()) + kMinLargeAnchorCount) {
-    return {};
-  }
-  std::map<uint64_t, std::vector<ItemId>> collections;
-  for (const AnchorTable::Load& anchor : anchors_.list_loads()) {
-    collections[anchor.id.low].push_back(anchor.id);
-  }
-  std::erase_if(collections, [](const auto& entry) { return entry.second.size() < kMinLargeAnchorCount; });
-  const auto is_new = [&](const ItemId& anchor) {
-    return anchor.directory_shard == local_shard && get_body_size(anchor) == 0;
-  };
-  std::vector<std::vector<ItemId>> surplus;
-  for (auto& [collection, anchors] : collections) {
-    if (surplus.size() + 1 < collections.size() && std::ranges::all_of(anchors, is_new)) {
-      surplus.push_back(std::move(anchors));
+std::vector<AnchorLoad> AnchorPlacement::list_loads(CollectionKey key, size_t max_count) const {
+  std::vector<AnchorLoad> loads;
+  for (const ItemId& id : anchors_.list_loaded_anchors(key, max_count)) {
+    if (const AnchorTable::Anchor* anchor = anchors_.find_anchor(id)) {
+      const AnchorAttachment& attachment = anchor->attachment;
+      const double work_s = convert_to_seconds(Duration(attachment.run_time_ns)) * anchors_.get_loads().get_speed();
+      loads.push_back({id, static_cast<float>(work_s), attachment.weight, anchor->profile.progress_step,
+                       anchor->profile.thread_count, static_cast<uint32_t>(get_body_size(id)),
+                       anchor->profile.read_item, static_cast<uint32_t>(attachment.token_bytes),
+                       attachment.neighbour_indexes});
     }
   }
-  return surplus;
+  return loads;
 }
 
-std::vector<ShardId> AnchorPlacement::list_peer_shards() {
-  std::erase_if(peer_frame_counts_,
-                [this](const auto& peer) { return frame_count_ - peer.second >= 2 * anchors_.get_live_count(); });
-  const auto shards = std::views::keys(peer_frame_counts_);
-  return {shards.begin(), shards.end()};
+bool AnchorPlacement::is_recent(uint64_t frame_count) const {
+  return frame_count_ - frame_count < 2 * anchors_.get_live_count();
 }
 
-MovedAnchor AnchorPlacement::export_anchor(ItemId anchor, AnchorAttachment attachment) {
-  MovedAnchor moved{std::move(attachment)};
+std::vector<ShardId> AnchorPlacement::list_peer_shards(CollectionKey key) const {
+  std::vector<ShardId> shards;
+  for (auto peer = peer_frame_counts_.lower_bound({key, kNoShard});
+       peer != peer_frame_counts_.end() && peer->first.first == key; ++peer) {
+    if (is_recent(peer->second)) {
+      shards.push_back(peer->first.second);
+    }
+  }
+  return shards;
+}
+
+MovedAnchor AnchorPlacement::export_anchor(const ItemId& id, AnchorTable::Anchor anchor) {
+  MovedAnchor moved{std::move(anchor.attachment)};
   for (const uint64_t index : moved.attachment.neighbour_indexes) {
-    moved.neighbour_shards.push_back(items_.get_probable_owner(get_sibling(anchor, index)));
+    moved.neighbour_shards.push_back(items_.get_probable_owner(get_sibling(id, index)));
+  }
+  AnchorProfile& profile = moved.profile->emplace(anchor.profile);
+  if (anchor.sample_count > 0) {
+    profile.source_shard = shard_.get_id();
+    profile.source_speed = static_cast<float>(get_loads().get_speed());
+    profile.source_run_time_ns = moved.attachment.run_time_ns;
   }
   return moved;
 }
@@ -96,6 +199,13 @@ void AnchorPlacement::import_anchor(const ItemId& anchor, MovedAnchor moved) {
     }
   }
   anchors_.put_attachment(anchor, std::move(moved.attachment));
+  if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor); entry != nullptr && *moved.profile) {
+    entry->profile = **moved.profile;
+    entry->attachment.run_time_ns =
+        scale_time(Duration(entry->profile.source_run_time_ns), entry->profile.source_speed / get_loads().get_speed())
+            .count();
+    anchors_.update_load(anchor);
+  }
 }
 
 }  // namespace neap

@@ -1,14 +1,15 @@
-// Keeps the anchors of a collection next to those with which they exchange tokens.
+// Measures the anchors for their plans, and creates a new one next to those with which it exchanges tokens.
 //
-// An element that has never been written is owned by its directory shard, even if all of its collection has been stolen
-// since. So an anchor with no body moves to the shard that sent the largest token of a frame, in two cases: the frame
-// is its first, or the anchor is stranded (see AnchorTable). Only tokens from a resident anchor count, one that has
+// An element that has never been written is owned by its directory shard, even if all of its collection has moved
+// since. So an anchor with no body moves to the shard that sent the largest token of its first frame.
+// Only tokens from a resident anchor count, one that has
 // fired before: a chain of anchors that each fire once would otherwise cross the network twice for every frame.
 #pragma once
 
 #include <map>
 
 #include "execution/frames/anchor_table.h"
+#include "execution/frames/congestion_meter.h"
 #include "memory/item_space.h"
 #include "program/shard_messages.h"
 
@@ -18,6 +19,7 @@ struct MovedAnchor {
   AnchorAttachment attachment;
   /// For each neighbour index, so that the first tokens from the new owner need not pass through the directory.
   std::vector<ShardId> neighbour_shards;
+  AppendedField<std::optional<AnchorProfile>> profile = {};
 };
 
 /// The soft state of one attempt in one shard.
@@ -28,33 +30,46 @@ class AnchorPlacement {
     ShardId receiver = kNoShard;
   };
 
-  AnchorPlacement(AnchorTable& anchors, ItemSpace& items) : anchors_(anchors), items_(items) {}
+  AnchorPlacement(Platform& platform, const Shard& shard, AnchorTable& anchors, ItemSpace& items)
+      : platform_(platform), shard_(shard), anchors_(anchors), items_(items) {}
 
   size_t get_body_size(const ItemId& anchor) const;
   bool is_resident(const ItemId& anchor) const;
-  void record_sent_tokens(const ItemId& anchor, std::span<const KeyedToken> tokens);
+  /// A frame on `anchor` has run. `is_awaited` says whether other shards wait for the frames of this one.
+  void record_result(const ItemId& anchor, const TaskResult& result, bool is_awaited);
+  void record_reads(const ItemId& anchor, std::span<const ItemSnapshot> items);
   static void record_received_token(Frame& frame, const KeyedSlotToken& token);
-  /// `frame` is keyed and has just fired.
-  void place_frame(Frame& frame, ShardId local_shard);
+  /// `frame` is keyed, and has just fired or arrived.
+  void place_frame(Frame& frame);
   /// Returns the anchors that should move before their ready frames run.
   std::vector<Move> take_moves() { return std::exchange(moves_, {}); }
-  /// Returns the anchors of each large collection that has just been started here beside another, and has no body yet.
-  /// Later, all their bodies would have to leave through this site's link.
-  std::vector<std::vector<ItemId>> take_surplus_collections(ShardId local_shard);
-  /// Returns the shards of the neighbours that have been sent tokens in the last two rounds.
-  std::vector<ShardId> list_peer_shards();
 
-  MovedAnchor export_anchor(ItemId anchor, AnchorAttachment attachment);
+  AnchorLoads& get_loads() { return anchors_.get_loads(); }
+  CongestionMeter& get_congestion_meter() { return congestion_; }
+  std::vector<AnchorLoad> list_loads(CollectionKey key, size_t max_count) const;
+  /// Returns the other shards to which the collection's anchors have sent each other tokens in the last two rounds.
+  std::vector<ShardId> list_peer_shards(CollectionKey key) const;
+
+  MovedAnchor export_anchor(const ItemId& id, AnchorTable::Anchor anchor);
   void import_anchor(const ItemId& anchor, MovedAnchor moved);
 
  private:
+  void record_tokens(const ItemId& id, AnchorTable::Anchor& anchor, std::span<const KeyedToken> tokens);
+  void record_peers(const ItemId& id, std::span<const KeyedToken> tokens);
+  void record_run_time(AnchorTable::Anchor& anchor, Duration run_time);
+  bool is_recent(uint64_t frame_count) const;
+
+  Platform& platform_;
+  const Shard& shard_;
   AnchorTable& anchors_;
   ItemSpace& items_;
+  const placement::Parameters& parameters_ = get_placement_parameters(platform_);
+  CongestionMeter congestion_;
   std::vector<Move> moves_;
-  /// For each peer, the value of `frame_count_` at the last token for it.
-  std::map<ShardId, uint64_t> peer_frame_counts_;
+  /// For each collection and peer, the value of `frame_count_` at the last token for it.
+  absl::btree_map<std::pair<CollectionKey, ShardId>, uint64_t> peer_frame_counts_;
   uint64_t frame_count_ = 0;
-  size_t last_live_count_ = 0;
+  CollectionKey last_coupled_key_ = kIndependentAnchors;
 };
 
 }  // namespace neap

@@ -4,18 +4,6 @@
 #include "memory/record_key.h"
 
 namespace neap {
-namespace {
-
-/// A token this many times smaller than the largest of its frame costs too little to decide where an anchor is placed.
-constexpr size_t kMinorTokenRatio = 8;
-/// The neighbours, and a coordinator or two.
-constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
-constexpr Duration kMaxStrandedRunTime = std::chrono::milliseconds(1);
-constexpr Duration kDefaultRunTime = std::chrono::milliseconds(10);
-constexpr float kMinWeight = 1e-3F;
-constexpr int kMaxScannedAnchorCount = 64;
-
-}  // namespace
 
 bool FiredKeys::contains(uint32_t microthread, uint64_t key) const {
   const auto next = ranges.upper_bound({microthread, key});
@@ -83,7 +71,6 @@ AnchorTable::Anchor AnchorTable::take_anchor(const ItemId& anchor) {
 
 void AnchorTable::put_attachment(const ItemId& anchor, AnchorAttachment attachment) {
   if (!attachment.fired_keys.ranges.empty()) {
-    mean_run_time_ = mean_run_time_ == Duration() ? Duration(attachment.run_time_ns) : mean_run_time_;
     anchors_[anchor].attachment = std::move(attachment);
     mark_changed(anchor);
   }
@@ -92,18 +79,15 @@ void AnchorTable::put_attachment(const ItemId& anchor, AnchorAttachment attachme
 void AnchorTable::add_live_frame(const ItemId& anchor) {
   LiveAnchor& live = live_anchors_[anchor];
   if (live.frame_count++ == 0) {
-    if (const auto found = anchors_.find(anchor); found != anchors_.end()) {
-      live.run_time = Duration(found->second.attachment.run_time_ns);
-      live.weight = found->second.attachment.weight;
-    }
-    count_load(live, 1);
+    const Anchor* entry = find_anchor(anchor);
+    replace_load(anchor, entry, live, get_measured_load(entry));
   }
 }
 
 void AnchorTable::remove_live_frame(const ItemId& anchor) {
   const auto live = live_anchors_.find(anchor);
   if (--live->second.frame_count == 0) {
-    count_load(live->second, -1);
+    loads_.add_sum(live->second.key, live->second.sum, -1);
     live_anchors_.erase(live);
   }
 }
@@ -113,75 +97,44 @@ uint32_t AnchorTable::get_frame_count(const ItemId& anchor) const {
   return live == live_anchors_.end() ? 0 : live->second.frame_count;
 }
 
-void AnchorTable::record_run_time(const ItemId& anchor, Duration run_time, float progress) {
-  // A preempted task seems long, so one sample can raise an estimate only a little.
-  const auto smooth = [run_time](Duration mean) {
-    return mean == Duration() ? run_time + Duration(1) : (3 * mean + std::min(run_time, 2 * mean)) / 4 + Duration(1);
-  };
-  mean_run_time_ = smooth(mean_run_time_);
-  ++frame_count_;
-  LiveAnchor& live = live_anchors_.at(anchor);
-  count_load(live, -1);
+AnchorTable::Anchor* AnchorTable::find_anchor(const ItemId& anchor) {
   const auto found = anchors_.find(anchor);
-  // An estimate from another site reflects the speed of that site.
-  const bool is_imported =
-      found != anchors_.end() && !std::exchange(found->second.has_run_here, true) && live.run_time > Duration();
-  live.run_time = is_imported ? std::clamp(run_time, Duration(1), 2 * live.run_time) : smooth(live.run_time);
-  live.weight = progress > 0 ? std::max(1 - progress, kMinWeight) : 1;
-  count_load(live, 1);
-  if (found != anchors_.end()) {
-    found->second.attachment.run_time_ns = live.run_time.count();
-    found->second.attachment.weight = live.weight;
-  }
+  return found == anchors_.end() ? nullptr : &found->second;
 }
 
-NeighbourIndexes AnchorTable::record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens) {
-  const auto found = anchors_.find(anchor);
-  if (found == anchors_.end()) {
+AnchorLoads::Sum AnchorTable::get_measured_load(const Anchor* anchor) {
+  if (anchor == nullptr || anchor->attachment.run_time_ns == 0) {
     return {};
   }
-  const auto is_sibling = [&](const KeyedToken& token) {
-    return token.anchor.low == anchor.low && token.anchor != anchor;
-  };
-  size_t max_byte_count = 0;
-  for (const KeyedToken& token : sent_tokens) {
-    max_byte_count = std::max(max_byte_count, is_sibling(token) ? token.value.size() : 0);
-  }
-  std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
-  indexes.clear();
-  found->second.attachment.token_bytes = max_byte_count;
-  NeighbourIndexes remote_indexes;
-  size_t receiver_count = 0;
-  for (const KeyedToken& token : sent_tokens) {
-    if (!is_sibling(token) || token.value.size() * kMinorTokenRatio < max_byte_count ||
-        std::ranges::count(indexes, token.anchor.index) > 0) {
-      continue;
-    }
-    if (++receiver_count > kMaxStencilReceiverCount) {
-      indexes.clear();  // An anchor that feeds so many is next to none of them.
-      found->second.is_interior = false;
-      return {};
-    }
-    if (indexes.size() == kMaxNeighbourCount) {
-      continue;
-    }
-    indexes.push_back(token.anchor.index);
-    if (!anchors_.contains(token.anchor)) {
-      remote_indexes.push_back(token.anchor.index);
-    }
-  }
-  found->second.is_interior = remote_indexes.empty();
-  return remote_indexes;
+  const Duration run_time(anchor->attachment.run_time_ns);
+  return {.anchor_count = 1, .run_time = run_time, .remaining_time = scale_time(run_time, anchor->attachment.weight)};
 }
 
-void AnchorTable::begin_departure(const Load& anchor) {
-  departing_anchors_.emplace(anchor.id, anchor.run_time);
-  departing_run_time_ += anchor.run_time;
+void AnchorTable::replace_load(const ItemId& id, const Anchor* anchor, LiveAnchor& live, const AnchorLoads::Sum& sum) {
+  const CollectionKey key = anchor != nullptr && anchor->profile.is_coupled ? id.low : kIndependentAnchors;
+  loads_.add_sum(key, sum, 1);
+  loads_.add_sum(std::exchange(live.key, key), live.sum, -1);
+  live.sum = sum;
 }
 
-void AnchorTable::end_departure(const ItemId& anchor) {
-  if (const auto node = departing_anchors_.extract(anchor)) {
-    departing_run_time_ -= node.mapped();
+void AnchorTable::set_load(const ItemId& anchor, const AnchorLoads::Sum& sum) {
+  replace_load(anchor, find_anchor(anchor), live_anchors_.at(anchor), sum);
+}
+
+void AnchorTable::update_load(const ItemId& anchor) {
+  if (const auto live = live_anchors_.find(anchor); live != live_anchors_.end()) {
+    const Anchor* entry = find_anchor(anchor);
+    replace_load(anchor, entry, live->second, get_measured_load(entry));
+  }
+}
+
+void AnchorTable::couple_collection(const ItemId& anchor) {
+  for (auto live = live_anchors_.lower_bound({.low = anchor.low});
+       live != live_anchors_.end() && live->first.low == anchor.low; ++live) {
+    if (Anchor* entry = find_anchor(live->first)) {
+      entry->profile.is_coupled = true;
+      replace_load(live->first, entry, live->second, live->second.sum);
+    }
   }
 }
 
@@ -199,68 +152,18 @@ uint64_t AnchorTable::count_first_firings(const ItemId& anchor) const {
   return ranges.size() == 1 && ranges.begin()->first.second == ranges.begin()->second ? 1 : 2;
 }
 
-bool AnchorTable::is_stranded(const ItemId& anchor) const {
-  const auto live = live_anchors_.find(anchor);
-  return live != live_anchors_.end() && live->second.run_time > Duration() &&
-         live->second.run_time < kMaxStrandedRunTime &&
-         (live == live_anchors_.begin() || std::prev(live)->first.low != anchor.low) &&
-         (std::next(live) == live_anchors_.end() || std::next(live)->first.low != anchor.low);
-}
-
-Duration AnchorTable::get_total_run_time() const {
-  return std::max(measured_run_time_ + get_default_run_time() * unmeasured_count_ - departing_run_time_, Duration());
-}
-
-double AnchorTable::get_weight() const {
-  return has_measured_anchor() ? 1.0 * weighted_run_time_ / measured_run_time_ : 1;
-}
-
-void AnchorTable::count_load(const LiveAnchor& anchor, int64_t sign) {
-  measured_run_time_ += sign * anchor.run_time;
-  weighted_run_time_ += sign * scale_time(anchor.run_time, anchor.weight);
-  unmeasured_count_ += anchor.run_time == Duration() ? sign : 0;
-}
-
-Duration AnchorTable::get_default_run_time() const {
-  const int64_t measured_count = std::ssize(live_anchors_) - unmeasured_count_;
-  const Duration mean_run_time = measured_count > 0 ? measured_run_time_ / measured_count : mean_run_time_;
-  // The first few frames of a program are often unlike the many that they start.
-  return frame_count_ < unmeasured_count_ || mean_run_time == Duration() ? std::max(mean_run_time, kDefaultRunTime)
-                                                                         : mean_run_time;
-}
-
-std::vector<AnchorTable::Load> AnchorTable::list_loads() const {
-  std::vector<Load> loads;
-  loads.reserve(live_anchors_.size());
-  for (const auto& [id, live] : live_anchors_) {
-    if (departing_anchors_.contains(id)) {
-      continue;
-    }
-    loads.emplace_back().id = id;
-    loads.back().run_time = live.run_time == Duration() ? get_default_run_time() : live.run_time;
-    loads.back().weight = live.run_time == Duration() ? static_cast<float>(get_weight()) : live.weight;
-    if (const auto found = anchors_.find(id); found != anchors_.end()) {
-      const std::vector<uint64_t>& indexes = found->second.attachment.neighbour_indexes;
-      loads.back().neighbour_indexes.assign(indexes.begin(), indexes.end());
-      loads.back().token_bytes = found->second.attachment.token_bytes;
+std::vector<ItemId> AnchorTable::list_loaded_anchors(CollectionKey key, size_t max_count) const {
+  const auto collection = loads_.get_collections().find(key);
+  max_count =
+      collection == loads_.get_collections().end() ? 0 : std::min<size_t>(max_count, collection->second.anchor_count);
+  std::vector<ItemId> ids;
+  for (auto live = live_anchors_.lower_bound({.low = key}); ids.size() < max_count; ++live) {
+    NEAP_ASSERT(live != live_anchors_.end());
+    if (live->second.key == key && live->second.sum.anchor_count > 0) {
+      ids.push_back(live->first);
     }
   }
-  return loads;
-}
-
-std::vector<uint64_t> AnchorTable::list_collections(size_t max_count) const {
-  std::vector<uint64_t> collections;
-  auto live = live_anchors_.begin();
-  for (int count = 0; count < kMaxScannedAnchorCount && live != live_anchors_.end() && collections.size() < max_count;
-       ++count) {
-    if (live->second.run_time == Duration() || departing_anchors_.contains(live->first)) {
-      ++live;
-    } else {
-      collections.push_back(live->first.low);
-      live = live_anchors_.upper_bound({live->first.high, live->first.low, UINT64_MAX, ItemKind::kInput});
-    }
-  }
-  return collections;
+  return ids;
 }
 
 void AnchorTable::mark_changed(const ItemId& anchor) {

@@ -2,18 +2,16 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <ranges>
 #include <string>
 
+#include "execution/frames/anchor_loads.h"
 #include "replication/shard.h"
 #include "task/task.h"
 
 namespace neap {
-
-inline Duration scale_time(Duration time, double factor) { return std::chrono::ceil<Duration>(time * factor); }
 
 /// The keys of the frames that have fired on one anchor, as ranges: consecutive time steps cost constant space.
 struct FiredKeys {
@@ -25,36 +23,40 @@ struct FiredKeys {
   void insert(uint32_t microthread, uint64_t key);
 };
 
-inline constexpr size_t kMaxNeighbourCount = 8;
-/// The other anchors of the same collection to which an anchor's last frame sent its largest tokens.
-using NeighbourIndexes = absl::InlinedVector<uint64_t, kMaxNeighbourCount>;
-
 /// What moves with an anchor's item.
 struct AnchorAttachment {
   FiredKeys fired_keys;
   int64_t run_time_ns = 0;  ///< 0 until a frame has run.
   float weight = 1;         ///< The fraction of its frames that remain, by which its run time counts as load.
+  /// The other anchors of the same collection to which its last frame sent its largest tokens.
   std::vector<uint64_t> neighbour_indexes;
-  uint64_t token_bytes = 0;  ///< Of the largest token for a neighbour.
+  uint64_t token_bytes = 0;  ///< The mean for each neighbour.
+};
+
+/// Further measurements that move with an anchor.
+struct AnchorProfile {
+  float progress_step = 0;
+  uint8_t thread_count = 1;
+  ReadItem read_item = {};
+  bool is_coupled = false;  ///< The anchors of its collection send tokens to each other.
+  // Where it last ran, until its run time there has been compared with that here.
+  ShardId source_shard = kNoShard;
+  float source_speed = 1;
+  int64_t source_run_time_ns = 0;
 };
 
 /// For each anchor that a shard owns: its fired keys, which are replicated, its waiting frames, and the measured run
 /// time of its frames. An anchor is live while it has a frame in the shard.
 class AnchorTable {
  public:
-  struct Load {
-    ItemId id;
-    Duration run_time{};
-    NeighbourIndexes neighbour_indexes;
-    uint64_t token_bytes = 0;
-    float weight = 1;
-  };
-
   struct Anchor {
     AnchorAttachment attachment;
+    AnchorProfile profile;
     absl::btree_set<FrameId> waiting_frames;
+    uint32_t local_run_count = 0;
+    uint32_t sample_count = 0;  ///< Of the local runs in its mean run time.
+    TimePoint last_run_time;
     bool has_record = false;
-    bool has_run_here = false;
     bool is_interior = false;  ///< All its neighbours were in this shard when it last ran.
   };
 
@@ -69,18 +71,16 @@ class AnchorTable {
   /// Count a keyed frame, waiting or ready, in and out. Its anchor need not be owned.
   void add_live_frame(const ItemId& anchor);
   void remove_live_frame(const ItemId& anchor);
-  void record_run_time(const ItemId& anchor, Duration run_time, float progress);
-  /// Returns the neighbours that are not in this shard.
-  NeighbourIndexes record_neighbours(const ItemId& anchor, std::span<const KeyedToken> sent_tokens);
-  /// A departing anchor is promised to a thief, and no longer counts as load.
-  void begin_departure(const Load& anchor);
-  void end_departure(const ItemId& anchor);
+  /// Replaces what a live anchor adds to get_loads(), until it has no frame.
+  void set_load(const ItemId& anchor, const AnchorLoads::Sum& sum);
+  /// To be called when the measurements of `anchor` have changed.
+  void update_load(const ItemId& anchor);
+  /// Sets AnchorProfile::is_coupled in the live anchors of the collection of `anchor`.
+  void couple_collection(const ItemId& anchor);
+  Anchor* find_anchor(const ItemId& anchor);
   bool is_interior(const ItemId& anchor) const;
   /// Returns the number of frames that have fired on `anchor`, up to 2.
   uint64_t count_first_firings(const ItemId& anchor) const;
-  /// Returns whether `anchor` is the only live one of its collection, and its frames take less time than a remote
-  /// token.
-  bool is_stranded(const ItemId& anchor) const;
 
   uint32_t get_frame_count(const ItemId& anchor) const;
   /// Returns a view of the owned anchors that have fired keys or waiting frames.
@@ -88,15 +88,10 @@ class AnchorTable {
   Anchor take_anchor(const ItemId& anchor);
   void put_attachment(const ItemId& anchor, AnchorAttachment attachment);
 
-  /// Returns the live anchors that stay, in id order. One that has never run is estimated from the others.
-  std::vector<Load> list_loads() const;
-  /// Returns the sum over list_loads(), in constant time.
-  Duration get_total_run_time() const;
-  /// Returns the mean weight of the run time.
-  double get_weight() const;
-  bool has_measured_anchor() const { return measured_run_time_ > Duration(); }
-  /// Returns the low id word of up to `max_count` collections with a live anchor that has run.
-  std::vector<uint64_t> list_collections(size_t max_count) const;
+  AnchorLoads& get_loads() { return loads_; }
+  const AnchorLoads& get_loads() const { return loads_; }
+  /// Returns up to `max_count` of the anchors that get_loads() has under `key`, in id order.
+  std::vector<ItemId> list_loaded_anchors(CollectionKey key, size_t max_count) const;
   size_t get_live_count() const { return live_anchors_.size(); }
 
   void collect_changes(std::vector<Mutation>& mutations);
@@ -104,12 +99,19 @@ class AnchorTable {
  private:
   struct LiveAnchor {
     uint32_t frame_count = 0;
-    float weight = 1;
-    Duration run_time{};
+    CollectionKey key = kIndependentAnchors;
+    AnchorLoads::Sum sum;
   };
 
-  Duration get_default_run_time() const;
-  void count_load(const LiveAnchor& anchor, int64_t sign);
+  /// Keeps the anchors of one collection together.
+  struct CollectionOrder {
+    bool operator()(const ItemId& first, const ItemId& second) const {
+      return first.low != second.low ? first.low < second.low : first < second;
+    }
+  };
+
+  static AnchorLoads::Sum get_measured_load(const Anchor* anchor);
+  void replace_load(const ItemId& id, const Anchor* anchor, LiveAnchor& live, const AnchorLoads::Sum& sum);
   void mark_changed(const ItemId& anchor);
 
   Shard& shard_;
@@ -117,14 +119,8 @@ class AnchorTable {
   absl::btree_map<ItemId, Anchor> anchors_;
   absl::btree_set<ItemId> changed_ids_;
   std::vector<ItemId> erased_ids_;
-  absl::btree_map<ItemId, LiveAnchor> live_anchors_;
-  absl::btree_map<ItemId, Duration> departing_anchors_;
-  Duration departing_run_time_{};
-  Duration measured_run_time_{};
-  Duration weighted_run_time_{};
-  int64_t unmeasured_count_ = 0;
-  Duration mean_run_time_{};
-  int64_t frame_count_ = 0;  ///< That have run.
+  absl::btree_map<ItemId, LiveAnchor, CollectionOrder> live_anchors_;
+  AnchorLoads loads_;
 };
 
 }  // namespace neap

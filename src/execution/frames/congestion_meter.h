@@ -8,12 +8,11 @@
 
 namespace neap {
 
-/// Makes the tiles of a site with a slow link count as slow tiles, so that load balancing moves some away.
+/// Makes a site with a slow link count as one with fewer cores, so that plans move some of its anchors away.
 class CongestionMeter {
  public:
-  /// Returns `run_time`, stretched by the factor by which the link has lately been slower than the workers.
   /// `total_congested_time` is from Shard::get_congested_time(), and matters only if other shards wait for the frames.
-  Duration scale_run_time(Duration run_time, Duration total_congested_time, bool is_coupled) {
+  void record_frame(Duration run_time, Duration total_congested_time, bool is_coupled) {
     const Duration previous_total = std::exchange(last_total_, total_congested_time).value_or(total_congested_time);
     run_time_ += run_time;
     congested_time_ += is_coupled ? total_congested_time - previous_total : Duration();
@@ -21,13 +20,14 @@ class CongestionMeter {
       run_time_ /= 2;
       congested_time_ /= 2;
     }
-    const double ratio = static_cast<double>(congested_time_.count()) / static_cast<double>(run_time_.count() + 1);
-    // Squared, since too few tiles idle one site, and too many idle all the others.
-    return std::chrono::duration_cast<Duration>(run_time * std::clamp(ratio * ratio, 1.0, kMaxRatio));
   }
 
-  /// Returns whether the link delays a good part of the batches.
-  bool is_congested() const { return 4 * congested_time_ > run_time_; }
+  /// Returns the fraction of the workers with which the link has lately kept up.
+  double compute_core_fraction() const {
+    const double ratio = static_cast<double>(congested_time_.count()) / static_cast<double>(run_time_.count() + 1);
+    // Squared, since too few anchors idle one site, and too many idle all the others.
+    return 1 / std::clamp(ratio * ratio, 1.0, kMaxRatio);
+  }
 
   /// Discards the congestion since the last frame.
   void skip_sample() { last_total_.reset(); }

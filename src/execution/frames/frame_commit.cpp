@@ -38,6 +38,8 @@ void FrameRunner::record_run_time(const Run& run) {
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
+  } else if (run.frame.header.kind == FrameKind::kKeyed) {
+    graph_.get_placement().record_reads(run.frame.header.anchor, run.declared_items);
   }
   fusion_.record_result(run.frame, result, run.has_requested_access, link_.get_platform().loop.get_time());
   if (result.writes.size() == 1 && result.writes.front().mode == AccessMode::kCommutativeWrite &&

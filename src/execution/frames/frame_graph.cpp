@@ -124,14 +124,10 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
     platform_.trace.add_count("keyed_frame_count");
     platform_.trace.add_time("keyed_frame_latency_ns", platform_.loop.get_time() - frame.ready_time);
     ++frames_since_remote_token_;
-    placement_.record_sent_tokens(frame.header.anchor, result.keyed_tokens);
     if (placement_.is_resident(frame.header.anchor)) {
       resident_collection = frame.header.anchor.low;
     }
-    anchors_.record_run_time(
-        frame.header.anchor,
-        congestion_.scale_run_time(Duration(result.run_time_ns), link_.get_shard().get_congested_time(), is_coupled()),
-        result.anchor_progress);
+    placement_.record_result(frame.header.anchor, result, is_coupled());
   }
   if (ready_frame_count_ == 1 && frame.header.kind == FrameKind::kContinuation && !frame.slots.empty() &&
       !result.frames.empty()) {
@@ -288,13 +284,15 @@ void FrameGraph::fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot) {
   if (frame.empty_slot_count == 0) {
     if (header.kind == FrameKind::kKeyed) {
       anchors_.mark_fired(header.anchor, header.id, header.spec.microthread, header.key);
-      placement_.place_frame(frame, link_.get_shard().get_id());
     }
     mark_ready(frame);
   }
 }
 
 void FrameGraph::mark_ready(Frame& frame) {
+  if (frame.header.kind == FrameKind::kKeyed) {
+    placement_.place_frame(frame);
+  }
   frame.ready_time = last_ready_time_ = platform_.loop.get_time();
   ready_queue_.push_frame(frame);
   count_ready_frame(frame, 1);
@@ -388,7 +386,7 @@ Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& 
     }
     erase_frame(frame);
   }
-  return encode(placement_.export_anchor(item, std::move(anchor.attachment)));
+  return encode(placement_.export_anchor(item, std::move(anchor)));
 }
 
 void FrameGraph::import_attachment(const ItemId& item, const Message& attachment) {

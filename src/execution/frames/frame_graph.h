@@ -5,7 +5,6 @@
 #include "execution/attempt_link.h"
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/anchor_table.h"
-#include "execution/frames/congestion_meter.h"
 #include "execution/frames/element_reclaimer.h"
 #include "execution/frames/frame_table.h"
 #include "execution/frames/ready_queue.h"
@@ -60,7 +59,6 @@ class FrameGraph : private ItemSpaceHost {
   ReadyQueue& get_ready_queue() { return ready_queue_; }
   AnchorTable& get_anchors() { return anchors_; }
   const AnchorTable& get_anchors() const { return anchors_; }
-  CongestionMeter& get_congestion_meter() { return congestion_; }
   AnchorPlacement& get_placement() { return placement_; }
   /// Returns whether keyed frames have sent tokens to other shards in the last two rounds.
   bool is_coupled() const { return frames_since_remote_token_ < 2 * anchors_.get_live_count(); }
@@ -112,8 +110,7 @@ class FrameGraph : private ItemSpaceHost {
   ReadyQueue ready_queue_{platform_.limits->max_backlog_frame_count};
   ItemSpace items_;
   ElementReclaimer reclaimer_;
-  AnchorPlacement placement_{anchors_, items_};
-  CongestionMeter congestion_;
+  AnchorPlacement placement_{platform_, link_.get_shard(), anchors_, items_};
   TokenBatcher token_batcher_;
   int64_t ready_frame_count_ = 0;  ///< Includes running frames, as does the next count.
   int64_t ready_update_count_ = 0;

@@ -6,6 +6,7 @@
 #include "faults/item_workload.h"
 #include "faults/leak_check.h"
 #include "faults/loss_bound_check.h"
+#include "faults/placement_parameters.h"
 #include "faults/program_workload.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
@@ -74,6 +75,9 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
     return faulty_site.select_error(index, task);
   };
   options.host.limits.max_progress_loss = RandomSource(options.seed + 2).draw_value<Duration>({300ms, 1200ms, 6s, 60s});
+  options.host.trade_offs.balances_pairwise = trade_off_random.draw_chance(0.15);
+  options.host.limits.placement =
+      trade_off_random.draw_chance(0.7) ? &draw_placement_parameters(trade_off_random) : nullptr;
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };

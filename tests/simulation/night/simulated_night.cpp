@@ -86,7 +86,8 @@ class SimulatedNight {
                  .link_mbit = machine.link_mbit,
                  .message_cpu_time = convert_seconds(machine.message_cpu_us / 1e6),
                  .kibibyte_cpu_time = convert_seconds(machine.kibibyte_cpu_us / 1e6),
-                 .handshake_cpu_time = 4ms},
+                 .handshake_cpu_time = 4ms,
+                 .trade_offs = options_.trade_offs},
         .executor = {.worker_count = options_.benchmark.worker_count},
         .configure_site = [this](size_t index, MembershipOptions&) { starting_host_index_ = index; },
         .wrap_executor = std::bind_front(&SimulatedNight::wrap_executor, this)};
@@ -104,7 +105,7 @@ class SimulatedNight {
     }
     loops_[starting_host_index_] = &dynamic_cast<SimulatedEventLoop&>(loop);
     const WorkerModel model{.slowdown = mean_speed / get_relative_speed(machine, sites_.at(starting_host_index_)),
-                            .task_count_per_worker = 2,
+                            .max_interrupting_time = 2ms * options_.forecast.round_stride,
                             .task_cpu_time = convert_seconds(machine.task_cpu_us / 1e6),
                             .token_cpu_time = convert_seconds(machine.token_cpu_us / 1e6),
                             .daemon_interference = machine.daemon_interference,

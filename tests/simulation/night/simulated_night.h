@@ -5,6 +5,7 @@
 #include "cli/json_output.h"
 #include "driver/options.h"
 #include "night/modelled_forecast.h"
+#include "platform/trade_offs.h"
 
 namespace neap {
 
@@ -30,6 +31,7 @@ struct NightOptions {
   ForecastModel forecast;
   MachineModel machine;
   bool takes_checkpoints = true;
+  TradeOffs trade_offs;
 };
 
 /// Returns a report with fields of `neap bench --json`. `correct` means that every program succeeded.

@@ -121,7 +121,7 @@ void run_drain(DrainFixture& fixture, size_t holder_count, Duration interval) {
 TEST(Drain, AStencilContinuesWhileBothReplicasOfLargeShardsLeave) {
   DrainFixture fixture(42, 4, 256, 20ms, 32768);
   run_drain(fixture, 4, 200ms);
-  EXPECT_GT(fixture.simulator.get_fault_point_count("migration.part_divided"), 0);
+  EXPECT_GT(fixture.simulator.get_fault_point_count("plan.evacuated"), 0);
   EXPECT_GT(fixture.take_utilization(), 0.75);
   EXPECT_LT(fixture.take_longest_stall_s(), 1.25);
   EXPECT_LT(fixture.get_leave_ratio(), 1.25);
@@ -131,7 +131,7 @@ TEST(Drain, AStencilRecoversAfterHalfOfTheSitesLeaveAtOnce) {
   DrainFixture fixture(42, 3, 1, 10ms, 1024);
   run_drain(fixture, 3, {});
   fixture.run_for(3s);
-  EXPECT_GT(fixture.simulator.get_fault_point_count("migration.merge_started"), 0);
+  EXPECT_GT(fixture.simulator.get_fault_point_count("plan.evacuated"), 0);
   EXPECT_GT(fixture.take_utilization(), 0.85);
   EXPECT_LT(fixture.get_leave_ratio(), 1);
 }

@@ -68,7 +68,7 @@ class Night {
     for (const ProgramUid& program : programs_) {
       EXPECT_EQ(fixture_.wait_for_output(program), "");
     }
-    for (const std::string_view point : {"anchor.placed", "migration.chunk_sent", "directory.bypassed"}) {
+    for (const std::string_view point : {"anchor.placed", "transfer.sent", "directory.bypassed"}) {
       EXPECT_GT(fixture_.simulator.get_fault_point_count(point), 0) << point;
     }
     ScaleFixture::record_figure("online_core_s", totals.online_s);
@@ -82,7 +82,7 @@ class Night {
     EXPECT_EQ(fixture_.wait_for_output(fixture_.submit_module("storm_ensemble", {"8", "9", "9", "30", "1"})), "");
     const Duration duration = fixture_.simulator.get_time() - start_time;
     ScaleFixture::record_figure("duration_s", std::chrono::duration<double>(duration).count());
-    EXPECT_GT(fixture_.simulator.get_fault_point_count("collection.placed"), 0);
+    EXPECT_GT(fixture_.simulator.get_fault_point_count("plan.accepted"), 0);
     return duration;
   }
 

@@ -46,8 +46,12 @@ bool ModelledExecutor::has_capacity() const {
   return active_tasks_.size() < get_worker_count() * model_.task_count_per_worker;
 }
 
+uint64_t ModelledExecutor::get_interrupting_microthreads(const ProgramUid& /*program*/) const {
+  return short_microthreads_ & ~long_microthreads_;
+}
+
 void ModelledExecutor::submit_task(Task task) {
-  active_tasks_.emplace(task.id, TaskInfo{task.program, task.priority});
+  active_tasks_.emplace(task.id, TaskInfo{task.program, get_microthread_bit(task.microthread), task.priority});
   shrink_inputs(task);
   ForwardingExecutor::submit_task(std::move(task));
 }
@@ -89,8 +93,10 @@ void ModelledExecutor::handle_task_result(TaskResult result) {
   result.run_time_ns = time.count();
   result.useful_thread_count =
       std::clamp(static_cast<int>(time / model_.slowdown / model_.min_thread_time), 1, model_.max_thread_count);
-  const uint8_t priority = active_tasks_.at(result.id).priority;
-  waiting_runs_.push_back({std::move(result), priority, time});
+  const TaskInfo& task = active_tasks_.at(result.id);
+  (time < model_.max_interrupting_time ? short_microthreads_ : long_microthreads_) |= task.microthread_bit;
+  ((long_microthreads_ & task.microthread_bit) != 0 ? waiting_runs_ : ended_runs_)
+      .push_back({std::move(result), task.priority, time});
   schedule_finish();
 }
 

@@ -30,6 +30,8 @@ struct WorkerModel {
   double slowdown = 1;
   /// The executor has capacity until each worker has this many tasks, of which it runs one.
   size_t task_count_per_worker = 1;
+  /// A microthread whose tasks are all shorter than this waits for no worker.
+  Duration max_interrupting_time{};
   /// Each result occupies the site's event loop for this long, plus `token_cpu_time` for each of its tokens.
   Duration task_cpu_time{};
   Duration token_cpu_time{};
@@ -51,6 +53,7 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
 
   void set_listener(ExecutorListener* listener) override;
   bool has_capacity() const override;
+  uint64_t get_interrupting_microthreads(const ProgramUid& program) const override;
   void submit_task(Task task) override;
   void resume_task(TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
@@ -73,6 +76,7 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
 
   struct TaskInfo {
     ProgramUid program;
+    uint64_t microthread_bit = 0;
     uint8_t priority = 0;
   };
 
@@ -103,6 +107,8 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   std::deque<Run> ended_runs_;
   TimePoint model_time_;  ///< At which Run::remaining_time is valid.
   Duration applied_cpu_time_{};
+  uint64_t short_microthreads_ = 0;
+  uint64_t long_microthreads_ = 0;
   bool has_freed_capacity_ = false;
   Timer timer_;
 };

@@ -55,7 +55,7 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<client_protocol::SiteMessage>("SiteMessage");
   types.add_type<SpaceProbe>("SpaceProbe");
   types.add_type<status_protocol::StatusMessage>("StatusMessage");
-  types.add_type<StealMessage>("StealMessage");
+  types.add_type<SchedulerMessage>("SchedulerMessage");
   types.add_type<TaskInputs>("TaskInputs");
   types.add_type<SiteTransport::Envelope>("TransportEnvelope");
   expect_golden_samples({"wire", kWireProtocolVersion, kReleasedVersion}, types.samples);

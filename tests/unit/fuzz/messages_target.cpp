@@ -34,7 +34,7 @@ constexpr std::array kCodecsOf{std::pair(&generate_message<Types>, &check_messag
 
 constexpr auto kCodecs =
     kCodecsOf<ConnectionHello, SiteTransport::Envelope, OverlayRouter::Packet, MembershipMessage, ViewDelta,
-              replication::Envelope, replication::LogPart, ShardMessage, AnchorPayload, StealMessage,
+              replication::Envelope, replication::LogPart, ShardMessage, AnchorPayload, SchedulerMessage,
               Gateway::GatewayMessage, BodyMessage, status_protocol::StatusMessage, recovery_protocol::RecoveryMessage,
               client_protocol::ClientMessage, client_protocol::SiteMessage>;
 

@@ -1,0 +1,1 @@
+neap_add_layer(placement USES neap_base)

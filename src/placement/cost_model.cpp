@@ -1,0 +1,196 @@
+#include "placement/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/assert.h"
+
+namespace neap::placement {
+namespace {
+
+/// Of a site with anchors and no cores. It is finite, so that gains can still be compared.
+constexpr double kUnboundedTimeS = 1e9;
+/// An anchor is saved by the sender and by the receiver, which then requests the frame's other items.
+constexpr double kTransferRoundTripCount = 4;
+/// Assumed to remain of a new collection that reports no progress.
+constexpr double kMinRemainingRoundCount = 4;
+constexpr int kBisectionStepCount = 30;
+
+}  // namespace
+
+size_t count_parts(std::span<const Part> parts) {
+  return parts.size() - std::ranges::count(parts, 0U, &Part::anchor_count);
+}
+
+CostModel::CostModel(const Snapshot& snapshot, const Parameters& parameters)
+    : snapshot_(snapshot), parameters_(parameters) {
+  NEAP_ASSERT(!snapshot.anchors.empty() && snapshot.remaining_fraction > 0);
+  for (const Anchor& anchor : snapshot.anchors) {
+    NEAP_ASSERT(anchor.site < snapshot.sites.size() && anchor.work_s > 0);
+    total_work_s_ += anchor.work_s;
+  }
+  double save_time_s = snapshot.round_trip_s;
+  double sample_count = 0;
+  for (const Site& site : snapshot.sites) {
+    NEAP_ASSERT(site.core_count >= 0 && site.speed > 0 && site.bytes_per_s > 0 && site.spanning_utilization <= 1);
+    save_time_s += site.save_time_s > 0 ? (site.save_time_s - save_time_s) / ++sample_count : 0;
+  }
+  token_latency_s_ = parameters.token_delay_factor * (save_time_s + snapshot.round_trip_s / 2);
+}
+
+bool CostModel::is_spanning(size_t part_count) const {
+  return snapshot_.is_coupled && part_count + snapshot_.missing_part_count > 1;
+}
+
+double CostModel::compute_slack(size_t part_count) const {
+  const auto count = static_cast<double>(part_count + snapshot_.missing_part_count);
+  return is_spanning(part_count) ? 1 + parameters_.spanning_slack * (1 - 1 / count) : 1;
+}
+
+double CostModel::compute_part_count_factor(size_t part_count) const {
+  return is_spanning(part_count) ? std::pow(part_count + snapshot_.missing_part_count, parameters_.part_count_exponent)
+                                 : 1;
+}
+
+double CostModel::compute_cut_work_s(const Part& part) const {
+  return 2 * part.cut_edge_count * parameters_.token_cpu_s + part.cut_bytes * parameters_.token_byte_cpu_s;
+}
+
+std::vector<Part> CostModel::list_parts(const Assignment& assignment) const {
+  NEAP_ASSERT(assignment.size() == snapshot_.anchors.size());
+  std::vector<Part> parts(snapshot_.sites.size());
+  for (size_t index = 0; index < assignment.size(); ++index) {
+    const Anchor& anchor = snapshot_.anchors[index];
+    Part& part = parts.at(assignment[index]);
+    ++part.anchor_count;
+    part.work_s += anchor.work_s;
+    part.span_s = std::max(part.span_s, anchor.span_s);
+    for (const Edge& edge : anchor.edges) {
+      if (assignment[edge.anchor] != assignment[index]) {
+        ++part.cut_edge_count;
+        part.cut_bytes += edge.byte_count;
+      }
+    }
+  }
+  return parts;
+}
+
+double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, size_t part_count) const {
+  const Site& site = snapshot_.sites[site_index];
+  if (part.anchor_count == 0 || site.core_count == 0) {
+    return part.anchor_count == 0 ? 0 : kUnboundedTimeS;
+  }
+  const double fraction = snapshot_.remaining_fraction;
+  const double part_load_s = fraction * (part.work_s + compute_cut_work_s(part)) / site.get_capacity();
+  const double frame_time_s = part.span_s / site.speed;
+  if (!is_spanning(part_count)) {
+    return std::max(site.compute_backfill_time_s(part_load_s), fraction * frame_time_s);
+  }
+  // The more work a site has, the more of it overlaps the wait for tokens.
+  const double spanning_time_s =
+      std::hypot(site.spanning_load_s + part_load_s, fraction * (frame_time_s + token_latency_s_));
+  return std::max({site.load_s + part_load_s, compute_slack(part_count) * spanning_time_s,
+                   fraction * part.cut_bytes / site.bytes_per_s});
+}
+
+double CostModel::compute_cost(const Assignment& assignment) const {
+  const std::vector<Part> parts = list_parts(assignment);
+  const size_t part_count = count_parts(parts);
+  double finish_time_s = 0;
+  double cut_work_s = 0;
+  for (uint32_t site = 0; site < parts.size(); ++site) {
+    finish_time_s = std::max(finish_time_s, compute_finish_time_s(site, parts[site], part_count));
+    cut_work_s += compute_cut_work_s(parts[site]);
+  }
+  return finish_time_s * compute_part_count_factor(part_count) * (1 + cut_work_s / total_work_s_);
+}
+
+double CostModel::bound_cost(const Shares& shares) const {
+  return shares.finish_time_s *
+         compute_part_count_factor(shares.works_s.size() - std::ranges::count(shares.works_s, 0));
+}
+
+Shares CostModel::divide_work(std::span<const uint32_t> sites, double work_s, size_t part_count) const {
+  const double slack = compute_slack(part_count);
+  const double fraction = snapshot_.remaining_fraction;
+  Shares shares{INFINITY, std::vector<double>(sites.size())};
+  const auto fill_sites = [&](double finish_time_s) {
+    std::ranges::transform(sites, shares.works_s.begin(), [&](uint32_t index) {
+      const Site& site = snapshot_.sites[index];
+      const double load_s = std::min(finish_time_s - site.load_s, finish_time_s / slack - site.spanning_load_s);
+      return std::max(load_s, 0.0) * site.get_capacity() / fraction;
+    });
+    return std::reduce(shares.works_s.begin(), shares.works_s.end());
+  };
+  for (const uint32_t index : sites) {
+    if (const Site& site = snapshot_.sites[index]; site.core_count > 0) {
+      const double load_s = std::max(site.load_s, site.spanning_load_s) + fraction * work_s / site.get_capacity();
+      shares.finish_time_s = std::min(shares.finish_time_s, 2 * slack * load_s);
+    }
+  }
+  if (sites.size() == 1) {
+    return {compute_finish_time_s(sites.front(), {1, work_s}, part_count), {work_s}};
+  }
+  NEAP_ASSERT(std::isfinite(shares.finish_time_s) && work_s > 0);
+  double lower_bound_s = 0;
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const double middle_s = (lower_bound_s + shares.finish_time_s) / 2;
+    (fill_sites(middle_s) < work_s ? lower_bound_s : shares.finish_time_s) = middle_s;
+  }
+  const double scale = work_s / fill_sites(shares.finish_time_s);
+  std::ranges::for_each(shares.works_s, [scale](double& share_s) { share_s *= scale; });
+  return shares;
+}
+
+double CostModel::compute_gain_s(double old_cost, double new_cost) const {
+  // A program that reports no progress is expected to run for as long again.
+  const double remaining_s = snapshot_.total_round_count > 0
+                                 ? old_cost * snapshot_.total_round_count
+                                 : std::max(snapshot_.age_s, kMinRemainingRoundCount * old_cost);
+  const double horizon_s = parameters_.settled_time_factor * snapshot_.settled_s + kMinRemainingRoundCount * old_cost;
+  return std::min(horizon_s * std::log(old_cost / new_cost), remaining_s * (1 - new_cost / old_cost));
+}
+
+double CostModel::compute_stall_s(const Assignment& assignment) const {
+  std::vector<double> sent_bytes(snapshot_.sites.size());
+  std::vector<double> received_bytes(snapshot_.sites.size());
+  for (size_t index = 0; index < assignment.size(); ++index) {
+    if (const Anchor& anchor = snapshot_.anchors[index]; anchor.site != assignment[index]) {
+      sent_bytes[anchor.site] += anchor.byte_count;
+      received_bytes[assignment[index]] += anchor.byte_count;
+    }
+  }
+  std::ranges::transform(sent_bytes, received_bytes, sent_bytes.begin(), std::ranges::max);
+  return compute_stall_s(sent_bytes);
+}
+
+double CostModel::compute_stall_s(std::span<const double> byte_counts) const {
+  double longest_s = 0;
+  double total_s = 0;
+  double site_count = 0;
+  for (size_t index = 0; index < byte_counts.size(); ++index) {
+    if (const Site& site = snapshot_.sites[index]; byte_counts[index] > 0) {
+      const double time_s = parameters_.transfer_time_factor * byte_counts[index] / site.bytes_per_s;
+      longest_s = std::max(longest_s, site.transfer_backlog_s + time_s);
+      total_s += time_s;
+      ++site_count;
+    }
+  }
+  // Each link also carries the transfers of the sites for which it is the backup.
+  return site_count == 0 ? 0 : longest_s + total_s / site_count / 2 + kTransferRoundTripCount * snapshot_.round_trip_s;
+}
+
+double CostModel::compute_edge_price(const Edge& edge) const {
+  // Both sites pay, and the cost has the CPU time as a factor and in the finish time.
+  return 4 * compute_cut_work_s({.cut_edge_count = 1, .cut_bytes = edge.byte_count}) / total_work_s_;
+}
+
+double CostModel::compute_transfer_price(const Anchor& anchor, size_t part_count) const {
+  // The busiest link carries about twice the mean.
+  const double stall_s = 2 * parameters_.transfer_time_factor * anchor.byte_count / snapshot_.sites.front().bytes_per_s;
+  return stall_s / static_cast<double>(part_count) / parameters_.horizon_s +
+         parameters_.transfer_uncertainty * anchor.work_s / total_work_s_;
+}
+
+}  // namespace neap::placement

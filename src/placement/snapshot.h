@@ -1,0 +1,71 @@
+// The input of a plan: the anchors of one collection, and the sites that have or could get them.
+//
+// *Work* is run time on a core of speed 1. A *round* is one frame on each anchor. A *part* is the anchors of one
+// collection on one site. A *load* is the time for which a site's cores are occupied by a round, times the fraction of
+// the collection's rounds that remain. So sites of equal load finish together.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace neap::placement {
+
+struct Site {
+  double core_count = 0;       ///< Those that the collection may use. With 0, the site must give up its anchors.
+  double speed = 1;            ///< Of one core.
+  double load_s = 0;           ///< Of all anchors that are not in the snapshot.
+  double spanning_load_s = 0;  ///< The share of `load_s` that waits for other sites in each round.
+  double bytes_per_s = 1;
+  double transfer_backlog_s = 0;  ///< Until the transfers of earlier plans have ended.
+  double save_time_s = 0;  ///< The mean time until its backup holds a token for another site, or 0 if it sends none.
+  double spanning_utilization = 1;  ///< The fraction of the cores' time that the spanning load has lately used.
+
+  double get_capacity() const { return core_count * speed; }
+  /// Returns when the loads that wait for no other site would finish, with `added_load_s`. As backfill they get the
+  /// time in which the spanning parts wait, however much work those have left.
+  double compute_backfill_time_s(double added_load_s = 0) const {
+    const double backfill_s = load_s - spanning_load_s + added_load_s;
+    return spanning_utilization < 1 ? std::min(load_s + added_load_s, backfill_s / (1 - spanning_utilization))
+                                    : load_s + added_load_s;
+  }
+};
+
+struct Edge {
+  uint32_t anchor = 0;
+  float byte_count = 0;  ///< Of a round's tokens in both directions.
+};
+
+struct Anchor {
+  uint32_t site = 0;
+  double work_s = 0;      ///< Of one frame.
+  double span_s = 0;      ///< The time of that frame if it gets all cores of speed 1 that it can use.
+  double byte_count = 0;  ///< Of its transfer.
+  absl::InlinedVector<Edge, 4> edges = {};
+};
+
+struct Snapshot {
+  std::vector<Site> sites;
+  std::vector<Anchor> anchors;  ///< In the order of their ids, in which neighbours tend to be close.
+  bool is_coupled = false;      ///< The anchors wait for each other's tokens, so all parts have the slowest one's pace.
+  double remaining_fraction = 1;
+  double total_round_count = 0;  ///< 0 if the frames report no progress.
+  double age_s = 0;              ///< For how long the program has run.
+  double settled_s = 0;          ///< For how long the collection has run since it was last moved or stalled.
+  double round_trip_s = 0;
+  /// Parts that did not answer, and may hold back the collection whatever the plan is.
+  uint32_t missing_part_count = 0;
+};
+
+/// For each anchor of a snapshot, the index of its site.
+using Assignment = std::vector<uint32_t>;
+
+Assignment get_current_assignment(const Snapshot& snapshot);
+/// Adds `byte_count` to the edge between two different anchors.
+void add_edge(Snapshot& snapshot, uint32_t first, uint32_t second, double byte_count);
+/// Removes the edges of each anchor that has over `max_edge_count`: a coordinator is next to no anchor in particular.
+void remove_hub_edges(Snapshot& snapshot, size_t max_edge_count);
+
+}  // namespace neap::placement

@@ -1,0 +1,117 @@
+#include "scheduler/plan_builder.h"
+
+#include "placement/estimators.h"
+
+namespace neap {
+namespace {
+
+/// What an anchor's frames, its directory entry and the redirection of its tokens cost.
+constexpr double kAnchorOverheadBytes = 4096;
+
+}  // namespace
+
+PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Participant> participants,
+                         const placement::Parameters& parameters)
+    : request_(request), participants_(participants) {
+  snapshot_.is_coupled = request.collection.key != kIndependentAnchors;
+  for (const Participant& participant : participants) {
+    snapshot_.sites.push_back(participant.site);
+    snapshot_.age_s = std::max(snapshot_.age_s, participant.part.age_s);
+  }
+  add_anchors();
+  subtract_part_loads(parameters.default_work_s);
+  placement::estimate_unmeasured_work(snapshot_, parameters);
+  add_edges();
+}
+
+void PlanBuilder::add_anchors() {
+  // An anchor that moves between two replies is in both.
+  absl::btree_map<ItemId, std::pair<const AnchorLoad*, uint32_t>> entries;
+  absl::flat_hash_map<uint32_t, double> reader_counts;
+  for (uint32_t site = 0; site < participants_.size(); ++site) {
+    for (const AnchorLoad& load : participants_[site].part.anchors) {
+      entries[load.id] = {&load, site};
+      ++reader_counts[load.read_item.hash];
+    }
+  }
+  double work_s = 0;
+  double remaining_work_s = 0;
+  double settled_sum_s = 0;
+  double progress_step_sum = 0;
+  for (const auto& [load, site] : std::views::values(entries)) {
+    work_s += load->work_s;
+    remaining_work_s += load->work_s * load->remaining_fraction;
+    progress_step_sum += load->work_s * load->progress_step;
+    settled_sum_s += participants_[site].part.settled_s;
+    loads_.push_back(load);
+    snapshot_.anchors.push_back(
+        {site, load->work_s, load->work_s / static_cast<float>(load->thread_count),
+         load->body_bytes + load->read_item.byte_count / reader_counts[load->read_item.hash] + kAnchorOverheadBytes});
+  }
+  snapshot_.remaining_fraction = work_s > 0 ? remaining_work_s / work_s : 1;
+  snapshot_.settled_s = settled_sum_s / static_cast<double>(std::max<size_t>(loads_.size(), 1));
+  snapshot_.total_round_count = progress_step_sum > 0 ? work_s / progress_step_sum : 0;
+  for (size_t index = 0; index < loads_.size() && !snapshot_.is_coupled; ++index) {
+    const double factor = loads_[index]->remaining_fraction / snapshot_.remaining_fraction;
+    snapshot_.anchors[index].work_s *= factor;
+    snapshot_.anchors[index].span_s *= factor;
+  }
+}
+
+void PlanBuilder::add_edges() {
+  const auto get_id = [](const AnchorLoad* load) { return load->id; };
+  for (uint32_t anchor = 0; anchor < loads_.size(); ++anchor) {
+    for (const uint64_t index : loads_[anchor]->neighbour_indexes) {
+      const ItemId id = get_sibling(loads_[anchor]->id, index);
+      if (const auto found = std::ranges::lower_bound(loads_, id, {}, get_id);
+          found != loads_.end() && (*found)->id == id && *found != loads_[anchor]) {
+        placement::add_edge(snapshot_, anchor, found - loads_.begin(), loads_[anchor]->token_bytes);
+      }
+    }
+  }
+  placement::remove_hub_edges(snapshot_, 2 * kMaxNeighbourCount);
+}
+
+void PlanBuilder::subtract_part_loads(double default_work_s) {
+  for (const placement::Anchor& anchor : snapshot_.anchors) {
+    if (placement::Site& site = snapshot_.sites[anchor.site]; site.core_count > 0) {
+      const double load_s =
+          (anchor.work_s > 0 ? snapshot_.remaining_fraction * anchor.work_s : default_work_s) / site.get_capacity();
+      site.load_s = std::max(site.load_s - load_s, 0.0);
+      site.spanning_load_s -= participants_[anchor.site].part.peer_shards.empty() ? 0 : load_s;
+      site.spanning_load_s = std::clamp(site.spanning_load_s, 0.0, site.load_s);
+    }
+  }
+}
+
+std::vector<TransferOrder> PlanBuilder::make_orders(const placement::Plan& plan) const {
+  std::vector<TransferOrder> orders(participants_.size(), {request_.plan_id, request_.collection});
+  if (!plan.is_accepted()) {
+    return orders;
+  }
+  std::map<std::pair<uint32_t, uint32_t>, std::vector<ItemId>> transfers;
+  std::vector<std::array<double, 2>> byte_counts(orders.size());
+  for (size_t index = 0; index < loads_.size(); ++index) {
+    const placement::Anchor& anchor = snapshot_.anchors[index];
+    const uint32_t receiver = plan.assignment[index];
+    orders[receiver].load_s += snapshot_.remaining_fraction * anchor.work_s / snapshot_.sites[receiver].get_capacity();
+    if (receiver != anchor.site) {
+      transfers[{anchor.site, receiver}].push_back(loads_[index]->id);
+      byte_counts[anchor.site][0] += anchor.byte_count;
+      byte_counts[receiver][1] += anchor.byte_count;
+    }
+  }
+  for (auto& [sites, anchors] : transfers) {
+    const Participant& receiver = participants_[sites.second];
+    orders[sites.first].transfers.push_back({receiver.id, receiver.part.main_shard, std::move(anchors)});
+    orders[sites.second].senders.insert(participants_[sites.first].id);
+  }
+  for (size_t site = 0; site < orders.size(); ++site) {
+    orders[site].is_spanning = snapshot_.is_coupled && plan.new_part_count + snapshot_.missing_part_count > 1;
+    orders[site].transfer_time_s = std::ranges::max(byte_counts[site]) / snapshot_.sites[site].bytes_per_s;
+    orders[site].stall_s = plan.stall_s;
+  }
+  return orders;
+}
+
+}  // namespace neap

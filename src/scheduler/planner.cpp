@@ -1,0 +1,221 @@
+#include "scheduler/planner.h"
+
+namespace neap {
+namespace {
+
+constexpr Duration kReplyTimeout = std::chrono::milliseconds(60);
+constexpr int kReplyTimeoutRoundTripCount = 4;
+/// A plan asks this many sites with no part, and further ones for as long as they turn out to be empty.
+constexpr size_t kCandidateCount = 8;
+constexpr size_t kFurtherCandidateCount = 2;
+constexpr size_t kMinRegionAnchorCount = 128;
+
+}  // namespace
+
+Planner::Planner(Platform& platform, const Membership& membership, Messenger& messenger, LocalParts& parts,
+                 CandidateTable& candidates, OrderHandler on_order)
+    : platform_(platform),
+      membership_(membership),
+      messenger_(messenger),
+      parts_(parts),
+      candidates_(candidates),
+      on_order_(std::move(on_order)) {}
+
+void Planner::record_round_trip(Duration sample) { round_trip_ = smooth_round_trip(round_trip_, sample); }
+
+Participant Planner::describe_local_site() const {
+  const SnapshotRequest& request = session_.request;
+  Participant local{membership_.get_local_process().site,
+                    parts_.describe_site(request.collection.attempt, request.deadline_unix_ms),
+                    parts_.take_snapshot(request.collection, parameters_.max_plan_anchor_count)};
+  // The part's shard may have moved away since the plan started.
+  if (local.part.main_shard == kNoShard || !is_working_site(membership_.get_view(), local.id, session_.filter)) {
+    local.site.core_count = 0;
+  }
+  return local;
+}
+
+bool Planner::may_start_part(SiteId id, const placement::Site& site) const {
+  return is_working_site(membership_.get_view(), id, session_.filter) &&
+         site.transfer_backlog_s <= parameters_.max_transfer_backlog_s;
+}
+
+std::vector<Participant> Planner::list_candidates(bool is_spanning) const {
+  std::vector<Participant> candidates;
+  for (const CandidateTable::Candidate& candidate : candidates_.list_candidates(is_spanning)) {
+    if (may_start_part(candidate.id, candidate.site) &&
+        (candidates.size() < kCandidateCount || candidate.site.load_s == 0)) {
+      candidates.push_back({candidate.id, candidate.site});
+    }
+  }
+  return candidates;
+}
+
+bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const LocalParts::Totals& totals) {
+  NEAP_ASSERT(!is_planning());
+  AttemptLink& link = totals.runner->get_link();
+  session_ = {.request = {plan_id, collection, link.get_shard().get_kind(), link.get_urgency().deadline_unix_ms},
+              .filter = link.get_site_filter(),
+              .start_time = platform_.loop.get_time(),
+              .last_drawn_site = platform_.loop.generate_random()};
+  const Participant& local = session_.participants.emplace_back(describe_local_site());
+  session_.asked_sites = {local.id};
+  session_.anchor_count = local.part.anchors.size();
+  // The known loads say little if the anchors cost nothing to move yet, must move, or displace other programs.
+  const bool is_exploring =
+      totals.is_new() || local.site.core_count == 0 || session_.request.deadline_unix_ms != INT64_MAX;
+  std::vector<Participant> candidates = list_candidates(totals.is_spanning);
+  if (!is_exploring) {
+    std::erase_if(candidates, [&](const Participant& candidate) {
+      return candidate.site.compute_backfill_time_s() >=
+             local.site.load_s * (totals.is_spanning ? 1 + parameters_.spanning_slack : 1);
+    });
+  }
+  // A lone new anchor may be about to start a collection, whose tokens would all come back to its directory here.
+  if (local.part.anchors.empty() || (totals.anchor_count == 1 && totals.is_new() && local.site.core_count > 0)) {
+    return false;
+  }
+  if (!is_exploring && !totals.is_spanning) {
+    if (candidates.empty() || !may_start_part(local.id, local.site)) {
+      return false;
+    }
+    std::vector<Participant> participants{local};
+    participants.insert(participants.end(), candidates.begin(), candidates.end());
+    if (PlanBuilder builder(session_.request, participants, parameters_); !make_plan(builder).is_accepted()) {
+      return false;
+    }
+  }
+  timer_.start({}, [this] { finish_plan(); });
+  if (!platform_.trade_offs.balances_pairwise || candidates.empty() || plan_id % 4 != 1) {
+    ask_peers(local.part.peer_shards);
+  }
+  for (const Participant& candidate : candidates) {
+    ask_candidate(candidate.id);
+  }
+  ask_random_sites(is_exploring ? kCandidateCount : kFurtherCandidateCount);
+  return true;
+}
+
+bool Planner::send_request(SiteId site) {
+  if ((platform_.trade_offs.balances_pairwise && session_.asked_sites.size() > 1) ||
+      !membership_.get_view().is_site_live(site) || !session_.asked_sites.insert(site).second) {
+    return false;
+  }
+  session_.awaited_sites.insert(site);
+  send_scheduler_message(messenger_, site, session_.request);
+  timer_.start(kReplyTimeout + kReplyTimeoutRoundTripCount * round_trip_, [this] { finish_plan(); });
+  return true;
+}
+
+void Planner::ask_peers(std::vector<ShardId> shards) {
+  const auto& configs = membership_.get_view().shards;
+  for (size_t index = 0; index < shards.size(); ++index) {
+    std::swap(shards[index], shards[index + platform_.loop.generate_random() % (shards.size() - index)]);
+    const auto config = configs.find(shards[index]);
+    if (config != configs.end() && session_.peer_sites.insert(config->second.primary.site).second &&
+        session_.asked_peer_count < parameters_.max_plan_site_count &&
+        session_.anchor_count < parameters_.max_plan_anchor_count && send_request(config->second.primary.site)) {
+      ++session_.asked_peer_count;
+    }
+  }
+}
+
+void Planner::ask_candidate(SiteId site) {
+  const size_t max_count =
+      std::min<size_t>(parameters_.max_plan_site_count, std::max(session_.anchor_count, kCandidateCount));
+  if (session_.asked_sites.size() - session_.asked_peer_count <= max_count &&
+      is_working_site(membership_.get_view(), site, session_.filter)) {
+    send_request(site);
+  }
+}
+
+void Planner::ask_random_sites(size_t count) {
+  const auto& sites = membership_.get_view().sites;
+  const size_t target_count = session_.asked_sites.size() + count;
+  for (size_t step = 0; step < std::min(sites.size(), 2 * target_count) && session_.asked_sites.size() < target_count;
+       ++step) {
+    const auto next = sites.upper_bound(session_.last_drawn_site);
+    session_.last_drawn_site = (next == sites.end() ? sites.begin() : next)->first;
+    ask_candidate(session_.last_drawn_site);
+  }
+}
+
+void Planner::handle_reply(SiteId sender, SnapshotReply reply) {
+  if (!is_planning() || reply.plan_id != session_.request.plan_id || session_.awaited_sites.erase(sender) == 0) {
+    return;
+  }
+  if (session_.participants.size() == 1) {
+    record_round_trip(platform_.loop.get_time() - session_.start_time);
+  }
+  candidates_.record_site(sender, reply.site);
+  if (reply.is_locked) {
+    session_.peer_sites.insert(sender);
+    session_.has_locked_part = true;
+  }
+  if (reply.part) {
+    reply.site.core_count *= is_working_site(membership_.get_view(), sender, session_.filter) ? 1 : 0;
+    session_.anchor_count += reply.part->anchors.size();
+    ask_peers(reply.part->peer_shards);
+    ask_random_sites(reply.site.load_s == 0 ? kFurtherCandidateCount : 0);
+    session_.participants.push_back({sender, reply.site, std::move(*reply.part)});
+  }
+  if (session_.awaited_sites.empty()) {
+    finish_plan();
+  }
+}
+
+placement::Plan Planner::make_plan(PlanBuilder& builder) const {
+  placement::Snapshot& snapshot = builder.get_snapshot();
+  snapshot.round_trip_s = convert_to_seconds(round_trip_);
+  snapshot.missing_part_count = std::ranges::count_if(session_.peer_sites, [this](SiteId site) {
+    return std::ranges::count(session_.participants, site, &Participant::id) == 0;
+  });
+  // Only a large collection is planned by regions: two plans would stall a small one twice, and contradict each other.
+  const auto is_awaited = [this](SiteId site) { return session_.awaited_sites.contains(site); };
+  const bool is_incomplete = (session_.has_locked_part || std::ranges::any_of(session_.peer_sites, is_awaited)) &&
+                             session_.anchor_count < kMinRegionAnchorCount && snapshot.sites.front().core_count > 0;
+  return snapshot.anchors.empty() || is_incomplete ? placement::Plan{placement::Reason::kIncomplete}
+                                                   : placement::plan_moves(snapshot, parameters_);
+}
+
+void Planner::finish_plan() {
+  timer_.cancel();
+  for (const SiteId site : session_.awaited_sites) {
+    candidates_.remove_site(site);
+    send_scheduler_message(messenger_, site, TransferOrder{session_.request.plan_id, session_.request.collection});
+  }
+  session_.participants.front() = describe_local_site();
+  PlanBuilder builder(session_.request, session_.participants, parameters_);
+  const placement::Plan plan = make_plan(builder);
+  if (const auto level = plan.is_accepted() ? spdlog::level::debug : spdlog::level::trace;
+      platform_.logger.should_log(level)) {
+    const CollectionId& collection = session_.request.collection;
+    platform_.logger.log(level, "plan for collection {:016x} of program {} {}", collection.key,
+                         format_uid(collection.attempt.program), describe_plan(builder.get_snapshot(), plan));
+  }
+  std::vector<TransferOrder> orders = builder.make_orders(plan);
+  for (TransferOrder& order : orders) {
+    order.delay_interval_count = orders.size() + builder.get_snapshot().missing_part_count;
+  }
+  if (const size_t count = plan.assignment.size(); count > 0) {
+    const size_t anchor = platform_.loop.generate_random() % count;
+    orders[plan.is_accepted() ? plan.assignment[anchor] : builder.get_snapshot().anchors[anchor].site]
+        .delay_interval_count = 0;
+  }
+  for (size_t index = 1; index < orders.size(); ++index) {
+    const Participant& participant = session_.participants[index];
+    send_scheduler_message(messenger_, participant.id, orders[index]);
+    if (plan.is_accepted()) {
+      placement::Site site = builder.get_snapshot().sites[index];
+      site.load_s += orders[index].load_s;
+      site.transfer_backlog_s += orders[index].transfer_time_s;
+      candidates_.record_site(participant.id, site);
+    }
+  }
+  if (plan.is_accepted()) {
+    platform_.reach_fault_point(plan.reason == placement::Reason::kGain ? "plan.accepted" : "plan.evacuated");
+  }
+  on_order_(orders.front());
+}
+
+}  // namespace neap

@@ -1,0 +1,1 @@
+neap_add_test(placement_test USES neap_placement)

@@ -1,0 +1,56 @@
+#include "placement/estimators.h"
+
+#include <gtest/gtest.h>
+
+namespace neap::placement {
+namespace {
+
+constexpr Parameters kParameters;
+
+TEST(Estimators, OnePreemptedFrameBarelyChangesAnAnchorsWork) {
+  EXPECT_LT(smooth_work_s(0.02, 5, 100, 0.02, kParameters), 0.021);
+}
+
+TEST(Estimators, AnAnchorsWorkFollowsAChangeWithinSeconds) {
+  double work_s = 0.01;
+  for (uint32_t round = 0; round < 200; ++round) {
+    work_s = smooth_work_s(work_s, 0.02, 1000 + round, 0.02, kParameters);
+  }
+  EXPECT_NEAR(work_s, 0.02, 5e-4);
+}
+
+TEST(Estimators, AFewShortFramesDoNotMakeTheUnmeasuredOnesCheap) {
+  Snapshot snapshot{.sites = {{}}, .anchors = {{0, 1e-5, 1e-5}, {}, {}}};
+  estimate_unmeasured_work(snapshot, kParameters);
+  EXPECT_EQ(snapshot.anchors[2].work_s, kParameters.default_work_s);
+  snapshot.anchors = {{0, 1e-5, 1e-5}, {0, 3e-5, 3e-5}, {}};
+  estimate_unmeasured_work(snapshot, kParameters);
+  EXPECT_DOUBLE_EQ(snapshot.anchors[2].work_s, 2e-5);
+}
+
+TEST(Estimators, BandwidthFollowsSeveralSlowTransfersAndIgnoresOne) {
+  BandwidthEstimator estimator(kParameters);
+  estimator.add_transfers(50e6, 60);
+  EXPECT_EQ(estimator.get_bytes_per_s(), kParameters.default_bytes_per_s);
+  for (int count = 0; count < 4; ++count) {
+    estimator.add_transfers(50e6, 5);
+  }
+  EXPECT_EQ(estimator.get_bytes_per_s(), 10e6);
+}
+
+TEST(Estimators, SpeedIsTheMedianOverPeers) {
+  SpeedEstimator estimator;
+  for (int count = 0; count < 10; ++count) {
+    estimator.add_sample(1, 4);
+  }
+  EXPECT_DOUBLE_EQ(estimator.get_speed(), 2);  // The peer makes the other half of the correction.
+  for (uint64_t peer = 2; peer <= 4; ++peer) {
+    estimator.add_sample(peer, 0.1);
+  }
+  EXPECT_DOUBLE_EQ(estimator.get_speed(), 0.1);
+  estimator.record_idle_time(3600, kParameters);
+  EXPECT_DOUBLE_EQ(estimator.get_speed(), 1);
+}
+
+}  // namespace
+}  // namespace neap::placement
