@@ -4,6 +4,7 @@ find_package(GDAL REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5)
+pkg_check_modules(tiff_output REQUIRED IMPORTED_TARGET libdeflate libtiff-4>=4.5)
 
 file(GLOB model_sources CONFIGURE_DEPENDS model/*.cpp)
 file(GLOB module_sources CONFIGURE_DEPENDS module/*.cpp)
@@ -30,7 +31,8 @@ target_link_libraries(flood_options INTERFACE neap_warnings)
 add_library(flood_tool STATIC ${model_sources} ${tool_sources})
 target_link_libraries(flood_tool PUBLIC flood_options Neap::client fmt::fmt absl::time
                       PRIVATE Neap::sdk GDAL::GDAL absl::strings nlohmann_json::nlohmann_json
-                              PkgConfig::hdf5 PkgConfig::seccomp tomlplusplus::tomlplusplus Threads::Threads)
+                              PkgConfig::hdf5 PkgConfig::seccomp PkgConfig::tiff_output tomlplusplus::tomlplusplus
+                              Threads::Threads)
 
 function(flood_add_kernel_variant level table_name)
   add_library(flood_kernels_${level} OBJECT model/row_kernels.cpp)

@@ -79,6 +79,9 @@ struct SubmissionInput {
   /// If set, it replaces `value`. It is called once, on the submitting thread and in the order of the inputs, just
   /// before the upload, so the inputs need not be in memory together.
   std::function<std::string()> produce_value = {};
+  /// If most of the value is rasters of 32-bit numbers, the numbers in each row. A value of up to 24 MiB is then stored
+  /// and transferred in a lossless packed form. Tasks see the same bytes, whatever this is.
+  size_t row_length = 0;
 };
 
 struct Submission {

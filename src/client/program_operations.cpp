@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "memory/input_packing.h"
 #include "worker/inspection/module_inspection.h"
 
 namespace neap {
@@ -79,8 +80,11 @@ void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buf
     const std::string produced_value = input.produce_value ? input.produce_value() : std::string();
     const std::string& value = input.produce_value ? produced_value : input.value;
     check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
-    if (value.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, input.key, value)) {
-      pipeline.start_upload(catalog::PutInput{program, input.key, Buffer::copy_from(value)}, value.size());
+    const std::optional<Buffer> packed = pack_input(make_input_item_id(program, input.key), value, input.row_length);
+    const std::string_view body = packed ? packed->as_string_view() : value;
+    if (body.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, input.key, body)) {
+      pipeline.start_upload(catalog::PutInput{program, input.key, packed ? *packed : Buffer::copy_from(body)},
+                            body.size());
     }
   }
   pipeline.finish_uploads();

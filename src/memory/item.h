@@ -75,9 +75,10 @@ struct Item {
   bool is_write_pinned = false;
   bool is_freed = false;
   bool is_scheduled = false;
-  bool is_unused_push = false;   ///< The copy held came with no request, and has been neither read nor relayed.
-  bool is_relay_shared = false;  ///< From the grant of the permission held.
-  bool is_recently_used = true;  ///< Cleared by each scan for copies to evict.
+  bool has_unpacking_failed = false;  ///< The body is a packed input that is damaged.
+  bool is_unused_push = false;        ///< The copy held came with no request, and has been neither read nor relayed.
+  bool is_relay_shared = false;       ///< From the grant of the permission held.
+  bool is_recently_used = true;       ///< Cleared by each scan for copies to evict.
   uint8_t changed_parts = 0;
   uint8_t saved_parts = 0;
 };

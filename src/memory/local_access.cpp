@@ -1,6 +1,7 @@
 #include "memory/local_access.h"
 
 #include "base/assert.h"
+#include "memory/input_packing.h"
 
 namespace neap {
 
@@ -46,7 +47,7 @@ void LocalAccess::switch_permission(Item& item, Permission permission) {
 
 bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
   const ValueHeader& value = item.state.value;
-  if (item.body.size() == value.size) {
+  if (item.body.size() >= value.size) {  // An unpacked input is larger.
     return true;
   }
   if (!item.body_handle) {
@@ -55,10 +56,19 @@ bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
         make_damage_reporter(item.id));
   }
   const Buffer* body = item.body_handle->get_body();
-  if (body != nullptr) {
-    item.body = *body;
+  if (body == nullptr) {
+    return false;
   }
-  return body != nullptr;
+  std::optional<Buffer> usable_body = is_packed_input(item.id, *body) ? unpack_input(*body) : *body;
+  if (!usable_body) {
+    if (!body->is_intact() && context_.shard.report_damage(describe_item(item.id))) {
+      return false;
+    }
+    usable_body = unpack_input(*body);  // The fault may have been in the memory of the result.
+  }
+  item.has_unpacking_failed = !usable_body;
+  item.body = usable_body.value_or(*body);
+  return true;
 }
 
 void LocalAccess::offer_body(Item& item) {

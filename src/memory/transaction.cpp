@@ -177,6 +177,9 @@ bool Transaction::perform_step(Item* item) {
   if (item->state.value.is_manifest) {
     return fail_access(access.item, "accesses", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
   }
+  if (item->has_unpacking_failed) {
+    return fail_access(access.item, "accesses", "which has a checksum mismatch: submit the program again");
+  }
   has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
   if (is_write(access.mode)) {
     seen_versions_.try_emplace(access.item, get_version(*item));
@@ -200,7 +203,7 @@ void Transaction::release_pins() {
 
 Item* Transaction::find_readable_item(const ItemId& id) const {
   Item* item = get_space(id).find_item(id);
-  if (item == nullptr || item->is_write_pinned) {
+  if (item == nullptr || item->is_write_pinned || item->has_unpacking_failed) {
     return nullptr;
   }
   const ItemState& state = item->state;

@@ -57,22 +57,24 @@ void emit_description(neap::Context& context, neap::Read<char> description) {
 }
 
 /// Reduces the tile to its BandPeaks, which are all that the statistics fetch.
-TileTotals finish_tile(neap::Rewrite<Word> item, const Box& cells, const std::vector<WaterRun>& permanent_water,
-                       double flood_depth_m) {
+TileTotals finish_tile(neap::Context& context, neap::Rewrite<Word> item, const Box& cells,
+                       const std::vector<WaterRun>& permanent_water, double flood_depth_m) {
   const StateView state(cells, get_state_words(item.get_old_elements()));
   const int width = cells.columns.get_length();
   Layer arrival_times_s(cells.get_cell_count());
   merge_arrivals(state.get_arrivals(), arrival_times_s);
-  std::vector<BandPeaks> bands;
+  const std::vector<Interval> band_rows = list_bands(cells.rows);
+  std::vector<BandPeaks> bands(band_rows.size());
   TileTotals totals{summarize_final_state(state, cells, permanent_water, flood_depth_m),
                     item.get_old_elements().size() * sizeof(Word)};
-  for (const Interval rows : list_bands(cells.rows)) {
+  context.run_in_parallel(bands.size(), [&](size_t band) {
+    const Interval rows = band_rows[band];
     const std::vector<Depth> depths = state.copy_plane(Plane::kPeakDepth, {cells.columns, rows});
     Layer peaks_m(depths.size());
     std::ranges::transform(depths, peaks_m.begin(), round_peak_depth_m);
     const std::span times_s(&arrival_times_s[cells.get_offset(cells.columns.begin, rows.begin)], depths.size());
-    bands.push_back({pack_raster(peaks_m, width), pack_raster(times_s, width)});
-  }
+    bands[band] = {pack_raster(peaks_m, width), pack_raster(times_s, width)};
+  });
   const std::string bytes = neap::encode_value(bands);
   std::memcpy(item.allocate_elements(bytes.size() / sizeof(Word)).data(), bytes.data(), bytes.size());
   return totals;
@@ -112,8 +114,10 @@ PartOutput compute_part(const Forecast& forecast, const Box& cells, std::span<co
   std::vector<Layer> layers = compute_layers(forecast, member_peaks, cell_count);
   layers.back() = std::move(earliest_s);
   PartOutput output{cells};
-  for (const Layer& layer : layers) {
-    output.packed_layers.push_back(pack_raster(layer, width));
+  for (size_t index = 0; index < layers.size(); ++index) {
+    output.packed_layers.push_back(index > 0 && layers[index] == layers[index - 1]
+                                       ? std::vector(kRepeatedLayer.begin(), kRepeatedLayer.end())
+                                       : pack_raster(layers[index], width));
   }
   return output;
 }
@@ -129,9 +133,13 @@ void compute_statistics(neap::Context& context, neap::Rewrite<Word> local_peaks,
   add_member(local_peaks.get_old_elements());
   std::ranges::for_each(other_peaks, add_member);
   const Box cells = input.tiling.get_cells(tile);
-  for (size_t band = 0; const Interval rows : list_bands(cells.rows)) {
-    context.emit_value({kPartOutputPrefix, rows.begin, tile},
-                       compute_part(input.forecast, {cells.columns, rows}, members, band++));
+  const std::vector<Interval> bands = list_bands(cells.rows);
+  std::vector<PartOutput> parts(bands.size());
+  context.run_in_parallel(bands.size(), [&](size_t band) {
+    parts[band] = compute_part(input.forecast, {cells.columns, bands[band]}, members, band);
+  });
+  for (const PartOutput& part : parts) {
+    context.emit_value({kPartOutputPrefix, part.cells.rows.begin, tile}, part);
   }
 }
 

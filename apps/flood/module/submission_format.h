@@ -56,8 +56,11 @@ inline constexpr int kMaxBandHeight = 64;
 /// The layers of one tile in one band.
 struct PartOutput {
   Box cells;
-  std::vector<std::vector<std::byte>> packed_layers;  ///< From pack_raster.
+  std::vector<std::vector<std::byte>> packed_layers;  ///< From pack_raster, or kRepeatedLayer.
 };
+
+/// Stands for a layer that equals the one before it, as the percentiles of one member do. No packed raster is so short.
+inline constexpr std::array<std::byte, 1> kRepeatedLayer = {};
 
 /// Returns the bands of the tiles that have `rows`.
 inline std::vector<Interval> list_bands(Interval rows) {

@@ -60,7 +60,12 @@ class ResultReceiver {
       auto [cells, packed_layers] = neap::decode_value<PartOutput>(value);
       finish_bands_before(cells.rows.begin);
       for (size_t layer = 0; layer < packed_layers.size(); ++layer) {
-        pending_bands_.at({cells.rows.begin, layer}).parts.push_back({cells.columns, std::move(packed_layers[layer])});
+        const auto get_parts = [&, row = cells.rows.begin](size_t index) -> RasterBand& {
+          return pending_bands_.at({row, index}).parts;
+        };
+        get_parts(layer).push_back(std::ranges::equal(packed_layers[layer], kRepeatedLayer)
+                                       ? get_parts(layer - 1).back()
+                                       : RasterPart{cells.columns, std::move(packed_layers[layer])});
       }
     } else if (key == kDescriptionKey) {
       format_version_ = get_format_version(value);
@@ -138,9 +143,12 @@ neap::Submission make_submission(const std::filesystem::path& module_path, const
                       .produce_value = [&, index] { return neap::encode_value(scenario.rain[index]); }});
   }
   for (TileIndex tile = 0; tile < scenario.tiling.get_tile_count(); ++tile) {
-    inputs.push_back({.key = get_tile_input_key(tile), .produce_value = [&, tile] {
-                        return neap::encode_value(PatchData(scenario, scenario.tiling.get_cells(tile)).get_input());
-                      }});
+    const Box cells = scenario.tiling.get_cells(tile);
+    inputs.push_back(
+        {.key = get_tile_input_key(tile),
+         .produce_value = [&, cells] { return neap::encode_value(PatchData(scenario, cells).get_input()); },
+         .row_length =
+             static_cast<size_t>(get_bed_box(cells, scenario.forecast.steps_per_round).columns.get_length())});
     for (size_t index = 0; index < scenario.initial_flows.size(); ++index) {
       inputs.push_back({.key = get_initial_flow_input_key(index, tile), .produce_value = [&, index, tile] {
                           return encode_overlapping_parts(scenario.initial_flows[index],

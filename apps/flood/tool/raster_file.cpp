@@ -6,12 +6,9 @@
 #include "tool/gdal_support.h"
 #include "tool/input_raster.h"
 #include "tool/input_sandbox.h"
-#include "tool/output_directory.h"
 
 namespace flood {
 namespace {
-
-constexpr float kDefaultNodata = -9999;
 
 /// Returns NaN for NODATA.
 std::vector<double> read_elevations_m(const InputRaster& raster, double metres_per_unit) {
@@ -85,43 +82,6 @@ std::vector<float> read_manning_values(const InputRaster& raster, const Terrain&
   return roughness;
 }
 
-float select_nodata(std::optional<double> terrain_nodata, double max_value) {
-  const double value = terrain_nodata.value_or(kDefaultNodata);
-  const bool is_usable = std::isnan(value) || ((value < 0 || value > max_value) && static_cast<float>(value) == value);
-  return is_usable ? static_cast<float>(value) : kDefaultNodata;
-}
-
-/// Bypasses GDAL's block cache. All threads share it, so the order in which it writes a file's blocks can vary.
-void write_blocks(GDALRasterBand& band, const Terrain& terrain, const ResultRaster& values, float nodata,
-                  float min_value) {
-  const Box raster = terrain.grid.get_raster_box();
-  int width = 0;
-  int height = 0;
-  band.GetBlockSize(&width, &height);
-  std::vector<std::vector<float>> blocks((raster.columns.end - 1) / width + 1);
-  RasterReader reader(values);
-  for (int row = 0; row < raster.rows.end; ++row) {
-    const std::span<const float> row_values = reader.read_next_row();
-    for (int column = 0; column < raster.columns.end; column += width) {
-      std::vector<float>& block = blocks[column / width];
-      if (row % height == 0) {
-        block.assign(static_cast<size_t>(width) * height, nodata);
-      }
-      const std::span<const float> part = row_values.subspan(column, std::min(width, raster.columns.end - column));
-      std::transform(part.begin(), part.end(), &terrain.bed_m[raster.get_offset(column, row)],
-                     &block[static_cast<size_t>(row % height) * width], [=](float value, float bed_m) {
-                       return is_domain_bed(bed_m) && value >= min_value ? value : nodata;
-                     });
-      if ((row + 1) % height == 0 || row + 1 == raster.rows.end) {
-        check_gdal(band.WriteBlock(column / width, row / height, block.data()) == CE_None);
-      }
-    }
-    if ((row + 1) % height == 0) {
-      OutputDirectory::start_writeback(band.GetDataset()->GetDescription());
-    }
-  }
-}
-
 }  // namespace
 
 Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units, std::vector<std::string>& warnings) {
@@ -170,29 +130,6 @@ std::vector<float> read_roughness(const std::filesystem::path& path, const Terra
   run_input_reader("roughness " + path.string(), warnings,
                    [&] { roughness = read_manning_values(open_input_raster(path), terrain); });
   return roughness;
-}
-
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const ResultRaster& values,
-                 ValueRange range) try {
-  initialize_gdal();
-  const float nodata = select_nodata(terrain.georeference.nodata_value, range.maximum);
-  const int width = terrain.grid.column_count;
-  const int height = terrain.grid.row_count;
-  const std::array<const char*, 5> options = {"COMPRESS=DEFLATE", "ZLEVEL=1", "PREDICTOR=3", "TILED=YES", nullptr};
-  GDALDatasetUniquePtr dataset(GDALDataset::FromHandle(
-      GDALCreate(GDALGetDriverByName("GTiff"), path.c_str(), width, height, 1, GDT_Float32, options.data())));
-  check_gdal(dataset != nullptr);
-  std::array<double, 6> transform = terrain.georeference.transform;
-  check_gdal(dataset->SetGeoTransform(transform.data()) == CE_None);
-  check_gdal(dataset->SetProjection(terrain.georeference.projection_wkt.c_str()) == CE_None);
-  GDALRasterBand& band = *dataset->GetRasterBand(1);
-  check_gdal(band.SetNoDataValue(nodata) == CE_None);
-  write_blocks(band, terrain, values, nodata, range.minimum);
-  // Closing writes the directory, and reports a failure only through the error state.
-  dataset.reset();
-  check_gdal(CPLGetLastErrorType() < CE_Failure);
-} catch (const std::runtime_error& error) {
-  throw_error("cannot write {}: {}", path.string(), error.what());
 }
 
 }  // namespace flood

@@ -1,11 +1,10 @@
-// Raster input and output through GDAL. Failures throw std::runtime_error with the file and the cause.
+// Raster input through GDAL. Failures throw std::runtime_error with the file and the cause.
 #pragma once
 
 #include <filesystem>
 #include <optional>
 
 #include "model/units.h"
-#include "tool/result_raster.h"
 #include "tool/terrain.h"
 #include "tool/terrain_units.h"
 
@@ -26,15 +25,5 @@ inline constexpr double kMaxManningN = 1;
 /// Reads band 1, on the grid of `terrain`, as Manning's n. The result is 0 outside the domain.
 std::vector<float> read_roughness(const std::filesystem::path& path, const Terrain& terrain,
                                   std::vector<std::string>& warnings);
-
-struct ValueRange {
-  float minimum = 0;  ///< Lower values are written as NODATA.
-  double maximum = kMaxDepthM;
-};
-
-/// Writes a float32 GeoTIFF with the georeferencing and the NODATA cells of `terrain`. It keeps the terrain's NODATA
-/// value, unless that is between 0 and `range.maximum` or is not a float32; then it uses -9999.
-void write_layer(const std::filesystem::path& path, const Terrain& terrain, const ResultRaster& values,
-                 ValueRange range = {});
 
 }  // namespace flood

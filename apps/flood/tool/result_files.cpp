@@ -10,8 +10,8 @@
 
 #include "tool/error.h"
 #include "tool/gauge_netcdf.h"
+#include "tool/layer_files.h"
 #include "tool/output_directory.h"
-#include "tool/raster_file.h"
 #include "tool/report.h"
 #include "tool/state_file.h"
 
@@ -127,14 +127,13 @@ std::vector<std::string> list_quality_warnings(const Scenario& scenario, const F
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,
                         const ForecastResult& result) {
   const std::vector<std::string> names = list_layer_file_names(scenario.forecast);
-  std::vector<std::future<void>> writes(names.size());
+  std::vector<LayerFile> layer_files;
+  layer_files.reserve(names.size());
   for (size_t index = 0; index < names.size(); ++index) {
-    writes[index] = std::async(std::launch::async, [&, index] {
-      const bool is_arrival_time = index + 1 == names.size();
-      write_layer(directory / names[index], scenario.terrain, result.layers[index],
-                  is_arrival_time ? ValueRange{1, scenario.forecast.duration_s + 1} : ValueRange{});
-    });
+    layer_files.push_back({directory / names[index], result.layers[index]});
   }
+  layer_files.back().range = {1, scenario.forecast.duration_s + 1};  // Of arrival times.
+  std::future<void> layer_writes = std::async(std::launch::async, [&] { write_layers(scenario.terrain, layer_files); });
   // Each pass over a layer has a thread, so that all follow the download.
   const std::shared_future warnings =
       std::async(std::launch::async, [&] { return list_flood_warnings(scenario, result); }).share();
@@ -149,9 +148,7 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
   if (scenario.forecast.cycle.save_time_s > 0) {
     write_state_file(directory, scenario, result.saved_flows.get());
   }
-  for (std::future<void>& write : writes) {
-    write.get();
-  }
+  layer_writes.get();
   write_text(directory / "outflow.csv", format_outflow_csv(scenario.forecast, result));
   write_text(directory / kSummaryFileName, format_summary(scenario, result));
 }

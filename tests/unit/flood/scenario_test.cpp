@@ -3,6 +3,7 @@
 #include <gdal_priv.h>
 
 #include "fixtures.h"
+#include "tool/layer_files.h"
 #include "tool/output_directory.h"
 #include "tool/raster_file.h"
 
@@ -112,7 +113,7 @@ TEST_F(ScenarioTest, OutputKeepsGeoreferencingAndNodata) {
   for (const auto& [terrain_nodata, expected_nodata] : {std::pair{999.0F, 999.0F}, {0, -9999}}) {
     terrain.georeference.nodata_value = terrain_nodata;
     const Box box = terrain.grid.get_raster_box();
-    write_layer(get_path("layer.tif"), terrain, ResultRaster::pack_values(box, std::vector<float>{7, 0, 1.5, 2}));
+    write_layers(terrain, {{get_path("layer.tif"), ResultRaster::pack_values(box, std::vector<float>{7, 0, 1.5, 2})}});
     const GDALDatasetUniquePtr dataset(GDALDataset::Open(get_path("layer.tif").c_str()));
     std::array<double, 6> transform{};
     dataset->GetGeoTransform(transform.data());
