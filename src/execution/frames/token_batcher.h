@@ -38,13 +38,14 @@ class TokenBatcher {
 
   /// Returns how much longer the tokens should wait, beside `ready_count` ready or running frames of `frame_time` each.
   Duration compute_delay(TimePoint now, int64_t ready_count, Duration frame_time, uint32_t worker_count) const {
-    if ((worker_count > 1 && frame_time >= kMinUnbatchedFrameTime) || border_counts_.empty() ||
-        border_counts_.begin()->first > min_sender_depth_) {
+    if (border_counts_.empty() || border_counts_.begin()->first > min_sender_depth_) {
       return {};
     }
     const Duration commit_interval = frame_time / worker_count;
-    const Duration delay =
-        first_token_time_ + std::min(commit_interval * ready_count * kMaxBacklogRatio, kMaxDelay) - now;
+    const Duration max_delay = frame_time < kMinLongFrameTime
+                                   ? commit_interval * ready_count * kMaxBacklogRatio
+                                   : commit_interval * (ready_count - worker_count) / kLongBacklogDivisor;
+    const Duration delay = first_token_time_ + std::min(max_delay, kMaxDelay) - now;
     return delay > commit_interval / 2 && commit_interval < kMaxDelay ? delay : Duration();
   }
 
@@ -53,8 +54,9 @@ class TokenBatcher {
   static constexpr int kMaxBacklogRatio = 3;
   /// A batch and its packets then cost a few percent of a core.
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(12);
-  /// Several workers finish a round of such frames in a few transit times, so that a delay would idle all of them.
-  static constexpr Duration kMinUnbatchedFrameTime = std::chrono::milliseconds(3);
+  /// A batch costs little beside such a frame, so its tokens wait only for a small part of the unstarted backlog.
+  static constexpr Duration kMinLongFrameTime = std::chrono::milliseconds(3);
+  static constexpr int kLongBacklogDivisor = 8;
 
   /// The ready or running keyed frames that feed other shards, by depth.
   absl::btree_map<uint64_t, int64_t> border_counts_;

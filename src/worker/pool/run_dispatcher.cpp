@@ -16,6 +16,7 @@ constexpr uint64_t kMinReplayNs = 200'000;
 constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
 /// Copying a smaller body costs less than a block's page tables and system call.
 constexpr size_t kMinOutputBlockBytes = 128U << 10U;
+constexpr uint32_t kContendedRunCountPerWorker = 32;
 
 bool can_hold_run(const Worker& worker, const Run& run) {
   return worker.successor == nullptr && worker.weight_ns + run.weight_ns <= kWorkerCapacityNs;
@@ -89,11 +90,18 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
   if (program.waiting_runs.empty()) {
     waiting_programs_.push_back(&program);
   }
-  const uint32_t weight_ns =
-      task->is_cancelled ? kMinCommandNs
-      : task->start.task.is_fused()
-          ? kWorkerCapacityNs / 2
-          : program.estimator.get_weight_ns(task->start.task.microthread, 1 + task->start.task.followers.size());
+  if (const Task& next = task->start.task; !next.is_audit && next.program != last_program_) {
+    contended_run_count_ =
+        std::exchange(last_program_, next.program) == ProgramUid() ? 0 : kContendedRunCountPerWorker * worker_count_;
+  } else if (contended_run_count_ > 0) {
+    --contended_run_count_;
+  }
+  const uint64_t long_task_ns = program.has_parallel_loops || contended_run_count_ > 0 ? kExclusiveTaskNs : kLongTaskNs;
+  const uint32_t weight_ns = task->is_cancelled ? kMinCommandNs
+                             : task->start.task.is_fused()
+                                 ? kWorkerCapacityNs / 2
+                                 : program.estimator.get_weight_ns(task->start.task.microthread,
+                                                                   1 + task->start.task.followers.size(), long_task_ns);
   program.waiting_runs.push_back({std::move(task), weight_ns});
   waiting_weight_ns_ += weight_ns;
   ++run_count_;

@@ -5,6 +5,8 @@
 // program's worker. A worker with a successor takes no new task. Programs take turns, and one that finds no worker
 // blocks those behind it, so that a busy worker drains and no program starves.
 //
+// A task that waits in a worker saves a wake-up of the site, but goes before more urgent ones, and its parallel loops
+// cannot use idle cores. So if programs alternate or have such loops, a task of kExclusiveTaskNs fills its worker.
 // While every core has a long task, one short task may run in a further worker, which preempts one of them.
 //
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
@@ -81,6 +83,9 @@ class RunDispatcher {
   std::deque<Program*> waiting_programs_;
   std::vector<Worker*> busy_workers_;
   std::vector<std::weak_ptr<Worker>> newly_idle_workers_;
+  ProgramUid last_program_;
+  /// The runs still to be queued until `last_program_` counts as the only program.
+  uint32_t contended_run_count_ = 0;
   size_t successor_count_ = 0;
   size_t run_count_ = 0;  ///< Waiting or sent, except sent cancellations.
   uint64_t waiting_weight_ns_ = 0;

@@ -10,9 +10,9 @@ namespace neap {
 
 /// The total weight of the tasks that one worker holds: enough to stay busy during several wake-ups of the site.
 inline constexpr uint32_t kWorkerCapacityNs = 500'000;
-/// No task is queued behind one that is expected to take this long, so the site chooses each as late as possible.
+/// While tasks compete for the cores, none is queued behind one that is expected to take this long.
 inline constexpr uint64_t kExclusiveTaskNs = 4'000'000;
-/// The tasks behind one that has taken this long are recalled.
+/// After a task this long, waiting for the site to send the next costs under 1%.
 inline constexpr uint64_t kLongTaskNs = 50'000'000;
 
 /// Predicts the run times of one program's microthreads. An estimate starts high, and follows long samples quickly and
@@ -29,9 +29,9 @@ class RunTimeEstimator {
 
   /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
   /// otherwise its estimated run time, but at most half, so that one task can wait behind another.
-  uint32_t get_weight_ns(uint32_t microthread, size_t call_count = 1) const {
+  uint32_t get_weight_ns(uint32_t microthread, size_t call_count = 1, uint64_t long_task_ns = kLongTaskNs) const {
     const auto estimate = estimates_ns_.find(microthread);
-    if (estimate == estimates_ns_.end() || estimate->second >= kExclusiveTaskNs) {
+    if (estimate == estimates_ns_.end() || estimate->second >= long_task_ns) {
       return kWorkerCapacityNs;
     }
     return std::clamp<uint64_t>(estimate->second * call_count, kMinCommandNs, kWorkerCapacityNs / 2);

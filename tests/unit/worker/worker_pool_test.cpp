@@ -408,6 +408,10 @@ TEST_F(WorkerPoolTest, OneShortTaskInterruptsALongOne) {
   };
   run_until_batches_are_deep();
   wait_for_result(submit_second_task({kSpin, {}, 0, 200'000'000}));
+  const ProgramUid first_program = program;
+  open_program();
+  run_script({});
+  program = first_program;
   EXPECT_EQ(executor->get_interrupting_microthreads(program), 0);
   submit_second_task(kSpinForever);
   wait_until([&] { return executor->get_interrupting_microthreads(program) != 0; });
