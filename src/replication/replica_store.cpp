@@ -70,7 +70,7 @@ void ReplicaStore::load_record(std::string_view key, const Message& value) {
   } else if (key.starts_with(kDisplacedTag)) {
     displaced_records_.push_back(decode_record(value));
   } else {
-    const auto entry = records_.emplace_hint(records_.end(), key.substr(1), decode_record(value));
+    const auto entry = records_.try_emplace(std::string(key.substr(1)), decode_record(value)).first;
     if (entry->second.is_missing) {
       add_missing_value(entry->first, entry->second.value);
     }

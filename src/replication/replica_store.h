@@ -18,6 +18,7 @@
 #include <map>
 #include <memory>
 
+#include "base/key_map.h"
 #include "replication/protocol.h"
 #include "replication/shard.h"
 
@@ -30,7 +31,7 @@ struct Record {
   uint64_t generation = 0;  ///< See ReplicaStore::get_generation(). It is 0 after loading.
 };
 
-using VersionedRecords = absl::btree_map<std::string, Record, std::less<>>;
+using VersionedRecords = KeyMap<Record>;
 
 Change make_placeholder(std::string key, uint64_t version, const LoanId& loan);
 
