@@ -94,7 +94,7 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")
           ->check(make_range_validator(0, 1e6)),
       command.add_option("--link-rtt-ms", site.link_rtt_ms, "Emulated round trip")->check(make_range_validator(0, 1e4)),
-      command.add_flag("--frequent-flushes,--frequent-checkpoints", site.trade_offs.checkpoints_frequently,
+      command.add_flag("--frequent-flushes,--frequent-checkpoints", site.trade_offs.flushes_frequently,
                        "Shorten the replay after a crash"),
       command.add_flag("--ship-each-write", site.trade_offs.ships_each_write, "Replicate every change at once"),
       command.add_flag("--replicate-received", site.trade_offs.replicates_received_bodies,

@@ -35,7 +35,7 @@ struct SiteLimits {
   /// A received packet of at least this size travels to the backup in the background before it is delivered.
   size_t min_staged_packet_bytes = size_t{2} << 20U;
   /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
-  Duration checkpoint_run_time_per_byte = std::chrono::nanoseconds(100);
+  Duration flush_run_time_per_byte = std::chrono::nanoseconds(100);
   /// The largest size of the groups in the trees that relay the permissions of hot items. At least 2.
   size_t permission_fan_out = 18;
   /// A moving shard sends up to this much of an attempt's logged outputs in one batch. It stages a larger amount, so

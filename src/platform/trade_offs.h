@@ -23,7 +23,7 @@ struct TradeOffs {
   /// Flushes logged task outputs at 30 MB for each second of run time, instead of about 10. That halves the replay
   /// after a crash. Off because it doubles the bytes sent, which costs more than rare crashes do
   /// (journal/message-stubs.md). Turn it on if stalls matter, or if each site crashes every few minutes.
-  bool checkpoints_frequently = false;
+  bool flushes_frequently = false;
   /// Sends each received token and item to the backup, instead of relying on its sender's copy. Two sites that exchange
   /// data may then crash together with no rollback, unless one is the other's backup. Off because those bytes cross the
   /// links twice, and tokens wait behind them (journal/loans.md). Turn it on if links are idle and such crashes common.

@@ -29,7 +29,7 @@ void Rollback::handle_damage(std::string_view description) {
   const bool is_primary = context_.get_config().primary == context_.get_local_process();
   ++context_.get_counters().checksum_mismatch_count;
   platform.logger.warn("checksum mismatch in {}: shard {} {}", description, context_.get_id(),
-                       is_primary ? "rolls back to its last batch" : "verifies its records");
+                       is_primary ? "reverts to its last batch" : "verifies its records");
   if (!is_primary) {
     scrubber_.start_urgent_pass();
     return;
@@ -76,7 +76,7 @@ void Rollback::finish_repair() {
     context_.propose_replicas(config.backup, config.primary, "integrity.swap_proposed");
   } else {
     context_.get_platform().logger.error(
-        "shard {} is lost, since no live site has an intact copy: its programs restart", context_.get_id());
+        "shard {} is lost, since no live site has an intact copy: its programs roll back", context_.get_id());
     context_.propose_shard_loss();
   }
 }

@@ -125,6 +125,7 @@ def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
     for pair in itertools.combinations(range(7), 2):
         for program_id in program_ids:
             wait_until(lambda: b"'go' to exist" in cluster.run_neap("explain", program_id).stdout, "the program waits")
+        attempt_numbers = {entry["id"]: entry["attempt_number"] for entry in cluster.run_json("programs")["programs"]}
         addresses = [cluster.addresses[index] for index in pair]
         stop_sites(cluster, pair, signal.SIGKILL)
         wait_until(lambda: cluster.get_active_addresses().isdisjoint(addresses), "both sites are suspect")
@@ -133,8 +134,7 @@ def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
         cluster.restart_stopped_sites()
     else:
         pytest.fail("no pair of sites held both replicas of a program's shard")
-    attempt_numbers = {program_id: cluster.get_program(program_id)["attempt_number"] for program_id in stalled_ids}
-    # The put must revoke the shard's copy of the item, and ends its grace period of 3 minutes early.
+    # The put must revoke the shard's copy of the item, so it needs the shard's loss.
     cluster.run_neap("put", "go", "-", "--timeout", 120, stdin=b"done")
     for program_id in stalled_ids:
         result = cluster.run_json("result", program_id)

@@ -9,8 +9,8 @@ using std::chrono::milliseconds;
 
 /// The interval is a random part of the loss bound in this range, so that programs do not store all at once. The rest
 /// is for the checkpoint itself, and for its retries.
-constexpr uint64_t kMinIntervalPercent = 65;
-constexpr uint64_t kMaxIntervalPercent = 75;
+constexpr uint64_t kMinIntervalPercent = 55;
+constexpr uint64_t kMaxIntervalPercent = 65;
 
 }  // namespace
 

@@ -209,8 +209,8 @@ void ProgramCheckpointer::store_manifest() {
           schedule_.record_checkpoint(round_->get_start_time());
           save_state();
           services_.platform.logger.debug(
-              "program {} has a checkpoint of {} tasks, which took {} ms", format_uid(program_),
-              state_.status.task_count,
+              "program {} has a checkpoint of {} tasks and {} ms, which took {} ms", format_uid(program_),
+              state_.status.task_count, Duration(state_.checkpoint->elapsed_ns) / std::chrono::milliseconds(1),
               (services_.get_time() - round_->get_start_time()) / std::chrono::milliseconds(1));
           services_.platform.reach_fault_point("checkpoint.committed");
         } else {

@@ -12,7 +12,7 @@ using State = BodyTable::State;
 constexpr Duration kMaxRunTimePerWorker = 8s;
 /// The flushes of a state of this size fill the link for long enough to delay tokens, and come half as often.
 constexpr double kLargeStateBytes = 16e6;
-/// The factor by which TradeOffs::checkpoints_frequently raises the configured rate.
+/// The factor by which TradeOffs::flushes_frequently raises the configured rate.
 constexpr double kFrequentRateFactor = 3;
 constexpr Duration kMaxGenerationAge = 10s;
 /// A generation's records stay within this multiple of the bodies that they stand for.
@@ -75,7 +75,7 @@ bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run
   const uint64_t output_bytes = count_body_bytes(outputs);
   return mode_ == Mode::kLogging && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
          output_bytes >= platform_.limits->min_lineage_bytes &&
-         run_time < platform_.limits->checkpoint_run_time_per_byte * static_cast<int64_t>(output_bytes);
+         run_time < platform_.limits->flush_run_time_per_byte * static_cast<int64_t>(output_bytes);
 }
 
 void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time,
@@ -228,9 +228,9 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 bool LineageLog::is_flush_due(uint32_t worker_count) const {
   const uint64_t byte_count = bodies_.get_derived_bytes();
   using Seconds = std::chrono::duration<double>;
-  const Seconds base_interval = platform_.limits->checkpoint_run_time_per_byte * static_cast<double>(byte_count);
+  const Seconds base_interval = platform_.limits->flush_run_time_per_byte * static_cast<double>(byte_count);
   const Seconds interval =
-      platform_.trade_offs.checkpoints_frequently
+      platform_.trade_offs.flushes_frequently
           ? base_interval / kFrequentRateFactor
           : std::min<Seconds>(base_interval * (1 + static_cast<double>(byte_count) / kLargeStateBytes),
                               kMaxRunTimePerWorker * worker_count);

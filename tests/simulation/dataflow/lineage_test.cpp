@@ -150,7 +150,7 @@ TEST(Lineage, LeaverSendsATileToItsNewOwnerOnly) {
 TEST(Lineage, JoinsAndOverlappingLeavesRecomputeNothing) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = 6, .executor = {.max_task_duration = 200ms}};
-    options.host.limits.checkpoint_run_time_per_byte = 1ms;
+    options.host.limits.flush_run_time_per_byte = 1ms;
     DataflowFixture fixture(options);
     Simulator& simulator = fixture.cluster.get_simulator();
     fixture.submit_module("hashed_ring", {"14", "4000", "600", "1000"});
@@ -198,7 +198,7 @@ TEST(Lineage, OutputSurvivesCrashesAndLeavesDuringReplaysAndFlushes) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     SimulatedClusterOptions options{.seed = seed, .site_count = 4, .executor = {.max_task_duration = 200ms}};
     options.host.limits.min_lineage_bytes = seed % 2 == 0 ? 2048 : 16384;
-    options.host.limits.checkpoint_run_time_per_byte = seed % 3 == 0 ? 10us : 1ms;
+    options.host.limits.flush_run_time_per_byte = seed % 3 == 0 ? 10us : 1ms;
     DataflowFixture fixture(options);
     Simulator& simulator = fixture.cluster.get_simulator();
     const ProgramUid program = fixture.submit_module("hashed_ring", arguments);
@@ -248,7 +248,7 @@ class UnsentMessageFixture : public DataflowFixture {
   static SimulatedClusterOptions make_options(uint64_t seed, const SiteLimits& limits) {
     SimulatedClusterOptions options{
         .seed = seed, .site_count = 4, .host = {.limits = limits}, .executor = {.max_task_duration = 50ms}};
-    options.host.limits.checkpoint_run_time_per_byte = 1ms;
+    options.host.limits.flush_run_time_per_byte = 1ms;
     options.host.limits.min_staged_packet_bytes = seed % 2 == 0 ? 4096 : SIZE_MAX;
     return options;
   }
@@ -317,7 +317,7 @@ TEST(Lineage, CancellationResumesPausedChannelsWithNoFurtherMessage) {
 TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
   SimulatedClusterOptions options{.site_count = 2,
                                   .executor = {.min_task_duration = 100ms, .max_task_duration = 100ms}};
-  options.host.limits.checkpoint_run_time_per_byte = 1ms;
+  options.host.limits.flush_run_time_per_byte = 1ms;
   options.configure_site = [](size_t index, MembershipOptions& site) { site.worker_count = index < 2 ? 1 : 0; };
   DataflowFixture fixture(options);
   const std::vector<std::string> arguments{"4", "4000", "300", "40"};

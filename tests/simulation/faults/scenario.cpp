@@ -51,14 +51,14 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.copy_eviction_interval = {};
   options.host.limits.max_backlog_frame_count = trade_off_random.draw_value({2, 8, 32768, 32768});
   options.host.limits.min_lineage_bytes = trade_off_random.draw_value({2048, 2048, 2048, 16384});
-  options.host.limits.checkpoint_run_time_per_byte = trade_off_random.draw_value<Duration>({100ns, 10us, 100us, 1ms});
+  options.host.limits.flush_run_time_per_byte = trade_off_random.draw_value<Duration>({100ns, 10us, 100us, 1ms});
   options.host.limits.permission_fan_out = trade_off_random.draw_value({2, 2, 3, 18});
   options.host.limits.max_unstaged_move_bytes = trade_off_random.draw_value({0, 1 << 27});
   options.host.limits.blocked_write_timeout = trade_off_random.draw_value<Duration>({100ms, 1s, 10s, 10s});
   options.host.trade_offs.offloads_before_spilling = trade_off_random.draw_chance(0.25);
   options.host.limits.min_staged_packet_bytes = trade_off_random.draw_value({1 << 10, 1 << 14, 1 << 21});
   options.host.limits.min_large_shard_bytes = trade_off_random.draw_value({1 << 12, 1 << 26});
-  options.host.trade_offs.checkpoints_frequently = trade_off_random.draw_chance(0.2);
+  options.host.trade_offs.flushes_frequently = trade_off_random.draw_chance(0.2);
   options.host.limits.directory_block_size = trade_off_random.draw_value({1, 1, 4});
   options.host.limits.min_directory_shard_count = trade_off_random.draw_value({2, 16});
   options.host.limits.min_overlay_site_count = trade_off_random.draw_value({0, 64});

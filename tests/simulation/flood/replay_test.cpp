@@ -25,7 +25,7 @@ TEST_P(ForecastReplayTest, TasksReproduceEveryOutputByte) {
       tile_size = )" + std::to_string(GetParam())));
   neap::SimulatedClusterOptions options{.site_count = 4, .executor = {.max_task_duration = 500ms}};
   options.host.limits.min_lineage_bytes = 2048;
-  options.host.limits.checkpoint_run_time_per_byte = 1ms;
+  options.host.limits.flush_run_time_per_byte = 1ms;
   neap::DataflowFixture fixture(options);
   neap::Simulator& simulator = fixture.cluster.get_simulator();
   const neap::ProgramUid program = fixture.client.submit_program(make_submission(FLOOD_MODULE, "storms", scenario));

@@ -40,7 +40,7 @@ class GapRecordingExecutor final : public ForwardingExecutor {
 };
 
 /// Replaces a killed site 12 times, and returns the mean stall of a forecast that spans half of the pool.
-double measure_mean_stall_s(bool checkpoints_frequently, Duration crash_interval) {
+double measure_mean_stall_s(bool flushes_frequently, Duration crash_interval) {
   constexpr int kSiteCount = 20;
   constexpr int kCrashCount = 12;
   ForecastBodies bodies(10'000'000, 30'000);
@@ -48,7 +48,7 @@ double measure_mean_stall_s(bool checkpoints_frequently, Duration crash_interval
   SimulatedClusterOptions options{
       .seed = static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)), .site_count = kSiteCount, .executor = {}};
   options.host.link_mbit = 480;
-  options.host.trade_offs.checkpoints_frequently = checkpoints_frequently;
+  options.host.trade_offs.flushes_frequently = flushes_frequently;
   options.wrap_executor = [&](Executor& executor, EventLoop& loop) {
     return std::make_unique<GapRecordingExecutor>(std::make_unique<ForecastExecutor>(executor, loop, bodies, 1), gaps);
   };
@@ -83,8 +83,8 @@ double measure_mean_stall_s(bool checkpoints_frequently, Duration crash_interval
 }
 
 /// Each takes a minute. --gtest_random_seed selects the seed.
-TEST(ForecastCrash, DISABLED_DefaultCheckpoints) { EXPECT_LT(measure_mean_stall_s(false, 10s), 6); }
-TEST(ForecastCrash, DISABLED_FrequentCheckpoints) { EXPECT_LT(measure_mean_stall_s(true, 10s), 4); }
+TEST(ForecastCrash, DISABLED_DefaultFlushes) { EXPECT_LT(measure_mean_stall_s(false, 10s), 6); }
+TEST(ForecastCrash, DISABLED_FrequentFlushes) { EXPECT_LT(measure_mean_stall_s(true, 10s), 4); }
 
 }  // namespace
 }  // namespace neap

@@ -15,6 +15,7 @@ class BlockedWrite : public testing::Test {
 
   static SimulatedClusterOptions make_options() {
     SimulatedClusterOptions options = make_cluster_options(kSiteCount, 5ms);
+    options.host.limits.max_progress_loss = 1h;  // So only a write ends a shard's grace period, and no program does.
     options.configure_site = [](size_t index, MembershipOptions& site) { site.is_always_on = index < kServerCount; };
     return options;
   }

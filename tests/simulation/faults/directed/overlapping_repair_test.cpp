@@ -24,8 +24,9 @@ struct RepairScenario {
         .seed = random(), .site_count = kSiteCount, .executor = {.max_task_duration = 200ms}};
     options.host.link_mbit = draw_value({4, 10, 30});
     options.host.limits.min_lineage_bytes = draw_value({2048, 16384});
-    options.host.limits.checkpoint_run_time_per_byte = draw_value<Duration>({10us, 1ms});
+    options.host.limits.flush_run_time_per_byte = draw_value<Duration>({10us, 1ms});
     options.host.limits.permission_fan_out = 2;
+    options.host.limits.max_progress_loss = 1h;  // So no program rolls back merely because that is faster than waiting.
     options.host.limits.max_unstaged_move_bytes = draw_value({0, 0, 1 << 27});
     return options;
   }
