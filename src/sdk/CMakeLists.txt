@@ -15,7 +15,8 @@ set_target_properties(neap_sdk PROPERTIES EXPORT_NAME sdk NEAP_SUPPORT_DIRECTORY
 
 if(PROJECT_IS_TOP_LEVEL)
   set(package_directory lib/cmake/Neap)
-  write_basic_package_version_file(NeapConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+  # Programs written for an earlier 0.x release build with this one.
+  write_basic_package_version_file(NeapConfigVersion.cmake COMPATIBILITY SameMajorVersion)
   install(TARGETS neap_sdk EXPORT NeapTargets)
   install(EXPORT NeapTargets NAMESPACE Neap:: DESTINATION ${package_directory})
   install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/neap TYPE INCLUDE)
