@@ -14,6 +14,7 @@ readonly cluster_tests=(
   test_churn.py::test_sites_leave_under_load
   test_churn.py::test_sites_are_killed_one_after_another_under_load
   test_concurrent_clients.py
+  test_parallel_loops.py
   test_programs.py::test_detached_program_life_cycle
   test_programs.py::test_example_output_equals_local
   test_programs.py::test_faulty_modules_fail_only_their_own_programs
@@ -28,7 +29,7 @@ case $variant in
     ;;
   thread)
     sanitizers=thread
-    unit_tests=(client_test platform_test)
+    unit_tests=(client_test platform_test thread_team_test)
     programs=(neap)
     export GTEST_FILTER='-Simulated*:Tls*' # These have one thread, and are slow with TSan.
     ;;
@@ -55,7 +56,7 @@ check_reports() {
 } 9>"$build_directory.lock"
 [[ ${2:-} != --build-only ]] || exit 0
 if [[ $variant == thread ]]; then
-  # The sandboxed worker does not start with TSan's runtime, and it has only one thread.
+  # The sandboxed worker does not start with TSan's runtime. thread_team_test covers its threads.
   cp build/bin/neap-worker "$build_directory/bin"
 fi
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from commands import get_module_path
 from test_race_check import run_local
 
 
@@ -27,6 +28,13 @@ def test_idle_core_joins_a_task_and_its_change_of_a_variable_is_undone():
 )
 def test_faulty_loop_fails_the_program_with_the_cause(case, expected):
     assert expected in run_local("parallel_loops", [case, 1], "--workers", 4, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--durable"]])
+def test_write_after_release_fails_its_program_and_ends_no_site(cluster, options):
+    command = ["run", get_module_path("parallel_loops"), *options, "--"]
+    assert "checksum mismatch" in cluster.run_neap(*command, "write_after_release", 8, expected_exit_code=1).stderr
+    assert int(cluster.run_neap(*command, "release", 1).stdout) == 300_000
 
 
 def test_check_finds_a_result_that_depends_on_the_order_of_parts():
