@@ -61,6 +61,9 @@ TEST(Accumulation, EachDeltaCountsOnceWhenAnySiteOfTheTreeIsKilled) {
   std::map<std::string, uint64_t> reached_counts{
       {"permission.redirected", 0}, {"permission.released_early", 0}, {"revocation.relayed", 0}};
   kill_each_site("accumulation_rounds", {"1", "4", "300", "none"}, run_without_batches("none"), reached_counts);
+  EXPECT_GT(reached_counts["permission.released_early"], 0);
+  EXPECT_GT(reached_counts["revocation.relayed"], 0);
+  EXPECT_GT(reached_counts["permission.redirected"], 0);
 
   // Requests for the elements of a collection go straight to a relay. Those for a single item are redirected.
   const std::vector<std::string> arguments{"1", "8", "64", "64"};

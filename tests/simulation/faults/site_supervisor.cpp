@@ -135,6 +135,8 @@ void SiteSupervisor::end_duplicate() {
   host.crash_process();
   host.set_advertised_address(host.get_address());
   if (has_disk_copy) {
+    // Each machine is a seed of the others, and a restarted sole voter waits for all of its seeds.
+    sites_[index].is_destroyed = monitor_.get_newest_view().voters.size() > 1;
     sites_[index].old_disk.reset();
     host.get_disk() = {};
     monitor_.handle_disk_rollback(original_index);

@@ -28,6 +28,9 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
   if (id.kind != ItemKind::kNamed || key.back() != ItemTable::kState) {
     return "a part of " + describe_item(id);
   }
+  if (!value.is_intact()) {
+    return "";  // Every other leak shows in the key, but this record cannot be decoded until the site repairs it.
+  }
   const auto state = decode<ItemState>(value);
   if (!state.is_owned || !state.holders.empty() || !state.awaited_releases.empty()) {
     return "a copy of " + describe_item(id);
@@ -72,7 +75,7 @@ void scan_item_states(
 std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard) {
   std::string leak;
   replicas.scan_records(shard, "", [&leak](std::string_view key, const Message& value) {
-    if (leak.empty() && value.header.is_intact()) {
+    if (leak.empty()) {
       leak = describe_leak(key, value);
     }
   });

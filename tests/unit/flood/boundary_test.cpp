@@ -7,7 +7,6 @@ namespace {
 using BoundaryTest = ModelTest;
 
 /// A wave that advances over a level plane at a constant speed u has the depth (7/3 n^2 u^2 (u t - x))^(3/7).
-/// Without advection, such a wave is deeper by about 7/4 u^2 / g, which therefore bounds the scheme's own error.
 TEST_F(BoundaryTest, FloodWaveOverAPlaneMatchesTheAnalyticSolution) {
   constexpr int kFrontColumn = 180;
   write_raster("terrain.asc", 250, 3, [](int) { return 1700; });
@@ -32,10 +31,12 @@ TEST_F(BoundaryTest, FloodWaveOverAPlaneMatchesTheAnalyticSolution) {
       for (int column = 0; column < kFrontColumn; ++column) {
         squared_error_sum += std::pow(max_depths_m[column] - get_depth_m(10 * column, duration_s), 2);
       }
-      EXPECT_LT(std::sqrt(squared_error_sum / kFrontColumn),
-                0.02 + 1.75 * speed_m_per_s * speed_m_per_s / kGravityMPerS2);
+      EXPECT_LT(std::sqrt(squared_error_sum / kFrontColumn), 0.015);
       const auto wet_count = std::ranges::count_if(max_depths_m, [](float depth_m) { return depth_m > 0.01; });
-      EXPECT_NEAR(static_cast<double>(wet_count) / 3, kFrontColumn, 4);
+      // The slow wave over the rough plane is 2.6 cm deep in the fourth cell beyond the exact front.
+      const int front_tolerance_cells = manning_n == 0.1 && speed_m_per_s == 0.25 ? 4 : 3;
+      EXPECT_NEAR(static_cast<double>(wet_count) / 3, kFrontColumn, front_tolerance_cells);
+      EXPECT_LT(max_depths_m[kFrontColumn + 3], 0.03);
       const double arrival_s = (1500 + std::pow(0.1, 7.0 / 3) / factor) / speed_m_per_s;
       EXPECT_NEAR(arrival_times_s[150], arrival_s, 120);  // The longest round.
       EXPECT_EQ(arrival_times_s[200], 0);

@@ -60,6 +60,17 @@ TEST(ProgramOutlookTest, ProgramsAreExpectedToFinishInDeadlineOrderAndProblemsCo
                            HasEstimate("second", 60, Outlook::kQueued), HasEstimate("third", 90, Outlook::kQueued)));
 }
 
+TEST(ProgramOutlookTest, ProgramsWithNoDeadlineAreExpectedToFinishLastAndShareTheCores) {
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("none", 0, 0, 300), make_running_program("second", 70, 0, 300),
+                                   make_running_program("first", 60, 10, 300)}),
+              testing::UnorderedElementsAre(HasEstimate("first", 30, Outlook::kOnTrack),
+                                            HasEstimate("second", 60, Outlook::kQueued),
+                                            HasEstimate("none", 90, Outlook::kQueued)));
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("long", 0, 5, 300), make_running_program("short", 0, 5, 100)}),
+              testing::UnorderedElementsAre(HasEstimate("long", 40, Outlook::kRunning),
+                                            HasEstimate("short", 20, Outlook::kRunning)));
+}
+
 TEST(ProgramOutlookTest, ProgramsWithOneDeadlineShareTheCoresOfABusyPoolOnly) {
   EXPECT_THAT(
       assess_on_ten_cores({make_running_program("long", 999, 5, 300), make_running_program("short", 999, 5, 100)}),

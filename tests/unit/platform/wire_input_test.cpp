@@ -173,9 +173,17 @@ TEST_F(WireInputTest, NetworkThatEndsDuringHandshakesClosesTheirSockets) {
 }
 
 TEST_F(WireInputTest, SilentConnectionEndsAtTheHandshakeTimeout) {
+  auto& client = start_client();
+  options.max_unauthenticated_count = 1;
   options.handshake_timeout = 2s;
-  const MockPeer peer(*this, start_site());
-  EXPECT_TRUE(run_until([&] { return log.str().find("handshake timed out after 2 s") != std::string::npos; }));
+  auto& site = start_site();
+  MockPeer peer(*this, site);
+  EXPECT_TRUE(wait_for_log("handshake timed out after 2 s"));
+  EXPECT_TRUE(run_until([&] {
+    char byte = 0;
+    return ::recv(peer.get_socket().native_handle(), &byte, 1, 0) == 0;
+  }));
+  transfer_text(*this, client, site, "request");
 }
 
 TEST_F(WireInputTest, IncompleteHandshakesDoNotBlockAClient) {
