@@ -32,6 +32,7 @@ class ScriptedSite final : public Engine, public SiteLifeCycle {
   }
   std::string explain_request(RequestId /*request*/) const override { return "only one site is live"; }
   void stop_workers() override {}
+  void set_replica_reader(std::function<std::optional<Message>(ShardId, const std::string&)> /*reader*/) override {}
   EngineCounters get_counters() const override { return {}; }
   std::unique_ptr<StateMachine> restore_state_machine(Shard& /*shard*/, const RecordMap& /*records*/) override {
     return nullptr;
