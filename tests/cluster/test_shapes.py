@@ -52,7 +52,9 @@ def list_cases():
     ]
 
 
-@pytest.mark.parametrize("site_options", [[], ["--ship-each-write"], ["--move-frames"], ["--compress"]], ids=str)
+@pytest.mark.parametrize(
+    "site_options", [[], ["--ship-each-write"], ["--move-frames"], ["--compress"], ["--balance-pairwise"]], ids=str
+)
 def test_outputs_equal_the_plain_loops(start_cluster, site_options):
     cluster = start_cluster(4, *site_options)
     for example, arguments, expected_output in list_cases():
