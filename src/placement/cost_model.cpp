@@ -15,6 +15,7 @@ constexpr double kUnboundedTimeS = 1e9;
 constexpr double kTransferRoundTripCount = 4;
 /// Assumed to remain of a new collection that reports no progress.
 constexpr double kMinRemainingRoundCount = 4;
+constexpr double kMinWasteWeight = 0.3;
 constexpr int kBisectionStepCount = 30;
 
 }  // namespace
@@ -29,14 +30,19 @@ CostModel::CostModel(const Snapshot& snapshot, const Parameters& parameters)
   for (const Anchor& anchor : snapshot.anchors) {
     NEAP_ASSERT(anchor.site < snapshot.sites.size() && anchor.work_s > 0);
     total_work_s_ += anchor.work_s;
+    sole_site_ = anchor.site == sole_site_ ? sole_site_ : UINT32_MAX;
   }
   double save_time_s = snapshot.round_trip_s;
   double sample_count = 0;
   for (const Site& site : snapshot.sites) {
     NEAP_ASSERT(site.core_count >= 0 && site.speed > 0 && site.bytes_per_s > 0 && site.spanning_utilization <= 1);
+    total_capacity_ += site.get_capacity();
     save_time_s += site.save_time_s > 0 ? (site.save_time_s - save_time_s) / ++sample_count : 0;
   }
   token_latency_s_ = parameters.token_delay_factor * (save_time_s + snapshot.round_trip_s / 2);
+  const double load_ratio = parameters.critical_load_ratio * snapshot.pool_load_s /
+                            compute_largest_finish_time_s(list_parts(get_current_assignment(snapshot)));
+  waste_weight_ = std::clamp(load_ratio * load_ratio, kMinWasteWeight, 1.0);
 }
 
 bool CostModel::is_spanning(size_t part_count) const {
@@ -49,8 +55,9 @@ double CostModel::compute_slack(size_t part_count) const {
 }
 
 double CostModel::compute_part_count_factor(size_t part_count) const {
-  return is_spanning(part_count) ? std::pow(part_count + snapshot_.missing_part_count, parameters_.part_count_exponent)
-                                 : 1;
+  return is_spanning(part_count)
+             ? std::pow(part_count + snapshot_.missing_part_count, waste_weight_ * parameters_.part_count_exponent)
+             : 1;
 }
 
 double CostModel::compute_cut_work_s(const Part& part) const {
@@ -85,7 +92,7 @@ double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, s
   const double part_load_s = fraction * (part.work_s + compute_cut_work_s(part)) / site.get_capacity();
   const double frame_time_s = part.span_s / site.speed;
   if (!is_spanning(part_count)) {
-    return std::max(site.compute_backfill_time_s(part_load_s), fraction * frame_time_s);
+    return std::max(site.compute_backfill_time_s(part_load_s, site_index == sole_site_), fraction * frame_time_s);
   }
   // The more work a site has, the more of it overlaps the wait for tokens.
   const double spanning_time_s =
@@ -94,16 +101,23 @@ double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, s
                    fraction * part.cut_bytes / site.bytes_per_s});
 }
 
-double CostModel::compute_cost(const Assignment& assignment) const {
-  const std::vector<Part> parts = list_parts(assignment);
+double CostModel::compute_largest_finish_time_s(std::span<const Part> parts) const {
   const size_t part_count = count_parts(parts);
   double finish_time_s = 0;
-  double cut_work_s = 0;
   for (uint32_t site = 0; site < parts.size(); ++site) {
     finish_time_s = std::max(finish_time_s, compute_finish_time_s(site, parts[site], part_count));
-    cut_work_s += compute_cut_work_s(parts[site]);
   }
-  return finish_time_s * compute_part_count_factor(part_count) * (1 + cut_work_s / total_work_s_);
+  return finish_time_s;
+}
+
+double CostModel::compute_cost(const Assignment& assignment) const {
+  const std::vector<Part> parts = list_parts(assignment);
+  double cut_work_s = 0;
+  for (const Part& part : parts) {
+    cut_work_s += compute_cut_work_s(part);
+  }
+  return compute_largest_finish_time_s(parts) * compute_part_count_factor(count_parts(parts)) *
+         std::pow(1 + cut_work_s / total_work_s_, waste_weight_);
 }
 
 double CostModel::bound_cost(const Shares& shares) const {
@@ -144,6 +158,11 @@ Shares CostModel::divide_work(std::span<const uint32_t> sites, double work_s, si
 }
 
 double CostModel::compute_gain_s(double old_cost, double new_cost) const {
+  if (old_cost >= kUnboundedTimeS) {
+    return (parameters_.settled_time_factor * snapshot_.settled_s +
+            kMinRemainingRoundCount * total_work_s_ / total_capacity_) *
+           std::log(old_cost / new_cost);
+  }
   // A program that reports no progress is expected to run for as long again.
   const double remaining_s = snapshot_.total_round_count > 0
                                  ? old_cost * snapshot_.total_round_count

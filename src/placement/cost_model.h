@@ -1,13 +1,15 @@
 // What an assignment of a collection's anchors costs, and what changing to it gains.
 //
 //   part_load   = remaining_fraction * (work + CPU time of the cut edges) / (core_count * speed)
-//   finish_time = max(load + part_load,
-//                     slack * max(spanning_load + part_load, longest frame + token latency, cut bytes / bandwidth))
-//   cost        = largest finish_time * part_count ^ part_count_exponent * (1 + CPU time of the cut edges / work)
+//   finish_time = max(load + part_load, cut bytes / bandwidth,
+//                     slack * hypot(spanning_load + part_load, longest frame + token latency))
+//   waste       = part_count ^ part_count_exponent * (1 + CPU time of the cut edges / work)
+//   cost        = largest finish_time * waste ^ waste_weight
 //   gain        = the time that the fall in cost saves, over the horizon or the remaining rounds
 //   stall       = the time until the last transfer has ended
 //
-// The last two factors of the cost charge a collection for what its cuts take from the others.
+// The waste charges a collection for what its cuts take from the others. Its weight falls from 1 for a collection that
+// finishes long after the rest of the pool, whose cores would then be idle anyway.
 #pragma once
 
 #include <span>
@@ -62,13 +64,17 @@ class CostModel {
  private:
   bool is_spanning(size_t part_count) const;
   double compute_slack(size_t part_count) const;
+  double compute_largest_finish_time_s(std::span<const Part> parts) const;
   double compute_part_count_factor(size_t part_count) const;
   double compute_cut_work_s(const Part& part) const;
 
   const Snapshot& snapshot_;
   const Parameters& parameters_;
   double total_work_s_ = 0;
+  double total_capacity_ = 1e-9;
+  uint32_t sole_site_ = snapshot_.anchors.at(0).site;  ///< That has all anchors now, or UINT32_MAX.
   double token_latency_s_ = 0;
+  double waste_weight_ = 1;
 };
 
 size_t count_parts(std::span<const Part> parts);

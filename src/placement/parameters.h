@@ -18,6 +18,8 @@ struct Parameters {
   double spanning_slack = 0.2;
   /// The cost of a collection whose anchors wait for each other grows with this power of its number of sites.
   double part_count_exponent = 0.2;
+  /// A collection whose finish time exceeds this multiple of the pool's mean load pays less for its cuts.
+  double critical_load_ratio = 1.3;
   /// Transfers take this multiple of the time for their bytes, since other traffic shares their links.
   double transfer_time_factor = 1.5;
   /// For about this long, loads and the pool stay as they are.

@@ -48,7 +48,7 @@ class Planner {
     const auto get_rank = [](const Plan& plan) { return std::pair(plan.reason, plan.gain_s - plan.stall_s); };
     for (const SiteSet& set : list_site_sets()) {
       std::vector<Assignment> assignments{partition_anchors(model_, set.sites)};
-      if (set.moved_work_s < kMaxDirectMoveFraction * model_.get_total_work_s()) {
+      if (is_evacuation_ || set.moved_work_s < kMaxDirectMoveFraction * model_.get_total_work_s()) {
         assignments.push_back(current_);
       }
       for (Assignment& assignment : assignments) {

@@ -7,7 +7,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -22,14 +21,16 @@ struct Site {
   double transfer_backlog_s = 0;  ///< Until the transfers of earlier plans have ended.
   double save_time_s = 0;  ///< The mean time until its backup holds a token for another site, or 0 if it sends none.
   double spanning_utilization = 1;  ///< The fraction of the cores' time that the spanning load has lately used.
+  double idle_fraction = 0;         ///< The fraction that nothing has used.
 
   double get_capacity() const { return core_count * speed; }
-  /// Returns when the loads that wait for no other site would finish, with `added_load_s`. As backfill they get the
-  /// time in which the spanning parts wait, however much work those have left.
-  double compute_backfill_time_s(double added_load_s = 0) const {
-    const double backfill_s = load_s - spanning_load_s + added_load_s;
-    return spanning_utilization < 1 ? std::min(load_s + added_load_s, backfill_s / (1 - spanning_utilization))
-                                    : load_s + added_load_s;
+  /// Returns when a part of `part_load_s` that waits for no other site would finish. As backfill it gets the time in
+  /// which the spanning parts wait, however much work those have left. A part that is not here yet counts only on idle
+  /// time.
+  double compute_backfill_time_s(double part_load_s, bool is_here) const {
+    const double backfill_load_s = part_load_s + (is_here ? load_s - spanning_load_s : 0);
+    const double fraction = is_here ? 1 - spanning_utilization : idle_fraction;
+    return backfill_load_s < fraction * (load_s + part_load_s) ? backfill_load_s / fraction : load_s + part_load_s;
   }
 };
 
@@ -54,6 +55,7 @@ struct Snapshot {
   double total_round_count = 0;  ///< 0 if the frames report no progress.
   double age_s = 0;              ///< For how long the program has run.
   double settled_s = 0;          ///< For how long the collection has run since it was last moved or stalled.
+  double pool_load_s = 0;        ///< The mean load of a sample of the pool's sites.
   double round_trip_s = 0;
   /// Parts that did not answer, and may hold back the collection whatever the plan is.
   uint32_t missing_part_count = 0;

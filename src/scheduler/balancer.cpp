@@ -72,7 +72,7 @@ void Balancer::record_thief(SiteId thief, const StealRequest& request) {
   if (request.round_trip_ns > 0) {
     planner_.record_round_trip(Duration(request.round_trip_ns));
   }
-  if (!schedules_.empty() && 2 * request.site.compute_backfill_time_s() < describe_site().load_s) {
+  if (!schedules_.empty() && 2 * request.site.load_s * (1 - request.site.idle_fraction) < describe_site().load_s) {
     for (auto& [collection, schedule] : schedules_) {
       schedule.next_time = std::min(schedule.next_time, schedule.early_time);
       schedule_check(schedule.next_time);

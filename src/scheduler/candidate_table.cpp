@@ -22,7 +22,15 @@ void CandidateTable::remove_site(SiteId id) {
   std::erase_if(candidates_, [id](const Candidate& candidate) { return candidate.id == id; });
 }
 
-std::vector<CandidateTable::Candidate> CandidateTable::list_candidates(bool is_spanning) const {
+double CandidateTable::compute_mean_load_s() const {
+  double mean_s = 0;
+  for (double count = 0; const Candidate& candidate : list_candidates()) {
+    mean_s += (candidate.site.load_s - mean_s) / ++count;
+  }
+  return mean_s;
+}
+
+std::vector<CandidateTable::Candidate> CandidateTable::list_candidates() const {
   std::vector<Candidate> candidates;
   for (Candidate candidate : candidates_) {
     // An idle site is silent.
@@ -31,10 +39,6 @@ std::vector<CandidateTable::Candidate> CandidateTable::list_candidates(bool is_s
       candidates.push_back(candidate);
     }
   }
-  std::ranges::stable_sort(candidates, {}, [=](const Candidate& candidate) {
-    return is_spanning ? candidate.site.load_s + candidate.site.spanning_load_s
-                       : candidate.site.compute_backfill_time_s();
-  });
   return candidates;
 }
 

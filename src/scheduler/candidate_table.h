@@ -22,9 +22,9 @@ class CandidateTable {
 
   void record_site(SiteId id, const placement::Site& site);
   void remove_site(SiteId id);
-  /// Returns the sites that were empty, or whose loads are recent. The lightest is first, for backfill unless
-  /// `is_spanning`.
-  std::vector<Candidate> list_candidates(bool is_spanning) const;
+  /// Returns the sites that were empty, or whose loads are recent.
+  std::vector<Candidate> list_candidates() const;
+  double compute_mean_load_s() const;
 
  private:
   const EventLoop& loop_;

@@ -98,10 +98,11 @@ bool Dispatcher::needs_idle_core(const FrameRunner& runner) const {
          });
 }
 
-bool Dispatcher::has_idle_core() const {
+bool Dispatcher::has_idle_core(const FrameRunner& runner) const {
   auto thread_count = static_cast<int64_t>(replayed_tasks_.size());
-  for (const auto& [task, runner] : running_tasks_) {
-    thread_count += std::lround(programs_.at(runner->get_link().get_id().program).thread_count);
+  for (const auto& [task, other] : running_tasks_) {
+    const bool is_yielding = other != &runner && get_rank(runner) < get_rank(*other);
+    thread_count += is_yielding ? 1 : std::lround(programs_.at(other->get_link().get_id().program).thread_count);
   }
   return thread_count < get_worker_count();
 }
@@ -147,7 +148,7 @@ void Dispatcher::dispatch_tasks() {
         continue;
       }
       const bool is_limited = needs_idle_core(*runner);
-      while (executor_.has_capacity() && (!is_limited || has_idle_core()) && runner->submit_next_task()) {
+      while (executor_.has_capacity() && (!is_limited || has_idle_core(*runner)) && runner->submit_next_task()) {
       }
       if (runner->is_fan_out_exhausted()) {
         break;  // A less urgent program's task would delay the next ones of this program.

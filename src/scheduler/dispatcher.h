@@ -32,6 +32,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   void stop_workers();
   bool is_evacuating() const override { return is_evacuating_; }
   void set_evacuating(bool is_evacuating);
+  Duration get_run_time() const { return total_run_time_; }
   /// Returns the total run time of the attempts whose keyed frames wait for other shards.
   Duration get_spanning_run_time() const { return spanning_run_time_; }
   bool is_replaying() const { return !replays_.empty(); }
@@ -72,7 +73,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   /// Backfill would otherwise take cores from a spanning collection. And if the tasks of that run a few at a time, the
   /// tokens of the first travel while the others run.
   bool needs_idle_core(const FrameRunner& runner) const;
-  bool has_idle_core() const;
+  bool has_idle_core(const FrameRunner& runner) const;
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
   void release_program(const ProgramUid& program);

@@ -12,7 +12,9 @@ std::string_view find_idle_cause(size_t task_count, std::span<FrameRunner* const
   if (has_runner([](const FrameRunner* runner) { return runner->get_fetching_count() > 0; })) {
     return "idle_awaiting_items_ns";
   }
-  if (has_runner([](const FrameRunner* runner) { return runner->get_backlog_count() > 0; })) {
+  if (has_runner([=](const FrameRunner* runner) {
+        return runner->get_backlog_count() > 0 && (task_count == 0 || runner->get_link().is_throttled());
+      })) {
     return "idle_throttled_ns";
   }
   if (task_count > 0) {

@@ -110,6 +110,7 @@ placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t dead
     add_load(ordered.load_s, ordered.is_spanning);
   }
   site.spanning_utilization = spanning_utilization_;
+  site.idle_fraction = 1 - utilization_;
   site.save_time_s = site.spanning_load_s > 0 ? save_time_s_ : 0;
   return site;
 }
@@ -164,12 +165,15 @@ void LocalParts::sample_utilization() {
   utilization_sample_time_ += interval;
   const Duration run_time =
       dispatcher_.get_spanning_run_time() - std::exchange(spanning_run_time_, dispatcher_.get_spanning_run_time());
+  const Duration core_time = interval * std::max(dispatcher_.get_worker_count(), 1U);
   const auto is_coupled = [](const FrameRunner* runner) { return runner->get_graph().is_coupled(); };
-  const double sample = std::ranges::any_of(dispatcher_.get_runners(), is_coupled)
-                            ? 1.0 * run_time / interval / std::max(dispatcher_.get_worker_count(), 1U)
-                            : 1;
+  const double sample = std::ranges::any_of(dispatcher_.get_runners(), is_coupled) ? 1.0 * run_time / core_time : 1;
   const double weight = -std::expm1(-convert_to_seconds(interval) * kUtilizationHorizonDivisor / parameters_.horizon_s);
   spanning_utilization_ = std::min(std::lerp(spanning_utilization_, sample, weight), 1.0);
+  const Duration busy_time = dispatcher_.get_run_time() - std::exchange(run_time_, dispatcher_.get_run_time());
+  // What is arriving will use the idle time.
+  utilization_ =
+      ordered_loads_.empty() ? std::min(std::lerp(utilization_, 1.0 * busy_time / core_time, weight), 1.0) : 1;
 }
 
 void LocalParts::record_transfers(double byte_count, Duration time) {

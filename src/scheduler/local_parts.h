@@ -40,7 +40,7 @@ class LocalParts {
   void record_stall(const CollectionId& collection);
   /// Measures, now and then, how long the tokens that `runner` has just sent take to be saved.
   void sample_save_time(const FrameRunner& runner);
-  /// Measures placement::Site::spanning_utilization. Call it often.
+  /// Measures placement::Site::spanning_utilization and idle_fraction. Call it often.
   void sample_utilization();
   void record_transfers(double byte_count, Duration time);
   placement::SpeedEstimator& get_speed_estimator() { return speed_estimator_; }
@@ -66,7 +66,9 @@ class LocalParts {
   uint32_t save_sample_count_ = 0;
   TimePoint next_save_sample_time_;
   double spanning_utilization_ = 1;
+  double utilization_ = 1;
   Duration spanning_run_time_{};
+  Duration run_time_{};
   TimePoint utilization_sample_time_ = platform_.loop.get_time();
   std::map<CollectionId, OrderedLoad> ordered_loads_;
   std::map<CollectionId, TimePoint> stall_times_;

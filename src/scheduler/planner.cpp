@@ -5,9 +5,12 @@ namespace {
 
 constexpr Duration kReplyTimeout = std::chrono::milliseconds(60);
 constexpr int kReplyTimeoutRoundTripCount = 4;
-/// A plan asks this many sites with no part, and further ones for as long as they turn out to be empty.
+/// A plan asks this many sites with no part, one for each part, and further ones for as long as they turn out to be
+/// empty.
 constexpr size_t kCandidateCount = 8;
 constexpr size_t kFurtherCandidateCount = 2;
+/// A site that is idle for more of its time is asked even if its spanning parts have a high load.
+constexpr double kMinIdleFraction = 0.1;
 constexpr size_t kMinRegionAnchorCount = 128;
 
 }  // namespace
@@ -40,11 +43,19 @@ bool Planner::may_start_part(SiteId id, const placement::Site& site) const {
          site.transfer_backlog_s <= parameters_.max_transfer_backlog_s;
 }
 
-std::vector<Participant> Planner::list_candidates(bool is_spanning) const {
+std::vector<Participant> Planner::list_candidates(const LocalParts::Totals& totals) const {
+  std::vector<CandidateTable::Candidate> known_sites = candidates_.list_candidates();
+  std::ranges::stable_sort(known_sites, {}, [&](const CandidateTable::Candidate& candidate) {
+    const placement::Site& site = candidate.site;
+    return totals.is_spanning ? site.load_s + site.spanning_load_s
+                              : site.compute_backfill_time_s(totals.work_s / site.get_capacity(), false);
+  });
   std::vector<Participant> candidates;
-  for (const CandidateTable::Candidate& candidate : candidates_.list_candidates(is_spanning)) {
-    if (may_start_part(candidate.id, candidate.site) &&
-        (candidates.size() < kCandidateCount || candidate.site.load_s == 0)) {
+  for (const CandidateTable::Candidate& candidate : known_sites) {
+    if (!membership_.get_view().is_site_live(candidate.id)) {
+      candidates_.remove_site(candidate.id);
+    } else if (may_start_part(candidate.id, candidate.site) &&
+               (candidates.size() < kCandidateCount || candidate.site.load_s == 0)) {
       candidates.push_back({candidate.id, candidate.site});
     }
   }
@@ -64,10 +75,11 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
   // The known loads say little if the anchors cost nothing to move yet, must move, or displace other programs.
   const bool is_exploring =
       totals.is_new() || local.site.core_count == 0 || session_.request.deadline_unix_ms != INT64_MAX;
-  std::vector<Participant> candidates = list_candidates(totals.is_spanning);
+  std::vector<Participant> candidates = list_candidates(totals);
   if (!is_exploring) {
     std::erase_if(candidates, [&](const Participant& candidate) {
-      return candidate.site.compute_backfill_time_s() >=
+      const placement::Site& site = candidate.site;
+      return (site.idle_fraction > kMinIdleFraction ? site.load_s - site.spanning_load_s : site.load_s) >=
              local.site.load_s * (totals.is_spanning ? 1 + parameters_.spanning_slack : 1);
     });
   }
@@ -156,7 +168,7 @@ void Planner::handle_reply(SiteId sender, SnapshotReply reply) {
     reply.site.core_count *= is_working_site(membership_.get_view(), sender, session_.filter) ? 1 : 0;
     session_.anchor_count += reply.part->anchors.size();
     ask_peers(reply.part->peer_shards);
-    ask_random_sites(reply.site.load_s == 0 ? kFurtherCandidateCount : 0);
+    ask_random_sites(reply.site.load_s == 0 ? kFurtherCandidateCount : reply.part->anchors.empty() ? 0 : 1);
     session_.participants.push_back({sender, reply.site, std::move(*reply.part)});
   }
   if (session_.awaited_sites.empty()) {
@@ -167,6 +179,7 @@ void Planner::handle_reply(SiteId sender, SnapshotReply reply) {
 placement::Plan Planner::make_plan(PlanBuilder& builder) const {
   placement::Snapshot& snapshot = builder.get_snapshot();
   snapshot.round_trip_s = convert_to_seconds(round_trip_);
+  snapshot.pool_load_s = candidates_.compute_mean_load_s();
   snapshot.missing_part_count = std::ranges::count_if(session_.peer_sites, [this](SiteId site) {
     return std::ranges::count(session_.participants, site, &Participant::id) == 0;
   });

@@ -40,7 +40,8 @@ class Planner {
 
   Participant describe_local_site() const;
   bool may_start_part(SiteId id, const placement::Site& site) const;
-  std::vector<Participant> list_candidates(bool is_spanning) const;
+  /// The most promising is first.
+  std::vector<Participant> list_candidates(const LocalParts::Totals& totals) const;
   bool send_request(SiteId site);
   void ask_peers(std::vector<ShardId> shards);
   void ask_candidate(SiteId site);
