@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kBaseTaskDuration = 20us;
 constexpr Duration kTokenDuration = 1us;
 constexpr double kRainMPerS = 0.1 / 3600;
+constexpr size_t kPackedBedBits = 10;
 constexpr int kTimeSampleCount = 500;
 
 float find_wetting_time_s(const flood::Forecast& forecast, const flood::Member& member, const flood::Box& cells) {
@@ -42,7 +43,8 @@ std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& c
     times_s[index] = find_wetting_time_s(forecast, member, flood::get_part_cells(cells, index));
   }
   std::string input = encode_value(times_s);
-  input.resize(flood::get_bed_box(cells, forecast.steps_per_round).get_cell_count() * sizeof(float));
+  input.resize(input.size() +
+               flood::get_bed_box(cells, forecast.steps_per_round).get_cell_count() * kPackedBedBits / 8);
   return input;
 }
 
