@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <set>
 
 #include "memory/input_packing.h"
@@ -23,6 +24,8 @@ constexpr Duration kLongPollInterval = std::chrono::seconds(5);
 constexpr Duration kFinalPollTimeout = std::chrono::seconds(1);
 /// Smaller inputs overlap each other well enough.
 constexpr size_t kMinPartedInputBytes = size_t{8} << 20;
+/// One thread packs about as fast as a link of 1 Gbit/s sends.
+constexpr size_t kPackingThreadCount = 4;
 
 void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
   if (byte_count > max_byte_count) {
@@ -76,17 +79,29 @@ void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buf
                    const std::vector<SubmissionInput>& inputs) {
   UploadPipeline pipeline(channel);
   pipeline.start_upload(catalog::PutInput{program, "", module_code}, module_code.size());
-  for (const SubmissionInput& input : inputs) {
-    const std::string produced_value = input.produce_value ? input.produce_value() : std::string();
-    const std::string& value = input.produce_value ? produced_value : input.value;
-    check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
-    const std::optional<Buffer> packed = pack_input(make_input_item_id(program, input.key), value, input.row_length);
-    const std::string_view body = packed ? packed->as_string_view() : value;
-    if (body.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, input.key, body)) {
-      pipeline.start_upload(catalog::PutInput{program, input.key, packed ? *packed : Buffer::copy_from(body)},
-                            body.size());
+  std::deque<std::pair<std::string, std::future<std::string>>> pending_bodies;
+  const auto upload_pending_bodies = [&](size_t remaining_count) {
+    for (; pending_bodies.size() > remaining_count; pending_bodies.pop_front()) {
+      const std::string& key = pending_bodies.front().first;
+      const std::string body = pending_bodies.front().second.get();
+      if (body.size() < kMinPartedInputBytes || !upload_parted_input(channel, program, key, body)) {
+        pipeline.start_upload(catalog::PutInput{program, key, Buffer::copy_from(body)}, body.size());
+      }
     }
+  };
+  for (const SubmissionInput& input : inputs) {
+    std::string value = input.produce_value ? input.produce_value() : input.value;
+    check_size(fmt::format("input '{}'", input.key), value.size(), abi::kMaxItemBytes);
+    auto make_body = [id = make_input_item_id(program, input.key), &input, value = std::move(value)]() mutable {
+      const std::optional<Buffer> packed = pack_input(id, value, input.row_length);
+      return packed ? std::string(packed->as_string_view()) : std::move(value);
+    };
+    const bool is_raster = input.row_length > 0;
+    pending_bodies.emplace_back(
+        input.key, std::async(is_raster ? std::launch::async : std::launch::deferred, std::move(make_body)));
+    upload_pending_bodies(is_raster ? kPackingThreadCount - 1 : 0);
   }
+  upload_pending_bodies(0);
   pipeline.finish_uploads();
 }
 

@@ -7,16 +7,19 @@
 namespace flood {
 namespace {
 
-// A group of forecasts within both limits is small: it crosses a link of 50 MB/s in under half a second.
+// A group of forecasts within both limits is small: packed, it crosses a link of 50 MB/s in about half a second.
 constexpr size_t kMaxSmallForecastCount = 8;
-constexpr size_t kMaxSmallCellCount = 6'000'000;
+constexpr size_t kMaxSmallCellCount = 18'000'000;
+/// The group that goes first is smaller, because it delays the largest forecast.
+constexpr size_t kMaxFirstCellCount = 6'000'000;
 
-/// Returns the length of the longest prefix of `indexes` that is small.
-size_t count_small_prefix(std::span<const size_t> indexes, std::span<const size_t> cell_counts) {
+/// Returns the length of the longest prefix of `indexes` that is small, with at most `max_cell_count` cells.
+size_t count_small_prefix(std::span<const size_t> indexes, std::span<const size_t> cell_counts,
+                          size_t max_cell_count = kMaxSmallCellCount) {
   size_t count = 0;
   for (size_t cell_count = 0; count < std::min(indexes.size(), kMaxSmallForecastCount); ++count) {
     cell_count += cell_counts[indexes[count]];
-    if (cell_count > kMaxSmallCellCount) {
+    if (cell_count > max_cell_count) {
       break;
     }
   }
@@ -31,7 +34,7 @@ SubmissionQueue::SubmissionQueue(std::vector<size_t> cell_counts, unsigned core_
       indexes_(cell_counts_.size()) {
   std::iota(indexes_.begin(), indexes_.end(), 0);
   std::ranges::stable_sort(indexes_, {}, [this](size_t index) { return cell_counts_[index]; });
-  std::ranges::reverse(std::span(indexes_).subspan(count_small_prefix(indexes_, cell_counts_)));
+  std::ranges::reverse(std::span(indexes_).subspan(count_small_prefix(indexes_, cell_counts_, kMaxFirstCellCount)));
 }
 
 void SubmissionQueue::wait_for_predecessors(size_t index, size_t max_count) {
