@@ -83,7 +83,8 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
                                       const std::string& metadata) {
   const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
   const bool has_expired = manifest && !uploads_.close_upload(manifest->upload_id);
-  if (has_expired || (value && item.state.value.is_sealed)) {
+  const bool stays_sealed = value && item.state.value.is_sealed;
+  if (has_expired || (stays_sealed && (manifest || *value != item.body))) {
     if (manifest) {
       uploads_.delete_chunks(manifest->upload_id);
     }
@@ -96,6 +97,9 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
     uploads_.delete_chunks(replaced->upload_id);
   }
   items_.set_value(item, value, manifest.has_value());
+  if (stays_sealed) {
+    items_.seal_item(item);
+  }
   update_entry(name, item, metadata);
   return reply;
 }

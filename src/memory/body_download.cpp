@@ -18,6 +18,7 @@ constexpr Duration kMissDelay = 2ms;
 constexpr uint32_t kMaxHolderMissCount = 4;
 constexpr uint32_t kMaxMissDoublingCount = 8;
 constexpr Duration kAbandonmentTime = 1min;
+constexpr uint64_t kMaxOwnerSliceBytes = uint64_t{2} << 20U;
 
 }  // namespace
 
@@ -26,19 +27,22 @@ void BodyExchangeContext::send_message(SiteId receiver, Priority priority, const
 }
 
 BodyDownload::BodyDownload(BodyExchangeContext& context, const ChunkedBody& body, const BodySources& sources,
-                           ShardId owner)
+                           ShardId owner, std::optional<BodySlice> slice)
     : context_(context),
       loop_(context.platform.loop),
       body_(body),
+      slice_(slice),
       rank_(sources.rank),
       owner_{owner},
       probed_chunk_count_(context.received_chunk_count),
       retry_timer_(loop_),
       probe_timer_(loop_) {
+  // Earlier holders may have other slices. So they get one try, and none while the owner's link can serve them all.
+  const bool uses_holders = !slice || uint64_t{rank_} * slice->size > kMaxOwnerSliceBytes;
   for (const ShardId shard : sources.shards) {
     // The whole distribution waits for the first copy that leaves the owner's site.
-    if (shard != owner && find_site(shard) != find_site(owner)) {
-      holders_.push_back({shard});
+    if (uses_holders && shard != owner && find_site(shard) != find_site(owner)) {
+      holders_.push_back({shard, slice ? kMaxHolderMissCount : 0});
     }
   }
   ++context_.download_count;
@@ -114,7 +118,7 @@ void BodyDownload::request_chunks() {
     }
     const SiteId site = find_site(source->shard);
     requests_[index] = {source, site, loop_.get_time()};
-    context_.send_message(site, Priority::kControl, ChunkRequest{{body_.get_version(), index}});
+    context_.send_message(site, Priority::kControl, ChunkRequest{{body_.get_version(), index, slice_}});
   }
 }
 
@@ -182,7 +186,7 @@ void BodyDownload::probe_slow_requests() {
       request.stage = is_withdrawn ? Request::Stage::kWithdrawn : Request::Stage::kProbed;
       ++request.unanswered_probe_count;
       context_.send_message(request.site, Priority::kControl,
-                            ChunkProbe{{body_.get_version(), index}, is_withdrawn ? 0 : rank_});
+                            ChunkProbe{{body_.get_version(), index, slice_}, is_withdrawn ? 0 : rank_});
       context_.platform.reach_fault_point("body.probed");
     }
   }

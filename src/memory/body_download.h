@@ -25,12 +25,14 @@ struct BodyExchangeContext {
 /// Requests the missing chunks of one body, and replaces the sources that fail.
 class BodyDownload {
  public:
-  BodyDownload(BodyExchangeContext& context, const ChunkedBody& body, const BodySources& sources, ShardId owner);
+  BodyDownload(BodyExchangeContext& context, const ChunkedBody& body, const BodySources& sources, ShardId owner,
+               std::optional<BodySlice> slice);
   BodyDownload(const BodyDownload&) = delete;
   BodyDownload& operator=(const BodyDownload&) = delete;
   ~BodyDownload();
 
   uint32_t get_rank() const { return rank_; }
+  const std::optional<BodySlice>& get_slice() const { return slice_; }
   /// The owner of a value can change while the value does not.
   void set_owner(ShardId owner) { owner_.shard = owner; }
 
@@ -73,6 +75,7 @@ class BodyDownload {
   BodyExchangeContext& context_;
   EventLoop& loop_;
   const ChunkedBody& body_;
+  std::optional<BodySlice> slice_;
   uint32_t rank_;
   std::list<Source> holders_;  ///< In order of preference.
   Source owner_;

@@ -11,6 +11,10 @@ Priority get_chunk_priority(const ChunkedBody& body) {
   return body.get_chunk_count() > 1 ? Priority::kBackground : Priority::kBulk;
 }
 
+ChunkedBody extract_slice(const ChunkedBody& whole, const BodySlice& slice) {
+  return {slice.get_version(), whole.get_buffer().get_slice(slice.offset, slice.size)};
+}
+
 }  // namespace
 
 BodyExchange::Handle::Handle(BodyExchange& exchange, const Uid& version, size_t size, Subscription subscription)
@@ -54,13 +58,14 @@ std::unique_ptr<BodyExchange::Handle> BodyExchange::offer_body(const Uid& versio
 
 std::unique_ptr<BodyExchange::Handle> BodyExchange::fetch_body(const Uid& version, uint32_t size,
                                                                const BodySources& sources, ShardId owner,
-                                                               Callback on_complete, Callback on_damaged) {
+                                                               Callback on_complete, Callback on_damaged,
+                                                               std::optional<BodySlice> slice) {
   auto handle =
       std::make_unique<Handle>(*this, version, size, Subscription{std::move(on_complete), std::move(on_damaged)});
   if (Entry& entry = handle->entry_; entry.download) {
     entry.download->set_owner(owner);
   } else if (!entry.body.is_complete()) {
-    entry.download = std::make_unique<BodyDownload>(context_, entry.body, sources, owner);
+    entry.download = std::make_unique<BodyDownload>(context_, entry.body, sources, owner, slice);
   } else if (!entry.body.get_buffer().is_intact()) {
     report_damage(entry);  // Otherwise another shard could keep supplying the damaged body to the caller.
   }
@@ -85,6 +90,9 @@ void BodyExchange::handle_message(SiteId sender, const BodyMessage& message) {
 
 void BodyExchange::handle_request(SiteId sender, const ChunkRequest& request, Entry* entry) {
   const uint32_t index = request.chunk.index;
+  if (entry == nullptr && request.chunk.slice && send_slice_chunk(sender, request.chunk)) {
+    return;
+  }
   if (entry == nullptr || index >= entry->body.get_chunk_count()) {
     context_.send_message(sender, Priority::kControl, ChunkMiss{request.chunk});
   } else if (entry->body.has_chunk(index)) {
@@ -97,7 +105,8 @@ void BodyExchange::handle_request(SiteId sender, const ChunkRequest& request, En
 void BodyExchange::handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry) {
   context_.send_message(sender, Priority::kControl, ChunkProbeReply{probe.chunk});
   if (entry == nullptr) {
-    context_.send_message(sender, Priority::kControl, ChunkMiss{probe.chunk});
+    context_.send_message(sender, probe.chunk.slice ? Priority::kBackground : Priority::kControl,
+                          ChunkMiss{probe.chunk});
     return;
   }
   // Shards move between sites, and those of one site share a download. So two sites may wait for each other.
@@ -126,8 +135,38 @@ void BodyExchange::handle_chunk(SiteId sender, const ChunkData& chunk, Entry& en
 }
 
 void BodyExchange::send_chunk(SiteId receiver, Entry& entry, uint32_t index) const {
-  if (const ChunkData chunk = entry.body.read_chunk(index); chunk.data.is_intact()) {
-    context_.send_message(receiver, get_chunk_priority(entry.body), chunk);
+  send_chunk(receiver, entry, entry.body.read_chunk(index), get_chunk_priority(entry.body));
+}
+
+bool BodyExchange::send_slice_chunk(SiteId receiver, const ChunkId& chunk) {
+  const BodySlice& slice = chunk.slice.value();
+  const auto whole = entries_.find(slice.whole_version);
+  if (whole == entries_.end() || !whole->second.body.is_complete() ||
+      size_t{slice.offset} + slice.size > whole->second.body.get_buffer().size() ||
+      chunk.index * ChunkedBody::kChunkBytes >= slice.size) {
+    return false;
+  }
+  ChunkedBody body = extract_slice(whole->second.body, slice);
+  send_chunk(receiver, whole->second, body.read_chunk(chunk.index), get_chunk_priority(body));
+  return true;
+}
+
+void BodyExchange::complete_slices(const ChunkedBody& whole) {
+  const Uid& version = whole.get_version();
+  for (auto next = entries_.lower_bound({version.high, 0}); next != entries_.end() && next->first.high == version.high;
+       ++next) {
+    Entry& entry = next->second;
+    if (const auto slice = entry.download ? entry.download->get_slice() : std::nullopt;
+        slice && slice->whole_version == version) {
+      entry.body = extract_slice(whole, *slice);
+      publish_progress(entry);
+    }
+  }
+}
+
+void BodyExchange::send_chunk(SiteId receiver, Entry& entry, const ChunkData& chunk, Priority priority) const {
+  if (chunk.data.is_intact()) {
+    context_.send_message(receiver, priority, chunk);
   } else {
     context_.send_message(receiver, Priority::kControl, ChunkMiss{chunk.chunk});
     report_damage(entry);
@@ -153,6 +192,7 @@ void BodyExchange::publish_progress(Entry& entry) {
     for (Subscription& subscription : entry.subscriptions) {
       subscription.on_complete();
     }
+    complete_slices(entry.body);  // If the owner has moved to this site, their downloads have no source.
   }
 }
 

@@ -7,6 +7,8 @@
 //   ChunkProbe   -> ChunkProbeReply  For a slow request. It overtakes queued chunks, so only a dead source is silent.
 //                   and ChunkMiss    Unless the request still waits. It follows queued chunks, so it proves a loss.
 //
+// A slice of a body is served by the sites that have the same slice or the whole body.
+//
 // A chunk is therefore requested again when it is lost, and never because it is slow. A download whose suggested
 // sources all fail turns to the owner. All of this is soft state: after a failover the body is fetched again.
 #pragma once
@@ -51,9 +53,13 @@ class BodyExchange {
 
   /// `on_damaged` reports a checksum mismatch in the body, which all its handles share. It must not destroy any.
   std::unique_ptr<Handle> offer_body(const Uid& version, Buffer body, Callback on_damaged);
-  /// `on_complete` must not destroy any handle. It is not called if the body is already here.
+  /// `on_complete` must not destroy any handle. It is not called if the body is already here. With `slice`, `version`
+  /// and `size` are the slice's, and has_body() must be false for the whole.
   std::unique_ptr<Handle> fetch_body(const Uid& version, uint32_t size, const BodySources& sources, ShardId owner,
-                                     Callback on_complete, Callback on_damaged);
+                                     Callback on_complete, Callback on_damaged,
+                                     std::optional<BodySlice> slice = std::nullopt);
+  /// Returns whether the body is on this site, or on its way.
+  bool has_body(const Uid& version) const { return entries_.contains(version); }
 
  private:
   struct Entry {
@@ -70,7 +76,12 @@ class BodyExchange {
   void handle_request(SiteId sender, const ChunkRequest& request, Entry* entry);
   void handle_probe(SiteId sender, const ChunkProbe& probe, Entry* entry);
   void handle_chunk(SiteId sender, const ChunkData& chunk, Entry& entry);
+  /// `chunk` is a part of the body of `entry`.
+  void send_chunk(SiteId receiver, Entry& entry, const ChunkData& chunk, Priority priority) const;
   void send_chunk(SiteId receiver, Entry& entry, uint32_t index) const;
+  /// Returns false unless the whole body of the requested slice is here.
+  bool send_slice_chunk(SiteId receiver, const ChunkId& chunk);
+  void complete_slices(const ChunkedBody& whole);
   static void report_damage(Entry& entry);
   void publish_progress(Entry& entry);
 

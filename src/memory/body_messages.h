@@ -1,6 +1,7 @@
 // The messages of Service::kBody; body_exchange.h describes the protocol.
 #pragma once
 
+#include <optional>
 #include <variant>
 
 #include "base/buffer.h"
@@ -8,9 +9,22 @@
 
 namespace neap {
 
+/// A part of a body that is transferred as a body of its own.
+struct BodySlice {
+  Uid whole_version;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+
+  /// The versions of a body and of its slices have the same `high`, so they are adjacent in order.
+  Uid get_version() const {
+    return {whole_version.high, derive_uid(whole_version, uint64_t{offset} << 32U | size).low};
+  }
+};
+
 struct ChunkId {
   Uid version;
   uint32_t index = 0;
+  std::optional<BodySlice> slice;  ///< In a request or a probe, if `version` is that of a slice.
 };
 
 struct ChunkRequest {

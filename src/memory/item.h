@@ -7,6 +7,7 @@
 
 #include "memory/body_exchange.h"
 #include "memory/item_messages.h"
+#include "memory/partial_copy.h"
 
 namespace neap {
 
@@ -53,6 +54,7 @@ struct Item {
     ItemWaiter* waiter = nullptr;
     Permission permission = Permission::kRead;
     bool needs_existence = false;
+    ByteRange range;  ///< Of a read.
   };
 
   /// Whether another shard may still use the shared permission.
@@ -69,7 +71,8 @@ struct Item {
   // The rest is soft state, which a failover discards together with the running frames.
   std::list<Wait> waits;
   std::unique_ptr<BodyExchange::Handle> body_handle;
-  uint32_t requested_permissions = 0;  ///< One bit for each permission with a request under way.
+  std::unique_ptr<PartialCopy> partial_copy;  ///< While the body is missing.
+  uint32_t requested_permissions = 0;         ///< One bit for each permission with a request under way.
   uint32_t delta_pin_count = 0;
   uint32_t idle_count_at_use = 0;
   bool is_write_pinned = false;

@@ -61,6 +61,7 @@ void ItemEntries::clear_value(Item& item) {
   item.state.marks = {};
   item.body = {};
   item.body_handle.reset();
+  item.partial_copy.reset();
   mark_changed(item, kAllParts);
   schedule_item(item);
 }

@@ -62,7 +62,9 @@ class ItemSpace {
   size_t get_item_count() const { return entries_.size(); }
   void collect_changes(std::vector<Mutation>& mutations) { entries_.collect_changes(mutations); }
 
-  bool try_permission(Item& item, Permission permission) { return access_.try_permission(item, permission); }
+  bool try_permission(Item& item, Permission permission, ByteRange range = {}) {
+    return access_.try_permission(item, permission, range);
+  }
   bool try_pinnable_permission(Item& item, Permission permission) {
     return access_.try_pinnable_permission(item, permission);
   }

@@ -4,8 +4,21 @@
 #include "memory/input_packing.h"
 
 namespace neap {
+namespace {
 
-bool LocalAccess::try_permission(Item& item, Permission permission) {
+PartialCopy& get_partial_copy(Item& item) {
+  if (!item.partial_copy) {
+    item.partial_copy = std::make_unique<PartialCopy>();
+  }
+  return *item.partial_copy;
+}
+
+/// The body of an unpacked input is larger than its stored value.
+bool has_whole_body(const Item& item) { return item.body.size() >= item.state.value.size; }
+
+}  // namespace
+
+bool LocalAccess::try_permission(Item& item, Permission permission, ByteRange range) {
   const ItemState& state = item.state;
   if (item.is_write_pinned) {
     return false;
@@ -13,7 +26,10 @@ bool LocalAccess::try_permission(Item& item, Permission permission) {
   item.is_recently_used = true;
   if (state.shared_permission == permission) {
     rounds_.mark_used(item);
-    return state.is_owned || permission != Permission::kRead || load_copy_body(item);
+    return state.is_owned || permission != Permission::kRead || load_copy_range(item, range);
+  }
+  if (!state.is_owned && permission == Permission::kRead && (item.partial_copy || range != ByteRange{})) {
+    get_partial_copy(item).add_pending_range(range);
   }
   if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
     return false;
@@ -45,9 +61,71 @@ void LocalAccess::switch_permission(Item& item, Permission permission) {
   }
 }
 
+void LocalAccess::prefetch_copy(Item& item, const BodySources& sources) {
+  if (!item.partial_copy) {
+    load_copy_body(item, sources);
+    return;
+  }
+  item.partial_copy->sources = sources;
+  for (const ByteRange range : item.partial_copy->take_pending_ranges()) {
+    load_copy_range(item, range);
+  }
+}
+
+bool LocalAccess::load_copy_range(Item& item, ByteRange range) {
+  if (has_whole_body(item) || (range == ByteRange{} && !item.partial_copy)) {
+    return load_copy_body(item, {});
+  }
+  const PartialCopy& copy = get_partial_copy(item);
+  if ((item.body_handle || copy.should_fetch_whole(item.state.value.size, 0)) && load_copy_body(item, copy.sources)) {
+    return true;
+  }
+  std::optional<const Buffer*> slice = load_slice(item, range);
+  if (slice && item.id.kind == ItemKind::kInput) {
+    // Only its start tells whether an input is packed.
+    const std::optional<const Buffer*> start = load_slice(item, {0, 1});
+    if (!start || *start == nullptr) {
+      slice = start;
+    } else if (is_packed_input(item.id, **start)) {
+      slice.reset();
+    }
+  }
+  return slice ? *slice != nullptr : load_copy_body(item, copy.sources);
+}
+
+std::optional<const Buffer*> LocalAccess::load_slice(Item& item, ByteRange range) {
+  const ValueHeader& value = item.state.value;
+  PartialCopy& copy = *item.partial_copy;
+  range = PartialCopy::align_range(range, value.size);
+  if (const PartialCopy::Slice* known = copy.find_slice(range)) {
+    return known->handle->get_body();
+  }
+  BodyExchange& exchange = context_.services.body_exchange;
+  const BodySlice slice{value.version, range.begin, range.end - range.begin};
+  if (exchange.has_body(value.version) || copy.should_fetch_whole(value.size, slice.size)) {
+    return std::nullopt;
+  }
+  auto handle = exchange.fetch_body(
+      slice.get_version(), slice.size, copy.sources, item.state.owner, [this, &item] { entries_.schedule_item(item); },
+      make_damage_reporter(item.id), slice);
+  return copy.add_slice({range, std::move(handle)}).handle->get_body();
+}
+
+ItemSnapshot LocalAccess::make_snapshot(Item& item, const abi::Access& access) {
+  const ValueHeader& value = item.state.value;
+  if (item.state.is_owned || has_whole_body(item)) {
+    return {access, value.exists, item.body};
+  }
+  const PartialCopy::Slice* slice =
+      get_partial_copy(item).find_slice(PartialCopy::align_range({access.begin, access.end}, value.size));
+  NEAP_ASSERT(slice != nullptr && slice->handle->get_body() != nullptr);
+  item.partial_copy->count_read();
+  return {access, true, *slice->handle->get_body(), slice->range.begin, value.size - slice->range.end};
+}
+
 bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
   const ValueHeader& value = item.state.value;
-  if (item.body.size() >= value.size) {  // An unpacked input is larger.
+  if (has_whole_body(item)) {
     return true;
   }
   if (!item.body_handle) {
@@ -68,6 +146,7 @@ bool LocalAccess::load_copy_body(Item& item, const BodySources& sources) {
   }
   item.has_unpacking_failed = !usable_body;
   item.body = usable_body.value_or(*body);
+  item.partial_copy.reset();
   return true;
 }
 
@@ -98,7 +177,7 @@ void LocalAccess::wake_waiters(Item& item, Permission permission) {
     const auto wait = std::ranges::find_if(item.waits, [&](const Item::Wait& candidate) {
       return candidate.permission == permission && (!candidate.needs_existence || item.state.value.exists);
     });
-    if (wait == item.waits.end() || !try_permission(item, permission)) {
+    if (wait == item.waits.end() || !try_permission(item, permission, wait->range)) {
       return;
     }
     ItemWaiter* waiter = wait->waiter;

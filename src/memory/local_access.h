@@ -11,8 +11,9 @@ class LocalAccess {
   LocalAccess(const ItemSpaceContext& context, ItemEntries& entries, ItemRouter& router, RoundOptimizer& rounds)
       : context_(context), entries_(entries), router_(router), rounds_(rounds) {}
 
-  /// Returns whether `permission` can be used right now, switching to it if that takes no message.
-  bool try_permission(Item& item, Permission permission);
+  /// Returns whether `permission` can be used right now, switching to it if that takes no message. After a read of a
+  /// `range`, only make_snapshot() may find its bytes.
+  bool try_permission(Item& item, Permission permission, ByteRange range = {});
   /// As try_permission(), but false if a pin would overtake a waiting request.
   bool try_pinnable_permission(Item& item, Permission permission);
   /// At an owner with no holders and no pins. It applies the deltas of the previous permission.
@@ -31,12 +32,19 @@ class LocalAccess {
   void add_delta(Item& item, const ItemDelta& delta, const Accessor& accessor);
   void record_access(Item& item, uint64_t program_tag, const abi::Access& access, const Accessor& accessor);
 
-  /// Returns whether the copy has its body. If not, the item is scheduled when the body has arrived.
-  bool load_copy_body(Item& item, const BodySources& sources = {});
+  /// Returns whether the copy has `range`. If not, the item is scheduled when that has arrived.
+  bool load_copy_range(Item& item, ByteRange range);
+  /// Starts the downloads of a copy that has just been granted.
+  void prefetch_copy(Item& item, const BodySources& sources);
+  /// Requires that try_permission() has just succeeded for `access`.
+  static ItemSnapshot make_snapshot(Item& item, const abi::Access& access);
   /// Lets other sites fetch the body, if it is shared for reading and too large for a grant.
   void offer_body(Item& item);
 
  private:
+  bool load_copy_body(Item& item, const BodySources& sources);
+  /// Returns nothing if the whole body is to be used instead, and null while the slice is on its way.
+  std::optional<const Buffer*> load_slice(Item& item, ByteRange range);
   Callback make_damage_reporter(const ItemId& id);
   /// If this shard creates the elements of its own collection in order, requests one ahead of `created`.
   void prefetch_next_element(const ItemId& created);

@@ -99,7 +99,7 @@ void PermissionSharing::handle_message(ShardId sender, PermissionGrant& grant) {
   if (grant.permission == Permission::kRead) {
     ++context_.services.counters.copied_item_count;
     if (!is_large_copy(state, grant.permission) || state.queue.empty() || !item.waits.empty()) {
-      access_.load_copy_body(item, grant.body_sources);
+      access_.prefetch_copy(item, grant.body_sources);
     }
     item.is_recently_used = true;
     rounds_.record_read_grant(item, was_requested);
@@ -148,9 +148,10 @@ void PermissionSharing::serve_holder(Item& item) {
     relay_permission(item, permission);
   }
   // A copy serves the readers that wait for its body before it is released, or frequent writes could starve them.
-  const bool is_loading = permission == Permission::kRead &&
-                          std::ranges::count(item.waits, permission, &Item::Wait::permission) > 0 &&
-                          !access_.load_copy_body(item);
+  const auto is_wait_loading = [&](const Item::Wait& wait) {
+    return wait.permission == permission && !access_.load_copy_range(item, wait.range);
+  };
+  const bool is_loading = permission == Permission::kRead && std::ranges::count_if(item.waits, is_wait_loading) > 0;
   // New pins must not prolong a revocation that already waits for pins.
   if (!state.is_revoked || item.delta_pin_count == 0) {
     access_.wake_waiters(item, permission);

@@ -19,6 +19,10 @@ abi::Access get_access(const ItemDelta& delta) {
   return {delta.item, delta.mode, delta.offset, static_cast<uint32_t>(delta.offset + delta.data.size())};
 }
 
+ByteRange get_range(const abi::Access& access) { return {access.begin, access.end}; }
+
+bool is_named_read(const abi::Access& access) { return access.item.kind == ItemKind::kNamed && !is_write(access.mode); }
+
 bool has_valid_directory(const ItemId& id) {
   if (!is_shared_item(id)) {
     return id.directory_shard > kCatalogShardCount;
@@ -101,7 +105,8 @@ Transaction::Status Transaction::start_phase(Phase phase) {
   const Status status = advance();
   for (size_t step = next_step_ + 1; status == Status::kWaiting && step < steps_.size(); ++step) {
     ItemSpace& space = get_space(steps_[step].item);
-    if (Item& item = space.get_item(steps_[step].item); !space.try_permission(item, get_permission(steps_[step]))) {
+    if (Item& item = space.get_item(steps_[step].item);
+        !space.try_permission(item, get_permission(steps_[step]), get_range(steps_[step]))) {
       space.request_permission(item, get_permission(steps_[step]));
     }
   }
@@ -125,14 +130,14 @@ Transaction::Status Transaction::advance() {
     const bool is_pinned_here = (item.is_write_pinned || item.delta_pin_count > 0) &&
                                 std::ranges::count(pins_, &item, &std::pair<Item*, Permission>::first) > 0;
     const bool is_usable =
-        is_pinned_here || (permission == Permission::kRead ? space.try_permission(item, permission)
+        is_pinned_here || (permission == Permission::kRead ? space.try_permission(item, permission, get_range(access))
                                                            : space.try_pinnable_permission(item, permission));
     if (!is_usable || (needs_existence && !item.state.value.exists)) {
       if (phase_ == Phase::kUndeclared) {
         release_pins();
       }
       awaited_item_ = &item;
-      space.add_waiter(item, {this, permission, needs_existence});
+      space.add_waiter(item, {this, permission, needs_existence, get_range(access)});
       return Status::kWaiting;
     }
     if (!is_pinned_here && permission != Permission::kRead) {
@@ -183,15 +188,34 @@ bool Transaction::perform_step(Item* item) {
   has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
   if (is_write(access.mode)) {
     seen_versions_.try_emplace(access.item, get_version(*item));
-  } else if (access.item.kind == ItemKind::kNamed && phase_ == Phase::kDeclared) {
-    return true;  // Only a prefetch: each read of a named item is made when the task asks for it.
+  } else if (is_named_read(access) && phase_ == Phase::kDeclared) {
+    return true;  // Only a prefetch: see read_named_items().
   } else if (check_depth(*item, access)) {
     record_access(*item, access);
   } else {
     return false;
   }
-  snapshots_.push_back({access, item->state.value.exists, item->body});
+  snapshots_.push_back(LocalAccess::make_snapshot(*item, access));
   return true;
+}
+
+std::vector<ItemSnapshot> Transaction::take_snapshots() {
+  if (phase_ == Phase::kDeclared && has_read_named_item_) {
+    read_named_items();
+  }
+  return std::exchange(snapshots_, {});
+}
+
+void Transaction::read_named_items() {
+  for (const abi::Access& access : steps_) {
+    Item* item = is_named_read(access) ? memory_.shared_items.find_item(access.item) : nullptr;
+    if (item != nullptr && item->state.value.exists && !item->state.value.is_manifest &&
+        memory_.shared_items.try_permission(*item, Permission::kRead, get_range(access)) &&
+        check_depth(*item, access)) {
+      record_access(*item, access);
+      snapshots_.push_back(LocalAccess::make_snapshot(*item, access));
+    }
+  }
 }
 
 void Transaction::release_pins() {
@@ -213,7 +237,9 @@ Item* Transaction::find_readable_item(const ItemId& id) const {
 
 bool Transaction::offer_read(const ItemId& id, size_t max_bytes, std::vector<ItemSnapshot>& items) {
   Item* item = find_readable_item(id);
-  if (item == nullptr || item->body.size() > max_bytes) {
+  // A fused call that polls a named item would never see it change.
+  if (item == nullptr || item->body.size() > max_bytes ||
+      (id.kind == ItemKind::kNamed && !item->state.value.is_sealed)) {
     return false;
   }
   offered_versions_.emplace_back(id, get_version(*item));
@@ -287,6 +313,7 @@ Transaction::Status Transaction::apply_result() {
     ItemSpace& space = get_space(access.item);
     Item& item = space.get_item(access.item);
     space.try_permission(item, Permission::kRead);  // Marks the copy as used.
+    has_read_named_item_ |= is_named_read(access);
     record_access(item, access);
   }
   return Status::kDone;
@@ -331,7 +358,13 @@ bool Transaction::check_write(const ItemWrite& write) {
     return fail_access(write.item, "writes", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
   }
   if (item.state.value.is_sealed && write.body && !write.is_freed) {
-    return fail_access(write.item, "writes", "which is sealed");
+    if (write.item.kind != ItemKind::kNamed) {
+      return fail_access(write.item, "writes", "which is sealed");
+    }
+    // A program that loads and seals a named item can be run again.
+    if (!write.is_sealed || *write.body != item.body) {
+      return fail_access(write.item, "writes", "which is sealed: free it in an earlier frame, or delete it");
+    }
   }
   return check_depth(item, {write.item, write.mode});
 }

@@ -41,7 +41,7 @@ class Transaction : private ItemWaiter {
   Status acquire_declared(std::span<const abi::Access> accesses);
   Status acquire_undeclared(const abi::Access& access);
   /// Returns the values that the last acquisition found.
-  std::vector<ItemSnapshot> take_snapshots() { return std::exchange(snapshots_, {}); }
+  std::vector<ItemSnapshot> take_snapshots();
 
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
   /// it takes effect with the commit, which is kStale if the value is no longer current.
@@ -67,6 +67,9 @@ class Transaction : private ItemWaiter {
   bool try_all_steps();
   Status advance();
   bool perform_step(Item* item);
+  /// Makes the declared reads of named items all at one moment, so that they are linearizable in any order. The task
+  /// asks for those whose copies are gone again.
+  void read_named_items();
   void handle_permission(Item* item) override;
   void release_pins();
 

@@ -20,7 +20,11 @@ using FrameId = Uid;
 struct ItemSnapshot {
   abi::Access access;
   bool exists = false;
-  Buffer body;  ///< The whole item.
+  Buffer body;  ///< The whole item, or for a range read whole checksum chunks that cover the range.
+  uint32_t body_offset = 0;
+  uint32_t omitted_tail_bytes = 0;
+
+  size_t get_item_size() const { return body_offset + body.size() + omitted_tail_bytes; }
 };
 
 /// In the result of a fused task, the call that an effect comes from. Otherwise it is all zeros.
@@ -53,7 +57,7 @@ constexpr uint64_t get_microthread_bit(uint32_t microthread) {
 }
 
 constexpr bool is_fusible_access(const abi::Access& access) {
-  return access.item.kind != ItemKind::kNamed && (access.mode == AccessMode::kRead || is_accumulation(access.mode));
+  return access.mode == AccessMode::kRead || (access.item.kind != ItemKind::kNamed && is_accumulation(access.mode));
 }
 
 /// Makes a task fused: after its own frame, it may run further frames for a few milliseconds (worker/fused_task.h). The

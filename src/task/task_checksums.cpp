@@ -36,10 +36,11 @@ void visit_outputs(TaskResult& result, const auto& visit_value) {
 }  // namespace
 
 bool is_snapshot_intact(const ItemSnapshot& snapshot, InputSize selected, const ChunkHashes& hashes) {
-  const auto& [access, exists, body] = snapshot;
+  const auto& [access, exists, body, offset, omitted_tail_bytes] = snapshot;
   return get_input_size(body) != selected ||
-         (is_write(access.mode) ? hashes.is_range_intact(body, 0, body.size())
-                                : hashes.is_range_intact(body, access.begin, access.end));
+         (is_write(access.mode)
+              ? hashes.is_range_intact(body, 0, body.size())
+              : hashes.is_range_intact(body, access.begin - offset, std::max(access.end, offset) - offset));
 }
 
 bool are_inputs_intact(const Task& task, InputSize selected, const ChunkHashes& hashes) {

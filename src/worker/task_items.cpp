@@ -12,14 +12,20 @@ abi::ItemView make_view(const Buffer& body) {
   return {const_cast<std::byte*>(body.empty() ? &kEmptyBody : body.data()), body.size(), true};
 }
 
+abi::ItemView make_view(const ItemSnapshot& snapshot) {
+  // The address is that of the item's start, even if the body is a slice from further on.
+  const uintptr_t address = reinterpret_cast<uintptr_t>(make_view(snapshot.body).data) - snapshot.body_offset;
+  return {std::bit_cast<void*>(address), snapshot.get_item_size(), true};
+}
+
 bool covers_access(const ItemSnapshot& snapshot, const abi::Access& access) {
   if (abi::is_write(access.mode)) {
     return abi::is_write(snapshot.access.mode);
   }
-  if (access.item.kind == ItemKind::kNamed) {
+  if (access.item.kind == ItemKind::kNamed && abi::is_write(snapshot.access.mode)) {
     return false;
   }
-  const size_t end = std::min<size_t>(access.end, snapshot.body.size());
+  const size_t end = std::min<size_t>(access.end, snapshot.get_item_size());
   return abi::is_write(snapshot.access.mode) || access.begin >= end ||
          (snapshot.access.begin <= access.begin && end <= snapshot.access.end);
 }
@@ -94,14 +100,20 @@ void TaskItems::set_value(Item& item, std::optional<Buffer> body) {
 }
 
 ItemSnapshot& TaskItems::get_snapshot(Item& item, const abi::Access& access, RequestFunction request_snapshot) {
+  // The declared reads of named items took effect when the task started. So they serve no repeated read, and none that
+  // follows a later access to any named item.
+  const bool is_named = item.id.kind == ItemKind::kNamed;
+  const bool are_snapshots_current = !is_named || abi::is_write(access.mode) ||
+                                     (!has_requested_named_item_ && item.named_read_count++ < item.snapshots.size());
   for (ItemSnapshot& snapshot : item.snapshots) {
-    if (covers_access(snapshot, access)) {
+    if (are_snapshots_current && covers_access(snapshot, access)) {
       return snapshot;
     }
   }
   if (created_collections_.contains(Uid{item.id.high, item.id.low})) {
     return item.snapshots.emplace_back(ItemSnapshot{.access = {item.id, access.mode}});
   }
+  has_requested_named_item_ |= is_named;
   const abi::Access request = abi::is_write(access.mode) ? abi::Access{access.item, access.mode} : access;
   return item.snapshots.emplace_back(request_snapshot(request));
 }
@@ -133,7 +145,7 @@ abi::ItemView TaskItems::access_item(const abi::Access& access, RequestFunction 
   if (reinterpret_cast<uintptr_t>(snapshot.body.data()) % kViewAlignment != 0) {
     snapshot.body = Buffer::copy_from(snapshot.body.as_span());
   }
-  return snapshot.exists ? make_view(snapshot.body) : abi::ItemView{};
+  return snapshot.exists ? make_view(snapshot) : abi::ItemView{};
 }
 
 void TaskItems::create_item(const ItemId& id) {

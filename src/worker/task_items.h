@@ -47,6 +47,7 @@ class TaskItems {
     bool has_own_value = false;
     std::optional<TaskDeltas> deltas;
     const OutputBlock* output_block = nullptr;
+    size_t named_read_count = 0;
   };
 
   static Buffer allocate_body(Item& item, size_t size);
@@ -58,6 +59,7 @@ class TaskItems {
 
   EffectBudget& budget_;
   bool are_bodies_private_;
+  bool has_requested_named_item_ = false;
   std::vector<Item> items_;
   absl::flat_hash_map<ItemId, size_t> item_indexes_;
   absl::flat_hash_set<Uid> created_collections_;

@@ -57,7 +57,7 @@ void assign_output_blocks(TaskState& state, BodyArena& arena) {
   if (!task.may_use_output_blocks() || !task.followers.empty() || !state.abandoned_blocks.empty()) {
     return;
   }
-  for (const auto& [access, exists, body] : task.items) {
+  for (const auto& [access, exists, body, body_offset, omitted_tail_bytes] : task.items) {
     if (is_write(access.mode) && !is_shared_item(access.item) && body.size() >= kMinOutputBlockBytes) {
       if (std::optional<Buffer> block = arena.allocate_block(body.size())) {
         task.output_blocks.push_back({access.item, static_cast<uint32_t>(body.size()), std::move(*block)});

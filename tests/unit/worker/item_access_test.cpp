@@ -43,13 +43,13 @@ TEST_P(ExecutorContractTest, RequestsOnlyUncoveredAccesses) {
   EXPECT_EQ(result.writes.at(0).body->as_string_view(), "xbcdef");
 }
 
-TEST_P(ExecutorContractTest, RequestsEachReadOfANamedItemUntilItsOwnWrite) {
+TEST_P(ExecutorContractTest, RequestsEachUndeclaredReadOfANamedItemUntilItsOwnWrite) {
   const script::Step read{kRead, {kNamedItem}};
-  const TaskId task =
-      submit_script({read, read, {kReplace, {kNamedItem}, 1, 'x'}, read}, {make_snapshot({kNamedItem}, "stale")});
+  const TaskId task = submit_script({read, read, read, {kReplace, {kNamedItem}, 1, 'x'}, read},
+                                    {make_snapshot({kNamedItem}, "declared")});
   answer_request(task, "one");
   answer_request(task, "two");
-  EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre("one", "two", "x"));
+  EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre("declared", "one", "two", "x"));
 }
 
 TEST_P(ExecutorContractTest, AlignsAMisalignedBody) {
