@@ -109,6 +109,7 @@ class ReplicaManager::Implementation {
     if (state_ != State::kRunning) {
       return;
     }
+    site_.crash_rate_estimator.handle_view_change(view, change, site_.platform.loop.get_time());
     for (const ShardId shard : change.shards) {
       if (const auto entry = view.shards.find(shard); entry != view.shards.end()) {
         add_replica_if_assigned(shard, entry->second);

@@ -90,6 +90,8 @@ class Shard {
   virtual bool report_damage(std::string_view /*description*/) { return false; }
   /// Returns whether the shard has had a checksum mismatch on this site in the last minutes.
   virtual bool has_recent_damage() const { return false; }
+  /// Returns the estimated failures of one site for each second.
+  virtual double get_crash_rate() const { return 0; }
   /// Returns the total time for which batches have been overdue: a measure of what the link has cost beyond its
   /// latency.
   virtual Duration get_congested_time() const { return {}; }

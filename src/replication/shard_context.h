@@ -3,6 +3,7 @@
 #include "membership/membership.h"
 #include "membership/messenger.h"
 #include "platform/platform.h"
+#include "replication/crash_rate_estimator.h"
 #include "replication/protocol.h"
 #include "replication/replication_counters.h"
 
@@ -19,6 +20,7 @@ struct SiteContext {
   uint64_t last_stream_id = 0;
   TimePoint next_scrub_time = TimePoint::min();
   LoanTable* loan_table = nullptr;
+  CrashRateEstimator crash_rate_estimator;
 
   /// Sends `payload` to the replica of `shard` on `receiver`. The caller has verified its values.
   void send_payload(SiteId receiver, ShardId shard, Priority priority, Payload payload) const;
@@ -35,6 +37,7 @@ class ShardContext {
   const View& get_view() const { return site_.membership.get_view(); }
   ProcessId get_local_process() const { return site_.membership.get_local_process(); }
   LoanTable& get_loan_table() const { return *site_.loan_table; }
+  double get_crash_rate() const { return site_.crash_rate_estimator.get_rate(site_.platform.loop.get_time()); }
   uint64_t allocate_stream_id() { return ++site_.last_stream_id; }
 
   const ShardConfig& get_config() const { return config_; }

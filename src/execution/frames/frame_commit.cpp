@@ -63,7 +63,7 @@ void FrameRunner::log_lineage(Run& run) {
   const std::vector<Buffer*> outputs = list_output_bodies(run.result);
   const Duration run_time(run.result.run_time_ns);
   if (run.followers.empty() && !run.is_fused && lineage_.is_worth_logging(outputs, run_time)) {
-    lineage_.log_task(copy_inputs(run), outputs, run_time, dispatcher_.get_executor());
+    lineage_.log_task(copy_inputs(run), outputs, run_time, run.result.useful_thread_count, dispatcher_.get_executor());
   }
 }
 

@@ -5,18 +5,8 @@
 namespace neap {
 namespace {
 
-using namespace std::chrono_literals;
 using State = BodyTable::State;
 
-/// With the time that a flush takes, this bounds the time that each worker spends on a replay.
-constexpr Duration kMaxRunTimePerWorker = 8s;
-/// The flushes of a state of this size fill the link for long enough to delay tokens, and come half as often.
-constexpr double kLargeStateBytes = 16e6;
-/// The factor by which TradeOffs::flushes_frequently raises the configured rate.
-constexpr double kFrequentRateFactor = 3;
-constexpr Duration kMaxGenerationAge = 10s;
-/// A generation's records stay within this multiple of the bodies that they stand for.
-constexpr uint64_t kMaxLogRatio = 4;
 constexpr uint64_t kMaxInputBudget = 2 * uint64_t{abi::kMaxItemBytes};
 constexpr size_t kMaxLoggedTaskBytes = size_t{4} << 20U;
 /// Tasks run on while a shard has no backup and cuts no batch. Past this size they are not logged until the next one.
@@ -78,7 +68,7 @@ bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run
          run_time < platform_.limits->flush_run_time_per_byte * static_cast<int64_t>(output_bytes);
 }
 
-void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time,
+void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, int thread_count,
                           const Executor& executor) {
   // The log retains inputs. A site that is short of memory accepts that only to avoid shipping an item in each round.
   if (platform_.is_under_memory_pressure() && std::ranges::none_of(task.declared_items, is_rewritten) &&
@@ -103,8 +93,10 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
   for (Buffer* output : outputs) {
     output->set_tag(next_id_++);
   }
+  Duration path_time{};
   for (Buffer& input : record.attachments) {
     if (is_derivable(input)) {
+      path_time = std::max(path_time, generation_.path_times.at(input.get_tag() - first_output_id_));
       input = make_body_reference(input.get_tag());
     } else if (const auto id = retain_attachment(input)) {
       generation_.input_ids.push_back(*id);
@@ -122,13 +114,18 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
   }
 
   if (generation_.task_count++ == 0) {
+    generation_.start_time = platform_.loop.get_time();
     age_timer_.start(kMaxGenerationAge, [this] {
       generation_.is_overdue = true;
       shard_.mark_changed();
     });
   }
-  generation_.byte_count += new_bytes;
-  generation_.run_time += run_time;
+  path_time += run_time / std::max(thread_count, 1);
+  generation_.path_times.resize(next_id_ - first_output_id_, path_time);
+  LoggedWork& work = generation_.work;
+  work.critical_path_time = std::max(work.critical_path_time, path_time);
+  work.log_bytes += new_bytes;
+  work.run_time += run_time;
   uncollected_input_bytes_ += new_bytes;
   uncollected_task_bytes_ += record.get_byte_count();
   uncollected_tasks_.push_back({Mutation::Kind::kPut, make_record_key(task_key_prefix_, key), std::move(record)});
@@ -200,7 +197,7 @@ void LineageLog::rewrite_mutations(std::span<Mutation> mutations) {
   bodies_.release_bodies(released_ids);
 }
 
-void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count) {
+void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_index, const CrashExposure& exposure) {
   rewrite_mutations(std::span(mutations).subspan(first_index));
   const bool must_finish =
       mode_ == Mode::kSaving ||
@@ -214,7 +211,7 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
     if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
       uncollected_tasks_.clear();
       finish_flush(close_generation(), mutations);
-    } else if (mode_ != Mode::kLogging || is_flush_due(worker_count)) {
+    } else if (mode_ != Mode::kLogging || should_flush(exposure)) {
       staging_timer_.start({}, [this, &flush = flush_.emplace(close_generation())] { stage_flush(flush); });
     }
   }
@@ -225,17 +222,9 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
   bodies_.collect_changes(mutations);
 }
 
-bool LineageLog::is_flush_due(uint32_t worker_count) const {
-  const uint64_t byte_count = bodies_.get_derived_bytes();
-  using Seconds = std::chrono::duration<double>;
-  const Seconds base_interval = platform_.limits->flush_run_time_per_byte * static_cast<double>(byte_count);
-  const Seconds interval =
-      platform_.trade_offs.flushes_frequently
-          ? base_interval / kFrequentRateFactor
-          : std::min<Seconds>(base_interval * (1 + static_cast<double>(byte_count) / kLargeStateBytes),
-                              kMaxRunTimePerWorker * worker_count);
-  return generation_.is_overdue || generation_.run_time >= interval ||
-         generation_.byte_count >= kMaxLogRatio * byte_count;
+bool LineageLog::should_flush(const CrashExposure& exposure) {
+  generation_.work.age = platform_.loop.get_time() - generation_.start_time;
+  return generation_.is_overdue || is_flush_due(platform_, generation_.work, bodies_.get_derived_bytes(), exposure);
 }
 
 LineageLog::Flush LineageLog::close_generation() {

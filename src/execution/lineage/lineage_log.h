@@ -17,7 +17,7 @@
 #include <absl/container/btree_map.h>
 
 #include "execution/lineage/body_table.h"
-#include "platform/platform.h"
+#include "execution/lineage/flush_policy.h"
 #include "task/executor.h"
 
 namespace neap {
@@ -37,8 +37,10 @@ class LineageLog {
   /// Returns whether `outputs`, from list_output_bodies(), are cheaper to recompute than to replicate.
   bool is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const;
   /// Logs a task and tags its outputs, unless its inputs would cost too much to replicate. Call it before the task
-  /// commits. If it never does, no record refers to its outputs, and no replay runs it.
-  void log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, const Executor& executor);
+  /// commits. If it never does, no record refers to its outputs, and no replay runs it. `thread_count` is
+  /// TaskResult::useful_thread_count.
+  void log_task(const LoggedTask& task, std::span<Buffer* const> outputs, Duration run_time, int thread_count,
+                const Executor& executor);
 
   /// Replaces the attachments of `message` that the backup holds or can recompute by references, and retains their
   /// bodies until release_references(). Returns whether there is one.
@@ -55,7 +57,7 @@ class LineageLog {
 
   void set_mode(Mode mode) { mode_ = mode; }
   /// Rewrites the attempt's mutations, which start at `first_index`, and appends its own.
-  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, uint32_t worker_count);
+  void collect_changes(std::vector<Mutation>& mutations, size_t first_index, const CrashExposure& exposure);
   /// Returns the size of the bodies that unacknowledged messages refer to.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
@@ -70,8 +72,10 @@ class LineageLog {
   struct Generation {
     uint64_t number = 0;
     uint64_t task_count = 0;
-    uint64_t byte_count = 0;  ///< Replicated for its tasks.
-    Duration run_time{};
+    TimePoint start_time;
+    LoggedWork work;
+    /// For each output from `first_output_id_` on, the duration of the longest chain of tasks that leads to it.
+    std::vector<Duration> path_times;
     bool is_overdue = false;
     std::vector<BodyId> input_ids;
     /// Retained for a further generation, so that an item that every round reads is replicated once.
@@ -90,7 +94,7 @@ class LineageLog {
   /// As retain_known_body(), but gives a record to a large new body.
   std::optional<BodyId> retain_attachment(const Buffer& attachment);
   void rewrite_mutations(std::span<Mutation> mutations);
-  bool is_flush_due(uint32_t worker_count) const;
+  bool should_flush(const CrashExposure& exposure);
   Flush close_generation();
   void stage_flush(Flush& flush);
   void finish_flush(Flush flush, std::vector<Mutation>& mutations);

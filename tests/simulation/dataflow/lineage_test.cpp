@@ -186,7 +186,8 @@ TEST(Lineage, ProgramRestartsIfATaskDoesNotReproduceItsOutputs) {
   const ProgramUid program = fixture.submit_ring(true);
   fixture.cluster.kill_site(fixture.find_busiest_site());
   EXPECT_EQ(fixture.client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
-  EXPECT_EQ(fixture.count_fault_point("lineage.task_replayed"), 0);
+  EXPECT_LE(fixture.count_fault_point("lineage.task_replayed"), 1) << "only the entry task is reproducible";
+  EXPECT_EQ(fixture.count_fault_point("lineage.replay_finished"), 0);
   EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 1);
 }
 

@@ -1,0 +1,39 @@
+#include "replication/crash_rate_estimator.h"
+
+#include <cmath>
+#include <ranges>
+
+namespace neap::replication {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr double kDecayTimeS = 3600;
+/// A site starts as if it had seen one failure in this many seconds of all sites together.
+constexpr double kPriorSiteS = 2000;
+
+}  // namespace
+
+void CrashRateEstimator::handle_view_change(const View& view, const ViewChange& change, TimePoint now) {
+  const uint64_t previous_number = std::exchange(view_number_, view.number);
+  if (change.sites.empty() && previous_number > 0) {
+    return;
+  }
+  const double weight = std::exp(Seconds(std::exchange(update_time_, now) - now).count() / kDecayTimeS);
+  observed_site_s_ = std::lerp(live_site_count_ * kDecayTimeS, observed_site_s_, weight);
+  // Sites that fail together cause one stall.
+  const bool has_failure =
+      previous_number > 0 && std::ranges::any_of(change.sites, [&](SiteId site) {
+        const SiteInfo* info = view.find_site(site);
+        return info != nullptr && info->state == SiteState::kSuspect && info->state_view_number > previous_number;
+      });
+  failure_count_ = failure_count_ * weight + (has_failure ? 1 : 0);
+  live_site_count_ = static_cast<double>(std::ranges::count_if(std::views::values(view.sites), &SiteInfo::is_live));
+}
+
+double CrashRateEstimator::get_rate(TimePoint now) const {
+  return (1 + failure_count_) /
+         (kPriorSiteS + observed_site_s_ + live_site_count_ * Seconds(now - update_time_).count());
+}
+
+}  // namespace neap::replication
