@@ -99,6 +99,9 @@ std::vector<Message> Outbox::list_stubs() const {
   for (const auto& [receiver, channel] : channels_) {
     std::ranges::copy(std::views::values(channel.stubs), std::back_inserter(stubs));
   }
+  if (std::erase_if(stubs, std::not_fn(&Message::is_intact)) > 0) {
+    context_.report_damage("a sent message");
+  }
   return stubs;
 }
 
@@ -193,6 +196,10 @@ void Outbox::send_packets(Channel& channel) {
 }
 
 bool Outbox::restore_messages(Packet& packet) {
+  if (!packet.contents.is_intact()) {
+    context_.report_damage("a sent message");
+    return false;
+  }
   auto contents = decode<PacketContents>(packet.contents);
   for (const uint32_t index : std::exchange(contents.stub_indexes, {})) {
     auto message = state_machine_ ? state_machine_->restore_message(contents.messages[index]) : std::nullopt;
@@ -209,6 +216,10 @@ bool Outbox::restore_messages(Packet& packet) {
 void Outbox::release_stubs(Channel& channel, uint64_t packet_count) {
   for (; state_machine_ && !channel.stubs.empty() && channel.stubs.front().first < packet_count;
        channel.stubs.pop_front()) {
+    if (!channel.stubs.front().second.is_intact()) {
+      context_.report_damage("a sent message");
+      return;
+    }
     state_machine_->release_stub(channel.stubs.front().second);
   }
 }

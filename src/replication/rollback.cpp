@@ -1,6 +1,5 @@
 #include "replication/rollback.h"
 
-#include "base/codec.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
@@ -97,13 +96,8 @@ void Rollback::handle_view_change() {
 }
 
 bool Rollback::check_restorable() {
-  const auto is_decodable = [](const VersionedRecords::value_type& entry) {
-    const Message& value = entry.second.value;
-    return value.header.is_intact() && std::ranges::all_of(value.attachments, [](const Buffer& attachment) {
-             return attachment.size() >= kMinAttachmentBytes || attachment.is_intact();
-           });
-  };
-  if (!context_.is_rolling_back() && !std::ranges::all_of(store_.get_records(), is_decodable)) {
+  const auto is_record_decodable = [](const auto& entry) { return is_decodable(entry.second.value); };
+  if (!context_.is_rolling_back() && !std::ranges::all_of(store_.get_records(), is_record_decodable)) {
     handle_damage("a record");
   }
   return !context_.is_rolling_back();

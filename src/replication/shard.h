@@ -36,6 +36,10 @@ inline constexpr size_t kMaxRecordBytes = kMaxValueBytes - (size_t{2} << 20);
 
 using RecordMap = absl::btree_map<std::string, Message>;
 
+/// Returns whether the parts of `value` that are interpreted are intact: its header, and attachments that stand for
+/// bodies. Whoever uses a body verifies it.
+bool is_decodable(const Message& value);
+
 /// The handle of a Shard::stage_changes() call. Destroy it inside the collect_changes() call that reports the
 /// mutations, or at any other time to cancel. The staged buffers are released after the current event loop callback. It
 /// must not outlive the StateMachine.

@@ -1,6 +1,7 @@
 #include "execution/checkpoints/part_recorder.h"
 
 #include "base/injected_defect.h"
+#include "execution/damage_handler.h"
 
 namespace neap {
 namespace {
@@ -78,7 +79,9 @@ void PartRecorder::capture_records(const BodyTable& bodies) {
       return;
     }
     capture_->has_records = true;
-    if (link_.get_last_cut().is_stored) {
+    if (!is_decodable(value)) {
+      repair_value(link_, "a record");  // No further batch is cut, so the part is never reported.
+    } else if (link_.get_last_cut().is_stored) {
       for (const Buffer& attachment : value.attachments) {
         if (const std::optional<BodyId> id = parse_body_reference(attachment)) {
           body_ids.insert(*id);

@@ -52,8 +52,13 @@ bool AttemptReplay::submit_next_task() {
   if (!index) {
     return false;
   }
+  std::optional<LoggedTask> inputs = plan_.load_task(*index);
+  if (!inputs) {
+    repair_value(link_, "a logged task");
+    return false;
+  }
   const TaskId id = dispatcher_.allocate_task_id();
-  const LoggedTask& task = runs_.emplace(id, Run{*index, plan_.load_task(*index)}).first->second.task;
+  const LoggedTask& task = runs_.emplace(id, Run{*index, std::move(*inputs)}).first->second.task;
   dispatcher_.submit_replayed_task(*this, {id, memory_.program, task.frame, link_.get_shard().get_id(),
                                            task.microthread, task.arguments, task.slots, task.declared_items});
   return true;
@@ -82,8 +87,16 @@ void AttemptReplay::handle_task_result(TaskResult result) {
     plan_.complete_task(run.step_index, outputs);
     link_.get_platform().reach_fault_point("lineage.task_replayed");
     if (plan_.get_remaining_count() == 0) {
-      completion_timer_.start({}, std::move(on_complete_));
+      completion_timer_.start({}, [this] { finish_replay(); });
     }
+  }
+}
+
+void AttemptReplay::finish_replay() {
+  if (plan_.are_records_decodable()) {
+    std::exchange(on_complete_, nullptr)();
+  } else {
+    repair_value(link_, "a record");
   }
 }
 

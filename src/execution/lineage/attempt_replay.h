@@ -40,6 +40,7 @@ class AttemptReplay {
     size_t request_count = 0;
   };
 
+  void finish_replay();
   void reject_run(const Run& run);
   void abandon_attempt(std::string_view reason);
 

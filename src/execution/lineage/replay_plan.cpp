@@ -86,7 +86,10 @@ std::optional<size_t> ReplayPlan::take_ready_index() {
   return ready_indexes_.extract(ready_indexes_.begin()).value();
 }
 
-LoggedTask ReplayPlan::load_task(size_t index) const {
+std::optional<LoggedTask> ReplayPlan::load_task(size_t index) const {
+  if (!is_decodable(steps_[index].record)) {
+    return std::nullopt;
+  }
   return decode<LoggedTask>(resolve_references(steps_[index].record));
 }
 
@@ -108,6 +111,10 @@ void ReplayPlan::complete_task(size_t index, std::span<Buffer* const> outputs) {
     }
   }
   --remaining_count_;
+}
+
+bool ReplayPlan::are_records_decodable() const {
+  return std::ranges::all_of(records_, is_decodable, &RecordMap::value_type::second);
 }
 
 RecordMap ReplayPlan::take_records() {

@@ -17,10 +17,12 @@ class ReplayPlan {
   /// Returns the index of the oldest task whose inputs exist, if there is one.
   std::optional<size_t> take_ready_index();
   void return_ready_index(size_t index) { ready_indexes_.insert(index); }
-  LoggedTask load_task(size_t index) const;
+  /// Returns nullopt if the task's record is damaged.
+  std::optional<LoggedTask> load_task(size_t index) const;
   uint64_t get_checksum(size_t index) const { return steps_[index].key.output_checksum; }
   void complete_task(size_t index, std::span<Buffer* const> outputs);
 
+  bool are_records_decodable() const;
   /// When no task remains, returns the records with each reference replaced by its body. A body is tagged with its id,
   /// and no other attachment has a tag. The records of logged tasks have empty values.
   RecordMap take_records();

@@ -1,0 +1,13 @@
+#include "replication/shard.h"
+
+#include "base/codec.h"
+
+namespace neap {
+
+bool is_decodable(const Message& value) {
+  return value.header.is_intact() && std::ranges::all_of(value.attachments, [](const Buffer& attachment) {
+           return attachment.size() >= kMinAttachmentBytes || attachment.is_intact();
+         });
+}
+
+}  // namespace neap
