@@ -9,9 +9,10 @@ namespace {
 /// Followed by the sender. The value is the count of packets delivered.
 constexpr std::string_view kReceivedCountPrefix = "\xffr";
 static_assert(kReceivedCountPrefix.starts_with(kReservedKeyByte));
-/// A receipt only frees the sender's memory, so one serves for all the small packets of this period.
-constexpr Duration kReceiptDelay = std::chrono::milliseconds(40);
-constexpr size_t kMaxDelayedBytes = size_t{64} << 10U;
+/// A receipt only frees the sender's memory, so one serves for all the packets of this period, unless they take a
+/// part of the sender's window.
+constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
+constexpr size_t kMaxDelayedBytes = kWindowBytes / 8;
 
 }  // namespace
 
