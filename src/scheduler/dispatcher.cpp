@@ -17,6 +17,16 @@ constexpr Duration kTimeSlice = 50ms;
 constexpr Duration kTaskOverhead = 2us;
 /// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
 constexpr Duration kMinBackfillTime = 2ms;
+/// Backfill leaves workers free for a collection that spans sites and is this much of its rounds further behind.
+constexpr double kMinLagFraction = 0.02;
+/// Its parallel loops use those workers' cores meanwhile, but a task keeps no more busy than this on average.
+constexpr double kMaxBackfillThreadCount = 2;
+
+/// Returns the fraction of their rounds that the anchors of `runner` have yet to run, or 0 if it has none.
+double get_remaining_fraction(const FrameRunner& runner) {
+  const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
+  return anchors.anchor_count > 0 ? 1.0 * anchors.remaining_time / anchors.run_time : 0;
+}
 
 }  // namespace
 
@@ -77,7 +87,7 @@ std::tuple<int64_t, int64_t, double> Dispatcher::get_rank(const FrameRunner& run
   const Duration run_time = programs_.at(link.get_id().program).run_time;
   const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
   if (anchors.anchor_count > 0 && runner.get_graph().is_coupled() && run_time < run_time_floor_ - kTimeSlice) {
-    return {link.get_urgency().deadline_unix_ms, INT64_MIN, -1.0 * anchors.remaining_time / anchors.run_time};
+    return {link.get_urgency().deadline_unix_ms, INT64_MIN, -get_remaining_fraction(runner)};
   }
   return {link.get_urgency().deadline_unix_ms, run_time / kTimeSlice, 0};
 }
@@ -89,22 +99,17 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
   return static_cast<uint8_t>(std::max<ptrdiff_t>(UINT8_MAX - 1 - std::ranges::count_if(runners_, is_earlier), 0));
 }
 
-bool Dispatcher::needs_idle_core(const FrameRunner& runner) const {
-  if (runner.get_graph().is_coupled()) {
-    return std::lround(programs_.at(runner.get_link().get_id().program).thread_count) > 1;
+size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
+  const auto is_lagging = [&](const FrameRunner* other) {
+    return other->get_graph().is_coupled() && get_rank(*other) < get_rank(runner) &&
+           get_remaining_fraction(*other) > get_remaining_fraction(runner) + kMinLagFraction;
+  };
+  if (runner.get_mean_run_time() < kMinBackfillTime || std::ranges::none_of(runners_, is_lagging)) {
+    return SIZE_MAX;
   }
-  return runner.get_mean_run_time() >= kMinBackfillTime && std::ranges::any_of(runners_, [&](const FrameRunner* other) {
-           return other->get_graph().is_coupled() && get_rank(*other) < get_rank(runner);
-         });
-}
-
-bool Dispatcher::has_idle_core(const FrameRunner& runner) const {
-  auto thread_count = static_cast<int64_t>(replayed_tasks_.size());
-  for (const auto& [task, other] : running_tasks_) {
-    const bool is_yielding = other != &runner && get_rank(runner) < get_rank(*other);
-    thread_count += is_yielding ? 1 : std::lround(programs_.at(other->get_link().get_id().program).thread_count);
-  }
-  return thread_count < get_worker_count();
+  const double thread_count =
+      std::min(programs_.at(runner.get_link().get_id().program).thread_count, kMaxBackfillThreadCount);
+  return static_cast<size_t>(std::ceil(get_worker_count() / thread_count));
 }
 
 void Dispatcher::set_evacuating(bool is_evacuating) {
@@ -147,8 +152,8 @@ void Dispatcher::dispatch_tasks() {
         platform_.reach_fault_point("attempt.throttled");
         continue;
       }
-      const bool is_limited = needs_idle_core(*runner);
-      while (executor_.has_capacity() && (!is_limited || has_idle_core(*runner)) && runner->submit_next_task()) {
+      const size_t task_limit = compute_task_limit(*runner);
+      while (executor_.has_capacity() && running_tasks_.size() < task_limit && runner->submit_next_task()) {
       }
       if (runner->is_fan_out_exhausted()) {
         break;  // A less urgent program's task would delay the next ones of this program.

@@ -69,11 +69,8 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   /// share, the spanning collection with the most remaining rounds is first.
   std::tuple<int64_t, int64_t, double> get_rank(const FrameRunner& runner) const;
   uint8_t compute_priority(const FrameRunner& runner) const;
-  /// Returns whether a task of `runner` starts only if the parallel loops of the running ones leave a core idle.
-  /// Backfill would otherwise take cores from a spanning collection. And if the tasks of that run a few at a time, the
-  /// tokens of the first travel while the others run.
-  bool needs_idle_core(const FrameRunner& runner) const;
-  bool has_idle_core(const FrameRunner& runner) const;
+  /// Returns the number of the site's running tasks from which `runner` starts no further one.
+  size_t compute_task_limit(const FrameRunner& runner) const;
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
   void release_program(const ProgramUid& program);
