@@ -1,15 +1,15 @@
 #include "memory/item_space.h"
 
-#include "base/overloaded.h"
-
 namespace neap {
 namespace {
 
-/// Returns a visitor for those alternatives of ItemMessage that `part` handles.
-auto make_handler(auto& part, ShardId sender) {
-  return [&part, sender](auto& content) -> decltype(part.handle_message(sender, content)) {
+/// Passes `content` to the first part that handles its type.
+void dispatch_message(ShardId sender, auto& content, auto& part, auto&... other_parts) {
+  if constexpr (requires { part.handle_message(sender, content); }) {
     part.handle_message(sender, content);
-  };
+  } else {
+    dispatch_message(sender, content, other_parts...);
+  }
 }
 
 }  // namespace
@@ -37,8 +37,7 @@ ItemSpace::ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host
 }
 
 void ItemSpace::handle_message(ShardId sender, ItemMessage message) {
-  std::visit(Overloaded{make_handler(router_, sender), make_handler(sharing_, sender), make_handler(ownership_, sender),
-                        make_handler(salvager_, sender)},
+  std::visit([&](auto& content) { dispatch_message(sender, content, router_, sharing_, ownership_, salvager_); },
              message);
   serve_scheduled_items();
 }
