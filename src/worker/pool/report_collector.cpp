@@ -10,7 +10,7 @@
 namespace neap::pool {
 namespace {
 
-void accept_load_report(Worker& worker, LoadReport report) {
+void accept_load_report(Worker& worker, ModuleLoadReport report) {
   if (report.error.empty()) {
     worker.has_loaded_module = true;
     worker.program.abi_version = report.abi_version;
@@ -77,7 +77,7 @@ bool ReportCollector::collect_reports(Worker& worker, size_t max_count) {
       if (worker.has_loaded_module) {
         accept_outcome(worker, *report);
       } else {
-        accept_load_report(worker, decode<LoadReport>(*report));
+        accept_load_report(worker, decode<ModuleLoadReport>(*report));
       }
     }
     return true;

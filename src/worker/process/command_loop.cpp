@@ -101,7 +101,7 @@ void CommandLoop::send_report(const Message& report) {
 }
 
 void CommandLoop::run_commands(const abi::Module& module, ThreadTeam& team) {
-  wake_site();  // For the LoadReport, since the first command may wait at a gate.
+  wake_site();  // For the ModuleLoadReport, since the first command may wait at a gate.
   const auto measure_call = [this](uint32_t /*microthread*/) {
     const uint64_t begin_ticks = std::exchange(call_begin_ticks_, __rdtsc());
     return convert_to_ns(begin_ticks, call_begin_ticks_);

@@ -42,16 +42,16 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   std::optional<ThreadTeam> team;
   try {
     lower_priority();
-    team.emplace(pool_state.cores, shared_state.core_table_index);
+    team.emplace(pool_state.cores, shared_state.core_table_index, install_signal_stack);
     enter_sandbox(shared_state.fault, site_arena.get_bytes(), team->list_helper_threads());
     module = &ModuleState::load_isolated_module(kVirtualModulePath, *team);
   } catch (const std::exception& error) {
-    command_loop.send_report(encode(LoadReport{.error = error.what()}));
+    command_loop.send_report(encode(ModuleLoadReport{.error = error.what()}));
     ::_exit(EXIT_FAILURE);
   }
   try {
-    command_loop.send_report(
-        encode(LoadReport{.microthread_names = get_microthread_names(*module), .abi_version = module->abi_version}));
+    command_loop.send_report(encode(
+        ModuleLoadReport{.microthread_names = get_microthread_names(*module), .abi_version = module->abi_version}));
     command_loop.run_commands(*module, *team);
   } catch (const DecodeError&) {
     exit_with_fault(FaultKind::kCorruptRing);

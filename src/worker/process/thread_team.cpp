@@ -5,7 +5,6 @@
 #include <x86gprintrin.h>
 
 #include "worker/fiber.h"
-#include "worker/process/fault_handler.h"
 #include "worker/running_call.h"
 
 namespace neap {
@@ -17,7 +16,8 @@ constexpr size_t kStackGuardBytes = 1U << 20U;
 
 }  // namespace
 
-ThreadTeam::ThreadTeam(CoreTable& cores, uint32_t index) : cores_(cores), index_(index) {
+ThreadTeam::ThreadTeam(CoreTable& cores, uint32_t index, void (*initialize_thread)())
+    : cores_(cores), index_(index), initialize_thread_(initialize_thread) {
   ranges_.reserve(kMaxThreadCount);
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
@@ -70,7 +70,7 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
 }
 
 void ThreadTeam::run_helper() {
-  install_signal_stack();
+  initialize_thread_();
   Lock lock(mutex_);
   Helper helper{::gettid()};
   helpers_.push_back(&helper);

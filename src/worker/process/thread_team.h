@@ -29,8 +29,8 @@ struct LoopStatistics {
 class ThreadTeam final : public LoopRunner {
  public:
   /// Starts the helpers, which the sandbox would forbid later. `index` is the worker's in `cores`. If the system
-  /// refuses a thread, the team is smaller.
-  ThreadTeam(CoreTable& cores, uint32_t index);
+  /// refuses a thread, the team is smaller. Each helper first calls `initialize_thread`.
+  ThreadTeam(CoreTable& cores, uint32_t index, void (*initialize_thread)());
 
   std::vector<pid_t> list_helper_threads() const;
 
@@ -83,6 +83,7 @@ class ThreadTeam final : public LoopRunner {
 
   CoreTable& cores_;
   uint32_t index_;
+  void (*initialize_thread_)();
   CpuSelector cpus_{cores_.get_core_count()};
   uint8_t priority_ = 0;
   std::atomic<bool> is_loop_split_ = false;

@@ -1,8 +1,8 @@
 // The protocol between a site and one worker process.
 //
-// The worker confines itself, loads the module and sends a LoadReport. It then answers each Command with exactly one
-// RunOutcome, in order, and publishes the outcome before it reads the next command. So when a worker dies, its first
-// unanswered command is the one that was running.
+// The worker confines itself, loads the module and sends a ModuleLoadReport. It then answers each Command with exactly
+// one RunOutcome, in order, and publishes the outcome before it reads the next command. So when a worker dies, its
+// first unanswered command is the one that was running.
 //
 // The site wakes a worker through the futex `wait_state`, and only if it sleeps. A worker wakes the site through an
 // eventfd before it sleeps, and before a command that would delay published outcomes by kMaxReportDelayNs. A command
@@ -82,7 +82,7 @@ struct BlockWrite {
   std::vector<uint64_t> checksums;  ///< Buffer::get_checksums()
 };
 
-struct LoadReport {
+struct ModuleLoadReport {
   std::string error;
   std::vector<std::string> microthread_names;
   uint32_t abi_version = 0;

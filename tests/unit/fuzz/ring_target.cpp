@@ -32,7 +32,7 @@ bool check_outcome(const Message& report) try {
 std::string generate_input(Random& random) {
   Rings rings;
   RingChannel worker(*rings.reports, *rings.commands, rings.arena, {});
-  worker.queue_message(generate_message<LoadReport>(random));
+  worker.queue_message(generate_message<ModuleLoadReport>(random));
   for (RunOutcome outcome : {RunOutcome(AccessRequest()), RunOutcome(TaskResult())}) {
     do {
       std::visit([&random](auto& content) { randomize_value(random, content); }, outcome);
@@ -58,7 +58,7 @@ bool run_input(std::string_view input) try {
   site.queue_message({{}, {*rings.arena.allocate_buffer(kMinArenaBufferBytes)}});
   site.flush_messages();
   if (const Message* report = site.receive_message()) {
-    decode<LoadReport>(*report);
+    decode<ModuleLoadReport>(*report);
   }
   while (const Message* report = site.receive_message()) {
     if (!check_outcome(*report)) {

@@ -6,12 +6,8 @@
 #include <thread>
 
 #include "task/chunk_hashes.h"
-#include "worker/process/fault_handler.h"
 
 namespace neap {
-
-void install_signal_stack() {}
-
 namespace {
 
 constexpr uint32_t kCoreCount = 6;
@@ -60,7 +56,7 @@ TEST(ThreadTeam, EachPartRunsOnceWhileTeamsOfChangingPrioritiesShareTheCores) {
   callers.reserve(kTeamCount);
   for (uint32_t index = 0; index < kTeamCount; ++index) {
     callers.emplace_back([&cores, index] {
-      auto& team = *new ThreadTeam(cores, index);
+      auto& team = *new ThreadTeam(cores, index, [] {});
       std::mt19937 random(index);
       size_t helper_part_count = 0;
       for (int loop_index = 0; loop_index < 2000; ++loop_index) {
@@ -74,7 +70,7 @@ TEST(ThreadTeam, EachPartRunsOnceWhileTeamsOfChangingPrioritiesShareTheCores) {
 TEST(ThreadTeam, ChunksReleasedByConcurrentRangesGetValidChecksums) {
   constexpr size_t kPartCount = 60;
   constexpr size_t kPartBytes = kChecksumChunkBytes / 3 + 1;
-  auto& team = *new ThreadTeam(create_core_table(1), 0);
+  auto& team = *new ThreadTeam(create_core_table(1), 0, [] {});
   for (int value = 0; value < 50; ++value) {
     Buffer body = Buffer::allocate(kPartCount * kPartBytes);
     std::byte* bytes = body.get_mutable_data();
