@@ -46,7 +46,8 @@ Depth in metres, for a normal depth of 3, with cells of 10 m, n = 0.03 and a slo
 | n = 0.01, Froude number 0.86 | 3.14 → 3.00 | 5.22 → 3.13 | 7.70 → 3.19 | 8.09 → 3.15 | 8.27 → 3.46 | 8.29 → 3.12 |
 
 The last row misses 10%, probably because the outer faces reach the Froude limit. The front of the analytic flood wave is
-now 40 m ahead after 1,800 m at n = 0.1, where it was within 30, so that test's tolerance grew by a cell.
+now 40 m ahead after 1,800 m at n = 0.1, where it was within 30, so that test's tolerance grew by a cell for one of
+its four cases ([independent-check.md](independent-check.md#the-analytic-flood-wave)).
 
 ## Speed
 

@@ -198,3 +198,59 @@ The paths of a frame and of a write are still direct, and the layers have no cyc
 `WorkShard`, which is simpler for it. `FrameRunner` is the largest file, and should be split before it gets a third kind of
 batch. `FusedHost` and `TaskHost` both derive frame ids, and must agree. "Standby" names both a shard's third copy and a site
 that stays up with no workers.
+
+# The changes from 0.1.0 to 0.2.0
+
+The reviewer wrote none of these changes. The check covers the existing tests that were changed before loans and the
+placement plan, and in the last table those changed with them.
+
+## Tests that were changed
+
+| Change | Verdict |
+|---|---|
+| The analytic flood wave's front may be 40 m off, not 30 | **Weaker**, and only partly restored: see below |
+| `no_leak` skipped every record with a damaged header | **Weaker**: most leaks show in the key. It now skips only a damaged state of a named item, which it must decode |
+| The clone fault restarted the emptied copy instead of removing its machine | **Weaker**: no copy vanished for good. The machine is removed again unless there is a sole voter |
+| `EachDeltaCountsOnce...` summed its fault points over the old workload and a new one | **Weaker**: the old one needed to reach none. It must again |
+| `SilentConnectionHoldsItsSlot...` became a check of the log alone | **Weaker**. The socket must close, and a client is then served with one slot. That a client no longer waits for the slot is intended, and has a new test |
+| `monitor_test` has new estimates | **Weaker** only in that programs with no deadline were not shown to queue last or to share a busy pool. Restored with the old figures |
+| `no_lost_frames` permits the loss of a shard for which a rollback has waited | **Weaker by design**: checkpoints abandon a shard after seconds. The fault seeds cannot tell a wait that is too short; only `WaitsForAbsentMachinesAsLongAsARollbackWouldCost` bounds it |
+| `no_leak` lists `he`, `hf` and `hs` as lasting | As strict: the records are new. The two logs have a fixed length, and a site's record goes with the site. `hp` is still a leak |
+| `one_owner` skips damaged states, and the inputs of a relocated program | As strict for every fault of 0.1.0. A damaged state cannot be decoded, and inputs never change |
+| Two `Lineage` tests turn audits off | As strict: that is their old setting, and only for the module that is irreproducible on purpose |
+| `DistortedAndRotatedRastersAreRejected` uses a sinusoidal projection, not Web Mercator | As strict: Web Mercator is now scaled, and `test_flood_rasters.py` checks both its scale and its refusal |
+| `DownloadThatFails...` no longer counts end callbacks | As strict: the callback is gone, and `test_forecast_whose_files_cannot_be_written_stays_collectable` checks its replacement |
+| The arena test touches its block; the scripted module gets its process id and its counter in other ways; `ForecastExecutor` derives from `ModelledExecutor`; boundary tests use the fastest kernel; fault points were renamed | As strict |
+| `FailoverRecomputesTokens...` has 60 seeds, not 40; `Churn` allows 10 times the median, not 15; `TilesThatBecomeActiveAgain...` runs on real workers | Stricter |
+
+### The analytic flood wave
+
+| n | u (m/s) | RMS error, 0.1.0 | Now | Front (exact: 1,800 m), 0.1.0 | Now |
+|---|---|---|---|---|---|
+| 0.03 | 0.25 | 1.0 cm | 0.13 cm | 1,800 m | 1,820 m |
+| 0.1 | 0.25 | 1.1 cm | 0.78 cm | 1,830 m | 1,840 m |
+| 0.03 | 0.5 | 3.5 cm | 1.09 cm | 1,780 m | 1,800 m |
+| 0.1 | 0.5 | 3.5 cm | 0.79 cm | 1,820 m | 1,830 m |
+
+The old figures are those of [flood-forecaster.md](flood-forecaster.md). The new scheme's depths are more accurate, and its
+front is one or two cells further ahead. In the second case, 2.6 cm of water lie in a cell that the old bound requires to
+have under 1 cm, so that bound cannot return without a change of the scheme. The test demands 30 m again in the other cases,
+under 3 cm in that cell, and an RMS error of 1.5 cm instead of 3.1 to 6.5 cm.
+
+## The stall of seed 500277
+
+It is a stated limit. The only voter lost power just after its disk was cloned, the simulation removed the copy's machine,
+and the voter restarted with that machine among its seeds. It must wait, since any seed may know a second voter, and it
+names the address and the remedy. The run predates the change of the clone fault above.
+
+## The worker's threads
+
+Reading `ThreadTeam`, `ChunkHashes` and their use of `ModuleState` found no race or deadlock. `thread_team_test` runs the first two
+under TSan, which cannot start in the sandbox. A write to released elements fails its program and ends no site, also with
+`--durable`. Two limits remain:
+
+- A range hashes its input rows when it has passed them, though the range above it may read the first of them later. Damage in
+  those milliseconds is not detected, like damage to a task's scratch memory.
+- A part that holds a lock of its own across `claim_next_part()` can be paused with it. The contract forbids such shared state.
+
+`check_definitions.py` found two types named `neap::LoadReport`, both with an encoder.
