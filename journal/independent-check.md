@@ -201,8 +201,8 @@ that stays up with no workers.
 
 # The changes from 0.1.0 to 0.2.0
 
-The reviewer wrote none of these changes. The check covers the existing tests that were changed before loans and the
-placement plan, and in the last table those changed with them.
+The reviewer wrote none of these changes. The check covers the tests that were changed up to the first versions of
+checkpoints, loans and the placement plan.
 
 ## Tests that were changed
 
@@ -215,6 +215,10 @@ placement plan, and in the last table those changed with them.
 | `SilentConnectionHoldsItsSlot...` became a check of the log alone | **Weaker**. The socket must close, and a client is then served with one slot. That a client no longer waits for the slot is intended, and has a new test |
 | `monitor_test` has new estimates | **Weaker** only in that programs with no deadline were not shown to queue last or to share a busy pool. Restored with the old figures |
 | `no_lost_frames` permits the loss of a shard for which a rollback has waited | **Weaker by design**: checkpoints abandon a shard after seconds. The fault seeds cannot tell a wait that is too short; only `WaitsForAbsentMachinesAsLongAsARollbackWouldCost` bounds it |
+| Outages after checkpoints were added to seeds that had no crash | **Weaker**: they turned `no_lost_frames` off. They now follow only an earlier crash |
+| `loss_bound` skipped every seed with a faulty site | **Weaker** than needed. It now permits a loss only if a wrong result is counted during the check |
+| `BlockedWrite` and `OverlappingRepair` set `max_progress_loss` to an hour | As strict for their old subject. They no longer run with the default, under which a program rolls back instead of waiting |
+| Two `Locality` tests of `select_anchors` were deleted; `Drain` and `Night` name the plan's fault points | The function is gone, and the limits of the others are unchanged |
 | `no_leak` lists `he`, `hf` and `hs` as lasting | As strict: the records are new. The two logs have a fixed length, and a site's record goes with the site. `hp` is still a leak |
 | `one_owner` skips damaged states, and the inputs of a relocated program | As strict for every fault of 0.1.0. A damaged state cannot be decoded, and inputs never change |
 | Two `Lineage` tests turn audits off | As strict: that is their old setting, and only for the module that is irreproducible on purpose |

@@ -151,7 +151,9 @@ class Scenario {
     if (cluster_.get_site_count() >= 5 && random_.draw_chance(0.3)) {
       run_isolated_reader();
     }
-    run_checkpoint_outages();
+    if (injector_.is_shard_loss_permitted()) {  // Its crashes would otherwise turn no_lost_frames off.
+      run_checkpoint_outages();
+    }
     if (faulty_site_.is_enabled()) {
       run_with_faulty_site();
     }
@@ -277,17 +279,18 @@ class Scenario {
     wait_until_idle();
   }
 
-  /// A bound under 6 s may be less than the duration of one checkpoint, and a quarantine discards checkpoints.
+  /// A bound under 6 s may be less than the duration of one checkpoint.
   void demand_bounded_loss() try {
     constexpr int64_t kMaxStepCount = 1500;
     const Duration loss_bound = cluster_.get_host(0).get_options().limits.max_progress_loss;
     const int64_t step_count =
         2 * kLossCheckBoundCount * loss_bound / cluster_.get_executor_options().max_task_duration;
-    if (loss_bound >= 6s && step_count <= kMaxStepCount && !faulty_site_.is_enabled()) {
+    if (loss_bound >= 6s && step_count <= kMaxStepCount) {
       demand_stability();
       check_lost_shards();
       has_cut_power_ = true;
-      check_loss_bound(cluster_, programs_, generator_.draw_long_chains(step_count), random_, report_.counters);
+      check_loss_bound(cluster_, monitor_, programs_, generator_.draw_long_chains(step_count), random_,
+                       report_.counters);
     }
   } catch (const ClientError& error) {
     fail_progress(error.what());
