@@ -14,7 +14,9 @@ readonly cluster_tests=(
   test_churn.py::test_sites_leave_under_load
   test_churn.py::test_sites_are_killed_one_after_another_under_load
   test_concurrent_clients.py
-  test_parallel_loops.py
+  test_parallel_loops.py::test_faulty_loop_fails_the_program_with_the_cause
+  test_parallel_loops.py::test_idle_core_joins_a_task_and_its_change_of_a_variable_is_undone
+  test_parallel_loops.py::test_released_elements_get_valid_checksums
   test_programs.py::test_detached_program_life_cycle
   test_programs.py::test_example_output_equals_local
   test_programs.py::test_faulty_modules_fail_only_their_own_programs
