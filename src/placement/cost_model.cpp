@@ -157,7 +157,7 @@ Shares CostModel::divide_work(std::span<const uint32_t> sites, double work_s, si
   return shares;
 }
 
-double CostModel::compute_gain_s(double old_cost, double new_cost) const {
+double CostModel::compute_gain_s(double old_cost, double new_cost, double added_time_s) const {
   if (old_cost >= kUnboundedTimeS) {
     return (parameters_.settled_time_factor * snapshot_.settled_s +
             kMinRemainingRoundCount * total_work_s_ / total_capacity_) *
@@ -167,7 +167,8 @@ double CostModel::compute_gain_s(double old_cost, double new_cost) const {
   const double remaining_s = snapshot_.total_round_count > 0
                                  ? old_cost * snapshot_.total_round_count
                                  : std::max(snapshot_.age_s, kMinRemainingRoundCount * old_cost);
-  const double horizon_s = parameters_.settled_time_factor * snapshot_.settled_s + kMinRemainingRoundCount * old_cost;
+  const double horizon_s =
+      added_time_s + parameters_.settled_time_factor * snapshot_.settled_s + kMinRemainingRoundCount * old_cost;
   return std::min(horizon_s * std::log(old_cost / new_cost), remaining_s * (1 - new_cost / old_cost));
 }
 

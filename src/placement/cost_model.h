@@ -51,7 +51,8 @@ class CostModel {
   /// Divides `work_s` among `sites`, one of which has cores, as if anchors were infinitely small and had no edges.
   Shares divide_work(std::span<const uint32_t> sites, double work_s, size_t part_count) const;
 
-  double compute_gain_s(double old_cost, double new_cost) const;
+  /// Counts the gain for `added_time_s` more than the collection has been settled.
+  double compute_gain_s(double old_cost, double new_cost, double added_time_s) const;
   double compute_stall_s(const Assignment& assignment) const;
   /// `byte_counts` has the larger of each site's sent and received bytes.
   double compute_stall_s(std::span<const double> byte_counts) const;

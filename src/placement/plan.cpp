@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxPartitionCount = 4;
 /// Below this fraction of the work, single anchors may also go straight to where they are needed, adjacent or not.
 constexpr double kMaxDirectMoveFraction = 0.2;
+constexpr double kLongTermHorizonCount = 2;
 
 struct SiteSet {
   std::vector<uint32_t> sites;  ///< Ascending.
@@ -45,7 +46,9 @@ class Planner {
   Plan choose_plan() const {
     Plan best = evaluate_assignment(current_);
     best.reason = usable_sites_.empty() ? Reason::kNoReceiver : Reason::kBalanced;
-    const auto get_rank = [](const Plan& plan) { return std::pair(plan.reason, plan.gain_s - plan.stall_s); };
+    const auto get_rank = [](const Plan& plan) {
+      return std::pair(plan.reason > Reason::kBalanced, plan.long_term_gain_s - plan.stall_s);
+    };
     for (const SiteSet& set : list_site_sets()) {
       std::vector<Assignment> assignments{partition_anchors(model_, set.sites)};
       if (is_evacuation_ || set.moved_work_s < kMaxDirectMoveFraction * model_.get_total_work_s()) {
@@ -70,9 +73,11 @@ class Planner {
     return add_uncertainty(cost, moved_work_s) * (1 + parameters_.min_relative_gain) < old_cost_;
   }
 
-  double compute_gain_s(double new_cost) const {
+  double compute_gain_s(double new_cost, bool is_long_term) const {
     const auto part_count = static_cast<double>(old_part_count_);
-    return model_.compute_gain_s(old_cost_, new_cost) * part_count / (part_count + snapshot_.missing_part_count);
+    return model_.compute_gain_s(old_cost_, new_cost,
+                                 is_long_term ? kLongTermHorizonCount * parameters_.horizon_s : 0) *
+           part_count / (part_count + snapshot_.missing_part_count);
   }
 
   Plan evaluate_assignment(Assignment assignment) const {
@@ -86,7 +91,8 @@ class Planner {
       moved_work_s += assignment[index] != current_[index] ? snapshot_.anchors[index].work_s : 0;
     }
     plan.assignment = std::move(assignment);
-    plan.gain_s = compute_gain_s(add_uncertainty(plan.new_cost, moved_work_s));
+    plan.gain_s = compute_gain_s(add_uncertainty(plan.new_cost, moved_work_s), false);
+    plan.long_term_gain_s = compute_gain_s(add_uncertainty(plan.new_cost, moved_work_s), true);
     if (is_evacuation_) {
       plan.reason = Reason::kEvacuation;
     } else if (is_clearly_lower(plan.new_cost, moved_work_s)) {
@@ -129,8 +135,8 @@ class Planner {
     }
     if (is_clearly_lower(model_.bound_cost(set.shares), set.moved_work_s) &&
         std::ranges::count(sets, set.sites, &SiteSet::sites) == 0) {
-      set.estimated_net_gain_s =
-          compute_gain_s(model_.bound_cost({finish_time_s, set.shares.works_s})) - model_.compute_stall_s(byte_counts);
+      set.estimated_net_gain_s = compute_gain_s(model_.bound_cost({finish_time_s, set.shares.works_s}), true) -
+                                 model_.compute_stall_s(byte_counts);
       sets.push_back(std::move(set));
     }
   }

@@ -27,12 +27,14 @@ struct Plan {
   double new_cost = 0;
   double gain_s = 0;
   double stall_s = 0;
+  double long_term_gain_s = 0;
 
   bool is_accepted() const { return reason == Reason::kGain || reason == Reason::kEvacuation; }
 };
 
-/// Partitions the anchors among several sets of sites, and returns the plan whose gain most exceeds its stall.
-/// `snapshot` has an anchor.
+/// Partitions the anchors among several sets of sites, and returns the plan whose long-term gain most exceeds its
+/// stall. That may be rejected for now: a smaller plan in its place would postpone it again and again. `snapshot` has
+/// an anchor.
 Plan plan_moves(const Snapshot& snapshot, const Parameters& parameters);
 
 /// Returns one line for the log of decisions.

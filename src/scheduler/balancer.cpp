@@ -24,8 +24,8 @@ Balancer::Balancer(Platform& platform, const Membership& membership, Messenger& 
       messenger_(messenger),
       dispatcher_(dispatcher),
       select_shard_(std::move(select_shard)),
-      planner_(platform, membership, messenger, parts_, candidates_,
-               [this](const TransferOrder& order) { handle_message(kNoSite, order); }),
+      planner_(platform, membership, messenger, parts_, candidates_, prefetcher_,
+               [this](const TransferOrder& order) { handle_message(membership_.get_local_process().site, order); }),
       migrator_(platform, messenger, parts_, [this](const TransferEnd& end) { handle_message(kNoSite, end); }) {}
 
 void Balancer::place_anchors() {
@@ -49,6 +49,7 @@ void Balancer::place_anchors() {
     absent_count += placement.get_loads().get_total().absent_count;
   }
   migrator_.send_anchors();
+  prefetcher_.advance_prefetches();
   parts_.sample_utilization();
   const TimePoint now = platform_.loop.get_time();
   if (absent_count >= 2 * std::exchange(last_absent_count_, absent_count) + kMinNewCount) {
@@ -87,6 +88,10 @@ void Balancer::restart_plans() {
 
 void Balancer::begin_leave() {
   dispatcher_.set_evacuating(true);
+  // The site's parts cannot wait for the end of other plans.
+  while (!locks_.empty()) {
+    unlock_collection(CollectionId(locks_.begin()->first));
+  }
   evacuation_timer_.start(kEvacuationTimeout, [this] { dispatcher_.set_evacuating(false); });
   restart_plans();
 }
@@ -151,6 +156,11 @@ bool Balancer::lock_collection(const CollectionId& collection, uint64_t plan_id,
   return is_new;
 }
 
+Balancer::Lock* Balancer::find_lock(const CollectionId& collection, uint64_t plan_id) {
+  const auto found = locks_.find(collection);
+  return found != locks_.end() && found->second.plan_id == plan_id ? &found->second : nullptr;
+}
+
 void Balancer::unlock_after(const CollectionId& collection, Duration delay) {
   locks_.at(collection).timer.start(delay, [this, collection] { unlock_collection(collection); });
 }
@@ -163,12 +173,17 @@ void Balancer::unlock_collection(const CollectionId& collection) {
   schedule_plan(collection, order.value_or(TransferOrder()));
   schedule_check(platform_.loop.get_time());
   parts_.remove_order(collection);
+  prefetcher_.cancel_prefetch(collection);
   migrator_.cancel_transfers(collection);
   locks_.erase(collection);
 }
 
 void Balancer::handle_message(SiteId sender, const SnapshotRequest& request) {
   const CollectionId& collection = request.collection;
+  if (const auto lock = locks_.find(collection);
+      request.is_evacuation && lock != locks_.end() && lock->second.order && !lock->second.is_started) {
+    unlock_collection(collection);
+  }
   SnapshotReply reply{request.plan_id, parts_.describe_site(collection.attempt, request.deadline_unix_ms)};
   PartSnapshot part;
   if (collection.key != kIndependentAnchors) {
@@ -217,39 +232,49 @@ void Balancer::add_merge(TransferOrder& order) {
   }
 }
 
-void Balancer::handle_message(SiteId /*sender*/, TransferOrder order) {
-  const CollectionId collection = order.collection;
-  const auto found = locks_.find(collection);
-  if (found == locks_.end() || found->second.plan_id != order.plan_id || found->second.order) {
+void Balancer::handle_message(SiteId sender, TransferOrder order) {
+  Lock* lock = find_lock(order.collection, order.plan_id);
+  if (lock == nullptr || lock->order) {
     return;
   }
   if (!order.transfers.empty() || !order.senders.empty()) {
     parts_.add_order(order);
   }
+  prefetcher_.start_prefetch(sender, order);
+  unlock_after(order.collection, convert_to_duration(order.prefetch_timeout_s) + kOrderTimeout);
+  lock->is_candidate = false;
+  lock->order = std::move(order);
+  if (lock->order->prefetch_timeout_s == 0) {
+    handle_message(sender, TransferStart{lock->plan_id, lock->order->collection});
+  }
+}
+
+void Balancer::handle_message(SiteId /*sender*/, const TransferStart& start) {
+  Lock* lock = find_lock(start.collection, start.plan_id);
+  if (lock == nullptr || !lock->order || std::exchange(lock->is_started, true)) {
+    return;
+  }
+  TransferOrder& order = *lock->order;
   add_merge(order);
   if (!order.transfers.empty()) {
     order.senders.insert(kNoSite);
     migrator_.start_transfers(order);
     dispatcher_.request_dispatch();
   }
-  Lock& lock = found->second;
-  lock.is_candidate = false;
-  lock.order = std::move(order);
-  if (std::ranges::includes(lock.ended_senders, lock.order->senders)) {
-    unlock_collection(collection);
+  if (std::ranges::includes(lock->ended_senders, order.senders)) {
+    unlock_collection(start.collection);
   } else {
-    unlock_after(collection, convert_to_duration(lock.order->stall_s + parameters_.transfer_timeout_s));
+    unlock_after(start.collection, convert_to_duration(order.stall_s + parameters_.transfer_timeout_s));
   }
 }
 
 void Balancer::handle_message(SiteId sender, const TransferEnd& end) {
-  const auto found = locks_.find(end.collection);
-  if (found == locks_.end() || found->second.plan_id != end.plan_id) {
+  Lock* lock = find_lock(end.collection, end.plan_id);
+  if (lock == nullptr) {
     return;
   }
-  Lock& lock = found->second;
-  lock.ended_senders.insert(sender);
-  if (lock.order && std::ranges::includes(lock.ended_senders, lock.order->senders)) {
+  lock->ended_senders.insert(sender);
+  if (lock->is_started && std::ranges::includes(lock->ended_senders, lock->order->senders)) {
     // Small anchors are still on their way.
     unlock_after(end.collection, convert_to_duration(parameters_.min_plan_interval_s) + 2 * planner_.get_round_trip());
   }

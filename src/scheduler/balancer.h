@@ -28,6 +28,8 @@ class Balancer {
   void handle_message(SiteId sender, const SnapshotRequest& request);
   void handle_message(SiteId sender, const SnapshotReply& reply) { planner_.handle_reply(sender, reply); }
   void handle_message(SiteId sender, TransferOrder order);
+  void handle_message(SiteId sender, const PrefetchEnd& end) { prefetcher_.handle_end(sender, end); }
+  void handle_message(SiteId sender, const TransferStart& start);
   void handle_message(SiteId sender, const TransferEnd& end);
   void handle_message(SiteId sender, const SpeedReport& report);
 
@@ -45,12 +47,15 @@ class Balancer {
     uint64_t plan_id = 0;
     bool is_candidate = false;           ///< The site has no part, and no order yet.
     std::optional<TransferOrder> order;  ///< Its `senders` include kNoSite if this site sends.
+    bool is_started = false;
     std::set<SiteId> ended_senders;
     Timer timer;
   };
 
   /// Returns false if the collection is locked already.
   bool lock_collection(const CollectionId& collection, uint64_t plan_id, bool is_candidate);
+  /// Returns null unless `plan_id` has the lock.
+  Lock* find_lock(const CollectionId& collection, uint64_t plan_id);
   void unlock_after(const CollectionId& collection, Duration delay);
   void unlock_collection(const CollectionId& collection);
   /// `order` is that of the last plan.
@@ -69,6 +74,7 @@ class Balancer {
   const placement::Parameters& parameters_ = get_placement_parameters(platform_);
   LocalParts parts_{platform_, dispatcher_};
   CandidateTable candidates_{platform_.loop};
+  Prefetcher prefetcher_{platform_, messenger_, dispatcher_, parts_};
   Planner planner_;
   Migrator migrator_;
   std::map<CollectionId, Schedule> schedules_;

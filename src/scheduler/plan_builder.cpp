@@ -7,6 +7,7 @@ namespace {
 
 /// What an anchor's frames, its directory entry and the redirection of its tokens cost.
 constexpr double kAnchorOverheadBytes = 4096;
+constexpr double kMinPrefetchTimeoutS = 3;
 
 }  // namespace
 
@@ -27,11 +28,11 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
 void PlanBuilder::add_anchors() {
   // An anchor that moves between two replies is in both.
   absl::btree_map<ItemId, std::pair<const AnchorLoad*, uint32_t>> entries;
-  absl::flat_hash_map<uint32_t, double> reader_counts;
+  absl::flat_hash_map<ItemId, double> reader_counts;
   for (uint32_t site = 0; site < participants_.size(); ++site) {
     for (const AnchorLoad& load : participants_[site].part.anchors) {
       entries[load.id] = {&load, site};
-      ++reader_counts[load.read_item.hash];
+      ++reader_counts[load.read_item.value_or(ReadItem()).id];
     }
   }
   double work_s = 0;
@@ -44,9 +45,10 @@ void PlanBuilder::add_anchors() {
     progress_step_sum += load->work_s * load->progress_step;
     settled_sum_s += participants_[site].part.settled_s;
     loads_.push_back(load);
+    const ReadItem read_item = load->read_item.value_or(ReadItem());
     snapshot_.anchors.push_back(
         {site, load->work_s, load->work_s / static_cast<float>(load->thread_count),
-         load->body_bytes + load->read_item.byte_count / reader_counts[load->read_item.hash] + kAnchorOverheadBytes});
+         load->body_bytes + read_item.byte_count / reader_counts[read_item.id] + kAnchorOverheadBytes});
   }
   snapshot_.remaining_fraction = work_s > 0 ? remaining_work_s / work_s : 1;
   snapshot_.settled_s = settled_sum_s / static_cast<double>(std::max<size_t>(loads_.size(), 1));
@@ -90,6 +92,7 @@ std::vector<TransferOrder> PlanBuilder::make_orders(const placement::Plan& plan)
     return orders;
   }
   std::map<std::pair<uint32_t, uint32_t>, std::vector<ItemId>> transfers;
+  bool is_prefetched = false;
   std::vector<std::array<double, 2>> byte_counts(orders.size());
   for (size_t index = 0; index < loads_.size(); ++index) {
     const placement::Anchor& anchor = snapshot_.anchors[index];
@@ -97,6 +100,10 @@ std::vector<TransferOrder> PlanBuilder::make_orders(const placement::Plan& plan)
     orders[receiver].load_s += snapshot_.remaining_fraction * anchor.work_s / snapshot_.sites[receiver].get_capacity();
     if (receiver != anchor.site) {
       transfers[{anchor.site, receiver}].push_back(loads_[index]->id);
+      if (const auto& read_item = loads_[index]->read_item; read_item && read_item->id.kind == ItemKind::kInput) {
+        orders[receiver].inputs.insert(read_item->id);
+        is_prefetched = plan.reason != placement::Reason::kEvacuation;
+      }
       byte_counts[anchor.site][0] += anchor.byte_count;
       byte_counts[receiver][1] += anchor.byte_count;
     }
@@ -110,6 +117,10 @@ std::vector<TransferOrder> PlanBuilder::make_orders(const placement::Plan& plan)
     orders[site].is_spanning = snapshot_.is_coupled && plan.new_part_count + snapshot_.missing_part_count > 1;
     orders[site].transfer_time_s = std::ranges::max(byte_counts[site]) / snapshot_.sites[site].bytes_per_s;
     orders[site].stall_s = plan.stall_s;
+    orders[site].main_shard = participants_[site].part.main_shard;
+    if (is_prefetched && (!participants_[site].part.anchors.empty() || !orders[site].senders.empty())) {
+      orders[site].prefetch_timeout_s = kMinPrefetchTimeoutS + 2 * plan.stall_s;
+    }
   }
   return orders;
 }

@@ -5,7 +5,9 @@
 //      bounded, so a collection that spans more sites gets overlapping plans for its regions.
 //   2. Each site answers with its load and its part, and locks the collection against other plans.
 //   3. The planner calls plan_moves(), and sends each site a TransferOrder, which may be empty.
-//   4. All senders transfer their anchors at once, so the collection stalls once. Each then sends a TransferEnd to its
+//   4. If the anchors read large inputs, their receivers fetch those while the collection runs on, and each sends the
+//      planner a PrefetchEnd. The planner then sends a TransferStart. An evacuation does not wait for this.
+//   5. All senders transfer their anchors at once, so the collection stalls once. Each then sends a TransferEnd to its
 //      receivers, which until then count the anchors as load and keep the lock.
 //
 // These messages are hints between sites. The anchors travel on the shards' channels, and every lock has a timeout, so
@@ -30,6 +32,7 @@ struct SnapshotRequest {
   CollectionId collection;
   ShardKind shard_kind = ShardKind::kRecomputable;
   int64_t deadline_unix_ms = INT64_MAX;
+  bool is_evacuation = false;  ///< The plan replaces one whose transfers have not started.
 };
 
 /// The anchors of one collection on one site.
@@ -59,12 +62,24 @@ struct TransferOrder {
   CollectionId collection;
   std::vector<Transfer> transfers;
   std::set<SiteId> senders;
-  double load_s = 0;           ///< Of the site's part after the transfers.
-  bool is_spanning = false;    ///< Likewise.
-  double transfer_time_s = 0;  ///< On the site's link.
-  double stall_s = 0;          ///< Of the whole plan: 0 if it moves nothing.
+  ShardId main_shard = kNoShard;  ///< To which they send.
+  std::set<ItemId> inputs = {};   ///< That their anchors read.
+  double prefetch_timeout_s = 0;  ///< If not 0, the transfers wait for a TransferStart.
+  double load_s = 0;              ///< Of the site's part after the transfers.
+  bool is_spanning = false;       ///< Likewise.
+  double transfer_time_s = 0;     ///< On the site's link.
+  double stall_s = 0;             ///< Of the whole plan: 0 if it moves nothing.
   /// The number of intervals over which the site's next plan is drawn. It is 0 for one site, so that one is first.
   uint32_t delay_interval_count = 0;
+};
+
+struct PrefetchEnd {
+  uint64_t plan_id = 0;
+};
+
+struct TransferStart {
+  uint64_t plan_id = 0;
+  CollectionId collection;
 };
 
 struct TransferEnd {

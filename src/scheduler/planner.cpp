@@ -16,12 +16,13 @@ constexpr size_t kMinRegionAnchorCount = 128;
 }  // namespace
 
 Planner::Planner(Platform& platform, const Membership& membership, Messenger& messenger, LocalParts& parts,
-                 CandidateTable& candidates, OrderHandler on_order)
+                 CandidateTable& candidates, Prefetcher& prefetcher, OrderHandler on_order)
     : platform_(platform),
       membership_(membership),
       messenger_(messenger),
       parts_(parts),
       candidates_(candidates),
+      prefetcher_(prefetcher),
       on_order_(std::move(on_order)) {}
 
 void Planner::record_round_trip(Duration sample) { round_trip_ = smooth_round_trip(round_trip_, sample); }
@@ -70,6 +71,7 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
               .start_time = platform_.loop.get_time(),
               .last_drawn_site = platform_.loop.generate_random()};
   const Participant& local = session_.participants.emplace_back(describe_local_site());
+  session_.request.is_evacuation = local.site.core_count == 0;
   session_.asked_sites = {local.id};
   session_.anchor_count = local.part.anchors.size();
   // The known loads say little if the anchors cost nothing to move yet, must move, or displace other programs.
@@ -191,6 +193,25 @@ placement::Plan Planner::make_plan(PlanBuilder& builder) const {
                                                    : placement::plan_moves(snapshot, parameters_);
 }
 
+void Planner::await_prefetches(std::span<const TransferOrder> orders) {
+  std::set<SiteId> receivers;
+  std::vector<SiteId> participants;
+  double timeout_s = 0;
+  for (size_t index = 0; index < orders.size(); ++index) {
+    if (orders[index].prefetch_timeout_s > 0) {
+      timeout_s = orders[index].prefetch_timeout_s;
+      participants.push_back(session_.participants[index].id);
+      if (!orders[index].inputs.empty()) {
+        receivers.insert(participants.back());
+      }
+    }
+  }
+  if (!receivers.empty()) {
+    prefetcher_.await_receivers({session_.request.plan_id, session_.request.collection}, std::move(receivers),
+                                std::move(participants), convert_to_duration(timeout_s));
+  }
+}
+
 void Planner::finish_plan() {
   timer_.cancel();
   for (const SiteId site : session_.awaited_sites) {
@@ -228,6 +249,7 @@ void Planner::finish_plan() {
   if (plan.is_accepted()) {
     platform_.reach_fault_point(plan.reason == placement::Reason::kGain ? "plan.accepted" : "plan.evacuated");
   }
+  await_prefetches(orders);
   on_order_(orders.front());
 }
 

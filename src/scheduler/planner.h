@@ -3,7 +3,7 @@
 #include "scheduler/candidate_table.h"
 #include "scheduler/local_parts.h"
 #include "scheduler/plan_builder.h"
-#include "scheduler/steal_messages.h"
+#include "scheduler/prefetcher.h"
 
 namespace neap {
 
@@ -14,7 +14,7 @@ class Planner {
   using OrderHandler = std::function<void(const TransferOrder& order)>;
 
   Planner(Platform& platform, const Membership& membership, Messenger& messenger, LocalParts& parts,
-          CandidateTable& candidates, OrderHandler on_order);
+          CandidateTable& candidates, Prefetcher& prefetcher, OrderHandler on_order);
 
   bool is_planning() const { return timer_.is_pending(); }
   /// Returns false if no known site could change the placement of the collection, which then takes no message.
@@ -48,6 +48,7 @@ class Planner {
   /// Asks the next sites on the ring of ids, which starts at a random one.
   void ask_random_sites(size_t count);
   placement::Plan make_plan(PlanBuilder& builder) const;
+  void await_prefetches(std::span<const TransferOrder> orders);
   void finish_plan();
 
   Platform& platform_;
@@ -55,6 +56,7 @@ class Planner {
   Messenger& messenger_;
   LocalParts& parts_;
   CandidateTable& candidates_;
+  Prefetcher& prefetcher_;
   OrderHandler on_order_;
   const placement::Parameters& parameters_ = get_placement_parameters(platform_);
   Session session_;

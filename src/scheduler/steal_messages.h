@@ -84,7 +84,7 @@ struct StealReply {
 struct LifelineCancellation {};
 
 using SchedulerMessage = std::variant<StealRequest, StealReply, LifelineCancellation, SnapshotRequest, SnapshotReply,
-                                      TransferOrder, TransferEnd, SpeedReport>;
+                                      TransferOrder, PrefetchEnd, TransferStart, TransferEnd, SpeedReport>;
 
 inline void send_scheduler_message(Messenger& messenger, SiteId receiver, const SchedulerMessage& message) {
   messenger.send_message(receiver, Service::kScheduler, Priority::kControl, encode(message));

@@ -29,9 +29,10 @@ inline ItemId get_sibling(ItemId anchor, uint64_t index) {
   return anchor;
 }
 
-/// The largest item that an anchor's last frame read. A site that gets the anchor is likely to fetch it.
+/// The largest item that an anchor's last frame read, unless that is small. A site that gets the anchor is likely to
+/// fetch it.
 struct ReadItem {
-  uint32_t hash = 0;  ///< Of its id.
+  ItemId id;
   uint32_t byte_count = 0;
 };
 
@@ -43,7 +44,7 @@ struct AnchorLoad {
   float progress_step = 0;   ///< Of its last frame, or 0 if it reports none.
   uint8_t thread_count = 1;  ///< That a frame can use.
   uint32_t body_bytes = 0;
-  ReadItem read_item = {};
+  std::optional<ReadItem> read_item = {};
   uint32_t token_bytes = 0;  ///< The mean for each neighbour.
   std::vector<uint64_t> neighbour_indexes = {};
 };

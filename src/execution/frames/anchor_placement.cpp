@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMinorTokenRatio = 8;
 /// The neighbours, and a coordinator or two.
 constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
+constexpr size_t kMinReadItemBytes = size_t{16} << 10U;
 constexpr float kMinWeight = 1e-3F;
 /// A first run on a site that is shorter than this consists too much of page faults to be compared.
 constexpr Duration kMinFirstRunTime = std::chrono::milliseconds(80);
@@ -47,10 +48,11 @@ void AnchorPlacement::record_result(const ItemId& id, const TaskResult& result, 
 }
 
 void AnchorPlacement::record_reads(const ItemId& anchor, std::span<const ItemSnapshot> items) {
-  ReadItem largest;
+  std::optional<ReadItem> largest;
   for (const ItemSnapshot& item : items) {
-    if (const ItemId& id = item.access.item; id != anchor && item.body.size() > largest.byte_count) {
-      largest = {static_cast<uint32_t>(id.high + id.low + id.index), static_cast<uint32_t>(item.body.size())};
+    if (const ItemId& id = item.access.item;
+        id != anchor && item.body.size() > (largest ? largest->byte_count : kMinReadItemBytes)) {
+      largest = {id, static_cast<uint32_t>(item.body.size())};
     }
   }
   if (AnchorTable::Anchor* entry = anchors_.find_anchor(anchor)) {
@@ -111,8 +113,12 @@ void AnchorPlacement::record_tokens(const ItemId& id, AnchorTable::Anchor& ancho
     return;
   }
   anchor.attachment.token_bytes = byte_count / indexes.size();
-  last_coupled_key_ = id.low;
-  if (!anchor.profile.is_coupled) {
+  // Anchors that fire once have no rounds in which to wait for each other.
+  if (anchor.profile.is_coupled) {
+    last_coupled_key_ = id.low;
+  } else if (is_resident(id) || anchors_.get_frame_count(id) > 1 ||
+             std::ranges::count(tokens, id, &KeyedToken::anchor) > 0) {
+    last_coupled_key_ = id.low;
     anchors_.couple_collection(id);
   }
   if (indexes.size() > kMaxStencilReceiverCount) {

@@ -37,7 +37,7 @@ struct AnchorAttachment {
 struct AnchorProfile {
   float progress_step = 0;
   uint8_t thread_count = 1;
-  ReadItem read_item = {};
+  std::optional<ReadItem> read_item = {};
   bool is_coupled = false;  ///< The anchors of its collection send tokens to each other.
   // Where it last ran, until its run time there has been compared with that here.
   ShardId source_shard = kNoShard;

@@ -316,6 +316,15 @@ void FrameRunner::give_anchors(ShardId receiver, std::span<const ItemId> anchors
   on_frame_removed_();
 }
 
+bool FrameRunner::prefetch_inputs(std::span<const ItemId> inputs) {
+  for (const ItemId& input : inputs) {
+    prefetches_.emplace_back(memory_, Accessor{}, [this](Status /*status*/) { dispatcher_.request_dispatch(); })
+        .acquire_undeclared({input});
+  }
+  prefetches_.remove_if([](const Transaction& read) { return read.get_awaited_access() == nullptr; });
+  return (dispatcher_.get_worker_count() == 0 || opener_.open_program()) && prefetches_.empty();
+}
+
 size_t FrameRunner::give_cold_items(ShardId receiver, size_t max_bytes) {
   const size_t byte_count = graph_.get_items().get_evictor().offload_cold_items(receiver, max_bytes);
   on_frame_removed_();

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
+#include <list>
 #include <optional>
 
 #include "execution/damage_handler.h"
@@ -50,6 +51,8 @@ class FrameRunner {
   /// Moves frames that were taken from the ready queue to `receiver`.
   void give_frames(ShardId receiver, std::span<Frame* const> frames);
   void give_anchors(ShardId receiver, std::span<const ItemId> anchors);
+  /// Starts to fetch the module and `inputs`. Returns whether they, and those of earlier calls, have arrived.
+  bool prefetch_inputs(std::span<const ItemId> inputs);
   /// See ItemEvictor::offload_cold_items().
   size_t give_cold_items(ShardId receiver, size_t max_bytes);
   /// Returns the anchors that cannot move now, because a frame of theirs is fetching or running.
@@ -131,6 +134,7 @@ class FrameRunner {
   std::function<void()> on_frame_removed_;
   ProgramMemory memory_;
   ProgramOpener opener_{dispatcher_, link_, memory_};
+  std::list<Transaction> prefetches_;
   AuditSampler audit_sampler_;
   absl::node_hash_map<TaskId, Run> runs_;
   std::deque<Run*> runnable_runs_;

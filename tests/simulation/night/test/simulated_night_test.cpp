@@ -33,6 +33,16 @@ TEST(SimulatedNight, UsefulWorkIsTheSameUnderChurn) {
   EXPECT_EQ(get_figure(churned, "sequential_cpu_s"), get_figure(steady, "sequential_cpu_s"));
 }
 
+TEST(SimulatedNight, TilesMoveToNewcomersAfterTheirInputsAndNoAttemptRestarts) {
+  NightOptions options = make_small_night();
+  options.benchmark.has_churn = true;
+  options.benchmark.crash_interval_s = 0;
+  const cli::Json fault_points = simulate_night(options).at("fault_points");
+  EXPECT_GT(fault_points.value("transfer.prefetched", 0), 0);
+  EXPECT_GT(fault_points.value("plan.evacuated", 0), 0);
+  EXPECT_EQ(fault_points.value("attempt.restarted", 0), 0);
+}
+
 TEST(SimulatedNight, ADaemonWithNoSpareCoreLengthensTasks) {
   NightOptions options = make_small_night();
   options.machine.speed_ratio = 1;
