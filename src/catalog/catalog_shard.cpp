@@ -30,7 +30,7 @@ std::optional<std::string> describe_served_value(const catalog::Request& request
 
 template <class T>
 concept CheckpointReport = std::same_as<T, CutReport> || std::same_as<T, PartReport> || std::same_as<T, InputsReport> ||
-                           std::same_as<T, LoadReport>;
+                           std::same_as<T, PartLoadReport>;
 
 }  // namespace
 

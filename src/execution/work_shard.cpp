@@ -223,7 +223,7 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                           }
                         },
                         [&](CutRequest& request) { handle_cut_request(sender, request); },
-                        [&](LoadRequest& request) {
+                        [&](PartLoadRequest& request) {
                           if (!has_attempt_ended(request.attempt)) {
                             loader_.handle_request(request);
                           }

@@ -238,23 +238,23 @@ struct InputsReport {
   std::optional<StoredObject> inputs;
 };
 
-struct LoadRequest {
+struct PartLoadRequest {
   AttemptId attempt;
   StoredObject part;
   CheckpointContext context;
   bool is_resumed = false;  ///< Set in a second request, which needs only `attempt`.
 };
 
-struct LoadReport {
+struct PartLoadReport {
   AttemptId attempt;
   bool is_loaded = false;  ///< Otherwise the part is gone.
 };
 
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage =
-    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
-                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
-                 AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, LoadRequest, LoadReport>;
+using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
+                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
+                                  ProgramEnd, ChunkDeletion, AttemptLoss, CutRequest, CutReport, PartReport,
+                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

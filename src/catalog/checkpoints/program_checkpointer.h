@@ -3,8 +3,8 @@
 // Taking one: a CheckpointRound stores the parts. A current view then shows that no participant was lost, and so none
 // has read a stale named item. The manifest is stored last, and the state that names it releases the older objects.
 //
-// Resuming from one: lost shards get successors, every shard with a part loads it (LoadRequest -> LoadReport), and then
-// all of them resume. That is a new attempt, so no message of the previous one reaches it.
+// Resuming from one: lost shards get successors, every shard with a part loads it (PartLoadRequest -> PartLoadReport),
+// and then all of them resume. That is a new attempt, so no message of the previous one reaches it.
 #pragma once
 
 #include "catalog/checkpoints/checkpoint_round.h"
@@ -51,7 +51,7 @@ class ProgramCheckpointer {
   /// The entry frame was sent.
   void begin_attempt(const ElementDirectory& directory);
   void handle_attempt_report(ShardId sender, const AttemptReport& report);
-  void handle_report(ShardId sender, const LoadReport& report);
+  void handle_report(ShardId sender, const PartLoadReport& report);
   void handle_report(ShardId sender, const auto& report) {
     if (round_ && report.number == round_->get_cut().number) {
       round_->handle_report(sender, report);

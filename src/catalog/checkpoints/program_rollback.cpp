@@ -109,7 +109,7 @@ std::set<ShardId> ProgramCheckpointer::start_loading() {
   const CheckpointContext context{{state_.last_cut_number}, state_.successors};
   for (const auto& [shard, part] : checkpoint.parts) {
     services_.shard.send_message(context.successors.resolve_shard(shard),
-                                 encode_shard_message(LoadRequest{host_.get_attempt(), part, context}));
+                                 encode_shard_message(PartLoadRequest{host_.get_attempt(), part, context}));
   }
   // No shard of this attempt receives the entry frame.
   state_.attempt = {{.received_count = 1, .totals = checkpoint.totals}, true};
@@ -118,7 +118,7 @@ std::set<ShardId> ProgramCheckpointer::start_loading() {
   return loading_shards_ = list_required_shards();
 }
 
-void ProgramCheckpointer::handle_report(ShardId sender, const LoadReport& report) {
+void ProgramCheckpointer::handle_report(ShardId sender, const PartLoadReport& report) {
   if (!report.is_loaded) {
     services_.platform.reach_fault_point("rollback.checkpoint_lost");
     return host_.recompute_program("no site has an intact copy of a part of its checkpoint");
@@ -127,8 +127,8 @@ void ProgramCheckpointer::handle_report(ShardId sender, const LoadReport& report
     return;
   }
   for (const ShardId shard : host_.get_participants()) {
-    services_.shard.send_message(shard,
-                                 encode_shard_message(LoadRequest{.attempt = host_.get_attempt(), .is_resumed = true}));
+    services_.shard.send_message(
+        shard, encode_shard_message(PartLoadRequest{.attempt = host_.get_attempt(), .is_resumed = true}));
   }
   state_.attempt.is_loading = false;
   schedule_.record_attempt_start();

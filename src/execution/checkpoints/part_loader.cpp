@@ -16,7 +16,7 @@ PartLoader::PartLoader(CheckpointStore* store, MemoryServices& services, Shard& 
                        const RecordMap& records, AttemptFactory add_attempt)
     : store_(store), services_(services), shard_(shard), journal_(journal), add_attempt_(std::move(add_attempt)) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
-    start_load(decode<LoadRequest>(value));
+    start_load(decode<PartLoadRequest>(value));
   }
 }
 
@@ -25,7 +25,7 @@ std::vector<AttemptId> PartLoader::list_attempts() const {
   return {ids.begin(), ids.end()};
 }
 
-void PartLoader::handle_request(const LoadRequest& request) {
+void PartLoader::handle_request(const PartLoadRequest& request) {
   if (request.is_resumed) {
     return resume_attempt(request.attempt);
   }
@@ -34,7 +34,7 @@ void PartLoader::handle_request(const LoadRequest& request) {
   services_.platform.reach_fault_point("rollback.load_started");
 }
 
-void PartLoader::start_load(const LoadRequest& request) {
+void PartLoader::start_load(const PartLoadRequest& request) {
   Load& load = loads_[request.attempt] = {request};
   load.download =
       store_->load_object(request.attempt.program, request.part, [this, &load](std::optional<Message> part) {
@@ -68,7 +68,7 @@ void PartLoader::stage_part(Load& load, CheckpointPart part) {
 
 void PartLoader::report_load(const AttemptId& id, bool is_loaded) {
   shard_.send_message(get_home_shard(services_.membership.get_view(), id.program),
-                      encode_shard_message(LoadReport{id, is_loaded}));
+                      encode_shard_message(PartLoadReport{id, is_loaded}));
   services_.platform.reach_fault_point("rollback.load_reported");
 }
 

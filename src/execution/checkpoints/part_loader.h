@@ -22,7 +22,7 @@ class PartLoader {
 
   bool has_attempt(const AttemptId& id) const { return loads_.contains(id); }
   std::vector<AttemptId> list_attempts() const;
-  void handle_request(const LoadRequest& request);
+  void handle_request(const PartLoadRequest& request);
   /// Creates the attempt now if its part is loaded, and otherwise later. Does nothing unless has_attempt(`id`).
   void resume_attempt(const AttemptId& id);
   void cancel_attempt(const AttemptId& id);
@@ -31,7 +31,7 @@ class PartLoader {
 
  private:
   struct Load {
-    LoadRequest request;
+    PartLoadRequest request;
     CheckpointStore::Handle download;
     std::vector<Mutation> records;
     std::vector<CheckpointPart::ChannelMessage> messages;
@@ -39,7 +39,7 @@ class PartLoader {
     bool is_loaded = false;
   };
 
-  void start_load(const LoadRequest& request);
+  void start_load(const PartLoadRequest& request);
   void stage_part(Load& load, CheckpointPart part);
   void report_load(const AttemptId& id, bool is_loaded);
 

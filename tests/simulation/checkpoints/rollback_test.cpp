@@ -48,13 +48,30 @@ TEST(Checkpoints, StencilWithMessagesInFlightResumes) {
       fixture.run_for(30s);
       fixture.interrupt_power(fixture.list_running_sites());
     }
-    const std::string output = fixture.wait_for_output(fixture.program);
+    auto output = fixture.wait_for_output(fixture.program);
     EXPECT_EQ(fixture.get_info().rollback_count, cut_count);
     EXPECT_GT(fixture.count_fault_point("checkpoint.message_recorded"), 0);
     EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
     return output;
   };
   EXPECT_EQ(run_ring(4), run_ring(0));
+}
+
+TEST(Checkpoints, ProgramResumesWhileTheMachinesOfAPoolReturnOneByOne) {
+  Fixture fixture(Fixture::make_options(52));
+  fixture.submit_chains({.chain_count = 52, .duration = 150s});
+  fixture.run_for(60s);
+  const uint64_t promised_task_count = fixture.get_info().task_count;
+  fixture.run_for(60s);
+  const std::vector<size_t> sites = fixture.list_running_sites();
+  fixture.cut_power(sites);
+  for (const size_t index : sites) {
+    fixture.run_for(1s);
+    fixture.cluster.restart_site(index);
+  }
+  EXPECT_GE(fixture.get_info().task_count, promised_task_count);
+  fixture.expect_undisturbed_result();
+  EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
 }
 
 TEST(Checkpoints, DurableProgramNeverRollsBack) {

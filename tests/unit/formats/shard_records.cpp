@@ -45,7 +45,7 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<CheckpointPart>("CheckpointPart");
   types.add_decoded_type<CheckpointState>("CheckpointState");
   types.add_decoded_type<checkpoint::ObjectIndex>("ObjectIndex");
-  types.add_decoded_type<LoadRequest>("LoadRequest");
+  types.add_decoded_type<PartLoadRequest>("PartLoadRequest");
   types.add_decoded_type<ProgramManifest>("ProgramManifest");
   types.add_decoded_type<StoredInput>("StoredInput");
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
