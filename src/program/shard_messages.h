@@ -75,7 +75,8 @@ struct ProducerPause {
   int64_t duration_ns = 0;
 };
 
-using AttemptMessage = std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>, ProducerPause>;
+using AttemptMessage =
+    std::variant<ItemMessage, SlotToken, std::vector<ReadyFrame>, ProducerPause, std::vector<SlotToken>>;
 
 /// The only message that can give a shard work, and so the only one that termination detection counts.
 struct AttemptEnvelope {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "task/frame_bundle.h"
+
 namespace neap {
 namespace {
 
@@ -72,6 +74,26 @@ void check_item_changes(const TaskResult& result) {
   });
   if (conflict != changes.end()) {
     throw TaskError("{} has conflicting changes", describe_item(conflict->first));
+  }
+}
+
+void check_bundle(const NewFrame& bundle, size_t microthread_count) {
+  abi::FrameSpec spec = as_abi_spec(bundle.spec);
+  spec.microthread = abi::kEntryMicrothread;
+  check_frame_spec(spec, microthread_count);
+  if (spec.slot_count != 0 || bundle.is_update ||
+      std::ranges::any_of(bundle.spec.accesses, abi::is_write, &abi::Access::mode)) {
+    throw TaskError("a bundle of frames has slots or writes");
+  }
+  if (!bundle.spec.arguments.is_intact()) {
+    return;  // It is repaired like any damaged value, and never decoded.
+  }
+  const std::optional<std::vector<NewFrame>> frames = unbundle_frames(bundle.spec);
+  if (!frames) {
+    throw TaskError("a bundle of frames is malformed");
+  }
+  for (const NewFrame& frame : *frames) {
+    check_new_frame(frame, microthread_count);
   }
 }
 
@@ -167,7 +189,7 @@ void check_fusion_report(const Task& task, const TaskResult& result) {
 void check_task_result(const TaskResult& result, size_t microthread_count) {
   const auto check_call_effects = [microthread_count](const auto& effects) {
     for (const NewFrame& frame : effects.frames) {
-      check_new_frame(frame, microthread_count);
+      is_bundle(frame.spec) ? check_bundle(frame, microthread_count) : check_new_frame(frame, microthread_count);
     }
     std::ranges::for_each(effects.tokens, check_token);
     for (const KeyedToken& token : effects.keyed_tokens) {

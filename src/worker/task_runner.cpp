@@ -1,6 +1,7 @@
 #include "worker/task_runner.h"
 
 #include "base/assert.h"
+#include "task/frame_bundle.h"
 #include "task/task_checksums.h"
 #include "worker/fiber.h"
 #include "worker/task_host.h"
@@ -124,6 +125,7 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
         !are_fused_reads_intact(execution->task.fusion, execution->result->fusion.reads)) {
       return make_damaged_result(module_, execution->task);
     }
+    bundle_frames(execution->result->frames);
     add_output_checksums(*execution->result, execution->hashes);
     execution->result->run_time_ns = execution->run_time_ns;
     return std::move(*execution->result);

@@ -3,6 +3,7 @@
 #include "execution/checking/race_detector.h"
 #include "execution/frames/frame_graph.h"
 #include "task/forwarding_executor.h"
+#include "task/frame_bundle.h"
 
 namespace neap {
 namespace {
@@ -20,7 +21,13 @@ std::vector<FrameId> register_successors(const Effects& effects, RaceDetector& d
     }
   };
   for (const NewFrame& frame : effects.frames) {
-    add_successor(frame.id, frame.spec.accesses);
+    if (!is_bundle(frame.spec)) {
+      add_successor(frame.id, frame.spec.accesses);
+    } else if (const auto contents = unbundle_frames(frame.spec)) {
+      for (const NewFrame& content : *contents) {
+        add_successor(content.id, content.spec.accesses);
+      }
+    }
   }
   for (const Token& token : effects.tokens) {
     add_successor({token.slot.frame_high, token.slot.frame_low}, {});

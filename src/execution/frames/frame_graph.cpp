@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "task/frame_bundle.h"
 
 namespace neap {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
 /// The fired keys of an anchor must fit in one message together with its body.
 constexpr size_t kMaxKeyRangeCount = size_t{2} << 20U;
+constexpr size_t kMaxTokensPerMessage = 1024;
 constexpr size_t kMaxDescribedFrameCount = 3;
 
 size_t estimate_message_bytes(const Frame& frame) {
@@ -67,6 +69,11 @@ void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
       Overloaded{[&](ItemMessage& content) { handle_item_message(sender, std::move(content)); },
                  [&](ProducerPause& pause) { link_.get_backlog_throttle().start_pause(Duration(pause.duration_ns)); },
                  [&](SlotToken& token) { accept_token(std::move(token)); },
+                 [&](std::vector<SlotToken>& tokens) {
+                   for (SlotToken& token : tokens) {
+                     accept_token(std::move(token));
+                   }
+                 },
                  [&](std::vector<ReadyFrame>& frames) {
                    for (ReadyFrame& frame : frames) {
                      add_frame(std::move(frame.header), std::move(frame.slots));
@@ -143,6 +150,7 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
   // Spawned frames run newest first, so reversing them makes one site run them in program order.
   for (auto created = result.frames.rbegin(); created != result.frames.rend(); ++created) {
     FrameHeader header{created->id, std::move(created->spec), depth + created->origin.depth_offset};
+    header.initial_depth -= is_bundle(header.spec) ? 1 : 0;  // Its contents are one deeper.
     header.pool_interval = header.spec.slot_count == 0 ? intervals.take_last_interval() : PoolInterval();
     const std::optional<ItemId> anchor = select_anchor(header.spec, created->is_update, platform_.trade_offs);
     if (anchor) {
@@ -155,6 +163,14 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
       add_frame(std::move(header), {});
     }
   }
+  // Consecutive small tokens for one shard share a message.
+  ShardId receiver = kNoShard;
+  std::vector<SlotToken> pending_tokens;
+  const auto send_pending_tokens = [&] {
+    if (!pending_tokens.empty()) {
+      link_.send_to_peer(receiver, std::exchange(pending_tokens, {}));
+    }
+  };
   for (Token& token : result.tokens) {
     const SlotId& slot = token.slot;
     SlotToken message{{slot.frame_high, slot.frame_low},
@@ -164,10 +180,17 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
     if (const ShardId shard = link_.resolve_shard(slot.shard);
         shard == link_.get_shard().get_id() || shard <= kCatalogShardCount) {
       accept_token(std::move(message));
-    } else {
+    } else if (result.tokens.size() == 1 || message.slot.value.size() >= kMinAttachmentBytes) {
       link_.send_to_peer(shard, std::move(message));
+    } else {
+      if (shard != receiver || pending_tokens.size() == kMaxTokensPerMessage) {
+        send_pending_tokens();
+      }
+      receiver = shard;
+      pending_tokens.push_back(std::move(message));
     }
   }
+  send_pending_tokens();
   for (KeyedToken& token : result.keyed_tokens) {
     const ShardId neighbour_shard = token.anchor.low == resident_collection ? link_.get_shard().get_id() : kNoShard;
     const uint64_t message_count = link_.get_uncollected_message_count();

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "execution/task_dispatcher.h"
+#include "task/frame_bundle.h"
 
 namespace neap {
 namespace {
@@ -73,11 +74,23 @@ bool FrameRunner::submit_next_task() {
     return false;
   }
   ReadyQueue& ready_queue = graph_.get_ready_queue();
-  while (runnable_runs_.empty()) {
+  for (bool has_expanded_bundle = false; runnable_runs_.empty();) {
     if (ready_queue.empty() || link_.has_failed() || (fetching_count_ > 0 && fetching_count_ >= get_fetch_limit())) {
       return false;
     }
     Frame& frame = ready_queue.pop_frame();
+    if (is_bundle(frame.header.spec)) {
+      // The contents may all wait or go to other shards, and the event loop must run meanwhile.
+      if (std::exchange(has_expanded_bundle, true)) {
+        ready_queue.push_frame(frame);
+        dispatcher_.request_dispatch();
+        return false;
+      }
+      if (!expand_bundle(frame)) {
+        return false;
+      }
+      continue;
+    }
     if (graph_.forward_update(frame)) {
       on_frame_removed_();
       continue;
@@ -115,6 +128,21 @@ void FrameRunner::submit_interrupting_task() {
     runnable_runs_.pop_back();
     submit_task(*run, /*may_fuse=*/false);
   }
+}
+
+bool FrameRunner::expand_bundle(Frame& bundle) {
+  if (!bundle.header.spec.arguments.is_intact()) {
+    repair_value(link_, "the arguments of spawned frames");
+  } else if (std::optional<std::vector<NewFrame>> frames = unbundle_frames(bundle.header.spec)) {
+    TaskResult result{.frames = *std::move(frames)};
+    graph_.complete_frame(bundle, result);
+    link_.get_platform().reach_fault_point("bundle.expanded");
+    return true;
+  } else {
+    link_.fail_program("a spawned frame accesses an item whose handle is not valid in this program");
+  }
+  graph_.get_ready_queue().push_frame(bundle);
+  return false;
 }
 
 void FrameRunner::start_run(Frame& frame) {

@@ -102,6 +102,8 @@ class FrameRunner {
   size_t get_fetch_limit() const;
   /// Omits the fusion plan.
   Task make_task(const Run& run) const;
+  /// Returns false, and queues `bundle` again, if it is damaged or invalid.
+  bool expand_bundle(Frame& bundle);
   void start_run(Frame& frame);
   void submit_task(Run& run, bool may_fuse);
   void plan_fusion(Run& run, Task& task);

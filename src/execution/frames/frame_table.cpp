@@ -5,6 +5,14 @@
 #include "memory/record_key.h"
 
 namespace neap {
+namespace {
+
+/// A record of several small tokens has this after the index of the first in its key.
+constexpr uint8_t kTokenGroupMarker = 1;
+constexpr size_t kMinTokenGroupLength = 16;
+constexpr size_t kMaxTokenGroupLength = 1024;
+
+}  // namespace
 
 FrameTable::FrameTable(Shard& shard, std::string key_prefix, const RecordMap& records)
     : shard_(shard), key_prefix_(std::move(key_prefix)) {
@@ -18,6 +26,11 @@ FrameTable::FrameTable(Shard& shard, std::string key_prefix, const RecordMap& re
         if (slots[index].depth > 0) {
           fill_slot(*frame, index, std::move(slots[index]));
         }
+      }
+    } else if (key.size() > header_key_size + sizeof(uint32_t)) {
+      NEAP_ASSERT(frame != nullptr);
+      for (auto& [index, slot] : decode<TokenGroup>(value)) {
+        fill_slot(*frame, index, std::move(slot));
       }
     } else {
       NEAP_ASSERT(frame != nullptr);
@@ -105,9 +118,25 @@ void FrameTable::collect_changes(std::vector<Mutation>& mutations) {
       mutations.push_back(
           {Mutation::Kind::kPut, make_record_key(key_prefix_, frame->header.id), encoder.take_message()});
     }
-    for (const uint32_t index : std::exchange(frame->unsaved_slots, {})) {
-      mutations.push_back(
-          {Mutation::Kind::kPut, make_record_key(key_prefix_, frame->header.id, index), encode(frame->slots[index])});
+    collect_tokens(*frame, mutations);
+  }
+}
+
+void FrameTable::collect_tokens(Frame& frame, std::vector<Mutation>& mutations) const {
+  const std::vector<uint32_t> indexes = std::exchange(frame.unsaved_slots, {});
+  TokenGroup group;
+  for (const uint32_t index : indexes) {
+    const SlotValue& slot = frame.slots[index];
+    if (indexes.size() < kMinTokenGroupLength || slot.value.size() >= kMinAttachmentBytes) {
+      mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, frame.header.id, index), encode(slot)});
+    } else {
+      group.emplace_back(index, slot);
+    }
+    if (group.size() == kMaxTokenGroupLength || (!group.empty() && index == indexes.back())) {
+      mutations.push_back({Mutation::Kind::kPut,
+                           make_record_key(key_prefix_, frame.header.id, group.front().first, kTokenGroupMarker),
+                           encode(group)});
+      group.clear();
     }
   }
 }

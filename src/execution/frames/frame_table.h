@@ -10,10 +10,12 @@
 namespace neap {
 
 /// The frames of one attempt in one shard, and their records. A frame's first record has its header and the slots that
-/// are filled by then. Each later token is a separate record, so a token is replicated once. A frame that is created
-/// and consumed within one batch is never replicated.
+/// are filled by then. Later tokens are separate records, singly or in groups, so a token is replicated once. A frame
+/// that is created and consumed within one batch is never replicated.
 class FrameTable {
  public:
+  using TokenGroup = std::vector<std::pair<uint32_t, SlotValue>>;  ///< With their slot indexes.
+
   FrameTable(Shard& shard, std::string key_prefix, const RecordMap& records);
 
   Frame* find_frame(const FrameId& id);
@@ -30,6 +32,7 @@ class FrameTable {
 
  private:
   void mark_changed(Frame& frame);
+  void collect_tokens(Frame& frame, std::vector<Mutation>& mutations) const;
 
   Shard& shard_;
   std::string key_prefix_;

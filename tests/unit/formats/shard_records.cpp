@@ -8,6 +8,7 @@
 #include "execution/checkpoints/checkpoint_part.h"
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/element_ranges.h"
+#include "execution/frames/frame_table.h"
 #include "membership/view_delta.h"
 #include "replication/protocol.h"
 #include "replication/value_parts.h"
@@ -65,6 +66,8 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<ProgramCoordinator::Record>("ProgramRecord");
   types.add_decoded_type<ShardMessage>("ShardMessage");
   types.add_decoded_type<SlotValue>("SlotValue");
+  types.add_decoded_type<FrameTable::TokenGroup>("TokenGroup");
+  types.add_decoded_type<std::vector<NewFrame>>("FrameBundle");
   types.add_decoded_type<ValuePart>("ValuePart");
   types.add_decoded_type<ViewDelta>("ViewDelta");
   types.add_decoded_type<WriteHistory::Entry>("WriteHistoryEntry");
