@@ -58,3 +58,59 @@ On **separate machines**, half of the cores were busy after 0.9 s, but only 45 t
 was not isolated. The last file was written about 4 s after the last task. The tail still lasted 19.5 s, while the last members ran.
 About 40 forecasts, including the largest, were last seen running between 418 and 432 s of 444. By calculation their download
 takes 15 s, so it would limit that tail even without late members. The large forecasts should end earlier than the others.
+
+## Packed inputs, and cheaper result files
+
+An eighth of the long night should take 130 s, so the 30 s of the upload and the 12 s or more of the download now matter.
+All figures are from **one host** at a load of 50 to 70 on 32 cores.
+
+| Roofline, for a client with 90 MB/s and 8 cores | Before | After |
+|---|---|---|
+| Upload: terrain with halos, and 60 modules of 1 MB | 1.4 GB, 15.5 s | 0.48 GB, 5.3 s |
+| Download, one member, scaled from the table below | 1.1 GB, 12 s | 0.32 GB, 3.6 s |
+| Client CPU for the files, one member, scaled likewise | 10 s | 4.5 s |
+| Download, eight members | 12 s | 12 s |
+
+### Upload
+
+The earlier objection to a packed bed was that each task would unpack it. A task that unpacks into a private item would send
+the raw bed to its backup and to the other members. So the runtime packs: the client encodes, the catalog never looks inside,
+and a shard that obtains a copy decodes it once. Backups, checkpoints and the fetch after each move shrink too. A holder keeps
+both forms, because it serves the packed one: 1.3 bytes a cell more.
+
+The codec takes differences of the bit patterns along both axes, and compresses their byte planes with Zstandard.
+
+| Terrain | Generated | Tidal marsh | Gully | SRTM | Catchment in NODATA |
+|---|---|---|---|---|---|
+| Bits a cell | about 10 | 14.3 | 15.3 | 7.9 | 7.8 |
+
+It packs 230 MB/s and unpacks 600 to 900 MB/s, so unpacking costs a daemon about what receiving the saved bytes did.
+Inputs had also been left out of the client's direct routes, so the gateway's link carried all of them besides its own backups.
+
+The night with `--detach`, to six sites without workers, at 720 Mbit/s and 2 ms, alternately:
+
+| Submitted after, in seconds | Largest | Last | On the sites' disks |
+|---|---|---|---|
+| Before | 4.6, 6.2, 5.7 | 23.4, 28.7, 29.6 | 3,524 MiB |
+| Packed, and direct routes | 1.7, 2.5, 3.6 | 8.3, 12.8, 13.7 | 956 MiB |
+
+UPLOAD_STEPS
+
+### Tail
+
+The files must keep their bytes, which fixes libdeflate at level 1. The rest could go: libtiff's scalar predictor, compressing
+dry blocks and equal layers repeatedly, and one thread for each layer. GDAL now writes only the header, rows of blocks are
+encoded on eight threads, and libtiff appends them. A test compares the bytes with GDAL's. With one member, the maximum and
+all percentiles are equal, so a part sends a marker for a repeated layer.
+
+| `collect` after heavy rain, three runs | Output | Client CPU, with 0.15 s of start-up |
+|---|---|---|
+| One member of 2,000² cells | 16.9 MB, then 5.0 | 1.15 to 1.28 s, then 0.59 to 0.67 |
+| Eight members of 1,200² | 6.6 MB, unchanged | 0.55 to 0.57 s, then 0.45 to 0.48 |
+
+The second row is the gain of the encoder alone. libdeflate is now 44% of the time, and unpacking 12%. `finish_tile` and
+`compute_statistics` run their bands in parallel loops; that gain was not measured.
+
+Left: with many members, the download is still the limit if all forecasts end together. By the table further up, prediction
+across layers with an entropy coder would save 30%, and add to a client CPU time that is about as long. Staggered ends
+would hide nearly all of it. The output still passes through one catalog shard, and each forecast uploads the same module.
