@@ -20,7 +20,7 @@ were measured only together.
 | Before | 1.3 and 1.5 s | Unfinished after 20 s, and after 90 s | 4 in 20 s | 885 MiB |
 | After | 0.96 s | 4.7 s | 0 | 434 MiB |
 
-BAG_RESULT
+A similar program with two arguments for each leaf took 0.8 and 3.5 s, with no suspicion.
 
 Left: the daemons still spend 4 µs on a leaf, so a bag stays far slower than a fused tree. A worker could run a bundle as a
 fused task, and the tokens could be stored as one array. Checking the bundles of a result, and creating and starting the

@@ -94,7 +94,10 @@ The night with `--detach`, to six sites without workers, at 720 Mbit/s and 2 ms,
 | Before | 4.6, 6.2, 5.7 | 23.4, 28.7, 29.6 | 3,524 MiB |
 | Packed, and direct routes | 1.7, 2.5, 3.6 | 8.3, 12.8, 13.7 | 956 MiB |
 
-UPLOAD_STEPS
+Those two changes were measured only together. One thread then packed no faster than the link sent, and small forecasts waited
+mostly for round trips. With four packing threads and three times as many cells of small uploads in flight, the last forecast
+was submitted after 9.0, 8.8 and 8.7 s, against 12.0, 12.0 and 12.1 s in alternate runs. The client's CPU time is now 10.5 s
+instead of 6.7 s. How much of the remaining 3.5 s above the roofline is the host's load is not known.
 
 ### Tail
 
