@@ -17,16 +17,8 @@ constexpr Duration kTimeSlice = 50ms;
 constexpr Duration kTaskOverhead = 2us;
 /// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
 constexpr Duration kMinBackfillTime = 2ms;
-/// Backfill leaves workers free for a collection that spans sites and is this much of its rounds further behind.
-constexpr double kMinLagFraction = 0.02;
-/// Its parallel loops use those workers' cores meanwhile, but a task keeps no more busy than this on average.
+/// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
 constexpr double kMaxBackfillThreadCount = 2;
-
-/// Returns the fraction of their rounds that the anchors of `runner` have yet to run, or 0 if it has none.
-double get_remaining_fraction(const FrameRunner& runner) {
-  const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
-  return anchors.anchor_count > 0 ? 1.0 * anchors.remaining_time / anchors.run_time : 0;
-}
 
 }  // namespace
 
@@ -100,11 +92,7 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
 }
 
 size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
-  const auto is_lagging = [&](const FrameRunner* other) {
-    return other->get_graph().is_coupled() && get_rank(*other) < get_rank(runner) &&
-           get_remaining_fraction(*other) > get_remaining_fraction(runner) + kMinLagFraction;
-  };
-  if (runner.get_mean_run_time() < kMinBackfillTime || std::ranges::none_of(runners_, is_lagging)) {
+  if (runner.get_mean_run_time() < kMinBackfillTime || compute_lead_fraction(runner, runners_) < kLeadFractionUnit) {
     return SIZE_MAX;
   }
   const double thread_count =

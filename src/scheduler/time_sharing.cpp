@@ -18,10 +18,29 @@ TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, 
   }
   const Duration mean_time = total_time / stencil_count;
   const float ratio = static_cast<float>(mean_time.count()) / static_cast<float>(round_time.count());
-  return {std::min(ratio, kMaxChargeRate) / (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1), mean_time};
+  const auto lead_factor = static_cast<float>(std::exp2(compute_lead_fraction(runner, runners) / kLeadFractionUnit));
+  return {std::min(ratio, kMaxChargeRate) * std::min(lead_factor, kCoupledShareRatio) /
+              (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1),
+          mean_time};
 }
 
 }  // namespace
+
+double get_remaining_fraction(const FrameRunner& runner) {
+  const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
+  return anchors.anchor_count > 0 ? 1.0 * anchors.remaining_time / anchors.run_time : 1;
+}
+
+double compute_lead_fraction(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
+  double lead_fraction = 0;
+  for (const FrameRunner* other : runners) {
+    if (other->get_graph().is_coupled() &&
+        other->get_link().get_urgency().deadline_unix_ms <= runner.get_link().get_urgency().deadline_unix_ms) {
+      lead_fraction = std::max(lead_fraction, get_remaining_fraction(*other) - get_remaining_fraction(runner));
+    }
+  }
+  return lead_fraction;
+}
 
 TimeShare compute_time_share(const FrameRunner& runner, std::span<FrameRunner* const> runners) {
   if (const Duration round_time = runner.get_graph().get_anchors().get_loads().get_total().run_time;

@@ -14,6 +14,14 @@ struct TimeShare {
   Duration credit{};
 };
 
+/// A stencil's share of a site halves with each such lead, and from the first on it leaves workers free.
+inline constexpr double kLeadFractionUnit = 0.02;
+
+/// Returns the fraction of their rounds that the anchors of `runner` have yet to run, or 1 if it has none.
+double get_remaining_fraction(const FrameRunner& runner);
+/// Returns by what fraction of its rounds `runner` is ahead of those of `runners` that span sites and are as urgent.
+double compute_lead_fraction(const FrameRunner& runner, std::span<FrameRunner* const> runners);
+
 /// `runners` are all those of the site, `runner` included.
 TimeShare compute_time_share(const FrameRunner& runner, std::span<FrameRunner* const> runners);
 
