@@ -65,6 +65,9 @@ std::vector<Participant> Planner::list_candidates(const LocalParts::Totals& tota
 
 bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const LocalParts::Totals& totals) {
   NEAP_ASSERT(!is_planning());
+  if (membership_.get_view().sites.size() == 1) {
+    return false;
+  }
   AttemptLink& link = totals.runner->get_link();
   session_ = {.request = {plan_id, collection, link.get_shard().get_kind(), link.get_urgency().deadline_unix_ms},
               .filter = link.get_site_filter(),

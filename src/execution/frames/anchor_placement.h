@@ -35,8 +35,8 @@ class AnchorPlacement {
 
   size_t get_body_size(const ItemId& anchor) const;
   bool is_resident(const ItemId& anchor) const;
-  /// A frame on `anchor` has run. `is_awaited` says whether other shards wait for the frames of this one.
-  void record_result(const ItemId& anchor, const TaskResult& result, bool is_awaited);
+  /// A frame on the anchor `id` has run. `is_awaited` says whether other shards wait for the frames of this one.
+  void record_result(const ItemId& id, const TaskResult& result, bool is_awaited);
   void record_reads(const ItemId& anchor, std::span<const ItemSnapshot> items);
   static void record_received_token(Frame& frame, const KeyedSlotToken& token);
   /// `frame` is keyed, and has just fired or arrived.
