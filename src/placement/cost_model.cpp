@@ -16,7 +16,7 @@ constexpr double kTransferRoundTripCount = 4;
 /// Assumed to remain of a new collection that reports no progress.
 constexpr double kMinRemainingRoundCount = 4;
 constexpr double kMinWasteWeight = 0.3;
-constexpr int kBisectionStepCount = 30;
+constexpr int kBisectionStepCount = 40;
 
 }  // namespace
 
@@ -26,7 +26,7 @@ size_t count_parts(std::span<const Part> parts) {
 
 CostModel::CostModel(const Snapshot& snapshot, const Parameters& parameters)
     : snapshot_(snapshot), parameters_(parameters) {
-  NEAP_ASSERT(!snapshot.anchors.empty() && snapshot.remaining_fraction > 0);
+  NEAP_ASSERT(!snapshot.anchors.empty() && snapshot.weight > 0);
   for (const Anchor& anchor : snapshot.anchors) {
     NEAP_ASSERT(anchor.site < snapshot.sites.size() && anchor.work_s > 0);
     total_work_s_ += anchor.work_s;
@@ -88,17 +88,17 @@ double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, s
   if (part.anchor_count == 0 || site.core_count == 0) {
     return part.anchor_count == 0 ? 0 : kUnboundedTimeS;
   }
-  const double fraction = snapshot_.remaining_fraction;
-  const double part_load_s = fraction * (part.work_s + compute_cut_work_s(part)) / site.get_capacity();
+  const double weight = snapshot_.weight;
+  const double part_load_s = weight * (part.work_s + compute_cut_work_s(part)) / site.get_capacity();
   const double frame_time_s = part.span_s / site.speed;
   if (!is_spanning(part_count)) {
-    return std::max(site.compute_backfill_time_s(part_load_s, site_index == sole_site_), fraction * frame_time_s);
+    return std::max(site.compute_backfill_time_s(part_load_s, site_index == sole_site_), weight * frame_time_s);
   }
   // The more work a site has, the more of it overlaps the wait for tokens.
   const double spanning_time_s =
-      std::hypot(site.spanning_load_s + part_load_s, fraction * (frame_time_s + token_latency_s_));
+      std::hypot(site.spanning_load_s + part_load_s, weight * (frame_time_s + token_latency_s_));
   return std::max({site.load_s + part_load_s, compute_slack(part_count) * spanning_time_s,
-                   fraction * part.cut_bytes / site.bytes_per_s});
+                   weight * part.cut_bytes / site.bytes_per_s});
 }
 
 double CostModel::compute_largest_finish_time_s(std::span<const Part> parts) const {
@@ -127,19 +127,19 @@ double CostModel::bound_cost(const Shares& shares) const {
 
 Shares CostModel::divide_work(std::span<const uint32_t> sites, double work_s, size_t part_count) const {
   const double slack = compute_slack(part_count);
-  const double fraction = snapshot_.remaining_fraction;
+  const double weight = snapshot_.weight;
   Shares shares{INFINITY, std::vector<double>(sites.size())};
   const auto fill_sites = [&](double finish_time_s) {
     std::ranges::transform(sites, shares.works_s.begin(), [&](uint32_t index) {
       const Site& site = snapshot_.sites[index];
       const double load_s = std::min(finish_time_s - site.load_s, finish_time_s / slack - site.spanning_load_s);
-      return std::max(load_s, 0.0) * site.get_capacity() / fraction;
+      return std::max(load_s, 0.0) * site.get_capacity() / weight;
     });
     return std::reduce(shares.works_s.begin(), shares.works_s.end());
   };
   for (const uint32_t index : sites) {
     if (const Site& site = snapshot_.sites[index]; site.core_count > 0) {
-      const double load_s = std::max(site.load_s, site.spanning_load_s) + fraction * work_s / site.get_capacity();
+      const double load_s = std::max(site.load_s, site.spanning_load_s) + weight * work_s / site.get_capacity();
       shares.finish_time_s = std::min(shares.finish_time_s, 2 * slack * load_s);
     }
   }
@@ -163,12 +163,13 @@ double CostModel::compute_gain_s(double old_cost, double new_cost, double added_
             kMinRemainingRoundCount * total_work_s_ / total_capacity_) *
            std::log(old_cost / new_cost);
   }
+  const double round_time_s = old_cost / snapshot_.weight;
   // A program that reports no progress is expected to run for as long again.
   const double remaining_s = snapshot_.total_round_count > 0
-                                 ? old_cost * snapshot_.total_round_count
-                                 : std::max(snapshot_.age_s, kMinRemainingRoundCount * old_cost);
-  const double horizon_s =
-      added_time_s + parameters_.settled_time_factor * snapshot_.settled_s + kMinRemainingRoundCount * old_cost;
+                                 ? round_time_s * snapshot_.remaining_fraction * snapshot_.total_round_count
+                                 : std::max(snapshot_.age_s, kMinRemainingRoundCount * round_time_s);
+  const double horizon_s = added_time_s + parameters_.settled_time_factor * snapshot_.settled_s +
+                           kMinRemainingRoundCount * std::min(round_time_s, total_work_s_);
   return std::min(horizon_s * std::log(old_cost / new_cost), remaining_s * (1 - new_cost / old_cost));
 }
 

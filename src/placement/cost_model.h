@@ -1,6 +1,6 @@
 // What an assignment of a collection's anchors costs, and what changing to it gains.
 //
-//   part_load   = remaining_fraction * (work + CPU time of the cut edges) / (core_count * speed)
+//   part_load   = weight * (work + CPU time of the cut edges) / (core_count * speed)
 //   finish_time = max(load + part_load, cut bytes / bandwidth,
 //                     slack * hypot(spanning_load + part_load, longest frame + token latency))
 //   waste       = part_count ^ part_count_exponent * (1 + CPU time of the cut edges / work)

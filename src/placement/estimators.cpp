@@ -26,6 +26,10 @@ double smooth_mean(double mean, double sample, uint32_t sample_count, double wei
 
 }  // namespace
 
+double compute_weight(double remaining_fraction, const Parameters& parameters) {
+  return std::pow(remaining_fraction, parameters.lag_exponent);
+}
+
 double smooth_work_s(double mean_s, double sample_s, uint32_t sample_count, double interval_s,
                      const Parameters& parameters) {
   return smooth_mean(mean_s, sample_s, sample_count, interval_s / parameters.smoothing_time_s);

@@ -10,6 +10,9 @@
 
 namespace neap::placement {
 
+/// Returns the factor by which the time of a collection's round counts as load.
+double compute_weight(double remaining_fraction, const Parameters& parameters);
+
 /// Returns an anchor's mean work after a further frame, which is its `sample_count`-th and follows the previous one by
 /// `interval_s`.
 double smooth_work_s(double mean_s, double sample_s, uint32_t sample_count, double interval_s,

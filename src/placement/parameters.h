@@ -9,6 +9,9 @@ namespace neap::placement {
 struct Parameters {
   // The cost model.
 
+  /// Work counts as load with this power of the fraction of its rounds that remain. With 1, sites of equal load finish
+  /// together. With more, a collection that lags displaces those that lead, until it has caught up.
+  double lag_exponent = 3;
   /// A token between two sites costs each of them this much CPU time, plus `token_byte_cpu_s` for each byte.
   double token_cpu_s = 30e-6;
   double token_byte_cpu_s = 8e-9;
@@ -26,7 +29,7 @@ struct Parameters {
   double horizon_s = 10;
   /// A plan is credited with its gain for this multiple of the time since the collection last moved. So a collection
   /// moves once a bad placement has cost it as much as the stall will.
-  double settled_time_factor = 1;
+  double settled_time_factor = 2;
   /// A relative fall in cost below this is taken for measurement noise.
   double min_relative_gain = 0.015;
   /// The same, for a plan that moves all of the work: its run times on the new sites are only estimates.
@@ -49,7 +52,7 @@ struct Parameters {
   /// The interval between a collection's plans doubles from the first to the second while they move nothing.
   double min_plan_interval_s = 0.004;
   double max_plan_interval_s = 0.5;
-  /// A site whose transfers will take longer than this starts or gets no further part.
+  /// A site whose transfers will take longer than this neither sends nor gets a collection that spans no sites.
   double max_transfer_backlog_s = 0.5;
   /// A transfer that has not ended this long after its expected end no longer blocks further plans.
   double transfer_timeout_s = 5;

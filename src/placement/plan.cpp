@@ -76,7 +76,7 @@ class Planner {
   double compute_gain_s(double new_cost, bool is_long_term) const {
     const auto part_count = static_cast<double>(old_part_count_);
     return model_.compute_gain_s(old_cost_, new_cost,
-                                 is_long_term ? kLongTermHorizonCount * parameters_.horizon_s : 0) *
+                                 is_long_term && !is_evacuation_ ? kLongTermHorizonCount * parameters_.horizon_s : 0) *
            part_count / (part_count + snapshot_.missing_part_count);
   }
 

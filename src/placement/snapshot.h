@@ -1,8 +1,8 @@
 // The input of a plan: the anchors of one collection, and the sites that have or could get them.
 //
 // *Work* is run time on a core of speed 1. A *round* is one frame on each anchor. A *part* is the anchors of one
-// collection on one site. A *load* is the time for which a site's cores are occupied by a round, times the fraction of
-// the collection's rounds that remain. So sites of equal load finish together.
+// collection on one site. A *load* is the time for which a site's cores are occupied by a round, times the weight of
+// its collection, which grows with the fraction of the rounds that remain.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -52,6 +52,7 @@ struct Snapshot {
   std::vector<Anchor> anchors;  ///< In the order of their ids, in which neighbours tend to be close.
   bool is_coupled = false;      ///< The anchors wait for each other's tokens, so all parts have the slowest one's pace.
   double remaining_fraction = 1;
+  double weight = 1;             ///< See compute_weight().
   double total_round_count = 0;  ///< 0 if the frames report no progress.
   double age_s = 0;              ///< For how long the program has run.
   double settled_s = 0;          ///< For how long the collection has run since it was last moved or stalled.

@@ -192,11 +192,11 @@ void Balancer::handle_message(SiteId sender, const SnapshotRequest& request) {
   }
   const bool is_candidate = part.anchors.empty();
   part.main_shard = is_candidate ? select_shard_(request.shard_kind) : part.main_shard;
-  // Two plans that both took the site for light would overload it.
-  const bool accepts_part = part.main_shard != kNoShard && !platform_.is_under_memory_pressure() &&
-                            !dispatcher_.is_replaying() &&
-                            reply.site.transfer_backlog_s <= parameters_.max_transfer_backlog_s &&
-                            std::ranges::none_of(std::views::values(locks_), &Lock::is_candidate);
+  // Two plans that both took the site for light would overload it. But a spanning collection displaces backfill.
+  const bool accepts_part =
+      part.main_shard != kNoShard && !platform_.is_under_memory_pressure() && !dispatcher_.is_replaying() &&
+      (request.is_spanning || (reply.site.transfer_backlog_s <= parameters_.max_transfer_backlog_s &&
+                               std::ranges::none_of(std::views::values(locks_), &Lock::is_candidate)));
   if ((!is_candidate || accepts_part) && lock_collection(collection, request.plan_id, is_candidate)) {
     reply.part = std::move(part);
   }

@@ -31,14 +31,15 @@ std::map<CollectionId, LocalParts::Totals> LocalParts::list_totals() const {
     if (!is_plannable(*runner)) {
       continue;
     }
-    AnchorPlacement& placement = runner->get_graph().get_placement();
-    for (const auto& [key, load] : placement.get_loads().get_collections()) {
+    AnchorPlacement& anchors = runner->get_graph().get_placement();
+    for (const auto& [key, load] : anchors.get_loads().get_collections()) {
       Totals& totals = all_totals[{runner->get_link().get_id(), key}];
       totals.runner = std::cmp_greater(load.anchor_count, totals.anchor_count) ? runner : totals.runner;
-      totals.work_s += convert_to_seconds(load.remaining_time) * speed_estimator_.get_speed();
+      totals.work_s += convert_to_seconds(load.run_time) * speed_estimator_.get_speed() *
+                       placement::compute_weight(1.0 * load.remaining_time / load.run_time, parameters_);
       totals.anchor_count += load.anchor_count;
       totals.absent_count += load.absent_count;
-      totals.is_spanning |= !placement.list_peer_shards(key).empty();
+      totals.is_spanning |= !anchors.list_peer_shards(key).empty();
       ++totals.shard_count;
     }
   }
@@ -47,6 +48,11 @@ std::map<CollectionId, LocalParts::Totals> LocalParts::list_totals() const {
 
 PartSnapshot LocalParts::take_snapshot(const CollectionId& collection, size_t max_anchor_count) {
   PartSnapshot part;
+  // The stall of a plan lasts until the moved anchors run.
+  const auto stall = stall_times_.find(collection);
+  const bool is_settling =
+      stall != stall_times_.end() &&
+      convert_to_seconds(platform_.loop.get_time() - stall->second) < 2 * parameters_.max_plan_interval_s;
   size_t main_count = 0;
   for (FrameRunner* runner : list_runners(collection.attempt)) {
     AnchorPlacement& placement = runner->get_graph().get_placement();
@@ -57,13 +63,12 @@ PartSnapshot LocalParts::take_snapshot(const CollectionId& collection, size_t ma
     }
     std::ranges::move(anchors, std::back_inserter(part.anchors));
     std::ranges::copy(placement.list_peer_shards(collection.key), std::back_inserter(part.peer_shards));
-    if (runner->get_backlog_count() == 0 && runner->get_run_count() == runner->get_fetching_count() &&
+    if (is_settling && runner->get_backlog_count() == 0 && runner->get_run_count() == runner->get_fetching_count() &&
         platform_.loop.get_time() - runner->get_graph().get_last_ready_time() > kMinStallTime) {
       record_stall(collection);
     }
     part.age_s = std::max(part.age_s, convert_to_seconds(runner->get_link().get_age()));
   }
-  const auto stall = stall_times_.find(collection);
   part.settled_s =
       stall == stall_times_.end() ? part.age_s : convert_to_seconds(platform_.loop.get_time() - stall->second);
   return part;

@@ -19,13 +19,18 @@ PlanBuilder::PlanBuilder(const SnapshotRequest& request, std::span<const Partici
     snapshot_.sites.push_back(participant.site);
     snapshot_.age_s = std::max(snapshot_.age_s, participant.part.age_s);
   }
-  add_anchors();
+  add_anchors(parameters);
   subtract_part_loads(parameters.default_work_s);
   placement::estimate_unmeasured_work(snapshot_, parameters);
   add_edges();
+  // A spanning collection has priority, so only other spanning ones displace it as it advances.
+  const double backfill_factor = request.is_spanning ? snapshot_.weight / snapshot_.remaining_fraction : 1;
+  for (placement::Site& site : snapshot_.sites) {
+    site.load_s = std::lerp(site.spanning_load_s, site.load_s, backfill_factor);
+  }
 }
 
-void PlanBuilder::add_anchors() {
+void PlanBuilder::add_anchors(const placement::Parameters& parameters) {
   // An anchor that moves between two replies is in both.
   absl::btree_map<ItemId, std::pair<const AnchorLoad*, uint32_t>> entries;
   absl::flat_hash_map<ItemId, double> reader_counts;
@@ -51,6 +56,7 @@ void PlanBuilder::add_anchors() {
          load->body_bytes + read_item.byte_count / reader_counts[read_item.id] + kAnchorOverheadBytes});
   }
   snapshot_.remaining_fraction = work_s > 0 ? remaining_work_s / work_s : 1;
+  snapshot_.weight = placement::compute_weight(snapshot_.remaining_fraction, parameters);
   snapshot_.settled_s = settled_sum_s / static_cast<double>(std::max<size_t>(loads_.size(), 1));
   snapshot_.total_round_count = progress_step_sum > 0 ? work_s / progress_step_sum : 0;
   for (size_t index = 0; index < loads_.size() && !snapshot_.is_coupled; ++index) {
@@ -78,7 +84,7 @@ void PlanBuilder::subtract_part_loads(double default_work_s) {
   for (const placement::Anchor& anchor : snapshot_.anchors) {
     if (placement::Site& site = snapshot_.sites[anchor.site]; site.core_count > 0) {
       const double load_s =
-          (anchor.work_s > 0 ? snapshot_.remaining_fraction * anchor.work_s : default_work_s) / site.get_capacity();
+          (anchor.work_s > 0 ? snapshot_.weight * anchor.work_s : default_work_s) / site.get_capacity();
       site.load_s = std::max(site.load_s - load_s, 0.0);
       site.spanning_load_s -= participants_[anchor.site].part.peer_shards.empty() ? 0 : load_s;
       site.spanning_load_s = std::clamp(site.spanning_load_s, 0.0, site.load_s);
@@ -97,7 +103,7 @@ std::vector<TransferOrder> PlanBuilder::make_orders(const placement::Plan& plan)
   for (size_t index = 0; index < loads_.size(); ++index) {
     const placement::Anchor& anchor = snapshot_.anchors[index];
     const uint32_t receiver = plan.assignment[index];
-    orders[receiver].load_s += snapshot_.remaining_fraction * anchor.work_s / snapshot_.sites[receiver].get_capacity();
+    orders[receiver].load_s += snapshot_.weight * anchor.work_s / snapshot_.sites[receiver].get_capacity();
     if (receiver != anchor.site) {
       transfers[{anchor.site, receiver}].push_back(loads_[index]->id);
       if (const auto& read_item = loads_[index]->read_item; read_item && read_item->id.kind == ItemKind::kInput) {

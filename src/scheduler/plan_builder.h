@@ -23,7 +23,7 @@ class PlanBuilder {
   std::vector<TransferOrder> make_orders(const placement::Plan& plan) const;
 
  private:
-  void add_anchors();
+  void add_anchors(const placement::Parameters& parameters);
   void add_edges();
   /// Makes the loads of the sites those of their other anchors.
   void subtract_part_loads(double default_work_s);

@@ -32,6 +32,7 @@ struct SnapshotRequest {
   CollectionId collection;
   ShardKind shard_kind = ShardKind::kRecomputable;
   int64_t deadline_unix_ms = INT64_MAX;
+  bool is_spanning = false;
   bool is_evacuation = false;  ///< The plan replaces one whose transfers have not started.
 };
 

@@ -41,7 +41,7 @@ Participant Planner::describe_local_site() const {
 
 bool Planner::may_start_part(SiteId id, const placement::Site& site) const {
   return is_working_site(membership_.get_view(), id, session_.filter) &&
-         site.transfer_backlog_s <= parameters_.max_transfer_backlog_s;
+         (session_.request.is_spanning || site.transfer_backlog_s <= parameters_.max_transfer_backlog_s);
 }
 
 std::vector<Participant> Planner::list_candidates(const LocalParts::Totals& totals) const {
@@ -69,7 +69,8 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
     return false;
   }
   AttemptLink& link = totals.runner->get_link();
-  session_ = {.request = {plan_id, collection, link.get_shard().get_kind(), link.get_urgency().deadline_unix_ms},
+  session_ = {.request = {plan_id, collection, link.get_shard().get_kind(), link.get_urgency().deadline_unix_ms,
+                          totals.is_spanning},
               .filter = link.get_site_filter(),
               .start_time = platform_.loop.get_time(),
               .last_drawn_site = platform_.loop.generate_random()};
@@ -243,8 +244,8 @@ void Planner::finish_plan() {
     const Participant& participant = session_.participants[index];
     send_scheduler_message(messenger_, participant.id, orders[index]);
     if (plan.is_accepted()) {
-      placement::Site site = builder.get_snapshot().sites[index];
-      site.load_s += orders[index].load_s;
+      placement::Site site = participant.site;
+      site.load_s += participant.part.anchors.empty() ? orders[index].load_s : 0;
       site.transfer_backlog_s += orders[index].transfer_time_s;
       candidates_.record_site(participant.id, site);
     }

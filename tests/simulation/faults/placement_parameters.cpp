@@ -7,7 +7,8 @@ namespace neap::faults {
 namespace {
 
 placement::Parameters generate_parameters(RandomSource& random) {
-  return {.token_cpu_s = random.draw_value({1e-7, 30e-6, 1e-3}),
+  return {.lag_exponent = random.draw_value({1.0, 3.0, 5.0}),
+          .token_cpu_s = random.draw_value({1e-7, 30e-6, 1e-3}),
           .token_byte_cpu_s = random.draw_value({0.0, 8e-9}),
           .token_delay_factor = random.draw_value({0.0, 2.0, 10.0}),
           .spanning_slack = random.draw_value({0.0, 0.4, 2.0}),
