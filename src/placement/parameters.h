@@ -23,8 +23,8 @@ struct Parameters {
   double part_count_exponent = 0.2;
   /// A collection whose finish time exceeds this multiple of the pool's mean load pays less for its cuts.
   double critical_load_ratio = 1.3;
-  /// Transfers take this multiple of the time for their bytes, since other traffic shares their links.
-  double transfer_time_factor = 1.5;
+  /// Transfers take this multiple of the time for their bytes at the measured bandwidth.
+  double transfer_time_factor = 1;
   /// For about this long, loads and the pool stay as they are.
   double horizon_s = 10;
   /// A plan is credited with its gain for this multiple of the time since the collection last moved. So a collection

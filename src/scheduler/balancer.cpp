@@ -114,7 +114,8 @@ void Balancer::schedule_plan(const CollectionId& collection, const TransferOrder
     delay += delay + Duration(platform_.loop.generate_random() % (order.delay_interval_count * delay.count()));
   }
   schedule.next_time = platform_.loop.get_time() + delay;
-  schedule.early_time = platform_.loop.get_time() + delay / kLightThiefDivisor;
+  // The sites of a spanning collection would all plan at once, and each would find the others locked.
+  schedule.early_time = platform_.loop.get_time() + delay / (order.plan_id == 0 ? kLightThiefDivisor : 1);
   schedule_check(schedule.next_time);
 }
 

@@ -57,6 +57,7 @@ void Migrator::send_chunk(const TransferEnd& end, Migration& migration, Transfer
   runner.cancel_runnable_runs();
   runner.give_anchors(transfer.receiver_shard, chunk);
   if (byte_count >= kMinBulkBytes) {
+    migration.start_time = migration.byte_count == 0 ? platform_.loop.get_time() : migration.start_time;
     migration.byte_count += byte_count;
     ++migration.pending_counts[transfer.receiver];
     shard.call_when_acknowledged(transfer.receiver_shard,

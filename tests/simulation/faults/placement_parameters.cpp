@@ -14,7 +14,7 @@ placement::Parameters generate_parameters(RandomSource& random) {
           .spanning_slack = random.draw_value({0.0, 0.4, 2.0}),
           .part_count_exponent = random.draw_value({0.0, 0.1, 0.5}),
           .critical_load_ratio = random.draw_value({0.0, 1.3, 100.0}),
-          .transfer_time_factor = random.draw_value({0.1, 1.5, 10.0}),
+          .transfer_time_factor = random.draw_value({0.1, 1.0, 10.0}),
           .horizon_s = random.draw_value({0.1, 10.0, 1000.0}),
           .settled_time_factor = random.draw_value({1.0, 1000.0}),
           .min_relative_gain = random.draw_value({1e-4, 0.015, 0.3}),
