@@ -26,6 +26,9 @@ Only the chosen options were built. The others were rejected on paper.
 - **Adoption first had no fence.** A catalog shard could publish a cancellation and die, and its successor would run the program
   again. Tombstones only narrowed that window. Now a program has an entry in the view, and its end and its relocation are
   a compare-and-swap on that entry. The price is two views for each program over 10 s, and a quorum at its end.
+- **The fence had two gaps, which 2 of some 5,000 seeds found.** A former home behind a partition answered "has not ended" for a
+  program that had ended elsewhere; such answers now wait for a current view. And a replaced primary sees the view that replaces
+  it just before it is destroyed. It lacked an adopted record, and removed that program's entry; proposals now name their primary.
 - **A lost shard with no state first mapped to any shard.** A notice from it that was still in flight could then make a
   directory believe that it owned an item. Successors are now distinct even for empty shards.
 - **Checkpoint transfers shared the link equally with repairs.** A test in which a second machine dies 10 s after the first, with

@@ -56,6 +56,26 @@ void CatalogShard::handle_relocations() {
   }
 }
 
+Responder CatalogShard::confirm_home(const ProgramUid& program, Responder responder) {
+  if (programs_.at(program).has_ended() || !find_program_home(context_.membership.get_view(), program)) {
+    return responder;
+  }
+  return [this, program, responder = std::move(responder)](catalog::Reply reply) mutable {
+    unconfirmed_replies_->emplace_back(
+        [this, program, reply = std::move(reply), responder = std::move(responder)]() mutable {
+          if (programs_.contains(program)) {
+            responder(std::move(reply));
+          }
+        });
+    context_.membership.synchronize_view([weak_replies = std::weak_ptr(unconfirmed_replies_)] {
+      if (const auto replies = weak_replies.lock()) {
+        replies->front()();
+        replies->pop_front();
+      }
+    });
+  };
+}
+
 void CatalogShard::answer_retention_query(SiteId holder, const ProgramUid& program) {
   if (is_record_absent(program)) {
     return;

@@ -214,6 +214,11 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
     responder(Failure{Failure::Code::kNotFound, fmt::format("no program has the id {}", format_uid(request.program))});
     return;
   }
+  // Behind a partition, this shard must neither deny that a relocated program has ended nor accept a verdict on it.
+  if (std::is_same_v<Request, catalog::GetOutput> || std::is_same_v<Request, catalog::RemoveProgram> ||
+      std::is_same_v<Request, catalog::ReportAudit>) {
+    responder = confirm_home(request.program, std::move(responder));
+  }
   ProgramCoordinator& coordinator = found->second;
   Overloaded{[&](const catalog::StartProgram& /*start*/) {
                coordinator.start_program();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "catalog/checkpoints/input_archiver.h"
@@ -58,6 +59,9 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   /// Erases a record that a relocation has superseded.
   void drop_program(const ProgramUid& program);
   void handle_relocations();
+  /// Returns a responder that first waits for a current view, if `program` may have been relocated, and drops the reply
+  /// if it was.
+  Responder confirm_home(const ProgramUid& program, Responder responder);
 
   RecordJournal journal_;
   EventHistory history_;
@@ -71,6 +75,8 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   std::map<ProgramUid, ProgramCoordinator> programs_;
   InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items()};
   ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
+  /// The replies that await a current view. A responder must not outlive the shard, so the membership holds none.
+  std::shared_ptr<std::deque<Callback>> unconfirmed_replies_ = std::make_shared<std::deque<Callback>>();
   Timer expiry_timer_{context_.platform.loop};
 };
 

@@ -69,11 +69,14 @@ struct ReplaceAuditRecord {
   bool operator==(const ReplaceAuditRecord&) const = default;
 };
 
-/// Compare-and-swap of a program's entry. An empty value stands for no entry.
+/// Compare-and-swap of a program's entry. An empty value stands for no entry. It is dropped unless `proposer` is the
+/// primary of `proposing_shard`, because a replaced primary may lack newer records.
 struct ReplaceProgramHome {
   Uid program;
   std::optional<ProgramHome> expected_home;
   std::optional<ProgramHome> home;
+  ShardId proposing_shard = kNoShard;
+  ProcessId proposer;
 
   bool operator==(const ReplaceProgramHome&) const = default;
 };

@@ -130,7 +130,9 @@ bool is_shard_suspect(const View& view, const ShardConfig& config) {
 
 bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
   if (const auto* replacement = std::get_if<ReplaceProgramHome>(&proposal)) {
-    return find_program_home(view, replacement->program) == replacement->expected_home &&
+    const auto shard = view.shards.find(replacement->proposing_shard);
+    return shard != view.shards.end() && shard->second.primary == replacement->proposer &&
+           find_program_home(view, replacement->program) == replacement->expected_home &&
            replacement->home != replacement->expected_home;
   }
   if (const auto* addition = std::get_if<AddShards>(&proposal)) {

@@ -71,6 +71,11 @@ struct CheckpointServices {
   const View& get_view() const { return membership.get_view(); }
   TimePoint get_time() const { return platform.loop.get_time(); }
   CheckpointIntervals get_intervals() const { return CheckpointIntervals(*platform.limits); }
+  void propose_home(const ProgramUid& program, std::optional<ProgramHome> expected_home,
+                    std::optional<ProgramHome> home) const {
+    membership.propose_change(
+        ReplaceProgramHome{program, expected_home, home, shard.get_id(), membership.get_local_process()});
+  }
 };
 
 }  // namespace neap

@@ -44,7 +44,7 @@ void ProgramAdopter::handle_view_change() {
       }
     } else if (is_local && (host_.get_presence(program) == Presence::kRemoved ||
                             host_.get_presence(program) == Presence::kUnknown)) {
-      services_.membership.propose_change(ReplaceProgramHome{program, home, std::nullopt});
+      services_.propose_home(program, home, std::nullopt);
     }
     if (((is_local && home.is_running) || !adoptions_.empty()) && !timer_.is_pending()) {
       timer_.start(intervals.tick_interval, [this] { handle_view_change(); });
@@ -92,7 +92,7 @@ void ProgramAdopter::load_inputs(const ProgramUid& program, Adoption& adoption, 
   const auto next = state.inputs.upper_bound(previous_shard);
   if (next == state.inputs.end()) {
     adoption.is_proposed = true;
-    services_.membership.propose_change(ReplaceProgramHome{program, adoption.home, make_next_home(adoption.home)});
+    services_.propose_home(program, adoption.home, make_next_home(adoption.home));
     return services_.platform.reach_fault_point("relocation.proposed");
   }
   adoption.transfer = services_.store->load_object(
@@ -117,7 +117,7 @@ void ProgramAdopter::fail_adoption(const ProgramUid& program, Adoption& adoption
     host_.handle_lost_inputs(program);
   } else if (host_.get_presence(program) == Presence::kUnknown) {
     services_.platform.logger.error("program {} is lost: no site has its record and inputs", format_uid(program));
-    services_.membership.propose_change(ReplaceProgramHome{program, adoption.home, std::nullopt});
+    services_.propose_home(program, adoption.home, std::nullopt);
   }
 }
 

@@ -65,11 +65,13 @@ void ProgramCheckpointer::begin_attempt(const ElementDirectory& directory) {
 bool ProgramCheckpointer::update_home(bool is_needed) {
   const std::optional<ProgramHome> current = find_program_home(services_.get_view(), program_);
   std::optional<ProgramHome> home;
-  if (state_.relocation_count > 0 || (!is_closing_ && (is_needed || current || state_.manifest))) {
+  // An entry that has been proposed must appear before it can be closed.
+  is_registering_ = !current && (is_registering_ || (!is_closing_ && (is_needed || state_.manifest)));
+  if (state_.relocation_count > 0 || is_registering_ || (current && !is_closing_)) {
     home = {services_.shard.get_id(), state_.relocation_count, state_.min_checkpoint_number, !is_closing_};
   }
   if (home != current && (!current || current->relocation_count <= state_.relocation_count)) {
-    services_.membership.propose_change(ReplaceProgramHome{program_, current, home});
+    services_.propose_home(program_, current, home);
   }
   return home == current;
 }

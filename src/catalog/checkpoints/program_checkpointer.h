@@ -108,6 +108,7 @@ class ProgramCheckpointer {
   ProgramUid program_;
   bool is_enabled_;
   bool is_closing_;
+  bool is_registering_ = false;
   CheckpointState state_;
   CheckpointSchedule schedule_{services_, state_};
 

@@ -1,6 +1,7 @@
 // Machines crash together, and some never return.
 #include "checkpoint_fixture.h"
 #include "client/recovery_operations.h"
+#include "membership/view_editing.h"
 
 namespace neap {
 namespace {
@@ -59,6 +60,33 @@ TEST_P(MachineLoss, ProgramOutlivesBothReplicasOfAnInputThatItHasNotReadYet) {
   cut_power(find_replicas(make_input_item_id(program, "7").directory_shard));
   expect_resumption();
   EXPECT_EQ(count_fault_point("relocation.finished"), 1);
+}
+
+TEST_P(MachineLoss, IsolatedFormerHomeDoesNotDenyTheResult) {
+  const std::vector<size_t> sites = find_replicas(get_catalog_shard(program));
+  SimulatedClient& isolated_client = cluster.add_client(sites, 5s);
+  for (const size_t index : list_running_sites()) {
+    for (SimulatedHost* host :
+         {&cluster.get_host(sites[0]), &cluster.get_host(sites[1]), &isolated_client.get_host()}) {
+      if (std::ranges::count(sites, index) == 0) {
+        cluster.get_simulator().block_link(*host, cluster.get_host(index));
+        cluster.get_simulator().block_link(cluster.get_host(index), *host);
+        cluster.get_simulator().block_link(client.get_host(), *host);
+      }
+    }
+  }
+  EXPECT_EQ(client.wait_for_program(program).task_count, shape.count_tasks());
+  EXPECT_THAT([&] { get_output(isolated_client, program); },
+              testing::ThrowsMessage<ClientError>(testing::HasSubstr("timed out")));
+}
+
+TEST_P(MachineLoss, OnlyThePrimaryOfACatalogShardChangesAHome) {
+  const ProgramHome home = get_view().program_homes->at(program);
+  const ShardConfig& config = get_view().shards.at(home.shard);
+  EXPECT_TRUE(
+      is_proposal_pending(get_view(), ReplaceProgramHome{program, home, std::nullopt, home.shard, config.primary}));
+  EXPECT_FALSE(
+      is_proposal_pending(get_view(), ReplaceProgramHome{program, home, std::nullopt, home.shard, config.backup}));
 }
 
 TEST_P(MachineLoss, ProgramOutlivesAZone) {
