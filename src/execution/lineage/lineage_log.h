@@ -14,8 +14,7 @@
 // Invariant: after every batch, each reference is to a body with a record or to an output of a task in the log.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include "base/key_map.h"
 #include "execution/lineage/body_table.h"
 #include "execution/lineage/flush_policy.h"
 #include "task/executor.h"
@@ -104,7 +103,7 @@ class LineageLog {
   std::string task_key_prefix_;
   BodyTable bodies_;
   /// For each record that has references.
-  absl::btree_map<std::string, std::vector<BodyId>> body_ids_by_key_;
+  KeyMap<std::vector<BodyId>> body_ids_by_key_;
   /// Starts at a random value, so that no two primaries assign the same id.
   BodyId next_id_;
   BodyId first_output_id_ = next_id_;
