@@ -24,6 +24,7 @@ class ChildProcess {
   int get_exit_descriptor() const { return exit_descriptor_.get_number(); }
   /// Sets whether the main thread, which has the lowest priority, takes a core from another such thread when it wakes.
   void set_preempting(bool is_preempting);
+  pid_t get_id() const { return pid_; }
   void kill_process() const;
   /// Blocks until the process has ended, and returns its status as waitpid() does.
   int wait_for_exit();

@@ -125,8 +125,31 @@ void RunDispatcher::dispatch_runs() {
   }
   while (!waiting_programs_.empty() && dispatch_first_program()) {
   }
+  for (Worker* worker : newly_busy_workers_) {
+    wake_worker(*worker);
+  }
+  newly_busy_workers_.clear();
   for (Worker* worker : busy_workers_) {
     worker->connection.flush_commands();
+  }
+}
+
+void RunDispatcher::wake_worker(Worker& worker) {
+  CoreTable& cores = workers_.get_cores();
+  const pid_t thread = worker.connection.get_process_id();
+  const CpuMask busy_cpus =
+      worker.has_loaded_module && worker.weight_ns >= kWorkerCapacityNs ? cores.get_busy_cpu_mask() : 0;
+  CpuMask cpu = 0;
+  if (worker_count_ > 1 && std::cmp_greater_equal(2 * std::popcount(busy_cpus), worker_count_)) {
+    // The CPU of this thread is the last choice.
+    cpu = cpus_.bind_thread(thread, busy_cpus | cpus_.get_current_cpu(), 0);
+    cpu = cpu != 0 ? cpu : cpus_.bind_thread(thread, busy_cpus, 0);
+  }
+  // If parallel loops occupy all cores, the worker could not claim one before the end of a time slice.
+  cores.set_use(worker.core_table_index, {1, 1, worker.runs.front().task->start.task.priority}, cpu);
+  worker.connection.flush_commands();
+  if (cpu != 0) {
+    cpus_.unbind_thread(thread);
   }
 }
 
@@ -272,8 +295,7 @@ void RunDispatcher::append_run(Worker& worker, Run run) {
     NEAP_ASSERT(worker.predecessor != nullptr || has_free_core() || has_long_run_on_each_core());
     worker.connection.set_preempting(worker.has_loaded_module && is_interrupting(run));
     if (worker.predecessor == nullptr) {
-      // If parallel loops occupy all cores, the worker could not claim one before the end of a time slice.
-      workers_.get_cores().set_use(worker.core_table_index, {1, 1, run.task->start.task.priority});
+      newly_busy_workers_.push_back(&worker);
     }
     successor_count_ += worker.predecessor != nullptr ? 1 : 0;
     busy_workers_.push_back(&worker);
@@ -296,6 +318,7 @@ Run RunDispatcher::finish_run(Worker& worker) {
       link_workers(&worker, nullptr);
       --successor_count_;
     }
+    workers_.get_cores().set_use(worker.core_table_index, {1, 1});
     newly_idle_workers_.push_back(worker.weak_from_this());
     worker.idle_start_time = loop_.get_time();
   }

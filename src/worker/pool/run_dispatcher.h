@@ -14,6 +14,7 @@
 #pragma once
 
 #include "worker/pool/worker_set.h"
+#include "worker/ring/cpu_selector.h"
 
 namespace neap::pool {
 
@@ -71,6 +72,8 @@ class RunDispatcher {
   Worker* add_successor(Program& program);
   /// Makes `successor` wait for `predecessor`, or run at once if that is null. `successor` may be null too.
   void link_workers(Worker* predecessor, Worker* successor);
+  /// Wakes a `worker` that was idle, and gives it a core in the CoreTable.
+  void wake_worker(Worker& worker);
   void append_run(Worker& worker, Run run);
   void set_weight(Worker& worker, uint64_t weight_ns);
   Run take_first_run(Program& program);
@@ -86,6 +89,8 @@ class RunDispatcher {
   ProgramUid last_program_;
   /// The runs still to be queued until `last_program_` counts as the only program.
   uint32_t contended_run_count_ = 0;
+  std::vector<Worker*> newly_busy_workers_;  ///< Empty outside dispatch_runs().
+  CpuSelector cpus_{worker_count_};
   size_t successor_count_ = 0;
   size_t run_count_ = 0;  ///< Waiting or sent, except sent cancellations.
   uint64_t waiting_weight_ns_ = 0;

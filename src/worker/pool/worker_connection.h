@@ -34,6 +34,7 @@ class WorkerConnection {
   void flush_commands();
   /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
   const Message* receive_report();
+  pid_t get_process_id() const { return process_->get_id(); }
   void set_preempting(bool is_preempting) { process_->set_preempting(is_preempting); }
   void set_own_gate(GateIndex gate) { shared_state_.own_gate = gate; }
   void set_successor_gate(GateIndex gate) { shared_state_.successor_gate = gate; }

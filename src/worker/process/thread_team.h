@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "worker/parallel_loop.h"
-#include "worker/process/cpu_selector.h"
 #include "worker/process/module_allocator.h"
 #include "worker/ring/core_table.h"
+#include "worker/ring/cpu_selector.h"
 
 namespace neap {
 

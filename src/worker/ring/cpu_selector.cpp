@@ -1,4 +1,4 @@
-#include "worker/process/cpu_selector.h"
+#include "worker/ring/cpu_selector.h"
 
 #include <algorithm>
 #include <bit>
