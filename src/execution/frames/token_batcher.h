@@ -54,9 +54,9 @@ class TokenBatcher {
   static constexpr int kMaxBacklogRatio = 3;
   /// A batch and its packets then cost a few percent of a core.
   static constexpr Duration kMaxDelay = std::chrono::milliseconds(12);
-  /// A batch costs little beside such a frame, so its tokens wait only for a small part of the unstarted backlog.
+  /// A batch costs little beside such a frame, so its tokens wait only for a part of the unstarted backlog.
   static constexpr Duration kMinLongFrameTime = std::chrono::milliseconds(3);
-  static constexpr int kLongBacklogDivisor = 8;
+  static constexpr int kLongBacklogDivisor = 2;
 
   /// The ready or running keyed frames that feed other shards, by depth.
   absl::btree_map<uint64_t, int64_t> border_counts_;

@@ -46,7 +46,6 @@ struct Program {
   std::vector<std::string> microthread_names;
   uint32_t abi_version = 0;  ///< 0 until a worker has loaded the module.
   RunTimeEstimator estimator;
-  bool has_parallel_loops = false;
   std::deque<Run> waiting_runs;
   std::vector<Worker*> workers;
   /// Lasts as long as a worker or a block uses it.

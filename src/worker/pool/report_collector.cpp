@@ -103,7 +103,6 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
   if (result != nullptr) {
     attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
-    worker.program.has_parallel_loops |= result->useful_thread_count > 1;
     worker.program.estimator.record_run_time(task.start.task.microthread,
                                              result->run_time_ns / result->get_call_count());
   } else {

@@ -96,7 +96,7 @@ void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
   } else if (contended_run_count_ > 0) {
     --contended_run_count_;
   }
-  const uint64_t long_task_ns = program.has_parallel_loops || contended_run_count_ > 0 ? kExclusiveTaskNs : kLongTaskNs;
+  const uint64_t long_task_ns = contended_run_count_ > 0 ? kExclusiveTaskNs : kLongTaskNs;
   const uint32_t weight_ns = task->is_cancelled ? kMinCommandNs
                              : task->start.task.is_fused()
                                  ? kWorkerCapacityNs / 2

@@ -5,8 +5,8 @@
 // program's worker. A worker with a successor takes no new task. Programs take turns, and one that finds no worker
 // blocks those behind it, so that a busy worker drains and no program starves.
 //
-// A task that waits in a worker saves a wake-up of the site, but goes before more urgent ones, and its parallel loops
-// cannot use idle cores. So if programs alternate or have such loops, a task of kExclusiveTaskNs fills its worker.
+// A task that waits in a worker saves a wake-up of the site, but goes before more urgent ones. So while programs
+// alternate, a task of kExclusiveTaskNs fills its worker.
 // While every core has a long task, one short task may run in a further worker, which preempts one of them.
 //
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the

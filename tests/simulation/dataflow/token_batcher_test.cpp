@@ -30,8 +30,8 @@ TEST(TokenBatcher, BoundsTheDelay) {
   EXPECT_EQ(batcher.compute_delay(TimePoint(5ms), 1, 1ms, 1), 0ms) << "the backlog is about to end";
   EXPECT_EQ(batcher.compute_delay(TimePoint(), 100, 100ms, 1), 0ms) << "no further frame ends in time";
   EXPECT_EQ(batcher.compute_delay(TimePoint(), 8, 1ms, 4), 6ms);
-  EXPECT_EQ(batcher.compute_delay(TimePoint(), 6, 20ms, 4), 0ms);
-  EXPECT_EQ(batcher.compute_delay(TimePoint(), 20, 20ms, 4), 10ms);
+  EXPECT_EQ(batcher.compute_delay(TimePoint(), 5, 20ms, 4), 0ms);
+  EXPECT_EQ(batcher.compute_delay(TimePoint(), 8, 20ms, 4), 10ms);
 }
 
 }  // namespace
