@@ -39,16 +39,22 @@ TEST(Accumulation, BatchesHideNoError) {
   }
 }
 
+/// Runs kMinSeedCount seeds, and further ones until every fault point in `reached_counts` has been reached.
 void kill_each_site(std::string_view module, const std::vector<std::string>& arguments,
                     const std::string& expected_output, std::map<std::string, uint64_t>& reached_counts) {
-  for (uint64_t seed = 0; seed < 24; ++seed) {
+  constexpr uint64_t kMinSeedCount = 24;
+  constexpr uint64_t kMaxSeedCount = 240;
+  const auto has_unreached_point = [&reached_counts] {
+    return std::ranges::any_of(reached_counts, [](const auto& entry) { return entry.second == 0; });
+  };
+  for (uint64_t seed = 0; seed < kMinSeedCount || (seed < kMaxSeedCount && has_unreached_point()); ++seed) {
     DataflowFixture fixture({.seed = seed,
                              .site_count = 12,
                              .host = {.limits = {.permission_fan_out = 2}},
                              .executor = {.max_task_duration = 3ms}});
     const ProgramUid program = fixture.submit_module(module, arguments);
     Simulator& simulator = fixture.cluster.get_simulator();
-    simulator.run_for(60ms + 13ms * seed);
+    simulator.run_for(60ms + 13ms * (seed % kMinSeedCount));
     fixture.cluster.kill_site(seed % 12);
     EXPECT_EQ(fixture.wait_for_output(program), expected_output) << module << ", seed " << seed;
     for (auto& [name, count] : reached_counts) {
