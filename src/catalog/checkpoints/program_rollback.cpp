@@ -160,7 +160,8 @@ void ProgramCheckpointer::check_absent_shards() {
       continue;
     }
     // Only a lost shard can have a successor. A restart needs none, and so costs the shard's other programs nothing.
-    if (!state_.checkpoint && !empty_shards_.contains(shard)) {
+    // But the next attempt may meet the same shard, so that is tried once.
+    if (!state_.checkpoint && state_.status.rollback_count == 0 && !empty_shards_.contains(shard)) {
       return host_.restart_program("is unavailable");
     }
     services_.membership.propose_change(AbandonShard{shard, view.shards.at(shard).epoch});
