@@ -210,10 +210,10 @@ function createProgramRow(program) {
     createElement("div", "", verdict, createElement("small", "", program.note)),
     createProgressBar(program),
     describeFinish(program),
-    formatTime(program.deadline_unix_ms),
-    describeMargin(program),
     formatTime(program.checkpoint_unix_ms),
     String(program.rollback_count),
+    formatTime(program.deadline_unix_ms),
+    describeMargin(program),
   ];
 }
 
@@ -239,7 +239,7 @@ function renderStatus(status) {
   renderContent("awaited", status.awaited_addresses.sort(compare).join("\n"));
   renderContent("warnings", status.warnings.join(" "));
   getElement("incomplete").hidden = status.is_history_complete;
-  renderTable("programs", ["Name", "Outlook", "Progress", "Finish", "Deadline", "Margin", "Checkpoint", "Rollbacks"],
+  renderTable("programs", ["Name", "Outlook", "Progress", "Finish", "Checkpoint", "Rollbacks", "Deadline", "Margin"],
     status.programs.map(createProgramRow), "No programs.");
   events = status.events;
   renderEvents();
