@@ -50,7 +50,10 @@ class AttemptLink {
   bool may_run_locally() const { return may_run_on(membership_.get_local_process().site); }
 
   Urgency get_urgency() const;
-  void set_core_share(float core_share) { state_.info.core_share = core_share; }
+  void set_core_share(float core_share) {
+    state_.info.core_share = core_share;
+    is_state_changed_ = true;  // It orders the replays after a failover.
+  }
 
   void send_to_peer(ShardId receiver, AttemptMessage message);
   void send_to_catalog(const ShardMessage& message);

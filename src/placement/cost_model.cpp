@@ -51,7 +51,9 @@ bool CostModel::is_spanning(size_t part_count) const {
 
 double CostModel::compute_slack(size_t part_count) const {
   const auto count = static_cast<double>(part_count + snapshot_.missing_part_count);
-  return is_spanning(part_count) ? 1 + parameters_.spanning_slack * (1 - 1 / count) : 1;
+  return is_spanning(part_count) ? 1 + parameters_.spanning_slack * (1 - 1 / count) +
+                                       parameters_.crash_stall_s * snapshot_.crash_rate * (count - 1)
+                                 : 1;
 }
 
 double CostModel::compute_part_count_factor(size_t part_count) const {

@@ -19,6 +19,8 @@ struct Parameters {
   double token_delay_factor = 2;
   /// A collection that spans many sites takes this much longer than its work, in waits and stalls. Backfill runs then.
   double spanning_slack = 0.2;
+  /// The crash of any of its sites stalls a spanning collection for this long.
+  double crash_stall_s = 6;
   /// The cost of a collection whose anchors wait for each other grows with this power of its number of sites.
   double part_count_exponent = 0.2;
   /// A collection whose finish time exceeds this multiple of the pool's mean load pays less for its cuts.

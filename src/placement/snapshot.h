@@ -57,6 +57,7 @@ struct Snapshot {
   double age_s = 0;              ///< For how long the program has run.
   double settled_s = 0;          ///< For how long the collection has run since it was last moved or stalled.
   double pool_load_s = 0;        ///< The mean load of a sample of the pool's sites.
+  double crash_rate = 0;         ///< Of one site, for each second.
   double round_trip_s = 0;
   /// Parts that did not answer, and may hold back the collection whatever the plan is.
   uint32_t missing_part_count = 0;

@@ -19,6 +19,7 @@ constexpr Duration kTaskOverhead = 2us;
 constexpr Duration kMinBackfillTime = 2ms;
 /// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
 constexpr double kMaxBackfillThreadCount = 2;
+constexpr uint32_t kBackfillReplayDivisor = 4;
 
 }  // namespace
 
@@ -46,6 +47,8 @@ void Dispatcher::remove_runner(FrameRunner& runner) {
 
 void Dispatcher::add_replay(AttemptReplay& replay) {
   replays_.push_back(&replay);
+  std::ranges::stable_sort(replays_, std::greater(),
+                           [](AttemptReplay* other) { return other->get_link().get_info().core_share; });
   retain_program(replay.get_link().get_id().program);
 }
 
@@ -100,6 +103,14 @@ size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
   return static_cast<size_t>(std::ceil(get_worker_count() / thread_count));
 }
 
+bool Dispatcher::is_backfill(AttemptReplay& replay) const {
+  const float min_core_share =
+      std::max(2 * replay.get_link().get_info().core_share, static_cast<float>(get_worker_count()));
+  return std::ranges::any_of(runners_, [=](const FrameRunner* runner) {
+    return runner->get_graph().is_coupled() && runner->get_link().get_info().core_share > min_core_share;
+  });
+}
+
 void Dispatcher::set_evacuating(bool is_evacuating) {
   if (std::exchange(is_evacuating_, is_evacuating) && !is_evacuating) {
     for (const FrameRunner* runner : runners_) {
@@ -128,7 +139,9 @@ void Dispatcher::dispatch_tasks() {
   }
   if (!is_stopped_ && executor_.has_capacity()) {
     for (AttemptReplay* replay : replays_) {
-      while (executor_.has_capacity() && replay->submit_next_task()) {
+      const size_t task_limit =
+          is_backfill(*replay) ? (get_worker_count() + kBackfillReplayDivisor - 1) / kBackfillReplayDivisor : SIZE_MAX;
+      while (executor_.has_capacity() && replayed_tasks_.size() < task_limit && replay->submit_next_task()) {
       }
     }
     for (FrameRunner* runner : list_backlogged_runners()) {
@@ -205,7 +218,7 @@ void Dispatcher::submit_task(FrameRunner& runner, Task task) {
 void Dispatcher::submit_replayed_task(AttemptReplay& replay, Task task) {
   replayed_tasks_[task.id] = &replay;
   task.is_recomputable = true;
-  task.priority = UINT8_MAX;
+  task.priority = is_backfill(replay) ? 0 : UINT8_MAX;
   task.must_copy_outputs = replay.get_link().get_shard().has_recent_damage();
   executor_.submit_task(std::move(task));
 }

@@ -73,6 +73,7 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
                           totals.is_spanning},
               .filter = link.get_site_filter(),
               .start_time = platform_.loop.get_time(),
+              .crash_rate = link.get_shard().get_crash_rate(),
               .last_drawn_site = platform_.loop.generate_random()};
   const Participant& local = session_.participants.emplace_back(describe_local_site());
   session_.request.is_evacuation = local.site.core_count == 0;
@@ -185,6 +186,7 @@ void Planner::handle_reply(SiteId sender, SnapshotReply reply) {
 placement::Plan Planner::make_plan(PlanBuilder& builder) const {
   placement::Snapshot& snapshot = builder.get_snapshot();
   snapshot.round_trip_s = convert_to_seconds(round_trip_);
+  snapshot.crash_rate = session_.crash_rate;
   snapshot.pool_load_s = candidates_.compute_mean_load_s();
   snapshot.missing_part_count = std::ranges::count_if(session_.peer_sites, [this](SiteId site) {
     return std::ranges::count(session_.participants, site, &Participant::id) == 0;

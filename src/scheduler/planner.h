@@ -28,6 +28,7 @@ class Planner {
     SnapshotRequest request;
     SiteFilter filter;
     TimePoint start_time;
+    double crash_rate = 0;
     std::vector<Participant> participants = {};  ///< The local site is first.
     std::set<SiteId> asked_sites = {};
     std::set<SiteId> awaited_sites = {};

@@ -12,6 +12,7 @@ placement::Parameters generate_parameters(RandomSource& random) {
           .token_byte_cpu_s = random.draw_value({0.0, 8e-9}),
           .token_delay_factor = random.draw_value({0.0, 2.0, 10.0}),
           .spanning_slack = random.draw_value({0.0, 0.4, 2.0}),
+          .crash_stall_s = random.draw_value({0.0, 6.0}),
           .part_count_exponent = random.draw_value({0.0, 0.1, 0.5}),
           .critical_load_ratio = random.draw_value({0.0, 1.3, 100.0}),
           .transfer_time_factor = random.draw_value({0.1, 1.0, 10.0}),
