@@ -78,7 +78,11 @@ double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadl
   double program_count = 1;
   double link_fraction = 1;
   for (const FrameRunner* runner : dispatcher_.get_runners()) {
-    if (FrameGraph& graph = runner->get_graph(); graph.is_coupled() || runner->get_link().get_id() == attempt) {
+    // The meter changes only when a frame runs, so it would keep anchors away for good from a site that has lost all.
+    if (FrameGraph& graph = runner->get_graph();
+        graph.is_coupled() ||
+        (runner->get_link().get_id() == attempt &&
+         convert_to_seconds(platform_.loop.get_time() - graph.get_last_ready_time()) < parameters_.horizon_s)) {
       link_fraction = std::min(link_fraction, graph.get_placement().get_congestion_meter().compute_core_fraction());
     }
     const int64_t other_deadline_unix_ms = runner->get_link().get_urgency().deadline_unix_ms;
