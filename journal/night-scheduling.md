@@ -1,5 +1,7 @@
 # Scheduling a night of stencils
 
+[placement.md](placement.md) has since replaced the rules that moved anchors.
+
 ## Problem
 
 The first full night left 44% of the core time idle. `tests/simulation/scale/night_test.cpp` reproduces its task graph,

@@ -96,9 +96,11 @@ double CostModel::compute_finish_time_s(uint32_t site_index, const Part& part, s
   if (!is_spanning(part_count)) {
     return std::max(site.compute_backfill_time_s(part_load_s, site_index == sole_site_), weight * frame_time_s);
   }
-  // The more work a site has, the more of it overlaps the wait for tokens.
-  const double spanning_time_s =
-      std::hypot(site.spanning_load_s + part_load_s, weight * (frame_time_s + token_latency_s_));
+  // The more work a site has, the more of it overlaps the wait for tokens, above all that of anchors with no cut edge.
+  const double border_share = part.anchor_count > 1 ? std::min(2 * part.cut_edge_count / part.anchor_count, 1.0) : 1;
+  const double wait_s = weight * (frame_time_s + token_latency_s_);
+  const double spanning_time_s = std::max(std::hypot(site.spanning_load_s + part_load_s, border_share * wait_s),
+                                          weight * (frame_time_s + token_latency_s_ / 2));
   return std::max({site.load_s + part_load_s, compute_slack(part_count) * spanning_time_s,
                    weight * part.cut_bytes / site.bytes_per_s});
 }

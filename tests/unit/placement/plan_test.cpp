@@ -113,6 +113,17 @@ TEST_F(PlanTest, ARoundThatFitsOneSiteIsCutOnlyIfItsFramesCanUseMoreCores) {
   EXPECT_EQ(apply_plan(), Reason::kGain);
 }
 
+TEST_F(PlanTest, SlowTokensMergeTwoPartsOnlyIfFewAnchorsAreInterior) {
+  for (const uint32_t side : {2, 24}) {
+    make_grid(side, 2);
+    apply_plan();
+    const double part_time_s = 0.01 * side * side;
+    std::ranges::for_each(snapshot_.sites, [=](Site& site) { site.save_time_s = part_time_s; });
+    apply_plan();
+    EXPECT_EQ(std::ranges::count(count_anchors(), 0), side == 2 ? 1 : 0) << "side " << side;
+  }
+}
+
 TEST_F(PlanTest, TheRemainingRoundsMustRepayTheStall) {
   make_grid(4, 2, 1e7);
   snapshot_.remaining_fraction = 1 / snapshot_.total_round_count;

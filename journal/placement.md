@@ -1,0 +1,85 @@
+# One cost model for the placement of anchors
+
+## Problem
+
+On 52 machines of 7 workers the night was 17% efficient. Tiles moved one at a time under rules that shared no objective,
+and each move stalled a whole member. [scheduling.md](../docs/scheduling.md) describes what replaced them.
+
+Unless marked otherwise, figures are **simulated** single runs of seed 1. Which site crashes when moves a night by many points,
+and other layers changed between builds, so only figures in one row are comparable. *Stride n* means `--round-stride n`.
+**No whole night was simulated with the final rules**: a run takes 3 to 12 CPU-minutes, and the host was full.
+
+## Whole nights
+
+An eighth of the long night with churn on 52 sites. Tasks take 1.4 times the sequential time, which caps the efficiency at 71%.
+
+| Build | Settings | Efficiency | Busy | MB a useful second |
+|---|---|---|---|---|
+| Old rules | 7 workers, stride 8 | 28.7% | 42.5% | 16.3 |
+| First plans | 1 worker, 14,700 s of weather, 0.3 of the daemon's cost | 67.0% | 92.5% | 27.1 |
+| Before prefetching | 7 workers, stride 4, 0.3 of that cost; plans (part exponent 0.4) / pairwise | 45.6 / 37.6% | 64.1 / 52.5% | 9.8 / 7.8 |
+| With prefetching | 7 workers, stride 8; plans / pairwise / plans that ignore the time since the last move | 30.2 / 34.4 / 37.2% | 44.6 / 49.5 / 54.8% | 8.3 / 6.4 / 8.8 |
+
+In the last row plans lost to pairwise balancing. The largest member had no plan from 168 s to its end at 445 s, although one
+site had 14 times the load of another. Two causes were found by reading, and both were fixed: every crash or slow round restarted
+the time for which a gain is credited, and idle thieves made all its sites plan at once and lock each other out.
+
+420 sites of 4 workers ran for only 40 s, and were 70% busy from 20 s on.
+
+## Plans against pairwise diffusion
+
+Pairwise diffusion is the same code with plans of two sites (`--balance-pairwise`). Mean busy workers of 16, in `shapes_test.cpp`:
+
+| Program | Old rules | Plans | Pairwise |
+|---|---|---|---|
+| 4 chains of long tasks | 3.7 | 3.7 | 3.7 |
+| 2,048 uneven chains | 15.0 | 14.8 | 14.7 |
+| Anchors that fire once | 12.3 | 11.9 | 7.5 |
+| Wavefront | 11.5 | 11.7 | 10.1 |
+| Shuffle, pipeline (no anchors) | 8.8, 10.4 | 8.9, 10.3 | 8.9, 10.3 |
+
+Plans are the default: they are never worse on these, and reach many sites with one stall. Pairwise sends a fifth fewer bytes
+in a night, where the evidence on speed is split.
+
+| Other tests | Old rules | Plans |
+|---|---|---|
+| One member on 4 sites of 7 workers, efficiency | 33.1% | 46.3% |
+| Stencil on 16 sites; on 64 of unequal speed | 93.1; 97.6% | 93.9; 97.7% |
+| Stencil with one slow site; one slow link, busy | 99.0; 93.0% | 98.9; 92.8% |
+| Stencil in a storm from 20 to 420 sites; during a drain, busy | 98.6; 91.0% | 98.5; 89.7% |
+| A short forecast in a busy pool | 19.5 s | 25.6 s; 12.8 s before the lag exponent |
+
+## Each change
+
+| Change | Why | Its effect |
+|---|---|---|
+| A gain counts only for the time since the last move, and a small collection is never planned in halves | With a fixed horizon of 10 s, the largest member moved every second, and had done 0.7% of its work after 17 s | It moved every 3 to 7 s, and had done 6% after 18 s |
+| The token delay is measured, and a transfer includes the anchor's input | Two round trips put the largest member on 14 sites, which were 20% busy | It stayed on 7, and nearly all others stayed whole |
+| Work and delay combine as a hypotenuse, not a maximum | Rounds took the work plus 15 to 20 ms. Under a maximum, the largest member shrank to 5 sites | Not separated |
+| Backfill counts the waits of spanning parts as its time | Sites with a spanning part were 50% busy, the others 97% | The full pool went from 71 to 82% busy |
+| Backfill moves only to measured idle time | On one worker, whole members made 21 of the 34 GB moved, between sites that were 98% busy | Not measured |
+| Moved work must gain 10% more | Nearly free tiles chased measurement noise | 32 to 8 moves a tile on 64 sites |
+| Single moves compete with the bisection; senders of small anchors release the lock at once | One leaver of 42 moved 339 of 625 tiles, and a leaver's lock outlived it | 6.7 to 1.9 moves a tile; a drain from 51 to 90% busy |
+| Congestion lowers a site's cores, not its anchors' speed | Inflated run times travelled with the anchors | A slow link: 72 to 93% busy |
+| Bandwidth is the best of four transfers, and the credited time has no cap | A mean fell to 20 MB/s, and a member stayed on one site for 400 s | With other fixes, 36 to 67% on one worker |
+| A collection that ends long after the pool pays less for cuts | The largest member was at 25% while the others were at 55% | 7 to 17 sites |
+| Receivers prefetch inputs | In a trace, tiles arrived within 0.9 s and their inputs up to 1.9 s later | Not separated |
+| Anchors that fire once are independent | Their plans locked each other out | 10.2 to 11.9 workers |
+| Load grows with the cube of the remaining fraction | On separate machines the largest member was at 36% when the small ones had ended | It reached round 800 at 48 s, at 34 s with the sixth power, and not by 80 s with the first |
+| Crash exposure is a cost, and the largest program replays first | On 20 of 28 sites, the largest member stalled at most crashes, for 5 to 20 s | Not measured |
+| Interior anchors hide the token delay | On one host, a 1 ms stencil on two sites of 15 workers fell from 52-60% to 44-51%. The model merged such parts | Only in a unit test |
+
+## Wrong guesses
+
+- Equal loads are not the goal while work remains. A night is bound by the rounds of its largest member, each of which takes a
+  token delay and its share of the stalls. Small members only need to keep sites busy.
+- Admitting only as many tasks as their parallel loops could fill the cores with cost little in the simulator, where a task uses
+  5 cores. A real one uses 2.5, and a third of the core time was idle while frames were ready.
+- Letting backfill give up its last core, in the simulator, did not advance the largest member.
+- Two bugs lost an attempt. A plan named no shard as a receiver when the planner's shard had just moved, which restarted the
+  program. And a prefetch loaded the module before the attempt's description had arrived, which failed it.
+
+## What is left
+
+In the last runs the largest member still lagged, and made almost no progress during the drain, because each leaver stalls it. Nothing
+staggers the ends of programs for their downloads. A new tile stalls its member for 0.2 s while its input is fetched.
