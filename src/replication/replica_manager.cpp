@@ -75,6 +75,21 @@ class ReplicaManager::Implementation {
     }
   }
 
+  std::vector<replication::LoanId> list_placeholders(ShardId shard) const {
+    std::vector<replication::LoanId> loans;
+    if (const auto entry = replicas_.find(shard); entry != replicas_.end()) {
+      const auto& store = entry->second.get_store();
+      for (const auto& [key, loan] : store.get_loans()) {
+        if (store.get_records().at(key).is_missing) {
+          loans.push_back(loan);
+        }
+      }
+    }
+    return loans;
+  }
+
+  const replication::LoanTable& get_loan_table() const { return loan_table_; }
+
  private:
   /// A view that has admitted this process is newer than every view that an earlier process of the site acted on.
   enum class State : uint8_t { kAwaitingAdmission, kRunning, kClosed };
@@ -216,6 +231,14 @@ void ReplicaManager::close(Callback on_closed) { implementation_->close(std::mov
 ReplicationCounters ReplicaManager::get_counters() const { return implementation_->get_counters(); }
 
 std::vector<ReplicaStatus> ReplicaManager::list_replicas() const { return implementation_->list_replicas(); }
+
+std::vector<replication::LoanId> ReplicaManager::list_placeholders(ShardId shard) const {
+  return implementation_->list_placeholders(shard);
+}
+
+bool ReplicaManager::holds_loan(ShardId shard, const replication::LoanId& loan) const {
+  return implementation_->get_loan_table().find_body(shard, loan) != nullptr;
+}
 
 void ReplicaManager::scan_records(ShardId shard, std::string_view prefix, const Storage::Visitor& visitor) const {
   implementation_->scan_records(shard, prefix, visitor);

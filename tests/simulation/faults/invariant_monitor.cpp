@@ -37,6 +37,8 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
     }
   } else if (name == "replication.batch_saved") {
     check_saved_batches(site_index);
+  } else if (name == "replication.loans_released") {
+    check_loans();
   } else if ((name == "ownership.received" || name == "replication.state_machine_restored") &&
              ++ownership_event_count_ % kEventsPerOwnerScan == 0) {
     check_owners();
@@ -210,6 +212,24 @@ void InvariantMonitor::check_holder(ShardId shard, const ProcessId& holder,
     // A leaving site may have closed its replicas to disk.
     if (!replicas.empty() || !site->is_leaving()) {
       check_position(replica == replicas.end() ? std::nullopt : replica->position, "memory");
+    }
+  }
+}
+
+void InvariantMonitor::check_loans() const {
+  for (const auto& [shard, config] : view_.shards) {
+    const Site* backup = config.kind == ShardKind::kRecomputable ? find_process(config.backup) : nullptr;
+    if (backup == nullptr) {
+      continue;
+    }
+    for (const replication::LoanId& loan : backup->get_replica_manager().list_placeholders(shard)) {
+      const Site* lender = find_process(loan.lender);
+      if (!config.lenders.processes.contains(loan.lender)) {
+        fail_check("two_holders", fmt::format("view {} omits a lender of shard {}", view_.number, shard));
+      } else if (lender != nullptr && !lender->get_replica_manager().holds_loan(shard, loan)) {
+        fail_check("two_holders",
+                   fmt::format("loan {} is released, but the backup of shard {} lacks its value", loan.index, shard));
+      }
     }
   }
 }

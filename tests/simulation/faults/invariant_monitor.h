@@ -55,6 +55,7 @@ class InvariantMonitor {
   /// Returns null unless `process` is running.
   Site* find_process(const ProcessId& process) const;
   void check_saved_batches(size_t site_index);
+  void check_loans() const;
   void check_holder(ShardId shard, const ProcessId& holder, const replication::LogPosition& saved_position);
   void check_owners();
 
