@@ -26,15 +26,17 @@ struct SiteLimits {
   size_t max_backlog_frame_count = 32768;
   /// A microthread whose calls take longer does not run in fused tasks.
   Duration max_fused_call_time = std::chrono::microseconds(250);
-  /// A task with at least this many bytes of large outputs may be logged instead of having them replicated, and a
-  /// received body of this size may stay with its sender as a loan: see replication/borrower.h.
+  /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.
   size_t min_lineage_bytes = size_t{16} << 10U;
+  /// A buffer of this size is replicated once at most, however many records hold it, and may stay with its sender as a
+  /// loan: see replication/borrower.h.
+  size_t min_body_bytes = size_t{4} << 10U;
   /// A loan is replicated after one to two times this long, which frees the lender's memory. It exceeds the time for
   /// which a lineage log keeps its inputs.
   Duration min_loan_time = std::chrono::seconds(40);
   /// A received packet of at least this size travels to the backup in the background before it is delivered.
   size_t min_staged_packet_bytes = size_t{2} << 20U;
-  /// Task outputs are replicated once for this much run time: 10 MB/s, which costs about 1% of a core at each end.
+  /// Task outputs are replicated at most once for this much run time: 10 MB/s, or about 2% of a core at each end.
   Duration flush_run_time_per_byte = std::chrono::nanoseconds(100);
   /// The largest size of the groups in the trees that relay the permissions of hot items. At least 2.
   size_t permission_fan_out = 18;

@@ -20,9 +20,9 @@ struct TradeOffs {
   /// then spreads to sites that join, and 60 to 70% less stays on disk. Off because a night under a tight cap is no
   /// faster, and sends about a fifth more bytes (journal/memory-cap.md). Turn it on if disks are slower than links.
   bool offloads_before_spilling = false;
-  /// Flushes logged task outputs at 30 MB for each second of run time, instead of about 10. That halves the replay
-  /// after a crash. Off because it doubles the bytes sent, which costs more than rare crashes do
-  /// (journal/message-stubs.md). Turn it on if stalls matter, or if each site crashes every few minutes.
+  /// Flushes logged task outputs at 30 MB for each second of run time, instead of 1 to 10 by the crash rate. That at
+  /// least halves the replay after a crash. Off because it multiplies the bytes sent, which costs more than the crashes
+  /// do (journal/flush-interval.md). Turn it on if short stalls matter more than throughput.
   bool flushes_frequently = false;
   /// Sends each received token and item to the backup, instead of relying on its sender's copy. Two sites that exchange
   /// data may then crash together with no rollback, unless one is the other's backup. Off because those bytes cross the

@@ -65,7 +65,7 @@ void Borrower::handle_segment(const ProcessId& sender, const ChannelSegment& seg
   const auto queried = queried_indexes_.find(sender);
   const bool is_accepted = offer && offer->epoch == config.epoch && accepts_offers(sender) &&
                            (queried == queried_indexes_.end() || offer->first_index >= queried->second);
-  const size_t min_body_bytes = offer ? offer->min_body_bytes : platform_.limits->min_lineage_bytes;
+  const size_t min_body_bytes = offer ? offer->min_body_bytes : platform_.limits->min_body_bytes;
   uint64_t next_index = offer ? offer->first_index : 0;
   uint64_t byte_count = 0;
   for (const Message& packet : segment.segment.entries) {

@@ -33,7 +33,7 @@ std::optional<LoanOffer> LoanTable::lend_bodies(ShardId borrower, std::span<cons
       site_.platform.is_under_memory_pressure()) {
     return std::nullopt;
   }
-  const LoanOffer offer{shard->second.epoch, next_index_, site_.platform.limits->min_lineage_bytes};
+  const LoanOffer offer{shard->second.epoch, next_index_, site_.platform.limits->min_body_bytes};
   for (const Message& packet : packets) {
     for (const Buffer& body : packet.attachments) {
       if (body.size() >= offer.min_body_bytes) {

@@ -81,7 +81,7 @@ void LineageLog::log_task(const LoggedTask& task, std::span<Buffer* const> outpu
   uint64_t record_bytes = record.header.size();
   for (const Buffer& input : record.attachments) {
     new_bytes += is_derivable(input) || bodies_.find_body(input) ? 0 : input.size();
-    record_bytes += std::min(input.size(), platform_.limits->min_lineage_bytes);
+    record_bytes += std::min(input.size(), platform_.limits->min_body_bytes);
   }
   input_budget_ = std::min(input_budget_ + count_body_bytes(outputs) / 2, kMaxInputBudget);
   if (new_bytes > input_budget_ || record_bytes > kMaxLoggedTaskBytes) {
@@ -142,7 +142,7 @@ std::optional<BodyId> LineageLog::retain_known_body(const Buffer& attachment) {
 
 std::optional<BodyId> LineageLog::retain_attachment(const Buffer& attachment) {
   std::optional<BodyId> id = retain_known_body(attachment);
-  if (!id && mode_ != Mode::kSaving && attachment.size() >= platform_.limits->min_lineage_bytes) {
+  if (!id && mode_ != Mode::kSaving && attachment.size() >= platform_.limits->min_body_bytes) {
     id = next_id_++;
     bodies_.retain_body(*id, attachment, State::kUncollected);
   }

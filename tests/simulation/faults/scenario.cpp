@@ -71,6 +71,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   RandomSource loan_random(options.seed + 2);
   options.host.limits.min_loan_time = loan_random.draw_value<Duration>({500ms, 4s, 20s});
   options.host.trade_offs.replicates_received_bodies = loan_random.draw_chance(0.1);
+  options.host.limits.min_body_bytes = loan_random.draw_value({1024, 2048, 4096});
   options.select_error = [&faulty_site](size_t index, const Task& task) {
     return faulty_site.select_error(index, task);
   };
