@@ -29,7 +29,8 @@ inline bool is_working_site(const View& view, SiteId id, const SiteFilter& filte
 }
 
 inline bool is_working_shard(const View& view, const ShardConfig& config, const SiteFilter& filter = {}) {
-  return view.has_process(config.primary) && is_working_site(view, config.primary.site, filter);
+  return view.has_process(config.primary) && is_working_site(view, config.primary.site, filter) &&
+         config.lenders.awaited_sites.empty();
 }
 
 /// Returns the ids in ascending order.
