@@ -55,8 +55,13 @@ void Followers::replace_candidate(const std::optional<ProcessId>& process) {
 bool Followers::is_backup_next_primary() const {
   const ShardConfig& config = context_.get_config();
   // Handing over to the target backup lets it replace this site with the target primary, which takes one copy, not two.
+  // But each swap stops a recomputable shard until its derived bodies are sent, so that is only for a site that leaves.
+  const SiteInfo* local = context_.get_view().find_site(config.primary.site);
+  const bool may_swap_twice =
+      config.kind != ShardKind::kRecomputable || local == nullptr || local->state != SiteState::kActive;
   return config.primary.site != config.target_primary &&
-         (config.backup.site == config.target_primary || config.backup.site == config.target_backup) &&
+         (config.backup.site == config.target_primary ||
+          (config.backup.site == config.target_backup && may_swap_twice)) &&
          is_process_live(context_.get_view(), config.backup);
 }
 
