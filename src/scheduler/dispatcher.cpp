@@ -3,6 +3,7 @@
 #include "execution/frames/frame_runner.h"
 #include "execution/lineage/attempt_replay.h"
 #include "scheduler/time_sharing.h"
+#include "task/task_priority.h"
 
 namespace neap {
 namespace {
@@ -91,7 +92,9 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
   const auto is_earlier = [&](const FrameRunner* other) {
     return other != &runner && get_rank(*other) < get_rank(runner);
   };
-  return static_cast<uint8_t>(std::max<ptrdiff_t>(UINT8_MAX - 1 - std::ranges::count_if(runners_, is_earlier), 0));
+  const int max_priority =
+      compute_lead_fraction(runner, runners_) < kLeadFractionUnit ? UINT8_MAX - 1 : kMaxBackfillPriority;
+  return static_cast<uint8_t>(std::max<ptrdiff_t>(max_priority - std::ranges::count_if(runners_, is_earlier), 0));
 }
 
 size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {

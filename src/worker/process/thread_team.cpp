@@ -1,6 +1,8 @@
 #include "worker/process/thread_team.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 #include <x86gprintrin.h>
 
@@ -13,6 +15,9 @@ namespace {
 /// A site with N cores has N workers for each program, so this bounds its threads.
 constexpr uint32_t kMaxThreadCount = 8;
 constexpr size_t kStackGuardBytes = 1U << 20U;
+constexpr timespec kPollInterval{.tv_nsec = 400'000};
+/// Bounds the delay of a loop, since other tasks may never leave it a core.
+constexpr int kMaxPollCount = 200;
 
 }  // namespace
 
@@ -50,6 +55,7 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   const ModuleCodeScope host_code(false);
   Lock lock(mutex_);
   loop_ = loop;
+  poll_count_ = 0;
   loop_.min_range_length = std::max(loop.min_range_length, 1U);
   statistics_.useful_thread_count = std::clamp<uint32_t>(loop.part_count / loop_.min_range_length,
                                                          statistics_.useful_thread_count, helpers_.size() + 1);
@@ -120,8 +126,8 @@ void ThreadTeam::run_ranges(Range range, Lock& lock) {
   std::erase(ranges_, &range);
   change_running_count(-1);
   if (paused_count_ > 0) {
-    wake_threads(
-        std::min(running_count_ + 1, cores_.compute_limits(index_, priority_).keep_count + helper_wake_count_));
+    wake_threads(std::min(running_count_ + 1,
+                          std::max(cores_.compute_limits(index_, priority_).keep_count, 1) + helper_wake_count_));
   }
 }
 
@@ -143,8 +149,9 @@ ThreadTeam::Range ThreadTeam::steal_range() {
 bool ThreadTeam::claim_part(Range& range) {
   const ModuleCodeScope host_code(false);
   Lock lock(mutex_);
-  const ThreadLimits limits = cores_.compute_limits(index_, priority_);
-  if (range.count_unclaimed_parts() > 0 && running_count_ - helper_wake_count_ > limits.keep_count) {
+  const int thread_count = running_count_ - helper_wake_count_;
+  const ThreadLimits limits = thread_count == 1 ? wait_for_core() : cores_.compute_limits(index_, priority_);
+  if (range.count_unclaimed_parts() > 0 && thread_count > std::max(limits.keep_count, 1)) {
     ++paused_count_;
     range.cpu = 0;
     change_running_count(-1);
@@ -158,6 +165,20 @@ bool ThreadTeam::claim_part(Range& range) {
   ++range.next_part;
   wake_threads(limits.start_count);
   return true;
+}
+
+ThreadLimits ThreadTeam::wait_for_core() {
+  ThreadLimits limits = cores_.compute_limits(index_, priority_);
+  if (limits.keep_count == 0 && poll_count_ < kMaxPollCount) {
+    change_running_count(-1);
+    mark_sleeping();
+    for (uint32_t word = 0; limits.keep_count == 0 && poll_count_ < kMaxPollCount; ++poll_count_) {
+      ::syscall(SYS_futex, &word, FUTEX_WAIT_PRIVATE, 0, &kPollInterval);
+      limits = cores_.compute_limits(index_, priority_);
+    }
+    change_running_count(1);
+  }
+  return limits;
 }
 
 uint32_t ThreadTeam::count_unclaimed_parts() const {
@@ -223,10 +244,10 @@ void ThreadTeam::publish_use() {
     cpu_mask |= helper->state == Helper::State::kWoken ? helper->bound_cpu : 0;
   }
   // The caller keeps its core between the end of the last range and its own wake-up.
-  cores_.set_use(
-      index_,
-      {static_cast<uint8_t>(std::max(running_count_, 1)), static_cast<uint8_t>(count_useful_threads()), priority_},
-      cpu_mask);
+  cores_.set_use(index_,
+                 {static_cast<uint8_t>(std::max(running_count_, 1)), static_cast<uint8_t>(count_useful_threads()),
+                  priority_, true},
+                 cpu_mask);
 }
 
 }  // namespace neap

@@ -4,7 +4,7 @@
 // running threads with the limits of the CoreTable. Below them it wakes helpers, each of which takes the end of the
 // longest range. Above them it pauses. So a loop on a busy site is one range, and costs nothing but the claims.
 //
-// Invariant: while a range is open, at least one thread runs.
+// Invariant: while a range is open, at least one thread runs or polls the CoreTable.
 #pragma once
 
 #include <cfenv>
@@ -73,6 +73,8 @@ class ThreadTeam final : public LoopRunner {
   /// Takes the end of the longest range, or returns an empty range if that is too short.
   Range steal_range();
   bool claim_part(Range& range);
+  /// Lets the last running thread sleep while the worker has no core, and returns the limits then.
+  ThreadLimits wait_for_core();
   uint32_t count_unclaimed_parts() const;
   int count_useful_threads() const;
   /// Wakes paused threads, and then helpers, until `thread_count` run.
@@ -101,6 +103,7 @@ class ThreadTeam final : public LoopRunner {
   int paused_count_ = 0;
   int helper_wake_count_ = 0;
   int pause_wake_count_ = 0;
+  int poll_count_ = 0;  ///< In the running loop.
   uint64_t last_change_ticks_ = 0;
   LoopStatistics statistics_;
 };

@@ -2,7 +2,15 @@
 
 #include <algorithm>
 
+#include "task/task_priority.h"
+
 namespace neap {
+namespace {
+
+/// Each further range repeats work, so a task takes no more cores than this from backfill.
+constexpr int kMaxPreemptingThreadCount = 4;
+
+}  // namespace
 
 void CoreTable::reset_use(uint32_t index) {
   set_use(index, {});
@@ -26,6 +34,9 @@ uint64_t CoreTable::get_busy_cpu_mask() const {
 ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
   const auto core_count = static_cast<int>(std::min<size_t>(core_count_, entries_.size()));
   ThreadLimits limits{core_count, core_count};
+  int backfill_count = 0;  // Those that give up their last core before this worker does.
+  int reserved_count = 0;  // The cores that this worker, if it is backfill, must leave to others.
+  bool has_foreground = false;
   const size_t index_end = get_index_end();
   for (size_t other_index = 0; other_index < index_end; ++other_index) {
     const CoreUse use = entries_[other_index].use.load(std::memory_order_relaxed);
@@ -33,9 +44,25 @@ ThreadLimits CoreTable::compute_limits(uint32_t index, uint8_t priority) const {
       const int claimed_count = std::max(use.useful_thread_count, use.running_thread_count);
       limits.start_count -= use.priority > priority ? claimed_count : use.running_thread_count;
       limits.keep_count -= use.priority > priority ? claimed_count : 1;
+      if (use.priority > kMaxBackfillPriority) {
+        has_foreground = true;
+        reserved_count += std::clamp<int>(use.running_thread_count, std::min(claimed_count, kMaxPreemptingThreadCount),
+                                          claimed_count);
+      } else if (use.is_in_loop && std::pair(use.priority, other_index) < std::pair(priority, size_t{index})) {
+        ++backfill_count;
+      } else {
+        ++reserved_count;
+      }
       // The threads of a lower priority will pause.
       limits.start_count += use.priority < priority ? use.running_thread_count - 1 : 0;
     }
+  }
+  if (priority > kMaxBackfillPriority) {
+    limits.start_count =
+        std::max(limits.start_count, std::min(limits.start_count + backfill_count, kMaxPreemptingThreadCount));
+    limits.keep_count += backfill_count;
+  } else if (has_foreground && reserved_count >= core_count) {
+    return {0, 0};
   }
   return {std::max(limits.start_count, 1), std::max(limits.keep_count, 1)};
 }

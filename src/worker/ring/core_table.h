@@ -1,7 +1,8 @@
 // How the workers of a site divide its cores among their threads, with no message to the site.
 //
 // Each worker publishes how many threads it runs and how many it could use. Every running task has one core. The other
-// cores go to the parallel loops of the highest priority, and among equal ones to the first that takes them.
+// cores go to the parallel loops of the highest priority, and among equal ones to the first that takes them. A loop of
+// backfill gives up even its last core.
 #pragma once
 
 #include <algorithm>
@@ -15,12 +16,13 @@ struct alignas(uint32_t) CoreUse {
   uint8_t running_thread_count = 0;
   uint8_t useful_thread_count = 0;
   uint8_t priority = 0;  ///< See Task::priority.
+  bool is_in_loop = false;
 };
 
 struct ThreadLimits {
   /// A worker starts further threads while it runs fewer than this.
   int start_count = 1;
-  /// It pauses threads while it runs more than this, which is at least `start_count`.
+  /// It pauses threads while it runs more than this. Only that of backfill can be 0.
   int keep_count = 1;
 };
 

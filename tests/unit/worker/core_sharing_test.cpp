@@ -30,5 +30,13 @@ TEST(CoreTable, AHigherPriorityTakesAllButOneCoreOfEachOtherTask) {
   EXPECT_EQ(compute_limits(1, {{1, 8, 2}, {1, 8, 2}}), std::pair(1, 1));
 }
 
+TEST(CoreTable, ALoopOfBackfillGivesUpItsLastCore) {
+  constexpr CoreUse kBackfill{1, 8, 5, true};
+  constexpr CoreUse kForeground{1, 8, 200, true};
+  EXPECT_EQ(compute_limits(200, {kBackfill, kBackfill, kBackfill, kBackfill, kBackfill, kBackfill}).first, 4);
+  EXPECT_EQ(compute_limits(5, {kForeground, kBackfill}), std::pair(1, 1));
+  EXPECT_EQ(compute_limits(5, {kForeground, kForeground}), std::pair(0, 0));
+}
+
 }  // namespace
 }  // namespace neap
