@@ -12,7 +12,11 @@ constexpr size_t kMaxStencilReceiverCount = kMaxNeighbourCount + 2;
 constexpr size_t kMinReadItemBytes = size_t{16} << 10U;
 constexpr float kMinWeight = 1e-3F;
 /// A first run on a site that is shorter than this consists too much of page faults to be compared.
-constexpr Duration kMinFirstRunTime = std::chrono::milliseconds(80);
+constexpr Duration kMinFirstRunTime = std::chrono::milliseconds(400);
+/// After a transfer, runs are several times as slow until the site's workers and their output blocks have their pages.
+/// They would make every receiver seem slow, and every sender fast.
+constexpr uint32_t kColdRunCount = 8;
+constexpr uint32_t kComparedRunCount = 16;
 /// An anchor with more frames consumes a backlog, which its producers must not lengthen.
 constexpr uint32_t kMaxStepFrameCount = 4;
 
@@ -64,18 +68,19 @@ void AnchorPlacement::record_run_time(AnchorTable::Anchor& anchor, Duration run_
   const TimePoint now = platform_.loop.get_time();
   const Duration interval = now - std::exchange(anchor.last_run_time, now);
   AnchorProfile& profile = anchor.profile;
-  if (anchor.local_run_count++ == 0 && profile.source_shard != kNoShard && run_time < kMinFirstRunTime) {
+  if (anchor.local_run_count++ < kColdRunCount && profile.source_shard != kNoShard && run_time < kMinFirstRunTime) {
     return;
-  }
-  if (profile.source_shard != kNoShard) {
-    get_loads().compare_run_times(std::exchange(profile.source_shard, kNoShard), profile.source_speed,
-                                  Duration(profile.source_run_time_ns), run_time);
   }
   anchor.sample_count += anchor.sample_count < UINT32_MAX ? 1 : 0;
   const double mean_s = placement::smooth_work_s(convert_to_seconds(Duration(anchor.attachment.run_time_ns)),
                                                  convert_to_seconds(run_time), anchor.sample_count,
                                                  convert_to_seconds(interval), parameters_);
   anchor.attachment.run_time_ns = convert_to_duration(mean_s).count();
+  if (profile.source_shard != kNoShard && (anchor.sample_count >= kComparedRunCount ||
+                                           convert_to_duration(mean_s) * anchor.sample_count >= kMinFirstRunTime)) {
+    get_loads().compare_run_times(std::exchange(profile.source_shard, kNoShard), profile.source_speed,
+                                  Duration(profile.source_run_time_ns), convert_to_duration(mean_s));
+  }
 }
 
 void AnchorPlacement::record_peers(const ItemId& id, std::span<const KeyedToken> tokens) {
