@@ -258,3 +258,20 @@ under TSan, which cannot start in the sandbox. A write to released elements fail
 - A part that holds a lock of its own across `claim_next_part()` can be paused with it. The contract forbids such shared state.
 
 `check_definitions.py` found two types named `neap::LoadReport`, both with an encoder.
+
+## Tests that were changed after commit dca726f
+
+A second reviewer checked these, and wrote only the last of them.
+
+| Change | Verdict |
+|---|---|
+| `loss_bound` runs in seeds with a faulty site, and permits a loss only after a new wrong result | Stricter |
+| Outages after checkpoints follow only an earlier crash | Stricter for `no_lost_frames`, at the cost of fewer seeds with such outages |
+| `two_holders` also checks loans, and must find the defect `released_loan` | Stricter |
+| Fault seeds draw `lag_exponent`, `crash_stall_s` and `min_body_bytes`; the middle `transfer_time_factor` follows the default | Stricter: the extremes are unchanged |
+| Three kinds of worker fault each join 15% of the seeds | Stricter in coverage. In 39% of the seeds the fault sequence changes, so a seed of `SeedsThatOnceFailed` need not repeat the run that failed |
+| A retried task shares the start and request times of its first run in the history | As strict: it gets the first run's answers, and a task that is not retried keeps its own times |
+| `TokenBatcher.BoundsTheDelay` has backlogs of 5 and 8, not 6 and 20 | As strict: the divisor went from 8 to 2 on purpose, and both delays are still exact |
+| `is_damaged` became `error_kind`; `LoadRequest` became `PartLoadRequest`; `thread_team_test` gets a source file from a library | As strict |
+| The golden files of version 2 changed | As strict: version 2 is not released, and those of version 1 are unchanged |
+| `EachDeltaCountsOnce...` runs up to 240 seeds if its first 24 miss a fault point | The first 24 and every assertion are unchanged. They gave the right output but no longer reached a redirection, which is rare since requests for predicted hot items go straight to a relay |
