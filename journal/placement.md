@@ -65,7 +65,7 @@ in a night, where the evidence on speed is split.
 | A collection that ends long after the pool pays less for cuts | The largest member was at 25% while the others were at 55% | 7 to 17 sites |
 | Receivers prefetch inputs | In a trace, tiles arrived within 0.9 s and their inputs up to 1.9 s later | Not separated |
 | Anchors that fire once are independent | Their plans locked each other out | 10.2 to 11.9 workers |
-| Load grows with the cube of the remaining fraction | On separate machines the largest member was at 36% when the small ones had ended | It reached round 800 at 48 s, at 34 s with the sixth power, and not by 80 s with the first |
+| Load grows with the cube of the remaining fraction | On separate machines the largest member was at 36% when the small ones had ended | It reached round 1,600 at 74 s, and at 55 s with the sixth power. An earlier build, with a costlier daemon, took 117 s |
 | Crash exposure is a cost, and the largest program replays first | On 20 of 28 sites, the largest member stalled at most crashes, for 5 to 20 s | Not measured |
 | Interior anchors hide the token delay | On one host, a 1 ms stencil on two sites of 15 workers fell from 52-60% to 44-51%. The model merged such parts | Only in a unit test |
 
