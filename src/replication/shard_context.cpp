@@ -56,7 +56,7 @@ void ShardContext::propose_once(ViewProposal proposal, std::string_view fault_po
   }
   proposal_epoch_ = config_.epoch;
   site_.platform.logger.debug("{} shard={} epoch={}", fault_point, id_, config_.epoch);
-  site_.membership.propose_change(proposal);
+  site_.membership.propose_change(std::move(proposal));
   site_.platform.reach_fault_point(fault_point);
 }
 
