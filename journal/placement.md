@@ -83,3 +83,6 @@ in a night, where the evidence on speed is split.
 
 In the last runs the largest member still lagged, and made almost no progress during the drain, because each leaver stalls it. Nothing
 staggers the ends of programs for their downloads. A new tile stalls its member for 0.2 s while its input is fetched.
+
+In one of about 25 simulated nights, the largest member stood still from 15 s until the run was stopped at 85 s. One of its
+frames apparently never acquired its items after a transfer. The cause is not known.
