@@ -150,6 +150,9 @@ struct SiteStatus {
   std::map<std::string, uint64_t> counters;
   uint64_t wrong_result_count = 0;  ///< The wrong task results that audits have found since the last readmission.
   bool is_quarantined = false;      ///< It had too many, and runs no tasks until Client::readmit_site().
+  /// If not 0, the site runs no tasks for this long, because it has failed or delayed tasks that others completed.
+  uint32_t suspension_period_s = 0;
+  std::string suspension_reason;  ///< Describes the last such task.
 };
 
 /// An item that clients or other shards have requested often in the last few seconds.

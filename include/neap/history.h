@@ -15,6 +15,7 @@ struct ClusterEvent {
     kSiteFailed,  ///< It crashed or stopped answering.
     kSiteQuarantined,
     kSiteReadmitted,
+    kSiteSuspended,
   };
 
   Kind kind = Kind::kProgramEnded;

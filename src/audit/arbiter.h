@@ -19,6 +19,7 @@ struct AuditContext {
   RepeatingExecutor& executor;
   EngineCounters& counters;
   CatalogRequester send_request;
+  std::function<bool()> is_site_idle;
 };
 
 class Arbiter {

@@ -15,17 +15,24 @@ constexpr size_t kMaxRetainedBytesUnderPressure = size_t{16} << 20U;
 constexpr Duration kInputTimeout = 20s;
 constexpr Duration kOutputLifetime = 2s;
 constexpr Duration kPollInterval = 50ms;
+/// A machine whose cores are all busy can take twice as long as an equal idle one.
+constexpr double kMinSlowdown = 2.5;
+/// One page fault or preemption can multiply a shorter run time.
+constexpr Duration kMinComparedTime = 1ms;
 
 }  // namespace
 
-Auditor::Auditor(AuditContext context, Messenger& messenger) : context_(std::move(context)) {
-  messenger.set_message_handler(Service::kAudit, [this](const ProcessId& sender, const Message& message) {
+Auditor::Auditor(AuditContext context, Messenger& messenger, SlownessHandler on_slowness)
+    : context_(std::move(context)) {
+  messenger.set_message_handler(Service::kAudit, [this, on_slowness = std::move(on_slowness)](const ProcessId& sender,
+                                                                                              const Message& message) {
     std::visit(Overloaded{[&](AuditRequest&& request) { add_audit(sender.site, std::move(request)); },
                           [&](const RepeatRequest& request) {
                             is_working() ? arbiter_.handle_request(sender.site, request)
                                          : context_.sender.send_message(sender.site, RepeatReply{request.dispute_id});
                           },
-                          [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); }},
+                          [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); },
+                          [&](const SlownessReport& report) { on_slowness(sender.site, report); }},
                decode<AuditMessage>(message));
   });
 }
@@ -41,7 +48,8 @@ void Auditor::stop_audits() {
 
 void Auditor::add_audit(SiteId origin, AuditRequest request) {
   if (audits_.size() < kMaxAuditCount && request.result_digest != kNoDigest) {
-    audits_.push_back({origin, std::move(request), context_.platform.loop.get_time() + kInputTimeout});
+    audits_.push_back(
+        {origin, std::move(request), context_.platform.loop.get_time() + kInputTimeout, context_.is_site_idle()});
     advance_audits();
   }
 }
@@ -115,6 +123,17 @@ void Auditor::advance_audits() {
   }
 }
 
+void Auditor::compare_run_times(const Audit& audit, const TaskResult& result) {
+  const uint64_t origin_time_ns = audit.request.task.run_time_ns;
+  if (Duration(origin_time_ns) < kMinSlowdown * Duration(result.run_time_ns)) {
+    slow_counts_.erase(audit.origin);
+  } else if (Duration(origin_time_ns) >= kMinComparedTime) {
+    context_.sender.send_message(
+        audit.origin, SlownessReport{origin_time_ns, std::max<uint64_t>(result.run_time_ns, 1),
+                                     ++slow_counts_[audit.origin], audit.was_site_idle && result.writes.empty()});
+  }
+}
+
 void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
   AuditRequest& request = audit.request;
   if (digest == request.result_digest) {
@@ -124,6 +143,7 @@ void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
         outputs_[id++] = {*output, context_.platform.loop.get_time() + kOutputLifetime};
       }
     }
+    compare_run_times(audit, result);
     context_.platform.reach_fault_point("audit.passed");
   } else if (compute_digest(request.task.inputs) == request.input_digest) {
     ++context_.counters.audited_task_count;

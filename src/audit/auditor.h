@@ -16,7 +16,9 @@ using ReplicaReader = std::function<std::optional<Message>(ShardId shard, const 
 
 class Auditor {
  public:
-  Auditor(AuditContext context, Messenger& messenger);
+  using SlownessHandler = std::function<void(SiteId auditor, const SlownessReport& report)>;
+
+  Auditor(AuditContext context, Messenger& messenger, SlownessHandler on_slowness);
 
   void set_replica_reader(ReplicaReader read_replica) { read_replica_ = std::move(read_replica); }
   /// Runs no more tasks, because the site leaves.
@@ -27,6 +29,7 @@ class Auditor {
     SiteId origin = kNoSite;
     AuditRequest request;
     TimePoint expiry_time;
+    bool was_site_idle = false;  ///< When the request arrived.
   };
 
   struct Output {
@@ -41,13 +44,15 @@ class Auditor {
   bool resolve_references(AuditRequest& request);
   size_t count_retained_bytes() const;
   void advance_audits();
+  void compare_run_times(const Audit& audit, const TaskResult& result);
   void compare_result(Audit audit, uint64_t digest, TaskResult& result);
 
   AuditContext context_;
   ReplicaReader read_replica_;
   Arbiter arbiter_{context_, [this] { advance_audits(); }};
   std::list<Audit> audits_;
-  std::map<BodyId, Output> outputs_;  ///< Of audited logged tasks, until a later audit takes them.
+  std::map<BodyId, Output> outputs_;        ///< Of audited logged tasks, until a later audit takes them.
+  std::map<SiteId, uint32_t> slow_counts_;  ///< Of the consecutive slow tasks of each origin.
   bool is_running_ = false;
   bool is_stopped_ = false;
   Timer poll_timer_{context_.platform.loop};

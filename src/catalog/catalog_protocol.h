@@ -238,7 +238,8 @@ enum class EventKind : uint8_t {
   kSiteLeft,
   kSiteFailed,
   kSiteQuarantined,
-  kSiteReadmitted
+  kSiteReadmitted,
+  kSiteSuspended
 };
 
 /// See ClusterEvent in <neap/history.h>.

@@ -1,7 +1,7 @@
 #include "catalog/event_history.h"
 
 #include "base/codec.h"
-#include "membership/quarantine.h"
+#include "membership/working_sites.h"
 #include "memory/record_key.h"
 
 namespace neap {
@@ -95,6 +95,9 @@ void EventHistory::add_site_events(const SiteRecord& previous, const SiteRecord&
   if (current.is_quarantined != previous.is_quarantined) {
     add_site_event(current.is_quarantined ? EventKind::kSiteQuarantined : EventKind::kSiteReadmitted);
   }
+  if (current.suspension && current.suspension != previous.suspension) {
+    add_site_event(EventKind::kSiteSuspended, current.suspension->reason);
+  }
 }
 
 void EventHistory::record_site_changes(const View& view) {
@@ -108,7 +111,8 @@ void EventHistory::record_site_changes(const View& view) {
     return true;
   });
   for (const auto& [site, info] : view.sites) {
-    const SiteRecord current{info.process.incarnation, info.address, info.state, is_quarantined(view, site)};
+    const SiteRecord current{info.process.incarnation, info.address, info.state, is_quarantined(view, site),
+                             find_suspension(view, site)};
     // The first site of a new cluster has no address until it is admitted.
     if (!info.address.empty() && sites_[site] != current) {
       add_site_events(std::exchange(sites_[site], current), current);

@@ -27,6 +27,7 @@ class EventHistory {
     Address address;
     SiteState state = SiteState::kOffline;
     bool is_quarantined = false;
+    std::optional<Suspension> suspension;
 
     bool operator==(const SiteRecord&) const = default;
   };

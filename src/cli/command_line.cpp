@@ -89,6 +89,12 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
           ->type_name("SIZE")
           ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
           ->check(make_range_validator(kMinMemoryCapBytes, 0x1p50)),
+      command
+          .add_option("--worker-memory", site.worker_memory_cap_bytes,
+                      "Memory cap of all workers together, from 128M (default: 50% of RAM)")
+          ->type_name("SIZE")
+          ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+          ->check(make_range_validator(kMinMemoryCapBytes, 0x1p50)),
       command.add_option("--zone", site.zone, "Failure domain; a shard's replicas go to different zones"),
       command.add_flag("--always-on", site.is_always_on, "Prefer the site as a voter"),
       command.add_option("--link-mbit", site.link_mbit, "Emulated bandwidth in Mbit/s")

@@ -38,6 +38,10 @@ std::string format_summary(const ClusterStatus& status) {
     } else if (site.wrong_result_count > 0) {
       summary += fmt::format("Wrong results of {}: {}\n", escape_text(site.address), site.wrong_result_count);
     }
+    if (site.suspension_period_s > 0) {
+      summary += fmt::format("{} is suspended, and runs no tasks for {} s: {}\n", escape_text(site.address),
+                             site.suspension_period_s, escape_text(site.suspension_reason));
+    }
     if (const auto count = site.counters.find("full_successor_count");
         count != site.counters.end() && count->second > 0) {
       summary += fmt::format("The leave of {} waits for free memory or disk space on {} of its successors.\n",
@@ -72,7 +76,9 @@ std::string format_sites(std::vector<SiteStatus> sites, bool shows_all_sites) {
   std::vector<TableRow> rows = {
       {"ADDRESS", "STATE", "VOTER", "WORKERS", "BUSY", "PRIMARY", "BACKUP", "DATA", "FRAMES", "ZONE"}};
   for (const SiteStatus& site : sites) {
-    rows.push_back({site.address, std::string(get_state_name(site.state)) + (site.is_quarantined ? ",quarantined" : ""),
+    rows.push_back({site.address,
+                    std::string(get_state_name(site.state)) + (site.is_quarantined ? ",quarantined" : "") +
+                        (site.suspension_period_s > 0 ? ",suspended" : ""),
                     site.is_voter ? "yes" : "no", std::to_string(site.worker_count),
                     std::to_string(count_busy_cores(site)), std::to_string(site.primary_shard_count),
                     std::to_string(site.backup_shard_count), format_held_bytes(site),

@@ -8,8 +8,8 @@ namespace neap {
 namespace {
 
 void add_shard_history(const catalog::History& part, ClusterHistory& history) {
-  static_assert(static_cast<int>(ClusterEvent::Kind::kSiteReadmitted) ==
-                static_cast<int>(catalog::EventKind::kSiteReadmitted));
+  static_assert(static_cast<int>(ClusterEvent::Kind::kSiteSuspended) ==
+                static_cast<int>(catalog::EventKind::kSiteSuspended));
   for (const catalog::Event& event : part.events) {
     history.events.push_back({static_cast<ClusterEvent::Kind>(event.kind), event.unix_ms, event.address, event.detail,
                               event.program ? std::optional(make_program_info(*event.program)) : std::nullopt});

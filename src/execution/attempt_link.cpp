@@ -66,6 +66,11 @@ const SiteFilter& AttemptLink::get_site_filter() const {
   return *state_.site_filter ? **state_.site_filter : kAllSites;
 }
 
+TaskDescription AttemptLink::describe_task(TaskInputs inputs) const {
+  std::string name = get_microthread_name(inputs.task.microthread);
+  return {std::move(inputs), std::move(name), state_.info.module_digest, get_site_filter(), state_.peers};
+}
+
 Urgency AttemptLink::get_urgency() const {
   return {state_.info.deadline_unix_ms == 0 ? INT64_MAX : state_.info.deadline_unix_ms, state_.info.core_share,
           id_.program.low};
@@ -102,7 +107,7 @@ void AttemptLink::count_received(const AttemptEnvelope& envelope) {
 
 void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (!std::exchange(has_committed_task_, true)) {
-    is_state_changed_ |= state_.task_sites->insert(membership_.get_local_process().site).second;
+    add_task_site(membership_.get_local_process().site);
   }
   if (!result.microthread_names.empty()) {
     state_.info.microthread_names = std::move(result.microthread_names);

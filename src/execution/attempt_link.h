@@ -5,6 +5,7 @@
 
 #include "execution/frames/backlog_throttle.h"
 #include "execution/frames/channel_throttle.h"
+#include "execution/task_description.h"
 #include "membership/membership.h"
 #include "platform/platform.h"
 #include "program/shard_messages.h"
@@ -49,6 +50,8 @@ class AttemptLink {
   bool may_run_on(SiteId site) const { return may_run_tasks(membership_.get_view(), site, get_site_filter()); }
   bool may_run_locally() const { return may_run_on(membership_.get_local_process().site); }
 
+  TaskDescription describe_task(TaskInputs inputs) const;
+
   Urgency get_urgency() const;
   void set_core_share(float core_share) {
     state_.info.core_share = core_share;
@@ -58,6 +61,8 @@ class AttemptLink {
   void send_to_peer(ShardId receiver, AttemptMessage message);
   void send_to_catalog(const ShardMessage& message);
   void count_received(const AttemptEnvelope& envelope);
+  /// Notes that the attempt uses a result of `site`.
+  void add_task_site(SiteId site) { is_state_changed_ |= state_.task_sites->insert(site).second; }
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
 

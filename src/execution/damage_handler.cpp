@@ -24,7 +24,7 @@ bool DamageHandler::handle_failure(const LoggedTask& inputs, const TaskResult& f
     repair_value(link_, *description);
     return true;
   }
-  if (!failure.is_damaged || ++retry_count_ > kMaxRetryCount) {
+  if (failure.error_kind != TaskErrorKind::kDamage || ++retry_count_ > kMaxRetryCount) {
     return false;
   }
   link_.get_platform().logger.warn("a task of program {} runs again: {}", format_uid(link_.get_id().program),

@@ -89,8 +89,17 @@ struct AddShards {
   bool operator==(const AddShards&) const = default;
 };
 
+/// Compare-and-swap of a member's entry. An empty value stands for no entry.
+struct ReplaceSuspension {
+  SiteId site = kNoSite;
+  std::optional<Suspension> expected_suspension;
+  std::optional<Suspension> suspension;
+
+  bool operator==(const ReplaceSuspension&) const = default;
+};
+
 using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
-                                  ReplaceProgramHome, AddShards, ReplaceLenders>;
+                                  ReplaceProgramHome, AddShards, ReplaceLenders, ReplaceSuspension>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

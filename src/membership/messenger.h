@@ -18,7 +18,8 @@ enum class Service : uint8_t {
   kOffload,
   kOverlay,
   kAudit,
-  kCheckpoint
+  kCheckpoint,
+  kRetry
 };
 
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.

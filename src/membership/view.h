@@ -137,6 +137,15 @@ struct AuditRecord {
   bool operator==(const AuditRecord&) const = default;
 };
 
+/// A site runs no tasks for a period, because it keeps failing or delaying tasks that other sites complete. The site
+/// adds and removes its own entry: see retry/site_health.h.
+struct Suspension {
+  std::string reason;
+  uint32_t period_s = 0;
+
+  bool operator==(const Suspension&) const = default;
+};
+
 /// The catalog shard of a program that takes checkpoints: see program_homes.h.
 struct ProgramHome {
   ShardId shard = kNoShard;
@@ -164,6 +173,7 @@ struct View {
   RecoveryHistory recovery;
   AppendedField<std::map<SiteId, AuditRecord>> audit_records;
   AppendedField<std::map<Uid, ProgramHome>> program_homes;
+  AppendedField<std::map<SiteId, Suspension>> suspensions;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

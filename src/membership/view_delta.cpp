@@ -52,7 +52,8 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .history_id = next.history_id,
           .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery),
           .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records)),
-          .program_homes = AppendedField(compute_edits(*previous.program_homes, *next.program_homes))};
+          .program_homes = AppendedField(compute_edits(*previous.program_homes, *next.program_homes)),
+          .suspensions = AppendedField(compute_edits(*previous.suspensions, *next.suspensions))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -62,6 +63,8 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(*delta.audit_records, *view.audit_records, audited_sites);
   std::vector<Uid> programs;
   apply_edits(*delta.program_homes, *view.program_homes, programs);
+  std::vector<SiteId> suspended_sites;
+  apply_edits(*delta.suspensions, *view.suspensions, suspended_sites);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
   if (delta.recovery) {

@@ -16,9 +16,11 @@ struct ViewDelta {
   std::optional<RecoveryHistory> recovery;  ///< Set if it changed.
   AppendedField<std::map<SiteId, std::optional<AuditRecord>>> audit_records;
   AppendedField<std::map<Uid, std::optional<ProgramHome>>> program_homes;
+  AppendedField<std::map<SiteId, std::optional<Suspension>>> suspensions;
 
   bool is_empty() const {
-    return sites.empty() && shards.empty() && !recovery && audit_records->empty() && program_homes->empty();
+    return sites.empty() && shards.empty() && !recovery && audit_records->empty() && program_homes->empty() &&
+           suspensions->empty();
   }
 };
 

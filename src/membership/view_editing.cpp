@@ -6,6 +6,7 @@
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
 #include "membership/program_homes.h"
+#include "membership/working_sites.h"
 
 namespace neap {
 namespace {
@@ -135,6 +136,11 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
            find_program_home(view, replacement->program) == replacement->expected_home &&
            replacement->home != replacement->expected_home;
   }
+  if (const auto* replacement = std::get_if<ReplaceSuspension>(&proposal)) {
+    return view.sites.contains(replacement->site) &&
+           find_suspension(view, replacement->site) == replacement->expected_suspension &&
+           replacement->suspension != replacement->expected_suspension;
+  }
   if (const auto* addition = std::get_if<AddShards>(&proposal)) {
     return addition->first_shard == view.next_shard_id && addition->shard_count > 0;
   }
@@ -193,6 +199,12 @@ void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_v
     draft.program_homes->erase(change->program);
     if (change->home) {
       draft.program_homes->emplace(change->program, *change->home);
+    }
+  } else if (const auto* entry = std::get_if<ReplaceSuspension>(&proposal)) {
+    std::erase_if(*draft.suspensions,
+                  [&](const auto& other) { return other.first == entry->site || !draft.sites.contains(other.first); });
+    if (entry->suspension) {
+      draft.suspensions->emplace(entry->site, *entry->suspension);
     }
   } else if (const auto* addition = std::get_if<AddShards>(&proposal)) {
     for (size_t index = 0; index < std::min<size_t>(addition->shard_count, kMaxSiteCount); ++index) {

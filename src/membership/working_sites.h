@@ -1,6 +1,7 @@
 // Which sites and shards of a view can run tasks.
 #pragma once
 
+#include <optional>
 #include <ranges>
 #include <vector>
 
@@ -15,11 +16,16 @@ struct SiteFilter {
   std::set<SiteId> barred_sites;
 };
 
+inline std::optional<Suspension> find_suspension(const View& view, SiteId site) {
+  const auto found = view.suspensions->find(site);
+  return found == view.suspensions->end() ? std::nullopt : std::optional(found->second);
+}
+
 /// The one rule for keeping tasks off a site. The scheduler consults it before it starts a task, and, through the
 /// functions below, before it sends work anywhere. A site passes on the frames that it may not run.
 inline bool may_run_tasks(const View& view, SiteId site, const SiteFilter& filter = {}) {
-  return !is_quarantined(view, site) && filter.min_site <= site && site <= filter.max_site &&
-         !filter.barred_sites.contains(site);
+  return !is_quarantined(view, site) && !view.suspensions->contains(site) && filter.min_site <= site &&
+         site <= filter.max_site && !filter.barred_sites.contains(site);
 }
 
 inline bool is_working_site(const View& view, SiteId id, const SiteFilter& filter = {}) {

@@ -104,6 +104,8 @@ std::string format_metrics(const StatusReport& report) {
     const std::string label = format_label("site", site.address);
     metrics.add_sample("site_quarantined", "1 if the site runs no tasks because of wrong results", site.is_quarantined,
                        label);
+    metrics.add_sample("site_suspended", "1 if the site runs no tasks because it has failed or delayed them",
+                       site.suspension_period_s > 0, label);
     metrics.add_sample("site_wrong_results", "Wrong results that audits have found since the last readmission",
                        site.wrong_result_count, label);
     for (const SiteMetric& metric : kSiteMetrics) {

@@ -204,8 +204,8 @@ std::string format_event(const ClusterEvent& event) {
     return fmt::format("{} {}{}{}", subject, verb, detail.empty() ? "" : ": ", detail);
   };
   if (!event.program) {
-    constexpr std::array kVerbs = {"joined", "left", "crashed or stopped answering", "was quarantined",
-                                   "was readmitted"};
+    constexpr std::array kVerbs = {"joined",          "left",           "crashed or stopped answering",
+                                   "was quarantined", "was readmitted", "was suspended"};
     return format_sentence(event.address,
                            kVerbs.at(static_cast<size_t>(event.kind) - static_cast<size_t>(Kind::kSiteJoined)),
                            event.detail);

@@ -11,7 +11,9 @@ namespace {
 constexpr std::chrono::milliseconds kProgramListTimeout = std::chrono::seconds(3);
 
 uint64_t count_site_cores(const SiteStatus& site) {
-  return site.state == SiteStatus::State::kActive && !site.is_quarantined ? site.worker_count : 0;
+  return site.state == SiteStatus::State::kActive && !site.is_quarantined && site.suspension_period_s == 0
+             ? site.worker_count
+             : 0;
 }
 
 }  // namespace
@@ -106,8 +108,8 @@ Json describe_program(const ProgramInfo& program) {
 }
 
 Json describe_history(const StatusReport& report) {
-  constexpr std::array kKindNames = {"program_ended", "program_restarted", "site_joined",    "site_left",
-                                     "site_failed",   "site_quarantined",  "site_readmitted"};
+  constexpr std::array kKindNames = {"program_ended", "program_restarted", "site_joined",     "site_left",
+                                     "site_failed",   "site_quarantined",  "site_readmitted", "site_suspended"};
   Json programs = Json::array();
   for (const ProgramProgress& progress : report.programs) {
     programs.emplace_back(describe_program(progress.program))
@@ -141,6 +143,8 @@ Json describe_cluster(const ClusterStatus& status) {
                      {"is_always_on", site.is_always_on},
                      {"is_voter", site.is_voter},
                      {"is_quarantined", site.is_quarantined},
+                     {"suspension_period_s", site.suspension_period_s},
+                     {"suspension_reason", site.suspension_reason},
                      {"wrong_result_count", site.wrong_result_count},
                      {"worker_count", site.worker_count},
                      {"primary_shard_count", site.primary_shard_count},

@@ -24,6 +24,11 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "segment_queueing_ns",
     "keyed_frame_count",
     "keyed_frame_latency_ns",
+    // Runs of failed and overdue tasks on other sites.
+    "retry_offer_count",
+    "retry_started_count",
+    "retry_completed_count",
+    "retry_served_ns",
     // Bytes by purpose.
     "sent_background_bytes",
     "sent_channel_bytes",

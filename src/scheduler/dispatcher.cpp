@@ -242,6 +242,46 @@ void Dispatcher::count_commits(uint64_t frame_count) {
   platform_.reach_fault_point("frame.committed");
 }
 
+std::vector<TaskId> Dispatcher::list_running_tasks() const {
+  std::vector<TaskId> tasks;
+  std::ranges::copy(std::views::keys(running_tasks_), std::back_inserter(tasks));
+  std::ranges::copy(std::views::keys(replayed_tasks_), std::back_inserter(tasks));
+  return tasks;
+}
+
+TaskDescription Dispatcher::describe_task(TaskId task) const {
+  const auto replay = replayed_tasks_.find(task);
+  return replay != replayed_tasks_.end() ? replay->second->describe_task(task)
+                                         : running_tasks_.at(task)->describe_task(task);
+}
+
+void Dispatcher::set_result_site(TaskId task, SiteId site) {
+  // A replay verifies its results by their checksums.
+  if (const auto runner = running_tasks_.find(task); runner != running_tasks_.end()) {
+    runner->second->set_result_site(task, site);
+  }
+}
+
+Duration Dispatcher::get_peak_run_time(const ProgramUid& program, uint32_t microthread) const {
+  Duration peak{};
+  for (const FrameRunner* runner : runners_) {
+    if (runner->get_link().get_id().program == program) {
+      peak = std::max(peak, runner->get_peak_run_time(microthread));
+    }
+  }
+  return peak;
+}
+
+bool Dispatcher::has_ready_frames() const {
+  return std::ranges::any_of(runners_, [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
+}
+
+void Dispatcher::set_reserved_worker_count(size_t count) {
+  if (std::exchange(reserved_worker_count_, count) != count) {
+    request_dispatch();
+  }
+}
+
 void Dispatcher::handle_task_result(TaskResult result) {
   if (const auto replay = replayed_tasks_.extract(result.id)) {
     replay.mapped()->handle_task_result(std::move(result));

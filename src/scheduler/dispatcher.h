@@ -8,13 +8,14 @@
 
 #include "execution/task_dispatcher.h"
 #include "platform/platform.h"
+#include "retry/task_source.h"
 #include "scheduler/idle_account.h"
 #include "task/executor.h"
 
 namespace neap {
 
 /// Shares a site's executor among the attempts in its shards: earliest deadline first, then by least run time.
-class Dispatcher final : public TaskDispatcher, private ExecutorListener {
+class Dispatcher final : public TaskDispatcher, public TaskSource, private ExecutorListener {
  public:
   /// The callbacks run before and after the executor is given all that it can take.
   Dispatcher(Platform& platform, Executor& executor, AuditSender& audit_sender, Callback on_dispatching,
@@ -39,7 +40,9 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   /// Sets the speed by which all runners convert between their run times and work.
   void set_speed(double speed);
   uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
-  bool has_idle_worker() const { return running_tasks_.size() + replayed_tasks_.size() < get_worker_count(); }
+  bool has_idle_worker() const {
+    return running_tasks_.size() + replayed_tasks_.size() + reserved_worker_count_ < get_worker_count();
+  }
   void fill_counters(EngineCounters& counters) const;
 
   Executor& get_executor() override { return executor_; }
@@ -52,6 +55,13 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   void resume_task(FrameRunner& runner, TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
   void count_commits(uint64_t frame_count) override;
+
+  std::vector<TaskId> list_running_tasks() const override;
+  TaskDescription describe_task(TaskId task) const override;
+  void set_result_site(TaskId task, SiteId site) override;
+  Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
+  bool has_ready_frames() const override;
+  void set_reserved_worker_count(size_t count) override;
 
  private:
   struct Program {
@@ -90,6 +100,7 @@ class Dispatcher final : public TaskDispatcher, private ExecutorListener {
   /// The run time of the program served last. A program that was idle restarts here, so idling earns no credit.
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;
+  size_t reserved_worker_count_ = 0;
   bool is_stopped_ = false;
   bool is_evacuating_ = false;
   double speed_ = 1;

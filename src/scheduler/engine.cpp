@@ -10,6 +10,8 @@
 #include "membership/program_homes.h"
 #include "program/salvage.h"
 #include "replication/shard_reset.h"
+#include "retry/retrying_executor.h"
+#include "retry/serving_executor.h"
 #include "scheduler/blocked_write_monitor.h"
 #include "scheduler/item_offloader.h"
 #include "scheduler/thief.h"
@@ -17,6 +19,9 @@
 
 namespace neap {
 namespace {
+
+/// Fewer slow tasks in a row may have been preempted, and say nothing about the site's speed.
+constexpr uint32_t kMinSpeedSampleCount = 6;
 
 /// A state machine that tells the engine when replication destroys it.
 template <class Machine>
@@ -46,9 +51,13 @@ class SiteEngine final : public Engine {
         executor_(checking_executor_, platform.loop, counters_, send_request_,
                   [this] { return dispatcher_.has_idle_worker(); }),
         audit_sender_(platform, membership, messenger, counters_),
-        auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_}, messenger),
+        auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_,
+                  [this] { return dispatcher_.list_running_tasks().empty(); }},
+                 messenger, std::bind_front(&SiteEngine::handle_slowness, this)),
+        serving_executor_(executor_, platform, messenger, send_request_),
+        retrying_executor_(serving_executor_, platform, membership, messenger, health_),
         dispatcher_(
-            platform, executor_, audit_sender_,
+            platform, retrying_executor_, audit_sender_,
             [this] {
               victim_.place_frames();
               balancer_.place_anchors();
@@ -75,6 +84,13 @@ class SiteEngine final : public Engine {
                             [&](const LifelineCancellation& /*cancellation*/) { victim_.cancel_lifeline(sender.site); },
                             [&](const auto& content) { balancer_.handle_message(sender.site, content); }},
                  decode<SchedulerMessage>(message));
+    });
+    serving_executor_.set_source(dispatcher_);
+    retrying_executor_.set_source(dispatcher_);
+    messenger.set_message_handler(Service::kRetry, [this](const ProcessId& sender, const Message& message) {
+      auto envelope = decode<retry::Envelope>(message);
+      envelope.is_from_server ? retrying_executor_.handle_message(sender.site, std::move(envelope))
+                              : serving_executor_.handle_message(sender, std::move(envelope));
     });
     if (checkpoint_store != nullptr) {
       checkpoint_store->set_retention_handler([this](SiteId holder, const ProgramUid& program) {
@@ -114,6 +130,7 @@ class SiteEngine final : public Engine {
     dispatcher_.stop_workers();
     auditor_.stop_audits();
     balancer_.begin_leave();
+    serving_executor_.stop_serving();
   }
 
   void set_replica_reader(ReplicaReader read_replica) override { auditor_.set_replica_reader(std::move(read_replica)); }
@@ -156,6 +173,16 @@ class SiteEngine final : public Engine {
       }
     }
     return kNoShard;
+  }
+
+  void handle_slowness(SiteId auditor, const SlownessReport& report) {
+    if (report.slow_count >= kMinSpeedSampleCount) {
+      const double speed = 1.0 * Duration(report.auditor_time_ns) / Duration(report.origin_time_ns);
+      balancer_.handle_message(auditor, SpeedReport{speed});
+    }
+    if (health_.record_slowness(auditor, report) || report.slow_count < kMinSpeedSampleCount) {
+      audit_sender_.draw_next_task();
+    }
   }
 
   bool is_write_blocked_by(ShardId holder) const {
@@ -205,6 +232,9 @@ class SiteEngine final : public Engine {
   RepeatingExecutor executor_;
   AuditSender audit_sender_;
   Auditor auditor_;
+  retry::SiteHealth health_{memory_.platform, membership_};
+  retry::ServingExecutor serving_executor_;
+  retry::RetryingExecutor retrying_executor_;
   Dispatcher dispatcher_;
   LoadGossip gossip_;
   Balancer balancer_;

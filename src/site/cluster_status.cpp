@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "membership/quarantine.h"
+#include "membership/working_sites.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -68,6 +68,10 @@ std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evide
                      .backup_shard_count = backup_counts[id],
                      .wrong_result_count = count_wrong_results(view, id),
                      .is_quarantined = is_quarantined(view, id)});
+    if (std::optional<Suspension> suspension = find_suspension(view, id); suspension && site->is_live()) {
+      sites.back().suspension_period_s = suspension->period_s;
+      sites.back().suspension_reason = std::move(suspension->reason);
+    }
     if (has_process_reported(site->process, evidence.reports)) {
       sites.back().counters = name_counters(evidence.reports.at(id));
     }

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "membership/quarantine.h"
+#include "membership/working_sites.h"
 
 namespace neap {
 
@@ -25,6 +25,12 @@ bool ReadmissionService::advance_readmission(Readmission& readmission) {
   const View& view = membership_.get_view();
   bool is_known =
       std::ranges::any_of(view.sites, [&](const auto& entry) { return entry.second.address == readmission.address; });
+  for (const auto& [site, suspension] : *view.suspensions) {
+    if (const SiteInfo* member = view.find_site(site); member != nullptr && member->address == readmission.address) {
+      membership_.propose_change(ReplaceSuspension{site, suspension});
+      return false;
+    }
+  }
   for (const auto& [site, record] : *view.audit_records) {
     if (const SiteInfo* member = view.find_site(site);
         (member != nullptr ? member->address : record.address) != readmission.address) {

@@ -47,6 +47,10 @@ class Executor {
   virtual void resume_task(TaskId task, ItemSnapshot snapshot) = 0;
   /// No more events arrive for `task`. If it is running, it may run to its end.
   virtual void cancel_task(TaskId task) = 0;
+  /// Frees the worker that runs `task`, at the cost of a new process. The caller cancels the task next.
+  virtual void interrupt_task(TaskId /*task*/) {}
+  /// Returns a phrase that follows the microthread's name. `task` is not suspended.
+  virtual std::string explain_task(TaskId /*task*/) const { return "is running"; }
   /// Whether a task may be fused. The result of such a task does not list its calls.
   virtual bool can_fuse_tasks() const { return true; }
   /// Whether equal inputs must give equal results in `program`, which is open and has had a result.

@@ -23,6 +23,8 @@ class ForwardingExecutor : public Executor {
   void submit_task(Task task) override { executor_.submit_task(std::move(task)); }
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
+  void interrupt_task(TaskId task) override { executor_.interrupt_task(task); }
+  std::string explain_task(TaskId task) const override { return executor_.explain_task(task); }
   bool is_auditable(const ProgramUid& program) const override { return executor_.is_auditable(program); }
   bool can_fuse_tasks() const override { return executor_.can_fuse_tasks(); }
   uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {

@@ -188,6 +188,12 @@ struct FusionReport {
   std::vector<FusedRead> reads;    ///< No item is both here and in the deltas.
 };
 
+enum class TaskErrorKind : uint8_t {
+  kOther,
+  kDamage,     ///< A checksum mismatch, so another run may succeed.
+  kSiteFault,  ///< The worker was killed or lacked memory, so another site may succeed.
+};
+
 /// The executor guarantees the following even if the module overwrote its worker's memory: enumerators are valid; the
 /// limits of neap/abi.h hold; microthread indexes and keyed slot indexes are in range; anchors are private items;
 /// inputs are only read; an item is in `writes` at most once and then not in `deltas`; the deltas of one item have one
@@ -211,7 +217,7 @@ struct TaskResult {
   std::vector<FollowerResult> followers;  ///< One for each of Task::followers, unless the task failed.
   LogTail log;                            ///< Also of a failed task. Its limits are not checked.
   FusionReport fusion;
-  bool is_damaged = false;          ///< `error` is a checksum mismatch, so another run may succeed.
+  TaskErrorKind error_kind = TaskErrorKind::kOther;
   uint8_t useful_thread_count = 1;  ///< That the task's longest parallel loop could have used, idle cores or not.
   uint64_t helper_time_ns = 0;      ///< The part of `run_time_ns` that parallel loops ran on further cores.
 

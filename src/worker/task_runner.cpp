@@ -17,7 +17,7 @@ bool are_answers_intact(std::span<const AccessAnswer> answers, InputSize selecte
 TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
   TaskResult result = make_failed_result(task, get_microthread_names(module),
                                          "checksum mismatch: a stray write or faulty memory changed an input");
-  result.is_damaged = true;
+  result.error_kind = TaskErrorKind::kDamage;
   return result;
 }
 

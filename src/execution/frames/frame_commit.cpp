@@ -5,6 +5,11 @@
 
 namespace neap {
 
+void FrameRunner::set_result_site(TaskId task, SiteId site) {
+  runs_.at(task).is_remote = true;
+  link_.add_task_site(site);
+}
+
 void FrameRunner::handle_task_result(TaskResult result) {
   Run& run = runs_.at(result.id);
   run.stage = Stage::kCommitting;
@@ -36,6 +41,11 @@ void FrameRunner::record_run_time(const Run& run) {
   }
   const Duration frame_time(result.run_time_ns / result.get_call_count());
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
+  if (const uint32_t microthread = run.frame.header.spec.microthread; !run.is_remote) {
+    peak_run_times_.resize(std::max<size_t>(peak_run_times_.size(), microthread + 1));
+    const Duration run_time(result.run_time_ns);
+    peak_run_times_[microthread] = std::max(run_time, (peak_run_times_[microthread] * 15 + run_time) / 16);
+  }
   if (run.frame.header.kind == FrameKind::kUpdate) {
     graph_.get_ready_queue().get_updates().record_frame_time(run.frame.header.spec.microthread, frame_time);
   } else if (run.frame.header.kind == FrameKind::kKeyed) {
@@ -68,18 +78,24 @@ void FrameRunner::log_lineage(Run& run) {
 }
 
 void FrameRunner::sample_for_audit(Run& run) {
-  if (!audit_sampler_.count_task(run.frame.header.spec.microthread, Duration(run.result.run_time_ns)) ||
+  // An audit would attribute another site's result to this one.
+  if (run.is_remote ||
+      !audit_sampler_.count_task(run.frame.header.spec.microthread, Duration(run.result.run_time_ns)) ||
       !dispatcher_.get_executor().is_auditable(memory_.program)) {
     return;
   }
+  audit_sampler_.offer_task(copy_task_inputs(run), run.result);
+}
+
+TaskInputs FrameRunner::copy_task_inputs(const Run& run) const {
   Task task = make_task(run);
   if (run.is_fused) {
-    task.fusion = std::move(run.fusion);
+    task.fusion = run.fusion;
     for (const Frame* sibling : run.followers) {
       task.fusion.siblings.push_back({sibling->header.id, sibling->header.spec});
     }
   }
-  audit_sampler_.offer_task({std::move(task), run.requested_items}, run.result);
+  return {std::move(task), run.requested_items};
 }
 
 void FrameRunner::defer_remote_frees(Run& run) {

@@ -206,7 +206,10 @@ void FrameRunner::plan_fusion(Run& run, Task& task) {
   run.followers = fusion_.plan_task(run.frame, dispatcher_.get_executor().get_worker_count(), graph_.get_ready_queue(),
                                     run.transaction, task);
   run.is_fused = task.is_fused();
-  run.fusion = {.microthreads = task.fusion.microthreads, .items = task.fusion.items};
+  run.fusion = {.microthreads = task.fusion.microthreads,
+                .max_call_ns = task.fusion.max_call_ns,
+                .max_call_count = task.fusion.max_call_count,
+                .items = task.fusion.items};
 }
 
 void FrameRunner::return_followers(Run& run, size_t kept_count) {

@@ -39,10 +39,13 @@ class FrameRunner {
   bool is_fan_out_exhausted() const;
   /// Starts the ready frames of kind kFree.
   void start_frees();
+  /// Notes that the result of `task`, which follows, comes from another site.
+  void set_result_site(TaskId task, SiteId site);
   void handle_task_result(TaskResult result);
   void handle_access_request(TaskId task, const abi::Access& access);
   /// Returns to the ready queue the frame of a task that the executor has dropped.
   void take_back_task(TaskId task);
+  TaskDescription describe_task(TaskId task) const { return link_.describe_task(copy_task_inputs(runs_.at(task))); }
 
   /// Returns all runs to the ready queue.
   void cancel_runs();
@@ -70,6 +73,10 @@ class FrameRunner {
   size_t get_backlog_count() const;
   /// Returns a moving average, or nullopt before the first task has ended.
   std::optional<Duration> get_mean_run_time() const { return mean_run_time_; }
+  /// Returns a maximum that decays, or 0 before the first task of `microthread` has ended here.
+  Duration get_peak_run_time(uint32_t microthread) const {
+    return microthread < peak_run_times_.size() ? peak_run_times_[microthread] : Duration();
+  }
   /// Returns the backlog time below which the ready frames finish sooner here than if some moved to other sites.
   Duration get_sharing_cost(TimePoint now) const { return fusion_.get_sharing_cost(now); }
   void describe_runs(std::vector<std::string>& lines) const;
@@ -86,6 +93,7 @@ class FrameRunner {
     bool is_fetching = false;
     bool has_requested_access = false;
     bool is_fused = false;
+    bool is_remote = false;
     bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
@@ -124,6 +132,7 @@ class FrameRunner {
   void record_run_time(const Run& run);
   void commit_run(Run& run);
   static LoggedTask copy_inputs(const Run& run);
+  TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
@@ -143,6 +152,7 @@ class FrameRunner {
   size_t fetching_count_ = 0;
   size_t split_blocker_count_ = 0;
   std::optional<Duration> mean_run_time_;
+  std::vector<Duration> peak_run_times_;
   DamageHandler damage_handler_{link_};
   BatchSizer batch_sizer_;
   FanOutBudget fan_out_budget_;

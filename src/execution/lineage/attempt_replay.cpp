@@ -58,10 +58,21 @@ bool AttemptReplay::submit_next_task() {
     return false;
   }
   const TaskId id = dispatcher_.allocate_task_id();
-  const LoggedTask& task = runs_.emplace(id, Run{*index, std::move(*inputs)}).first->second.task;
-  dispatcher_.submit_replayed_task(*this, {id, memory_.program, task.frame, link_.get_shard().get_id(),
-                                           task.microthread, task.arguments, task.slots, task.declared_items});
+  runs_.emplace(id, Run{*index, std::move(*inputs)});
+  dispatcher_.submit_replayed_task(*this, make_task(id));
   return true;
+}
+
+Task AttemptReplay::make_task(TaskId id) const {
+  const LoggedTask& task = runs_.at(id).task;
+  return {id,         memory_.program,    task.frame, link_.get_shard().get_id(), task.microthread, task.arguments,
+          task.slots, task.declared_items};
+}
+
+TaskDescription AttemptReplay::describe_task(TaskId task) const {
+  const Run& run = runs_.at(task);
+  const auto answers = std::span(run.task.requested_items).first(run.request_count);
+  return link_.describe_task({make_task(task), {answers.begin(), answers.end()}});
 }
 
 void AttemptReplay::handle_access_request(TaskId task, const abi::Access& access) {

@@ -32,6 +32,7 @@ class AttemptReplay {
   void handle_access_request(TaskId task, const abi::Access& access);
   void take_back_task(TaskId task);
   void cancel_runs();
+  TaskDescription describe_task(TaskId task) const;
 
  private:
   struct Run {
@@ -41,6 +42,7 @@ class AttemptReplay {
   };
 
   void finish_replay();
+  Task make_task(TaskId id) const;
   void reject_run(const Run& run);
   void abandon_attempt(std::string_view reason);
 

@@ -3,6 +3,7 @@
 //   AuditRequest                 From the *origin*, which ran the task, to the *auditor*, usually the shard's backup.
 //                                The task commits without waiting, and an equal result gets no answer.
 //   RepeatRequest -> RepeatReply After a mismatch, from the auditor to itself, the origin and a third site.
+//   SlownessReport               To the origin, if a task took it much longer than the auditor.
 //
 // The auditor gives its verdict to the program's coordinator and to the view (audit/arbiter.h). All of this is soft
 // state: a lost AuditRequest costs one sample.
@@ -50,7 +51,15 @@ struct RepeatReply {
   std::vector<uint64_t> result_digests;  ///< Of the runs that did not fail.
 };
 
-using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply>;
+struct SlownessReport {
+  uint64_t origin_time_ns = 0;
+  uint64_t auditor_time_ns = 0;
+  uint32_t slow_count = 0;  ///< Of the origin's consecutive audited tasks that were slow, including this one.
+  /// The task writes no item, so any site could have taken it, and the auditor had no task when it ended.
+  bool was_auditor_available = false;
+};
+
+using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport>;
 
 inline constexpr uint64_t kNoDigest = 0;
 

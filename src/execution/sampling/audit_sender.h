@@ -17,6 +17,7 @@ class AuditSender {
 
   /// Adds a task to the byte budget, and returns whether it is in the sample.
   bool draw_task(Duration run_time);
+  void draw_next_task() { gap_task_count_ = 0; }
   /// Returns the backup of `shard`, or kNoSite if that runs no tasks.
   SiteId find_working_backup(ShardId shard) const;
   /// Returns a site that runs tasks, other than this one and `excluded_site`, or kNoSite.

@@ -78,6 +78,7 @@ function describeHealth(status) {
     outlooks.length && `Programs: ${outlooks.map((outlook) => `${countPrograms(outlook)} ${outlook}`).join(", ")}`,
     !status.core_count && "The pool has 0 cores",
     sites.some((site) => site.is_quarantined) && "A site is quarantined",
+    sites.some((site) => site.suspension_period_s) && "A site is suspended",
     status.under_replicated_shard_count && "Under-replicated: a crash could stall work",
   ].filter(Boolean);
   if (problems.length) return [OUTLOOK_CLASSES[outlooks[0]] ?? "warning", problems.join(" · ")];
@@ -102,6 +103,7 @@ function renderSiteDetail() {
   const site = sites.find((candidate) => candidate.address === selectedAddress);
   const parts = site
     ? [site.address, site.zone, site.state, site.is_quarantined && "quarantined", site.is_voter && "voter",
+       site.suspension_period_s && `suspended: ${site.suspension_reason}`,
        `${site.busy_core_count} of ${site.worker_count} cores busy`, `data: ${formatBytes(site.held_bytes)}`]
     : ["Point at a site, tap it, or use the arrow keys."];
   renderContent("site-detail", parts.filter(Boolean).join(" · "));
@@ -112,7 +114,8 @@ function matchesFilter(site) {
 }
 
 function renderSiteList() {
-  const getState = (site) => (site.is_quarantined ? "quarantined" : site.state);
+  const getState = (site) =>
+    (site.is_quarantined && "quarantined") || (site.suspension_period_s && "suspended") || site.state;
   const listed = getElement("site-disclosure").open ? sites.filter(matchesFilter) : [];
   const rows = listed.sort((first, second) => (getState(first) === "active") - (getState(second) === "active"))
     .map((site) => [site.address, getState(site), `${site.busy_core_count} of ${site.worker_count}`, site.zone]);

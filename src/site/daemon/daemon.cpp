@@ -21,6 +21,9 @@
 namespace neap {
 namespace {
 
+/// Even at the lowest priority on a busy machine, a process runs several times a second.
+constexpr Duration kWorkerStallTimeout = std::chrono::seconds(10);
+
 constexpr Duration kTakeoverCheckInterval = std::chrono::seconds(10);
 /// The voters never shrink below this number.
 constexpr int kMinSuccessorCount = 3;
@@ -114,8 +117,13 @@ SiteExit run_site(const DaemonOptions& options) {
     return SiteExit::kMayBeMember;
   }
   const uint32_t worker_count = options.worker_count.value_or(count_available_cores());
-  const std::unique_ptr<Executor> executor =
-      create_worker_pool(loop, {.worker_count = worker_count, .is_start_failure_fatal = true});
+  const std::unique_ptr<Executor> executor = create_worker_pool(
+      loop, {.worker_count = worker_count,
+             .is_start_failure_fatal = true,
+             .reports_site_faults = true,
+             .memory_cap_bytes =
+                 options.worker_memory_cap_bytes.value_or(get_default_worker_memory_cap(read_memory_limit_bytes())),
+             .stall_timeout = kWorkerStallTimeout});
   MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
                        options.memory_cap_bytes.value_or(get_default_memory_cap(read_memory_limit_bytes())));
   MessageCounters message_counters;

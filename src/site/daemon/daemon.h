@@ -22,6 +22,7 @@ struct DaemonOptions {
   std::vector<std::string> join_addresses;   ///< May include the site's own address.
   std::optional<uint32_t> worker_count;      ///< By default, one for each available core. With 0 it only stores data.
   std::optional<uint64_t> memory_cap_bytes;  ///< For the daemon's resident memory (see memory_size.h).
+  std::optional<uint64_t> worker_memory_cap_bytes;  ///< For all workers together.
   double result_retention_days = 30;
   std::string zone;
   bool is_always_on = false;

@@ -13,4 +13,9 @@ constexpr uint64_t get_default_memory_cap(uint64_t limit_bytes) {
   return std::max(limit_bytes / 4, kMinMemoryCapBytes);
 }
 
+/// Leaves a quarter of `limit_bytes` to the machine's user, even if the daemon uses all of its cap.
+constexpr uint64_t get_default_worker_memory_cap(uint64_t limit_bytes) {
+  return std::max(limit_bytes / 2, kMinMemoryCapBytes);
+}
+
 }  // namespace neap

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <memory>
 
 namespace neap {
@@ -94,6 +95,26 @@ void ChildProcess::set_preempting(bool is_preempting) {
         is_preempting ? SchedulingAttributes{.policy = SCHED_OTHER, .slice_ns = 500'000} : SchedulingAttributes{};
     ::syscall(SYS_sched_setattr, pid_, &attributes, 0);
   }
+}
+
+uint64_t ChildProcess::measure_memory_bytes() const {
+  std::ifstream status("/proc/" + std::to_string(pid_) + "/status");
+  uint64_t size_kib = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("RssAnon:") || line.starts_with("VmSwap:")) {
+      size_kib += std::stoull(line.substr(line.find(':') + 1));
+    }
+  }
+  return size_kib << 10U;
+}
+
+std::optional<std::chrono::nanoseconds> ChildProcess::measure_cpu_time() const {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(pid_, &clock) != 0 || ::clock_gettime(clock, &time) != 0) {
+    return std::nullopt;
+  }
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 void ChildProcess::kill_process() const {

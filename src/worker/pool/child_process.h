@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <optional>
 #include <vector>
 
@@ -25,6 +26,10 @@ class ChildProcess {
   /// Sets whether the main thread, which has the lowest priority, takes a core from another such thread when it wakes.
   void set_preempting(bool is_preempting);
   pid_t get_id() const { return pid_; }
+  /// Returns the anonymous memory, resident or swapped, or 0 if the process has ended.
+  uint64_t measure_memory_bytes() const;
+  /// Returns the sum over all threads, or nullopt if the kernel does not tell.
+  std::optional<std::chrono::nanoseconds> measure_cpu_time() const;
   void kill_process() const;
   /// Blocks until the process has ended, and returns its status as waitpid() does.
   int wait_for_exit();

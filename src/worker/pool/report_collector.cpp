@@ -40,14 +40,14 @@ void validate_result(TaskResult& result, const Task& task, const Program& progra
   // The next task can change an output until the site has copied it. A rollback must not be repeated for that.
   if (task.must_copy_outputs && !are_outputs_intact(result)) {
     result = make_failed_result(task, program.microthread_names, "checksum mismatch: a stray write changed an output");
-    result.is_damaged = true;
+    result.error_kind = TaskErrorKind::kDamage;
   }
   if (!result.error.empty()) {
     result = {.id = result.id,
               .error = std::move(result.error),
               .run_time_ns = result.run_time_ns,
               .log = std::move(result.log),
-              .is_damaged = result.is_damaged};
+              .error_kind = result.error_kind};
     return;
   }
   check_task_result(result, program.microthread_names.size());
@@ -103,6 +103,9 @@ void ReportCollector::accept_outcome(Worker& worker, const Message& report) {
   if (result != nullptr) {
     attach_block_writes(*result, block_writes, task.start.task, *worker.body_arena);
     validate_result(*result, task.start.task, worker.program);
+    if (reports_site_faults_ && result->error.ends_with(std::bad_alloc().what())) {
+      result->error_kind = TaskErrorKind::kSiteFault;
+    }
     worker.program.estimator.record_run_time(task.start.task.microthread,
                                              result->run_time_ns / result->get_call_count());
   } else {
@@ -146,6 +149,9 @@ void ReportCollector::fail_worker(Worker& worker, const WorkerExit& worker_exit)
   } else if (!worker.runs.empty() && !worker.runs.front().is_cancellation) {
     if (!worker_exit.is_external) {
       fail_task(dispatcher_.finish_run(worker).task, worker_exit.description);
+    } else if (reports_site_faults_ && !worker_exit.is_voluntary) {
+      fail_task(dispatcher_.finish_run(worker).task, "its worker " + worker_exit.description);
+      std::get<TaskResult>(events_.back().outcome).error_kind = TaskErrorKind::kSiteFault;
     } else if (++worker.runs.front().task->kill_count > kMaxRetryCount) {
       fail_task(dispatcher_.finish_run(worker).task,
                 fmt::format("its worker {} in each of {} attempts; the task may need more memory than the machine has",

@@ -15,7 +15,9 @@ struct TaskEvent {
 /// Turns the untrusted reports and the deaths of workers into validated events.
 class ReportCollector {
  public:
-  explicit ReportCollector(RunDispatcher& dispatcher) : dispatcher_(dispatcher) {}
+  /// See WorkerPoolOptions::reports_site_faults.
+  ReportCollector(RunDispatcher& dispatcher, bool reports_site_faults)
+      : dispatcher_(dispatcher), reports_site_faults_(reports_site_faults) {}
 
   /// Reads at most `max_count` reports, and returns whether more may be waiting. Destroys `worker` if one is invalid.
   bool collect_reports(Worker& worker, size_t max_count);
@@ -24,6 +26,8 @@ class ReportCollector {
   /// To be called periodically. A damaged input can keep a task from ending, and so from detecting the damage. This
   /// destroys `worker` if it runs such a task. It verifies the inputs of one task at doubling intervals.
   void verify_long_run(Worker& worker);
+  /// Destroys `worker`. The task that it was running fails or runs again, and its other tasks run again.
+  void fail_worker(Worker& worker, const WorkerExit& worker_exit);
   void fail_task(std::shared_ptr<TaskState> task, std::string_view reason);
 
   /// The caller removes the events that it delivers. An event's task may have been cancelled since.
@@ -31,9 +35,9 @@ class ReportCollector {
 
  private:
   void accept_outcome(Worker& worker, const Message& report);
-  void fail_worker(Worker& worker, const WorkerExit& worker_exit);
 
   RunDispatcher& dispatcher_;
+  bool reports_site_faults_;
   std::vector<TaskEvent> events_;
 };
 

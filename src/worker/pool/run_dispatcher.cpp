@@ -365,12 +365,14 @@ std::vector<std::shared_ptr<TaskState>> RunDispatcher::recall_stranded_tasks(Wor
 }
 
 void RunDispatcher::remove_worker(Worker& worker) {
+  std::vector<OutputBlock> writable_blocks;
   while (!worker.runs.empty()) {
+    std::ranges::copy(worker.runs.front().task->start.task.output_blocks, std::back_inserter(writable_blocks));
     if (Run run = finish_run(worker); !run.is_cancellation) {
       queue_run(std::move(run.task));
     }
   }
-  workers_.remove_worker(worker);
+  workers_.remove_worker(worker, std::move(writable_blocks));
 }
 
 void RunDispatcher::remove_program(Program& program) {

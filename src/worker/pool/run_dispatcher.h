@@ -30,6 +30,9 @@ class RunDispatcher {
     return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs &&
            run_count_ < kSharedRunCount + kRunCountPerWorker * worker_count_;
   }
+  uint32_t get_core_count() const { return worker_count_; }
+  /// Sets the number of workers that may run at once. Those that are busy continue.
+  void set_core_count(uint32_t count) { worker_count_ = count; }
   /// See Executor::get_interrupting_microthreads().
   uint64_t get_interrupting_microthreads(const Program& program) const;
   const std::vector<Worker*>& get_busy_workers() const { return busy_workers_; }

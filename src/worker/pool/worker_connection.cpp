@@ -4,6 +4,7 @@
 #include <linux/futex.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 #include <x86gprintrin.h>
@@ -59,7 +60,7 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
 WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
                                    const BodyArena& body_arena, const FileDescriptor& pool_state_file,
                                    uint32_t core_table_index, const FileDescriptor& state_file,
-                                   const FileDescriptor& arena_file)
+                                   FileDescriptor arena_file)
     : state_mapping_(sizeof(SharedWorkerState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file.get_number()),
       arena_mapping_(kWorkerArenaBytes, PROT_READ, MAP_SHARED, arena_file.get_number()),
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
@@ -86,6 +87,13 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
   process_ = std::make_unique<ChildProcess>(
       std::vector{options.worker_executable.string(), std::string(kWorkerProtocolArgument), std::to_string(::getpid())},
       descriptors);
+  arena_file_ = std::move(arena_file);
+}
+
+uint64_t WorkerConnection::measure_memory_bytes() const {
+  struct stat status {};
+  ::fstat(arena_file_.get_number(), &status);
+  return process_->measure_memory_bytes() + status.st_blocks * S_BLKSIZE;
 }
 
 void WorkerConnection::watch_events(RealEventLoop& loop, std::function<void()> on_report,

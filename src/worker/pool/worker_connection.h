@@ -44,6 +44,10 @@ class WorkerConnection {
     return shared_state_.claimed_command_count.compare_exchange_strong(begun_count, command_count_);
   }
 
+  /// Returns the memory that ends with the worker: its own, and its arena.
+  uint64_t measure_memory_bytes() const;
+  std::optional<Duration> measure_cpu_time() const { return process_->measure_cpu_time(); }
+
   /// Only after `on_exit`.
   WorkerExit classify_exit() { return classify_worker_exit(process_->wait_for_exit(), shared_state_.fault); }
   /// Ends the events. The connection may then only be destroyed.
@@ -52,7 +56,7 @@ class WorkerConnection {
  private:
   WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
                    const FileDescriptor& pool_state_file, uint32_t core_table_index, const FileDescriptor& state_file,
-                   const FileDescriptor& arena_file);
+                   FileDescriptor arena_file);
 
   void wake_worker(WaitState satisfied_wait);
 
@@ -62,6 +66,7 @@ class WorkerConnection {
   RingChannel channel_;
   uint64_t command_count_ = 0;
   FileDescriptor report_event_;
+  FileDescriptor arena_file_;
   std::unique_ptr<ChildProcess> process_;
   RealEventLoop::Watch report_watch_;
   RealEventLoop::Watch exit_watch_;

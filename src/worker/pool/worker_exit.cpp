@@ -46,7 +46,7 @@ bool is_caused_by_module(int signal_number) {
 
 WorkerExit classify_worker_exit(int wait_status, const FaultReport& fault) {
   if (fault.kind == FaultKind::kLeakedMemory) {
-    return {.is_external = true, .description = "exited because earlier tasks had leaked memory"};
+    return {.is_external = true, .description = "exited because earlier tasks had leaked memory", .is_voluntary = true};
   }
   if (std::string description = describe_fault(fault.kind, fault.detail); !description.empty()) {
     return {.description = std::move(description)};

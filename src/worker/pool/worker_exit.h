@@ -9,6 +9,7 @@ struct WorkerExit {
   bool is_external = false;
   /// A phrase that follows the microthread's name, such as "overflowed its stack of 8 MiB".
   std::string description;
+  bool is_voluntary = false;  ///< It exited between two tasks, to be replaced.
 };
 
 /// `wait_status` is from waitpid().

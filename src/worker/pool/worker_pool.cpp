@@ -5,7 +5,7 @@
 
 #include "base/assert.h"
 #include "base/spill_allocator.h"
-#include "worker/pool/report_collector.h"
+#include "worker/pool/worker_monitor.h"
 
 namespace neap {
 namespace {
@@ -26,7 +26,8 @@ class WorkerPool final : public Executor {
         workers_(loop, options, std::bind_front(&WorkerPool::handle_report_event, this),
                  std::bind_front(&WorkerPool::handle_exit_event, this)),
         dispatcher_(loop, workers_, worker_count_, std::bind_front(&pool::ReportCollector::fail_task, &collector_)),
-        collector_(dispatcher_),
+        collector_(dispatcher_, options.reports_site_faults),
+        monitor_(loop, options, workers_, dispatcher_, collector_, [this] { schedule_dispatch(); }),
         dispatch_timer_(loop),
         poll_timer_(loop),
         recall_timer_(loop),
@@ -101,6 +102,16 @@ class WorkerPool final : public Executor {
     }
   }
 
+  void interrupt_task(TaskId task) override {
+    for (pool::Worker* worker : dispatcher_.get_busy_workers()) {
+      // A worker that is still starting would only be replaced by another such.
+      if (worker->runs.front().task->start.task.id == task && worker->has_loaded_module) {
+        dispatcher_.remove_worker(*worker);
+        return;
+      }
+    }
+  }
+
  private:
   void handle_report_event(pool::Worker& worker) {
     collect_reports(worker);
@@ -154,6 +165,7 @@ class WorkerPool final : public Executor {
     deliver_events();
     dispatcher_.dispatch_runs();
     dispatcher_.release_idle_cores();
+    monitor_.schedule_poll();
     if (!collector_.get_events().empty() || has_capacity() != had_capacity_) {
       schedule_dispatch();
     }
@@ -223,6 +235,7 @@ class WorkerPool final : public Executor {
   pool::WorkerSet workers_;
   pool::RunDispatcher dispatcher_;
   pool::ReportCollector collector_;
+  pool::WorkerMonitor monitor_;
   uint32_t cleanup_count_ = 0;
   bool is_delivering_ = false;
   /// What has_capacity() returned when the listener last had control.

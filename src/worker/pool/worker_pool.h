@@ -1,6 +1,7 @@
 // An Executor that runs tasks in sandboxed worker processes (see docs/sandbox.md). CMake target: neap_worker_pool.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 
@@ -24,6 +25,13 @@ struct WorkerPoolOptions {
   /// If no worker has started for 10 s, the pool throws from the event loop instead of failing the program. A site then
   /// exits, and other machines run its frames.
   bool is_start_failure_fatal = false;
+  /// A task whose worker is killed or lacks memory fails at once with TaskErrorKind::kSiteFault, instead of running
+  /// again in this pool.
+  bool reports_site_faults = false;
+  /// For the sum of the workers' private memory, resident or swapped.
+  uint64_t memory_cap_bytes = UINT64_MAX;
+  /// A busy worker that gets no CPU time for this long is killed.
+  std::chrono::nanoseconds stall_timeout = std::chrono::nanoseconds::max();
 };
 
 /// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws

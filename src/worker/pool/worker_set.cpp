@@ -79,11 +79,12 @@ Worker& WorkerSet::start_worker(Program& program) {
   return *workers_.emplace_back(std::move(worker));
 }
 
-void WorkerSet::remove_worker(Worker& worker) {
+void WorkerSet::remove_worker(Worker& worker, std::vector<OutputBlock> writable_blocks) {
   NEAP_ASSERT(worker.runs.empty());
   // At low priority on a loaded machine, a process can take long to die.
   const auto killed =
       killed_processes_.insert(killed_processes_.end(), {worker.connection.release_process(), worker.core_table_index});
+  killed->writable_blocks = std::move(writable_blocks);
   killed->process->kill_process();
   killed->exit_watch = loop_.watch_descriptor(killed->process->get_exit_descriptor(), [this, killed] {
     get_shared_state().cores.reset_use(killed->core_table_index);

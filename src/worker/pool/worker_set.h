@@ -14,10 +14,12 @@ class WorkerSet {
   /// Returns an idle worker of `program`, starting one if necessary. Returns
   /// null if no process can be started now; after 10 s of such failures, it also sets the program's error.
   Worker* acquire_idle_worker(Program& program);
-  /// Destroys an idle `worker`. Its process is killed, and reaped without blocking.
-  void remove_worker(Worker& worker);
+  /// Destroys an idle `worker`. Its process is killed, and reaped without blocking. Until then, `writable_blocks` are
+  /// not reused.
+  void remove_worker(Worker& worker, std::vector<OutputBlock> writable_blocks = {});
   /// Removes the workers that have held no task for `timeout`.
   void remove_unused_workers(Duration timeout);
+  const std::vector<std::shared_ptr<Worker>>& get_workers() const { return workers_; }
   CoreTable& get_cores() const { return get_shared_state().cores; }
   GateTable& get_gates() const { return get_shared_state().gates; }
 
@@ -25,6 +27,7 @@ class WorkerSet {
   struct KilledProcess {
     std::unique_ptr<ChildProcess> process;
     uint32_t core_table_index = 0;
+    std::vector<OutputBlock> writable_blocks;
     RealEventLoop::Watch exit_watch;
   };
 

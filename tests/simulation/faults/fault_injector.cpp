@@ -23,6 +23,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monito
   for (size_t count = random_.draw_count(1, 8); count > 0; --count) {
     kinds_.push_back(kinds[random_.draw_index(kinds.size())]);
   }
+  RandomSource worker_random(~seed);
+  for (const FaultKind& kind : list_worker_fault_kinds()) {
+    if (worker_random.draw_chance(0.15)) {
+      kinds_.push_back(kind);
+    }
+  }
   if (is_disk_loss_unlimited) {
     kinds_.insert(kinds_.end(), 1 + kinds_.size() / 2, *std::ranges::find(kinds, "disk_loss", &FaultKind::name));
   }

@@ -21,6 +21,7 @@ class FaultInjector {
   void handle_fault_point(const SimulatedHost& host, std::string_view name);
   /// Damages `value` if a fault waits for a value with `role`.
   void handle_task_value(TaskValueObserver::Role role, const Buffer& value);
+  WorkerFault select_worker_fault(size_t index, const Task& task);
   /// Returns when the last fault so far will be undone.
   TimePoint get_last_undo_time() const { return last_undo_time_; }
   /// Returns false if the faults so far must not cost a recomputable shard: none was a crash, or seemed to last
@@ -38,7 +39,13 @@ class FaultInjector {
     void (FaultInjector::*inject)(size_t index) = nullptr;
   };
 
+  struct BrokenWorkers {
+    WorkerFault fault;
+    double probability = 0;  ///< For each task.
+  };
+
   static std::span<const FaultKind> list_fault_kinds();
+  static std::span<const FaultKind> list_worker_fault_kinds();
 
   /// Returns whether the promises cover such a fault now: see site_supervisor.h.
   bool is_effect_covered(ProcessEffect effect) const;
@@ -80,6 +87,10 @@ class FaultInjector {
   void skew_clock(size_t index);
   void slow_disk(size_t index);
   void exhaust_memory(size_t index);
+  void break_workers(size_t index, WorkerFault fault);
+  void kill_workers(size_t index) { break_workers(index, {WorkerFault::Kind::kKill}); }
+  void stall_workers(size_t index) { break_workers(index, {WorkerFault::Kind::kStall}); }
+  void slow_workers(size_t index) { break_workers(index, {.slowdown = random_.draw_value({3, 10, 100})}); }
   void fill_disk(size_t index);
   void corrupt_disk(size_t index);
   void corrupt_records(size_t index);
@@ -108,6 +119,8 @@ class FaultInjector {
   /// By the first part of a fault point's name, so that the layers with many fault points do not get all the faults.
   Counters aimed_counts_by_group_;
   std::set<TaskValueObserver::Role> corrupted_roles_;
+  std::map<size_t, BrokenWorkers> broken_workers_;  ///< By site index.
+  std::map<std::pair<ProgramUid, FrameId>, uint32_t> failure_counts_;
   bool is_shard_loss_permitted_ = false;
   TimePoint last_undo_time_;
   bool is_healed_ = false;

@@ -1,5 +1,6 @@
 #include "faults/fault_injector.h"
 #include "faults/stored_records.h"
+#include "membership/quarantine.h"
 
 namespace neap::faults {
 
@@ -41,6 +42,15 @@ std::span<const FaultInjector::FaultKind> FaultInjector::list_fault_kinds() {
       {"cloned_disk", kCrash, &Self::clone_disk},
       {"duplicate_address", kCrash, &Self::duplicate_address},
       {"address_swap", kCrash, &Self::swap_addresses},
+  };
+  return kKinds;
+}
+
+std::span<const FaultInjector::FaultKind> FaultInjector::list_worker_fault_kinds() {
+  static constexpr FaultKind kKinds[] = {
+      {"killed_workers", ProcessEffect::kNone, &FaultInjector::kill_workers},
+      {"stalled_workers", ProcessEffect::kNone, &FaultInjector::stall_workers},
+      {"slow_workers", ProcessEffect::kNone, &FaultInjector::slow_workers},
   };
   return kKinds;
 }
@@ -283,6 +293,33 @@ void FaultInjector::exhaust_memory(size_t index) {
   options.limits.max_channel_bytes = 0;
   options.is_full = true;
   degrade_host(index, options);
+}
+
+void FaultInjector::break_workers(size_t index, WorkerFault fault) {
+  broken_workers_[index] = {fault, random_.draw_value({0.1, 1.0, 1.0})};
+  // One site may stay broken for good, and all programs must finish nevertheless.
+  if (broken_workers_.size() > 1 || random_.draw_chance(0.5)) {
+    schedule_undo([this, index] { broken_workers_.erase(index); });
+  }
+}
+
+WorkerFault FaultInjector::select_worker_fault(size_t index, const Task& task) {
+  // After one more, a program is rightly blamed if no healthy site is available.
+  constexpr uint32_t kMaxFailureCount = 7;
+  const auto broken = broken_workers_.find(index);
+  if (broken == broken_workers_.end() || !random_.draw_chance(broken->second.probability)) {
+    return {};
+  }
+  const WorkerFault fault = broken->second.fault;
+  const View& view = cluster_.get_site(index).get_view();
+  const auto has_workers = [&view](const auto& entry) {
+    return entry.second.is_live() && entry.second.worker_count > 0 && !is_quarantined(view, entry.first);
+  };
+  // A verified program needs two other sites.
+  const bool is_site_needed = is_healed_ && std::ranges::count_if(view.sites, has_workers) < 3;
+  const bool is_fatal =
+      fault.kind != WorkerFault::Kind::kNone && ++failure_counts_[{task.program, task.frame}] > kMaxFailureCount;
+  return is_site_needed || is_fatal ? WorkerFault() : fault;
 }
 
 void FaultInjector::fill_disk(size_t index) {

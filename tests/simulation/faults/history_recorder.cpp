@@ -4,6 +4,8 @@
 #include <set>
 #include <sstream>
 
+#include "retry/serving_executor.h"
+
 namespace neap::faults {
 namespace {
 
@@ -40,30 +42,28 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
 
   void submit_task(Task task) override {
     if (recorder_.runs_.contains(task.program)) {
-      tasks_[task.id] = {task.program, recorder_.take_timestamp()};
+      std::shared_ptr<StartedTask>& last_task = recorder_.last_tasks_[{task.program, task.frame}];
+      if (task.id < retry::ServingExecutor::kFirstTaskId && !tasks_.contains(task.id)) {
+        last_task = std::make_shared<StartedTask>(StartedTask{task.program, recorder_.take_timestamp()});
+      }
+      tasks_.emplace(task.id, last_task);
     }
     executor_.submit_task(std::move(task));
   }
 
  private:
-  struct StartedTask {
-    ProgramUid program;
-    int64_t start = 0;
-    std::map<ItemId, int64_t> request_times;
-  };
-
   void handle_capacity_change() override { listener_->handle_capacity_change(); }
 
   void handle_access_request(TaskId task, const abi::Access& access) override {
     if (const auto entry = tasks_.find(task); entry != tasks_.end()) {
-      entry->second.request_times.emplace(access.item, recorder_.take_timestamp());
+      entry->second->request_times.emplace(access.item, recorder_.take_timestamp());
     }
     listener_->handle_access_request(task, access);
   }
 
   void handle_task_result(TaskResult result) override {
-    if (const auto entry = tasks_.extract(result.id); entry && !result.outputs.empty()) {
-      record_run(entry.mapped(), result);
+    if (const auto entry = tasks_.find(result.id); entry != tasks_.end() && !result.outputs.empty()) {
+      record_run(*entry->second, result);
     }
     listener_->handle_task_result(std::move(result));
   }
@@ -99,7 +99,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   HistoryRecorder& recorder_;
   Executor& executor_;
   ExecutorListener* listener_ = nullptr;
-  std::map<TaskId, StartedTask> tasks_;
+  std::map<TaskId, std::shared_ptr<StartedTask>> tasks_;
 };
 
 int64_t HistoryRecorder::take_timestamp() {

@@ -36,6 +36,12 @@ class HistoryRecorder {
  private:
   class RecordingExecutor;
 
+  struct StartedTask {
+    ProgramUid program;
+    int64_t start = 0;
+    std::map<ItemId, int64_t> request_times;
+  };
+
   struct TaskRun {
     int64_t start = 0;
     uint32_t round = 0;
@@ -46,6 +52,8 @@ class HistoryRecorder {
   int64_t last_timestamp_ = 0;
   std::vector<history::Operation> operations_;
   std::map<ProgramUid, std::vector<TaskRun>> runs_;
+  /// The most recent task of each frame. Its retries get the answers to its requests, so they share its times.
+  std::map<std::pair<ProgramUid, FrameId>, std::shared_ptr<StartedTask>> last_tasks_;
 };
 
 }  // namespace neap::faults

@@ -22,7 +22,8 @@ constexpr Duration kCompletionTimeout = 10min;
 constexpr Duration kObservationPeriod = 10s;
 
 SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder,
-                                             TaskValueObserver& observer, FaultySite& faulty_site) {
+                                             TaskValueObserver& observer, FaultySite& faulty_site,
+                                             FaultInjector* injector) {
   SimulatedClusterOptions options{.seed = random.draw_bits(),
                                   .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 13})};
   if (random.draw_chance(0.005)) {
@@ -79,6 +80,7 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.trade_offs.balances_pairwise = trade_off_random.draw_chance(0.15);
   options.host.limits.placement =
       trade_off_random.draw_chance(0.7) ? &draw_placement_parameters(trade_off_random) : nullptr;
+  options.select_worker_fault = std::bind_front(&FaultInjector::select_worker_fault, injector);
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
@@ -121,7 +123,7 @@ class Scenario {
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
         faulty_site_(~seed),
-        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_)),
+        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),

@@ -73,7 +73,12 @@ void SimulatedCluster::restart_site(size_t index) {
   Executor& site_executor = options_.select_error ? slot.host->adopt_object(create_miscomputing_executor(
                                                         executor, std::bind_front(options_.select_error, index)))
                                                   : executor;
-  slot.site = &slot.host->emplace_object<Site>(*slot.platform, site_executor, std::move(membership),
+  Executor& faulty_executor =
+      options_.select_worker_fault
+          ? slot.host->adopt_object(create_faulty_executor(site_executor, slot.platform->loop,
+                                                           std::bind_front(options_.select_worker_fault, index)))
+          : site_executor;
+  slot.site = &slot.host->emplace_object<Site>(*slot.platform, faulty_executor, std::move(membership),
                                                [host = slot.host] { host->exit_process(); });
 }
 

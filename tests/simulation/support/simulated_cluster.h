@@ -11,6 +11,7 @@
 
 #include <deque>
 
+#include "simulation_support/faulty_executor.h"
 #include "simulation_support/simulated_client.h"
 #include "site/site.h"
 #include "worker/in_process_executor.h"
@@ -31,6 +32,8 @@ struct SimulatedClusterOptions {
   std::function<std::unique_ptr<Network>(Platform& platform)> wrap_network;
   /// If set, site `index` computes a wrong result for each task for which it returns a value other than 0.
   std::function<uint8_t(size_t index, const Task& task)> select_error;
+  /// If set, it says what happens to each task that site `index` starts.
+  std::function<WorkerFault(size_t index, const Task& task)> select_worker_fault;
 };
 
 /// Sites are indexed in the order in which they were added. Inject other faults through get_host() and get_simulator().

@@ -12,6 +12,7 @@
 #include "platform/real/message_stream.h"
 #include "replication/body_stream.h"
 #include "replication/protocol.h"
+#include "retry/protocol.h"
 #include "scheduler/item_offloader.h"
 #include "scheduler/steal_messages.h"
 #include "shard_records.h"
@@ -52,11 +53,14 @@ TEST(WireProtocol, MatchesTheGoldenFileOfItsVersion) {
   types.add_type<OverlayRouter::Packet>("OverlayPacket");
   types.add_type<recovery_protocol::RecoveryMessage>("RecoveryMessage");
   types.add_type<replication::Envelope>("ReplicationEnvelope");
+  types.add_type<retry::Envelope>("RetryEnvelope");
   types.add_type<client_protocol::SiteMessage>("SiteMessage");
   types.add_type<SpaceProbe>("SpaceProbe");
   types.add_type<status_protocol::StatusMessage>("StatusMessage");
   types.add_type<SchedulerMessage>("SchedulerMessage");
+  types.add_type<Task>("Task");
   types.add_type<TaskInputs>("TaskInputs");
+  types.add_type<TaskResult>("TaskResult");
   types.add_type<SiteTransport::Envelope>("TransportEnvelope");
   expect_golden_samples({"wire", kWireProtocolVersion, kReleasedVersion}, types.samples);
 }

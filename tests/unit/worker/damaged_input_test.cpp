@@ -23,7 +23,7 @@ TEST_P(ExecutorContractTest, TaskWithADamagedInputHasNoEffects) {
     // The second script would request an access.
     for (const Script& steps : {Script{{kRead, {kItem}}}, Script{{kRead, {kItem}}, {kRead, {kElement}}}}) {
       const TaskResult result = run_script(steps, {snapshot});
-      EXPECT_TRUE(result.is_damaged);
+      EXPECT_EQ(result.error_kind, TaskErrorKind::kDamage);
       EXPECT_THAT(result.error, HasSubstr("checksum mismatch"));
       EXPECT_TRUE(result.outputs.empty());
     }
@@ -43,7 +43,7 @@ TEST_P(ExecutorContractTest, DamageDuringTheRunIsDetected) {
   const abi::Access access = wait_for_request(task);
   damage_last_byte(snapshot.body);
   executor->resume_task(task, make_snapshot(access, "answer"));
-  EXPECT_TRUE(wait_for_result(task).is_damaged);
+  EXPECT_EQ(wait_for_result(task).error_kind, TaskErrorKind::kDamage);
 }
 
 TEST_F(ExecutorFixture, EndlessTaskWithADamagedInputIsStopped) {

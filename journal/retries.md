@@ -1,0 +1,62 @@
+# Failed and overdue tasks
+
+## Problem
+
+Three faults were reproduced on four real sites of one host. A site whose workers were killed failed a program in 2 s, since all
+five runs of a task were on that site. A fourth site at a tenth of the speed made programs two to three times slower than three
+sites. A stopped worker blocked a program for ever.
+
+## Moving the run, not the frame
+
+| Option | Verdict |
+|---|---|
+| Move the frame to another shard, with a failure count in its record | Not built. It changes a stored record, and updates, keyed frames and replays each move differently or not at all. It also has to stop the first run on a guess, which starves a long task. |
+| Copy the frame, and deduplicate its effects | Not built. Two shards would commit, and each token, delta and write would need a tombstone. |
+| Send the inputs, and commit the result at home | Chosen. One transaction commits, so effects count once by construction. One `Executor` decorator covers frames, batches, fused tasks and replays. |
+
+Its price is that a tile crosses the link twice. Suspension ends that after three tasks, and the planner then moves the tiles as
+it does for any site without cores. Only a replay keeps paying.
+
+All errors are retried, not only kills: under an address-space limit, a worker reported "initialization crashed with SIGABRT" and
+"exited with status 127", which look like the module's fault. Three sites confirm such an error. Kills take eight, because with a
+tenth of the sites broken, three would blame a healthy program for one in 100 of their tasks.
+
+## When a task is overdue
+
+A slow site cannot tell: its own history says that its tasks are long. A worker's share of CPU time would miss a slow clock. So the
+origin only reports the task's age, and the receiver judges by its own run times. Offers stay at the receiver, so a site that
+runs out of frames starts at once. With nine equal tasks on three sites, a delay of 0.3 tasks would already cost 10%.
+
+Ordinary tasks pay no copy and no clock read: a timer lists the running tasks each 20 ms.
+
+## Short tasks
+
+The first guess was that overdue tasks would find every slow site. They miss tasks under the poll interval. Audits already run
+one task on two sites, so their two run times are a free speed sample. Waiting for 1% samples was too slow, so a slow sample now
+causes the next task to be audited. Six in a row go to the planner's speed estimator.
+
+Simulated run time with a slow fourth site, relative to three sites, for the first two choices of the slow site. The first column
+predates the planner.
+
+| Program | Slowdown | Overdue tasks | And 4 slow audits | And audits in a row |
+|---|---|---|---|---|
+| 9 tasks of 2 s | 10 | 1.02, 1.19 | 1.02, 1.02 | 1.00, 1.02 |
+| 100 phases of 6 x 100 ms | 10 | 1.02, 1.02 | 1.02, 1.02 | 1.02, 1.02 |
+| 1,000 phases of 6 x 10 ms | 10 | 1.07, 1.07 | 1.07, 1.07 | 1.07, 1.07 |
+| The same | 3 | 1.52, 1.37 | 1.52, 1.37 | **1.52**, 1.02 |
+| Phases of 30 x 1 ms | 10 | 2.20, 2.10 | 1.15, 1.12 | 1.06, 1.03 |
+| The same | 3 | 1.59, 1.44 | 1.58, 1.43 | 1.04, 1.04 |
+| 12 chains of 20 x 100 ms | 10 | 1.00, 1.00 | 0.99, 1.00 | 1.02, 1.00 |
+| 12 chains of 2,000 x 2 ms | 10 | 2.68, 2.63 | 1.26, 1.05 | 1.03, 1.01 |
+| The same | 3 | 1.10, 1.17 | 1.12, 1.12 | 0.91, 0.91 |
+
+One miss remains, in which the site was never suspended; a slowdown of 4 gives 1.19 there.
+Suspending every site that is three times slower would close it, but
+would discard old desktops that the planner can use. The right fix is that steals and bursts take a site's speed into account.
+
+## The memory cap
+
+`RLIMIT_AS` would count a worker's sparse arenas of over 300 GiB, and any resource limit applies to one process, of which a site
+can have over 64. A cgroup needs delegation. So the site polls `/proc`, at an interval that shrinks with the free part of the cap.
+If tasks exceed the cap only together, the second largest is requeued and fewer run at once. Failing the largest would send it to
+sites that are as full, and blame a program that fits.

@@ -1,0 +1,1 @@
+neap_add_layer(retry USES neap_audit)

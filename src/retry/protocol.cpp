@@ -1,0 +1,45 @@
+#include "retry/protocol.h"
+
+namespace neap::retry {
+namespace {
+
+constexpr size_t kMaxFragmentBytes = size_t{16} << 20U;
+constexpr size_t kMaxFragmentAttachmentCount = 1024;
+
+}  // namespace
+
+void Channel::send_content(Content content) const {
+  messenger.send_message(peer, Service::kRetry, Priority::kBulk,
+                         encode(Envelope{task, run_id, is_server, std::move(content)}));
+}
+
+Payload Channel::send_fragments(Message message) const {
+  Fragment fragment;
+  size_t byte_count = 0;
+  for (Buffer& attachment : message.attachments) {
+    byte_count += fragment.attachments.emplace_back(std::move(attachment)).size();
+    if (byte_count >= kMaxFragmentBytes || fragment.attachments.size() == kMaxFragmentAttachmentCount) {
+      send_content(std::exchange(fragment, {fragment.first_index + fragment.attachments.size()}));
+      byte_count = 0;
+    }
+  }
+  return {fragment.first_index, {std::move(message.header), std::move(fragment.attachments)}};
+}
+
+bool is_transferable(const Message& message) { return message.header.size() <= kMaxMessageBytes / 2; }
+
+void PayloadAssembler::add_fragment(Fragment fragment) {
+  if (fragment.first_index == attachments_.size()) {
+    std::ranges::move(fragment.attachments, std::back_inserter(attachments_));
+  }
+}
+
+std::optional<Message> PayloadAssembler::complete_payload(Payload payload) {
+  if (payload.first_index != attachments_.size()) {
+    return std::nullopt;
+  }
+  add_fragment({payload.first_index, std::move(payload.rest.attachments)});
+  return Message{std::move(payload.rest.header), std::exchange(attachments_, {})};
+}
+
+}  // namespace neap::retry

@@ -1,0 +1,430 @@
+#include "retry/retrying_executor.h"
+
+#include <fmt/core.h>
+
+#include "base/overloaded.h"
+#include "catalog/explanation.h"
+
+namespace neap::retry {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kOfferCount = 3;
+/// After a needless offer, no younger task is offered for kBackoffTime. That bounds the messages of a healthy site.
+constexpr Duration kBackoffAge = 250ms;
+constexpr Duration kBackoffTime = 1s;
+/// A task is not overdue before its inputs could have been sent at 20 MB/s.
+constexpr Duration kTransferTimePerByte = 50ns;
+constexpr Duration kMinOfferInterval = 250ms;
+constexpr uint64_t kHeartbeatPollCount = 1s / kPollInterval;
+constexpr Duration kMinHeartbeatTimeout = 10s;
+constexpr uint32_t kMaxDoublingCount = 6;
+/// A site starts no further task while this many for each worker have no local run.
+constexpr size_t kMaxRemoteTasksPerWorker = 4;
+
+size_t count_input_bytes(const TaskInputs& inputs) {
+  size_t byte_count = inputs.task.arguments.size();
+  for (const Buffer& slot : inputs.task.slots) {
+    byte_count += slot.size();
+  }
+  for (const auto* items : {&inputs.task.items, &inputs.task.fusion.items, &inputs.requested_items}) {
+    for (const ItemSnapshot& item : *items) {
+      byte_count += item.body.size();
+    }
+  }
+  return byte_count;
+}
+
+TaskResult make_divergence_failure(const TaskDescription& description) {
+  return {.error = description.microthread_name + " is impure: two runs of a task access different items"};
+}
+
+}  // namespace
+
+RetryingExecutor::RetryingExecutor(Executor& executor, Platform& platform, Membership& membership, Messenger& messenger,
+                                   SiteHealth& health)
+    : ForwardingExecutor(executor),
+      platform_(platform),
+      membership_(membership),
+      messenger_(messenger),
+      health_(health) {
+  membership.add_view_handler([this](const ViewChange& /*change*/) {
+    may_run_locally_ = may_run_tasks(membership_.get_view(), get_local_site());
+  });
+}
+
+void RetryingExecutor::set_listener(ExecutorListener* listener) {
+  listener_ = listener;
+  ForwardingExecutor::set_listener(this);
+}
+
+bool RetryingExecutor::has_capacity() const {
+  const auto is_remote = [this](const auto& entry) { return !entry.second.runs.contains(get_local_site()); };
+  return ForwardingExecutor::has_capacity() &&
+         (retries_.empty() ||
+          std::cmp_less(std::ranges::count_if(retries_, is_remote), kMaxRemoteTasksPerWorker * get_worker_count()));
+}
+
+void RetryingExecutor::submit_task(Task task) {
+  schedule_poll();
+  if (may_run_locally_) {
+    ForwardingExecutor::submit_task(std::move(task));
+  } else {
+    start_round(add_retry(task.id, /*has_local_run=*/false));  // A replay, which cannot move like a frame.
+  }
+}
+
+void RetryingExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {
+  schedule_poll();
+  if (Retry* retry = find_retry(task)) {
+    retry->pending_request.reset();
+    retry->description.inputs.requested_items.push_back(std::move(snapshot));
+    answer_requests(*retry);
+  } else {
+    ForwardingExecutor::resume_task(task, std::move(snapshot));
+  }
+}
+
+void RetryingExecutor::cancel_task(TaskId task) {
+  if (Retry* retry = find_retry(task)) {
+    const bool has_local_run = retry->runs.erase(get_local_site()) > 0;
+    erase_retry(*retry);
+    if (!has_local_run) {
+      return;
+    }
+  }
+  ForwardingExecutor::cancel_task(task);
+}
+
+bool RetryingExecutor::take_back_task(TaskId task) {
+  Retry* retry = find_retry(task);
+  if ((retry != nullptr && !retry->failures.is_empty()) || !listener_->take_back_task(task)) {
+    return false;
+  }
+  if (retry != nullptr) {
+    retry->runs.erase(get_local_site());
+    erase_retry(*retry);
+  }
+  return true;
+}
+
+std::string RetryingExecutor::explain_task(TaskId task) const {
+  const auto entry = retries_.find(task);
+  if (entry == retries_.end() || entry->second.runs.contains(get_local_site())) {
+    return ForwardingExecutor::explain_task(task);
+  }
+  const std::map<SiteId, Run>& runs = entry->second.runs;
+  return runs.empty()
+             ? "has failed here, and waits for a worker of another site"
+             : "has failed here, and is running on " + describe_site(membership_.get_view(), runs.begin()->first);
+}
+
+RetryingExecutor::Retry* RetryingExecutor::find_retry(TaskId task) {
+  const auto entry = retries_.find(task);
+  return entry == retries_.end() ? nullptr : &entry->second;
+}
+
+RetryingExecutor::Retry& RetryingExecutor::add_retry(TaskId task, bool has_local_run) {
+  const Duration age = ages_.contains(task) ? ages_.at(task) : Duration();
+  Retry& retry = retries_[task] = {source_->describe_task(task), platform_.loop.get_time() - age};
+  retry.transfer_time = kTransferTimePerByte * static_cast<int64_t>(count_input_bytes(retry.description.inputs));
+  if (has_local_run) {
+    const size_t answer_count = retry.description.inputs.requested_items.size();
+    retry.runs[get_local_site()] = {.age = age, .request_count = answer_count, .answer_count = answer_count};
+    retry.round_delay = retry.transfer_time - age;
+  }
+  schedule_poll();
+  return retry;
+}
+
+void RetryingExecutor::erase_retry(Retry& retry) {
+  set_offered_sites(retry, {});
+  while (!retry.runs.empty()) {
+    stop_run(retry, retry.runs.begin()->first);
+  }
+  if (!retry.failures.is_empty() || retry.round_count > 0) {
+    capacity_timer_.start({}, [this] { handle_capacity_change(); });
+  }
+  retries_.erase(retry.get_id());
+}
+
+Channel RetryingExecutor::get_channel(const Retry& retry, SiteId server) const {
+  const auto run = retry.runs.find(server);
+  return {messenger_, server, retry.get_id(), run == retry.runs.end() ? 0 : run->second.id};
+}
+
+void RetryingExecutor::stop_run(Retry& retry, SiteId site) {
+  if (site == get_local_site()) {
+    interrupt_task(retry.get_id());
+    ForwardingExecutor::cancel_task(retry.get_id());
+  } else {
+    get_channel(retry, site).send_content(Cancellation{});
+  }
+  retry.runs.erase(site);
+}
+
+void RetryingExecutor::schedule_poll() {
+  if (!poll_timer_.is_pending()) {
+    poll_timer_.start(kPollInterval, [this] { poll_tasks(); });
+  }
+}
+
+void RetryingExecutor::poll_tasks() {
+  ++poll_count_;
+  for (auto entry = retries_.begin(); entry != retries_.end();) {
+    const TaskId task = entry->first;
+    poll_retry(entry->second);
+    entry = retries_.upper_bound(task);
+  }
+  std::map<TaskId, Duration> ages;
+  for (const TaskId task : source_->list_running_tasks()) {
+    ages[task] = ages_.contains(task) ? ages_.at(task) + kPollInterval : Duration();
+  }
+  ages_ = std::move(ages);
+  const Duration min_age = platform_.loop.get_time() < backoff_end_time_ ? kBackoffAge : kPollInterval;
+  for (const auto& [task, age] : ages_) {
+    if (age >= min_age && !retries_.contains(task)) {
+      if (Retry& retry = add_retry(task, /*has_local_run=*/true); retry.round_delay <= Duration()) {
+        start_round(retry);
+      }
+    }
+  }
+  if (!ages_.empty() || !retries_.empty()) {
+    schedule_poll();
+  }
+}
+
+void RetryingExecutor::poll_retry(Retry& retry) {
+  for (auto next = retry.runs.begin(); next != retry.runs.end();) {
+    auto& [site, run] = *next++;
+    run.age += run.request_count == run.answer_count ? kPollInterval : Duration();
+    if (site == get_local_site()) {
+      continue;
+    }
+    run.silence += kPollInterval;
+    if (run.silence > run.timeout || !membership_.get_view().is_site_live(site)) {
+      retry.timeout_count += run.silence > run.timeout ? 1 : 0;
+      stop_run(retry, site);
+    } else if (poll_count_ % kHeartbeatPollCount == 0) {
+      get_channel(retry, site).send_content(Heartbeat{run.answer_count});
+    }
+  }
+  retry.round_delay -= kPollInterval;
+  if (retry.round_delay <= Duration() && retry.runs.size() < 2 && !retry.pending_request) {
+    start_round(retry);
+  }
+}
+
+void RetryingExecutor::start_round(Retry& retry) {
+  const View& view = membership_.get_view();
+  const TaskDescription& description = retry.description;
+  const Task& task = description.inputs.task;
+  const bool has_no_run = retry.runs.empty();
+  const Duration age = has_no_run ? Duration() : retry.runs.begin()->second.age;
+  retry.round_delay =
+      std::min(kMinOfferInterval * (1U << std::min(retry.round_count++, kMaxDoublingCount)), kMaxOfferInterval);
+  std::vector<SiteId> sites = has_no_run
+                                  ? retry.failures.list_next_sites(view, description.site_filter, get_local_site())
+                                  : retry.failures.list_untried_sites(view, description.site_filter);
+  if (has_no_run && (sites.empty() || (!retry.is_transferable && retry.failures.has_reached_limit()))) {
+    deliver_result(retry, retry.failures.make_verdict());
+    return;
+  }
+  std::erase_if(sites, [&](SiteId site) {
+    return site == get_local_site() || retry.runs.contains(site) || !retry.is_transferable;
+  });
+  set_offered_sites(retry, choose_servers(retry, std::move(sites)));
+  for (const SiteId site : retry.offered_sites) {
+    get_channel(retry, site).send_content(Offer{task.program, task.microthread, age.count(), has_no_run});
+    platform_.trace.add_count("retry_offer_count", 1);
+  }
+  if (has_no_run && retry.offered_sites.empty()) {
+    retry.runs[get_local_site()] = {};
+    ForwardingExecutor::submit_task(task);
+  }
+}
+
+std::vector<SiteId> RetryingExecutor::choose_servers(const Retry& retry, std::vector<SiteId> sites) const {
+  const auto& shards = membership_.get_view().shards;
+  std::set<SiteId> peers;
+  for (const ShardId shard : retry.description.peer_shards) {
+    if (const auto config = shards.find(shard); config != shards.end()) {
+      peers.insert(config->second.primary.site);
+    }
+  }
+  const Uid seed = derive_uid(retry.description.inputs.task.frame, retry.round_count);
+  std::ranges::sort(sites, {}, [&seed](SiteId site) { return (site ^ seed.high) * (seed.low | 1U); });
+  if (sites.size() > kOfferCount) {
+    // The attempt's sites know the microthread's run time, but any other is more likely to be idle.
+    std::stable_partition(sites.begin() + 1, sites.end(), [&peers](SiteId site) { return peers.contains(site); });
+    sites.resize(kOfferCount);
+  }
+  return sites;
+}
+
+void RetryingExecutor::set_offered_sites(Retry& retry, std::vector<SiteId> sites) {
+  for (const SiteId site : std::exchange(retry.offered_sites, std::move(sites))) {
+    if (std::ranges::count(retry.offered_sites, site) == 0 && !retry.runs.contains(site)) {
+      get_channel(retry, site).send_content(Cancellation{});
+    }
+  }
+}
+
+void RetryingExecutor::handle_message(SiteId server, Envelope envelope) {
+  Retry* retry = find_retry(envelope.task);
+  if (retry == nullptr) {
+    return;
+  }
+  if (std::holds_alternative<Acceptance>(envelope.content)) {
+    if (std::ranges::count(retry->offered_sites, server) > 0) {
+      handle_acceptance(*retry, server);
+    }
+  } else if (const auto run = retry->runs.find(server); run != retry->runs.end() && run->second.id == envelope.run_id) {
+    run->second.silence = {};
+    handle_run_message(*retry, server, std::move(envelope.content));
+  }
+}
+
+void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server) {
+  const TaskInputs& inputs = retry.description.inputs;
+  Message message = encode(inputs.task);
+  if (!message.is_intact() || !std::ranges::all_of(inputs.requested_items, &Buffer::is_intact, &ItemSnapshot::body)) {
+    deliver_result(retry, {.error = "checksum mismatch in an input of " + retry.description.microthread_name,
+                           .error_kind = TaskErrorKind::kDamage});
+    return;
+  }
+  retry.is_transferable = is_transferable(message);
+  if (retry.is_transferable) {
+    const Duration timeout =
+        (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
+    retry.runs[server] = {.id = platform_.loop.generate_random() | 1U, .timeout = timeout};
+    const Channel channel = get_channel(retry, server);
+    channel.send_content(Start{retry.description.module_digest, timeout.count(), retry.runs.size() == 1,
+                               channel.send_fragments(std::move(message))});
+    platform_.trace.add_count("retry_started_count", 1);
+    platform_.reach_fault_point("retry.started");
+  }
+  set_offered_sites(retry, {});
+}
+
+void RetryingExecutor::handle_run_message(Retry& retry, SiteId server, Content content) {
+  Run& run = retry.runs.at(server);
+  std::visit(Overloaded{[&](Fragment& fragment) { run.assembler.add_fragment(std::move(fragment)); },
+                        [&](ItemRequest& request) { handle_request(retry, server, request.access); },
+                        [&](Completion& completion) {
+                          const auto message = run.assembler.complete_payload(std::move(completion.result));
+                          message ? handle_result(retry, server, decode<TaskResult>(*message))
+                                  : stop_run(retry, server);
+                        },
+                        [&](Heartbeat& heartbeat) {
+                          if (heartbeat.sent_count != run.request_count) {
+                            stop_run(retry, server);
+                          }
+                        },
+                        [&](auto& /*cancellation*/) { retry.runs.erase(server); }},
+             content);
+}
+
+void RetryingExecutor::handle_access_request(TaskId task, const abi::Access& access) {
+  if (Retry* retry = find_retry(task)) {
+    handle_request(*retry, get_local_site(), access);
+  } else {
+    ages_.erase(task);
+    listener_->handle_access_request(task, access);
+  }
+}
+
+void RetryingExecutor::handle_request(Retry& retry, SiteId site, const abi::Access& access) {
+  const std::vector<ItemSnapshot>& answers = retry.description.inputs.requested_items;
+  const uint64_t index = retry.runs.at(site).request_count++;
+  if (index == answers.size() && !retry.pending_request) {
+    retry.pending_request = access;
+    set_offered_sites(retry, {});
+    listener_->handle_access_request(retry.get_id(), access);
+  } else if (access == (index < answers.size() ? answers[index].access : retry.pending_request)) {
+    answer_requests(retry);
+  } else {
+    stop_run(retry, site);
+    retry.failures.add_failure(site, make_divergence_failure(retry.description));
+  }
+}
+
+void RetryingExecutor::answer_requests(Retry& retry) {
+  const std::vector<ItemSnapshot>& answers = retry.description.inputs.requested_items;
+  for (auto& [site, run] : retry.runs) {
+    if (run.answer_count < std::min<uint64_t>(run.request_count, answers.size())) {
+      const ItemSnapshot& answer = answers[run.answer_count++];
+      site == get_local_site() ? ForwardingExecutor::resume_task(retry.get_id(), answer)
+                               : get_channel(retry, site).send_content(answer);
+    }
+  }
+}
+
+void RetryingExecutor::handle_task_result(TaskResult result) {
+  Retry* retry = find_retry(result.id);
+  if (result.error.empty()) {
+    health_.record_success(Duration(result.run_time_ns));
+  } else if (retry == nullptr) {
+    retry = &add_retry(result.id, /*has_local_run=*/true);
+  }
+  retry != nullptr ? handle_result(*retry, get_local_site(), std::move(result))
+                   : listener_->handle_task_result(std::move(result));
+}
+
+void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult result) {
+  const Run run = std::move(retry.runs.extract(site).mapped());
+  const auto& [task, answers] = retry.description.inputs;
+  // The listener expects no result while it fetches an item, and a transaction commits only what its run has read.
+  const bool is_complete = !retry.pending_request && (!result.error.empty() || run.request_count == answers.size());
+  // The listener repairs damage, and splits a fused task or a batch to find the call that fails.
+  const bool is_for_listener =
+      result.error.empty() || result.error_kind == TaskErrorKind::kDamage ||
+      (result.error_kind != TaskErrorKind::kSiteFault && (task.is_fused() || !task.followers.empty()));
+  if (is_complete && is_for_listener) {
+    if (site != get_local_site() && result.error.empty()) {
+      source_->set_result_site(task.id, site);
+      record_wasted_run(retry, site, result);
+    } else if (retry.round_count > 0) {
+      backoff_end_time_ = platform_.loop.get_time() + kBackoffTime;
+    }
+    deliver_result(retry, std::move(result));
+    return;
+  }
+  if (result.error.empty()) {
+    result = make_divergence_failure(retry.description);
+  }
+  if (site == get_local_site()) {
+    retry.local_error = result.error;
+    retry.local_run_time += run.age;
+  }
+  const bool is_repeated = !retry.failures.add_failure(site, std::move(result));
+  platform_.reach_fault_point("retry.run_failed");
+  if (retry.runs.empty() && !retry.pending_request && !is_repeated) {
+    start_round(retry);
+  }
+}
+
+void RetryingExecutor::record_wasted_run(const Retry& retry, SiteId server, TaskResult& result) {
+  platform_.trace.add_count("retry_completed_count", 1);
+  platform_.reach_fault_point("retry.completed");
+  if (const auto local = retry.runs.find(get_local_site()); local != retry.runs.end()) {
+    const Duration age = local->second.age;
+    health_.record_overdue_run(
+        retry.start_time, age,
+        fmt::format("{} had not ended after {} ms, and took {} ms on {}", retry.description.microthread_name, age / 1ms,
+                    Duration(result.run_time_ns) / 1ms, describe_site(membership_.get_view(), server)));
+    // Placement derives this site's load and speed from the run times of its frames.
+    result.run_time_ns = std::max<uint64_t>(result.run_time_ns, age.count());
+  } else if (!retry.local_error.empty()) {
+    health_.record_failure(retry.start_time, retry.local_run_time, retry.local_error);
+  }
+}
+
+void RetryingExecutor::deliver_result(Retry& retry, TaskResult result) {
+  result.id = retry.get_id();
+  erase_retry(retry);
+  listener_->handle_task_result(std::move(result));
+}
+
+}  // namespace neap::retry

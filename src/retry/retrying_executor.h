@@ -1,0 +1,103 @@
+// The origin's side of retries (see protocol.h). Its listener sees each task as one run, which fails only if the
+// program is at fault.
+#pragma once
+
+#include "retry/failure_record.h"
+#include "retry/protocol.h"
+#include "retry/site_health.h"
+#include "retry/task_source.h"
+#include "task/forwarding_executor.h"
+
+namespace neap::retry {
+
+/// The caller cancels a program's tasks before it closes the program.
+class RetryingExecutor final : public ForwardingExecutor, private ExecutorListener {
+ public:
+  RetryingExecutor(Executor& executor, Platform& platform, Membership& membership, Messenger& messenger,
+                   SiteHealth& health);
+
+  void set_source(TaskSource& source) { source_ = &source; }
+  void handle_message(SiteId server, Envelope envelope);
+
+  void set_listener(ExecutorListener* listener) override;
+  bool has_capacity() const override;
+  void submit_task(Task task) override;
+  void resume_task(TaskId task, ItemSnapshot snapshot) override;
+  void cancel_task(TaskId task) override;
+  std::string explain_task(TaskId task) const override;
+
+ private:
+  /// All durations count polls, so a pause of the process makes no task overdue.
+  struct Run {
+    uint64_t id = 0;
+    Duration age{};      ///< Without the waits for items.
+    Duration silence{};  ///< Since the server's last message.
+    Duration timeout{};
+    uint64_t request_count = 0;
+    uint64_t answer_count = 0;
+    PayloadAssembler assembler;
+  };
+
+  /// A task that has failed or may be overdue.
+  struct Retry {
+    TaskDescription description;
+    TimePoint start_time;
+    Duration transfer_time{};    ///< Of its inputs, at a small share of a link.
+    std::map<SiteId, Run> runs;  ///< At most two.
+    /// The listener has yet to answer it. Each run gets the same answers, in `description`.
+    std::optional<abi::Access> pending_request;
+    FailureRecord failures;
+    std::string local_error;
+    Duration local_run_time{};
+    std::vector<SiteId> offered_sites;
+    bool is_transferable = true;
+    uint32_t round_count = 0;
+    uint32_t timeout_count = 0;
+    Duration round_delay{};  ///< Until the next offers.
+
+    TaskId get_id() const { return description.inputs.task.id; }
+  };
+
+  void handle_task_result(TaskResult result) override;
+  void handle_access_request(TaskId task, const abi::Access& access) override;
+  bool take_back_task(TaskId task) override;
+  void handle_capacity_change() override { listener_->handle_capacity_change(); }
+
+  SiteId get_local_site() const { return membership_.get_local_process().site; }
+  Retry* find_retry(TaskId task);
+  Retry& add_retry(TaskId task, bool has_local_run);
+  void erase_retry(Retry& retry);
+  Channel get_channel(const Retry& retry, SiteId server) const;
+
+  void schedule_poll();
+  void poll_tasks();
+  void poll_retry(Retry& retry);
+  /// Offers the task to further sites, runs it here, or fails it.
+  void start_round(Retry& retry);
+  std::vector<SiteId> choose_servers(const Retry& retry, std::vector<SiteId> sites) const;
+  void set_offered_sites(Retry& retry, std::vector<SiteId> sites);
+  void handle_acceptance(Retry& retry, SiteId server);
+  void handle_run_message(Retry& retry, SiteId server, Content content);
+  void handle_request(Retry& retry, SiteId site, const abi::Access& access);
+  void answer_requests(Retry& retry);
+  void handle_result(Retry& retry, SiteId site, TaskResult result);
+  void record_wasted_run(const Retry& retry, SiteId server, TaskResult& result);
+  void stop_run(Retry& retry, SiteId site);
+  void deliver_result(Retry& retry, TaskResult result);
+
+  Platform& platform_;
+  Membership& membership_;
+  Messenger& messenger_;
+  SiteHealth& health_;
+  TaskSource* source_ = nullptr;
+  ExecutorListener* listener_ = nullptr;
+  bool may_run_locally_ = true;
+  std::map<TaskId, Duration> ages_;  ///< Of the tasks that ran at the last poll.
+  std::map<TaskId, Retry> retries_;
+  uint64_t poll_count_ = 0;
+  TimePoint backoff_end_time_;
+  Timer poll_timer_{platform_.loop};
+  Timer capacity_timer_{platform_.loop};
+};
+
+}  // namespace neap::retry

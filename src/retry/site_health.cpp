@@ -1,0 +1,118 @@
+#include "retry/site_health.h"
+
+#include <fmt/core.h>
+
+#include "catalog/explanation.h"
+#include "membership/working_sites.h"
+
+namespace neap::retry {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kMinWastedRunCount = 3;
+constexpr Duration kMinWastedTime = 1s;
+/// An idle site forgets its wasted time at this fraction of the clock's rate.
+constexpr int kDecayDivisor = 100;
+constexpr Duration kFirstPeriod = 15s;
+constexpr Duration kMaxPeriod = 32min;
+/// A site this slow delays whatever waits for it, and adds little. One that is less slow is suspended only if it keeps
+/// holding tasks that a faster site is free to run.
+constexpr uint64_t kHarmfulSlowdown = 4;
+constexpr int kHarmfulSlowdownScore = 3;
+constexpr int kMaxSlownessScore = 16;
+constexpr size_t kMaxReasonBytes = 300;
+
+}  // namespace
+
+SiteHealth::SiteHealth(Platform& platform, Membership& membership) : platform_(platform), membership_(membership) {
+  membership.add_view_handler([this](const ViewChange& /*change*/) { update_view(); });
+}
+
+void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const std::string& error) {
+  record_overdue_run(start_time, std::max(run_time, kMinWastedTime), error);
+}
+
+void SiteHealth::record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description) {
+  if (suspension_) {
+    return;
+  }
+  const TimePoint now = platform_.loop.get_time();
+  record_success((now - std::exchange(last_waste_time_, now)) / kDecayDivisor);
+  if (wasted_time_ == Duration()) {
+    wasted_run_count_ = 0;
+  }
+  wasted_time_ += run_time;
+  // One incident hits all the tasks that run at the time.
+  if (start_time >= last_count_time_) {
+    last_count_time_ = now;
+    ++wasted_run_count_;
+  }
+  if (wasted_run_count_ >= kMinWastedRunCount && wasted_time_ >= kMinWastedTime && has_working_peer()) {
+    suspend_site(description);
+  }
+}
+
+bool SiteHealth::record_slowness(SiteId auditor, const SlownessReport& report) {
+  const uint64_t slowdown = report.origin_time_ns / report.auditor_time_ns;
+  const int step = slowdown >= kHarmfulSlowdown ? kHarmfulSlowdownScore : report.was_auditor_available ? 1 : -1;
+  slowness_score_ = std::clamp((report.slow_count > 1 ? slowness_score_ : 0) + step, 0, kMaxSlownessScore);
+  if (slowness_score_ < kMaxSlownessScore) {
+    return slowness_score_ > 0;
+  }
+  if (!suspension_ && has_working_peer()) {
+    suspend_site(fmt::format("its tasks take {} times as long as on {}", slowdown,
+                             describe_site(membership_.get_view(), auditor)));
+  }
+  return suspension_.has_value();
+}
+
+void SiteHealth::suspend_site(const std::string& reason) {
+  const bool is_repeated = period_ > Duration() && platform_.loop.get_time() - resumption_time_ < kMaxPeriod;
+  period_ = is_repeated ? std::min(2 * period_, kMaxPeriod) : kFirstPeriod;
+  suspension_ = {reason.substr(0, kMaxReasonBytes), static_cast<uint32_t>(period_ / 1s)};
+  is_suspension_in_view_ = false;
+  platform_.logger.warn("this site is suspended, and runs no tasks for {} s: {}", suspension_->period_s,
+                        suspension_->reason);
+  resumption_timer_.start(period_, [this] {
+    resume_site();
+    // Until tasks have succeeded for this long, one more wasted run suspends the site again.
+    wasted_time_ = kMinWastedTime;
+    update_view();
+  });
+  update_view();
+  platform_.reach_fault_point("retry.site_suspended");
+}
+
+void SiteHealth::resume_site() {
+  platform_.logger.info("this site runs tasks again");
+  suspension_.reset();
+  resumption_timer_.cancel();
+  resumption_time_ = last_waste_time_ = platform_.loop.get_time();
+  wasted_time_ = {};
+}
+
+bool SiteHealth::has_working_peer() const {
+  const View& view = membership_.get_view();
+  return std::ranges::any_of(std::views::keys(view.sites), [&](SiteId site) {
+    return site != membership_.get_local_process().site && is_working_site(view, site);
+  });
+}
+
+void SiteHealth::update_view() {
+  const SiteId site = membership_.get_local_process().site;
+  const std::optional<Suspension> current = find_suspension(membership_.get_view(), site);
+  if (const bool is_readmitted = is_suspension_in_view_ && !current;
+      suspension_ && (is_readmitted || !has_working_peer())) {
+    resume_site();
+    period_ = is_readmitted ? Duration() : period_;
+  }
+  is_suspension_in_view_ = suspension_ && current == suspension_;
+  if (const ReplaceSuspension proposal{site, current, suspension_}; current == suspension_) {
+    last_proposal_.reset();
+  } else if (std::exchange(last_proposal_, proposal) != proposal) {
+    membership_.propose_change(proposal);
+  }
+}
+
+}  // namespace neap::retry

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "execution/sampling/audit_protocol.h"
+#include "membership/membership.h"
+#include "platform/platform.h"
+
+namespace neap::retry {
+
+/// Suspends the local site while its tasks waste more time than they use, or if audits find it much slower than
+/// another site: see Suspension in membership/view.h.
+///
+/// Only a run whose task then succeeds on another site counts as wasted, so a faulty program suspends no site.
+class SiteHealth {
+ public:
+  SiteHealth(Platform& platform, Membership& membership);
+
+  void record_success(Duration run_time) { wasted_time_ = std::max(wasted_time_ - run_time, Duration()); }
+  /// A run that was submitted at `start_time` has ended with `error`.
+  void record_failure(TimePoint start_time, Duration run_time, const std::string& error);
+  /// A run was stopped after `run_time`, since another site had completed the task.
+  void record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description);
+  /// Returns whether the next task should be audited too, to settle the suspicion soon.
+  bool record_slowness(SiteId auditor, const SlownessReport& report);
+
+ private:
+  void suspend_site(const std::string& reason);
+  void resume_site();
+  bool has_working_peer() const;
+  void update_view();
+
+  Platform& platform_;
+  Membership& membership_;
+  Duration wasted_time_{};  ///< Less the run time of the successful tasks since.
+  uint32_t wasted_run_count_ = 0;
+  TimePoint last_waste_time_;
+  TimePoint last_count_time_;
+  int slowness_score_ = 0;
+  Duration period_{};  ///< Of the last suspension.
+  TimePoint resumption_time_;
+  std::optional<Suspension> suspension_;  ///< What the view should hold.
+  bool is_suspension_in_view_ = false;
+  std::optional<ReplaceSuspension> last_proposal_;
+  Timer resumption_timer_{platform_.loop};
+};
+
+}  // namespace neap::retry

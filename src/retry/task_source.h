@@ -1,0 +1,26 @@
+#pragma once
+
+#include "execution/task_description.h"
+
+namespace neap {
+
+/// What retries need to know of a site's own tasks. They ask for it only once a task has failed or is late, so other
+/// tasks cost them nothing.
+class TaskSource {
+ public:
+  virtual ~TaskSource() = default;
+
+  /// Returns the submitted tasks that wait for no item.
+  virtual std::vector<TaskId> list_running_tasks() const = 0;
+  /// `task` is running.
+  virtual TaskDescription describe_task(TaskId task) const = 0;
+  /// Precedes a result of `task` that another site has computed.
+  virtual void set_result_site(TaskId task, SiteId site) = 0;
+  /// Returns about the longest recent run time of `microthread` on this site, or 0 if it has not run here.
+  virtual Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const = 0;
+  virtual bool has_ready_frames() const = 0;
+  /// Sets the number of workers that tasks of other sites occupy, and will not give up for a ready frame.
+  virtual void set_reserved_worker_count(size_t count) = 0;
+};
+
+}  // namespace neap

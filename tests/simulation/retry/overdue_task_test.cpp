@@ -1,0 +1,91 @@
+// The times in these tests are simulated.
+#include "retry_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct SlowSiteCase {
+  const char* shape;
+  int width;
+  int round_count;
+  Duration task_duration;
+  std::vector<int> slowdowns = {3, 10};
+};
+
+// A slowdown of 3 or 4 can exceed the bound for the tasks of 10 ms: see the limits of P8 in docs/promises.md.
+TEST(SlowSite, CostsUnderATenthOfTheRunTime) {
+  for (const auto& [shape, width, round_count, task_duration, slowdowns] : {SlowSiteCase{"phases", 9, 1, 2s},
+                                                                            {"phases", 30, 1, 3min},
+                                                                            {"phases", 6, 100, 100ms},
+                                                                            {"phases", 6, 1000, 10ms, {10}},
+                                                                            {"phases", 30, 3000, 1ms},
+                                                                            {"chains", 12, 20, 100ms},
+                                                                            {"chains", 12, 2000, 2ms}}) {
+    const Submission submission = RetryFixture::make_program(shape, width, round_count);
+    RetryFixture baseline(3, task_duration);
+    const std::string expected_output = baseline.run_program(submission);
+    for (const int slowdown : slowdowns) {
+      for (size_t slow_index = 0; slow_index < 2; ++slow_index) {
+        RetryFixture fixture(4, task_duration);
+        fixture.break_site(slow_index, {.slowdown = slowdown});
+        EXPECT_EQ(fixture.run_program(submission), expected_output);
+        EXPECT_LT(1.0 * fixture.last_run_time / baseline.last_run_time, 1.1)
+            << shape << ' ' << width << 'x' << round_count << ", site " << slow_index << " at 1/" << slowdown;
+      }
+    }
+  }
+}
+
+TEST(SlowSite, IsSuspendedWithTheReason) {
+  RetryFixture fixture(4, 100ms);
+  fixture.break_site(3, {.slowdown = 10});
+  fixture.run_program(RetryFixture::make_program("phases", 6, 30));
+  EXPECT_THAT(fixture.list_suspension_periods_s(), testing::ElementsAre(0, 0, 0, 15));
+  EXPECT_THAT(fixture.client.get_status().sites.at(3).suspension_reason,
+              testing::ContainsRegex("hash_seed had not ended after [0-9]+ ms, and took 100 ms on site"));
+}
+
+TEST(OverdueTask, RunsOnABusySite) {
+  RetryFixture fixture(3, 100ms);
+  fixture.client.submit_program(RetryFixture::make_program("phases", 3000, 1));
+  const Submission submission = RetryFixture::make_program("phases", 30, 1);
+  fixture.select_fault = [&fixture, count = 0](size_t /*index*/, const Task& task) mutable {
+    const bool stalls = task.program == fixture.last_program && !task.is_audit && ++count == 25;
+    return WorkerFault{stalls ? WorkerFault::Kind::kStall : WorkerFault::Kind::kNone};
+  };
+  EXPECT_EQ(fixture.run_program(submission), RetryFixture::compute_expected_output(submission));
+  EXPECT_EQ(fixture.count_fault_point("retry.completed"), 1);
+  EXPECT_EQ(fixture.count_fault_point("retry.run_failed"), 0);
+}
+
+TEST(OverdueTask, OfMinutesIsLegalAndSeldomRepeated) {
+  const Submission submission = RetryFixture::make_program("chains", 1, 10);
+  RetryFixture fixture(3, 5min);
+  EXPECT_EQ(fixture.run_program(submission), RetryFixture::compute_expected_output(submission));
+  EXPECT_LT(fixture.last_run_time, 50min + 5s);
+  EXPECT_EQ(fixture.count_fault_point("retry.completed"), 0);
+  Duration served_time{};
+  for (size_t index = 0; index < 3; ++index) {
+    served_time += Duration(fixture.cluster.get_site(index).get_report().trace_totals.at("retry_served_ns"));
+  }
+  EXPECT_LT(served_time, 11min);
+}
+
+TEST(OverdueTask, GivesItsSecondWorkerToAnotherProgram) {
+  RetryFixture fixture(2, 100ms);
+  const ProgramUid long_program = fixture.client.submit_program(RetryFixture::make_program("chains", 1, 5));
+  fixture.select_fault = [&](size_t /*index*/, const Task& task) {
+    return WorkerFault{.slowdown = task.program == long_program ? 3000 : 1};
+  };
+  fixture.cluster.get_simulator().run_for(10s);
+  ASSERT_GT(fixture.count_fault_point("retry.started"), 0);
+  for (int count = 0; count < 4; ++count) {
+    fixture.run_program(RetryFixture::make_program("phases", 10, 1));
+    EXPECT_LT(fixture.last_run_time, 3s);
+  }
+}
+
+}  // namespace
+}  // namespace neap
