@@ -19,6 +19,7 @@ class ProxiedCluster:
     def __init__(self, build_directory, directory, site_count):
         self.directory = directory
         self.indices = range(site_count)
+        self.worker_counts = [1] * site_count
         self.network = ProxyNetwork()
         self._program = build_directory / "bin" / "neap"
         self._processes = {}
@@ -58,7 +59,8 @@ class ProxiedCluster:
             replacement.rename(self.get_data_directory(index))
 
     def start_site(self, index):
-        command = [self._program, "site", "--listen", f"{HOST}:{self._ports[index]}", "--workers", "1"]
+        command = [self._program, "site", "--listen", f"{HOST}:{self._ports[index]}"]
+        command += ["--workers", str(self.worker_counts[index])]
         command += ["--advertise", self.addresses[index], "--join", ",".join(self.addresses)]
         command += ["--data-dir", self.get_data_directory(index), "--key-file", self.directory / "key"]
         with (self.directory / f"site-{index}.log").open("a") as log:

@@ -1,40 +1,13 @@
 """Bit flips in the memory and the spill files of real sites, and stray writes of a module."""
 
-import mmap
-import os
 import re
-from pathlib import Path
 
+from bit_flips import damage_pages
 from commands import NEAP, get_module_path, run_command, wait_until
 
 MODULE = get_module_path("patterned_item")
 PATTERN = b"intact; "
 EXPECTED_OUTPUT = b"0 bytes differ\n"
-
-
-def list_extents(descriptor):
-    end = 0
-    while True:
-        try:
-            begin = os.lseek(descriptor, end, os.SEEK_DATA)
-        except OSError:
-            return
-        end = os.lseek(descriptor, begin, os.SEEK_HOLE)
-        yield begin, end
-
-
-def damage_pattern(pid, file_name_part):
-    """Flips a bit in each page that starts with PATTERN, in the matching open files of a site. Returns their count."""
-    page_count = 0
-    for path in Path(f"/proc/{pid}/fd").iterdir():
-        if file_name_part not in os.path.basename(os.path.realpath(path)):
-            continue
-        with open(path, "r+b", buffering=0) as file:
-            for begin, end in list_extents(file.fileno()):
-                for offset in range(begin, end, mmap.PAGESIZE):
-                    if os.pread(file.fileno(), len(PATTERN), offset) == PATTERN:
-                        page_count += os.pwrite(file.fileno(), bytes([PATTERN[0] ^ 4]), offset)
-    return page_count
 
 
 def sum_counter(cluster, name):
@@ -45,7 +18,7 @@ def test_damaged_tile_memory_is_repaired_counted_and_logged(start_cluster):
     cluster = start_cluster(3)
     program_id = cluster.submit_program(MODULE, "--", "hold")
     wait_until(lambda: sum_counter(cluster, "committed_frame_count") == 2, "the item is written")
-    assert sum(damage_pattern(pid, "neap-body-arena") for pid in cluster.pids) > 0
+    assert sum(damage_pages(pid, "neap-body-arena", {PATTERN}) for pid in cluster.pids) > 0
 
     cluster.put_item("resume", b"1")
     assert cluster.run_neap("result", program_id).stdout == EXPECTED_OUTPUT
@@ -59,7 +32,7 @@ def test_damaged_spill_files_are_neither_served_nor_replicated(start_cluster):
     for name, value in values.items():
         cluster.put_item(name, value)
     cluster.wait_until_replicated()
-    assert sum(damage_pattern(pid, "spill-") for pid in cluster.pids[1:]) > 0
+    assert sum(damage_pages(pid, "spill-", {PATTERN}) for pid in cluster.pids[1:]) > 0
 
     cluster.kill_site(0)
     cluster.wait_until_replicated()
