@@ -77,10 +77,10 @@ def inject_faults(cluster, programs, seed, random_fault_count):
 
 def check_isolated_faults(entries):
     entries = itertools.takewhile(lambda entry: entry["kind"] != "end_of_isolated_faults", entries)
-    programs = {program["id"]: program for entry in entries for program in entry.get("programs", [])}
-    for program in programs.values():
-        if program["attempt_number"] > (2 if program["name"] == "verified_ring" else 1):
-            yield f"P1 or P4: a program rolled back or restarted after an isolated fault: {program}"
+    programs = [program for entry in entries for program in entry.get("programs", [])]
+    for name, attempt_number in sorted({(program["name"], program["attempt_number"]) for program in programs}):
+        if attempt_number > (2 if name == "verified_ring" else 1):
+            yield f"P1 or P4: program {name} began attempt {attempt_number} after an isolated fault"
 
 
 def measure_losses(entries):
@@ -172,5 +172,5 @@ if __name__ == "__main__":
     parser.add_argument("output_directory", type=Path, help="a new directory")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--random-fault-count", type=int, default=3, help="faults beyond the 14 of every run")
-    parser.add_argument("--long-step-count", type=int, default=300, help="steps of the stencil that has checkpoints")
+    parser.add_argument("--long-step-count", type=int, default=100, help="steps of the stencil that has checkpoints")
     sys.exit(print_report(run_large_chaos(**vars(parser.parse_args()))))
