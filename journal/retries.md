@@ -54,6 +54,22 @@ One miss remains, in which the site was never suspended; a slowdown of 4 gives 1
 Suspending every site that is three times slower would close it, but
 would discard old desktops that the planner can use. The right fix is that steals and bursts take a site's speed into account.
 
+## Real processes
+
+On one host whose 32 cores had a load of 60 to 90, with a fourth site whose workers ran a tenth of the time:
+
+| Program | Three sites | With the slow fourth |
+|---|---|---|
+| 12 chains of 20 tasks, two runs | 9.9, 11.4 s | 9.4, 9.7 s |
+| 9 long tasks, two runs | 7.6, 9.5 s | 8.4, 10.5 s: both just over 10% |
+| The same, five alternating runs | 15.0, 11.6, 6.2, 17.0, 15.3 s | 9.4, 10.8, 12.1, 12.4, 10.2 s |
+
+The baseline varies by a factor of 2.7, so these runs neither show nor refute the 10% bound. That needs an idle machine. The cost
+of the polls in a night has not been measured either.
+
+In the fault simulation, one of 900 seeds reported a write twice. The history recorder had keyed retries by frame id, which two
+programs can share.
+
 ## The memory cap
 
 `RLIMIT_AS` would count a worker's sparse arenas of over 300 GiB, and any resource limit applies to one process, of which a site
