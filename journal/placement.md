@@ -84,5 +84,8 @@ in a night, where the evidence on speed is split.
 In the last runs the largest member still lagged, and made almost no progress during the drain, because each leaver stalls it. Nothing
 staggers the ends of programs for their downloads. A new tile stalls its member for 0.2 s while its input is fetched.
 
-In one of about 25 simulated nights, the largest member stood still from 15 s until the run was stopped at 85 s. One of its
-frames apparently never acquired its items after a transfer. The cause is not known.
+In one of about 25 simulated nights, the largest member stood still from 15 s until the run was stopped at 85 s. The first
+guess was a frame that never acquired its items after a transfer. A replay showed one task that ran throughout, on a site whose other
+tasks got four of seven cores. The simulator's worker model charged each joining thread 2% of a task's run time, including earlier
+charges, so a task whose three threads kept leaving and rejoining gained work faster than it did it. The charge now follows the
+modelled duration. Real workers have no such term. The change alters the course of that run, so it could not confirm the diagnosis.

@@ -136,8 +136,7 @@ void ModelledExecutor::assign_cores() {
     const int thread_count =
         std::min<int>({1 + idle_count, run.result.useful_thread_count, std::max(run.thread_count, splittable_count)});
     const int joined_count = std::max(thread_count - std::exchange(run.thread_count, thread_count), 0);
-    run.add_work(
-        std::chrono::duration_cast<Duration>(Duration(run.result.run_time_ns) * model_.thread_overhead * joined_count));
+    run.add_work(std::chrono::duration_cast<Duration>(run.modelled_time * model_.thread_overhead * joined_count));
     idle_count -= thread_count - 1;
   }
 }

@@ -41,7 +41,7 @@ struct WorkerModel {
   /// Idle cores join a task, by Task::priority, until it has this many threads or `min_thread_time` for each.
   int max_thread_count = 1;
   Duration min_thread_time = std::chrono::milliseconds(4);
-  /// The fraction by which each thread that joins a task raises its work.
+  /// Each thread that joins a task adds this fraction of its modelled duration to its work.
   double thread_overhead = 0.02;
 };
 
@@ -65,7 +65,8 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   struct Run {
     TaskResult result;
     uint8_t priority = 0;
-    Duration remaining_time{};  ///< On one core.
+    Duration modelled_time{};                 ///< Without add_work().
+    Duration remaining_time = modelled_time;  ///< On one core.
     int thread_count = 1;
 
     void add_work(Duration time) {
