@@ -261,7 +261,7 @@ under TSan, which cannot start in the sandbox. A write to released elements fail
 
 ## Tests that were changed after commit dca726f
 
-A second reviewer checked these, and wrote only the last of them.
+A second reviewer checked these, and wrote only the last two.
 
 | Change | Verdict |
 |---|---|
@@ -274,4 +274,6 @@ A second reviewer checked these, and wrote only the last of them.
 | `TokenBatcher.BoundsTheDelay` has backlogs of 5 and 8, not 6 and 20 | As strict: the divisor went from 8 to 2 on purpose, and both delays are still exact |
 | `is_damaged` became `error_kind`; `LoadRequest` became `PartLoadRequest`; `thread_team_test` gets a source file from a library | As strict |
 | The golden files of version 2 changed | As strict: version 2 is not released, and those of version 1 are unchanged |
+| `ModelledExecutor` charges a joining thread 2% of the modelled duration, not of the duration with earlier charges | A correction of the model. Tasks that threads join often are cheaper; no limit changed |
 | `EachDeltaCountsOnce...` runs up to 240 seeds if its first 24 miss a fault point | The first 24 and every assertion are unchanged. They gave the right output but no longer reached a redirection, which is rare since requests for predicted hot items go straight to a relay |
+| After the faults end, broken workers run a verified program normally in a pool of three sites, not only of two | The new fault demanded too much. In seed 628 one site computed wrongly, so the third run could use only the site that stayed slow, and it was still running at the timeout. Other programs, the timeout and the seeds without worker faults are unchanged |

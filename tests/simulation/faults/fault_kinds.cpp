@@ -315,8 +315,9 @@ WorkerFault FaultInjector::select_worker_fault(size_t index, const Task& task) {
   const auto has_workers = [&view](const auto& entry) {
     return entry.second.is_live() && entry.second.worker_count > 0 && !is_quarantined(view, entry.first);
   };
-  // A verified program needs two other sites.
-  const bool is_site_needed = is_healed_ && std::ranges::count_if(view.sites, has_workers) < 3;
+  // If a site computes wrongly, a verified program has three runs on disjoint sites, so it needs three other sites.
+  const int min_site_count = task.program == verified_program_ ? 4 : 3;
+  const bool is_site_needed = is_healed_ && std::ranges::count_if(view.sites, has_workers) < min_site_count;
   const bool is_fatal =
       fault.kind != WorkerFault::Kind::kNone && ++failure_counts_[{task.program, task.frame}] > kMaxFailureCount;
   return is_site_needed || is_fatal ? WorkerFault() : fault;
