@@ -276,4 +276,4 @@ A second reviewer checked these, and wrote only the last two.
 | The golden files of version 2 changed | As strict: version 2 is not released, and those of version 1 are unchanged |
 | `ModelledExecutor` charges a joining thread 2% of the modelled duration, not of the duration with earlier charges | A correction of the model. Tasks that threads join often are cheaper; no limit changed |
 | `EachDeltaCountsOnce...` runs up to 240 seeds if its first 24 miss a fault point | The first 24 and every assertion are unchanged. They gave the right output but no longer reached a redirection, which is rare since requests for predicted hot items go straight to a relay |
-| After the faults end, broken workers run a verified program normally in a pool of three sites, not only of two | The new fault demanded too much. In seed 628 one site computed wrongly, so the third run could use only the site that stayed slow, and it was still running at the timeout. Other programs, the timeout and the seeds without worker faults are unchanged |
+| After the faults end, broken workers run a verified program normally in a pool of three sites, not only of two | Weaker, by a third reviewer's verdict, and now a stated limit of P8. In seed 628 one site computed wrongly, so the third run could use only the site that stayed slow, and it was still running at the timeout. Other programs, the timeout and the seeds without worker faults are unchanged |
