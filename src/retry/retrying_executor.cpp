@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kOfferCount = 3;
+/// A task's first offers prefer peers only among this many random sites, since one site may be a peer of all others.
+constexpr std::ptrdiff_t kFirstRoundCandidateCount = 64;
 /// After a needless offer, no younger task is offered for kBackoffTime. That bounds the messages of a healthy site.
 constexpr Duration kBackoffAge = 250ms;
 constexpr Duration kBackoffTime = 1s;
@@ -257,7 +259,9 @@ std::vector<SiteId> RetryingExecutor::choose_servers(const Retry& retry, std::ve
   std::ranges::sort(sites, {}, [&seed](SiteId site) { return (site ^ seed.high) * (seed.low | 1U); });
   if (sites.size() > kOfferCount) {
     // The attempt's sites know the microthread's run time, but any other is more likely to be idle.
-    std::stable_partition(sites.begin() + 1, sites.end(), [&peers](SiteId site) { return peers.contains(site); });
+    const auto end =
+        retry.round_count == 1 ? sites.begin() + std::min(std::ssize(sites), kFirstRoundCandidateCount) : sites.end();
+    std::stable_partition(sites.begin() + 1, end, [&peers](SiteId site) { return peers.contains(site); });
     sites.resize(kOfferCount);
   }
   return sites;
