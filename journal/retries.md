@@ -70,6 +70,11 @@ of the polls in a night has not been measured either.
 In the fault simulation, one of 900 seeds reported a write twice. The history recorder had keyed retries by frame id, which two
 programs can share.
 
+Offers prefer the sites of the task's attempt, and the program's first site is one of them for every task. In a simulated join
+storm of 420 sites, one site was sent 746 retry messages, and the busiest received 4,218 messages of all kinds instead of 3,533.
+A task's first offers now prefer such sites only among 64 random ones, which gives 3,655. Later offers still prefer any of them,
+so a large pool that runs tasks of over 250 ms keeps this hot spot; that was not measured.
+
 ## The memory cap
 
 `RLIMIT_AS` would count a worker's sparse arenas of over 300 GiB, and any resource limit applies to one process, of which a site
