@@ -109,3 +109,80 @@ All had the same kinds of fault on 106 or 112 machines, and found no violation.
 - Two false alarms came from the scripts: an outdated scenario file, and a skipped restart that `neap status` named.
 
 Their preparation found the bugs in [program-end.md](program-end.md) and [partition-stalls.md](partition-stalls.md).
+
+# Independent check of 0.2.0 on one host
+
+This covers loans, checkpoints, audits, checksums, range reads, cached named reads, packed inputs and the new placement.
+It ran on **one host**, so it does not replace a check on separate machines. It found no wrong answer, stale read or lost write.
+
+`tests/chaos/run_large_chaos.py` ran 8 site processes with default settings and 1 to 3 workers each. They and the clients
+were confined to 4 cores, which other jobs shared: the load average was 55 to 170 on 32 cores. So no time below is a
+measurement of speed. The programs were written from the manual by someone who wrote none of the runtime.
+
+| Promise | Check of the record |
+|---|---|
+| P1: no single crash loses a saved write | All 2,048 keys and every retained result are read back. No program rolls back after an isolated crash or pause. |
+| P2: no read is stale | Operations on log-uniform keys are linearizable. Tasks that read a rewritten named item, whole or by range, see no old or mixed version. |
+| P3: output equals a single-machine run's | Outputs and task counts of stencils (ordinary, `--durable`, `--verify`) equal `--local`. All 11 files of each forecast equal `--sequential`. Counters count each increment once. No audit finds a mismatch. |
+| P4: a leave loses nothing | Leavers exit 0, and no program rolls back after 1 to 3 sites leave. |
+| P5: no central scheduler | Every site commits frames, and view numbers never fall. |
+| P6: work finishes | All programs, and all requests with a long timeout, succeed with no command. No site exits by itself. |
+| P7: no damaged value is used | The checks of P3 hold while bits flip in an 8 MiB table and in the copies of its ranges. |
+| P8: bounded loss | No rollback discards over 60 s of progress, as sampled every few seconds. |
+
+The README's promises are those of P1, P3 and P8. The stencils have tiles of up to 1.6 MB, halos of 48 to 320 KB and a parallel loop.
+The new checks rejected falsified records with a wrong task count, a missing file, a long rollback and an audit mismatch.
+A falsified attempt number passed, because only a program's last sample was checked; all samples are now.
+
+## Real processes
+
+| | Before the last changes | After them |
+|---|---|---|
+| Runtime of commit | c9977b6 | c249108 |
+| Joins; leaves of 1 to 3 sites; pauses | 2; 3; 3 | 2; 3; 3 |
+| Kills of one site; of two; of all | 4; 2; 1 | 3; 3; 1 |
+| Other faults | An old disk; a leave of all sites | 2 partitions |
+| Operations; failed or unknown, all with a 0.7 s timeout | 24,323; 217 | 31,332; 105 |
+| Small programs | 687 | 915 |
+| Stencils: ordinary; durable; verified | 3; 6; 2 | 8; 23; 12 |
+| Forecasts; programs that read a rewritten item | 1; 4 | 3; 10 |
+| Borrowed; fetched from lenders; written to checkpoints | 2.5 GB; 58 MB; 2.0 GB | 3.2 GB; 44 MB; 2.2 GB |
+| Audited tasks; migrated items | 148; 6,750 | 368; 10,194 |
+| Damaged pages; repaired records; shard reverts | 10,929; 4; 3 | 18,589; 5; 4 |
+| Largest loss of progress | 17 s | 24 s |
+| Operations with a long timeout: p99; longest | 0.64 s; 10.3 s | 0.41 s; 8.0 s |
+| Violations | 0 | 0 |
+
+Counters are sampled, so they are lower bounds. One copy of the table has 2,048 pages, and some damaged pages may have been
+free. One later change to the runtime, b0cc126, was not checked; it concerns pools of over 65 sites.
+
+Three further runs found no wrong answer either:
+
+- At 65a65bf, the long stencil was too large for the busy host, and was cancelled by hand after 1,695 of 8,017 tasks. The
+  checker reported that.
+- At 65a65bf again, the script listed programs while two still ran, which gave two false alarms. Its bit flips also missed,
+  because the table is in the site arena and not in a body arena. Both errors of the script are fixed.
+- A run with the runtime of c249108 had no violation.
+
+## Simulated
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 65a65bf | 90000000 to 90002999 | 1 |
+| c249108 | 90003000 to 90005999 | 0 |
+
+Seed 90002292 failed `progress` because the test allows too little time. `demand_bounded_loss` drew 9,427 tasks of up to 277 ms,
+a quarantine left two workers, and `check_loss_bound` waits a fixed 10 minutes. The program committed a steady 12 tasks a second.
+In a diagnostic build with a longer timeout, it ended with the expected output. The test is unchanged, so such a seed can recur.
+
+## Observations
+
+- When all sites left at once, a `--verify` program restarted its run: "no site remains in its part of the pool". That is
+  deliberate, but P4 did not list it. It now does.
+- On this overloaded host, a stencil of 280 tasks committed 270 in its first 14 s once, and otherwise took up to 160 s during
+  faults. The cause was not traced.
+- With the last changes, healthy sites whose workers were starved of CPU were suspended 6 to 8 times in a run. All work finished.
+- The error "shard N is lost, since both holders of a value have failed" was logged four times for one shard.
+
+Not exercised on real processes: a site that computes wrongly, quarantine, damaged disks, lost unsynced writes, machines that
+never return, memory caps, and programs that run for over 5 minutes. Packed inputs were covered only through the forecasts.
