@@ -261,7 +261,7 @@ under TSan, which cannot start in the sandbox. A write to released elements fail
 
 ## Tests that were changed after commit dca726f
 
-A second reviewer checked these, and wrote only the last two.
+A second reviewer checked these, and wrote only the last three.
 
 | Change | Verdict |
 |---|---|
@@ -277,3 +277,4 @@ A second reviewer checked these, and wrote only the last two.
 | `ModelledExecutor` charges a joining thread 2% of the modelled duration, not of the duration with earlier charges | A correction of the model. Tasks that threads join often are cheaper; no limit changed |
 | `EachDeltaCountsOnce...` runs up to 240 seeds if its first 24 miss a fault point | The first 24 and every assertion are unchanged. They gave the right output but no longer reached a redirection, which is rare since requests for predicted hot items go straight to a relay |
 | After the faults end, broken workers run a verified program normally in a pool of three sites, not only of two | Weaker, by a third reviewer's verdict, and now a stated limit of P8. In seed 628 one site computed wrongly, so the third run could use only the site that stayed slow, and it was still running at the timeout. Other programs, the timeout and the seeds without worker faults are unchanged |
+| `test_a_program_restarts_while...` demands a higher rollback count, which includes restarts, instead of a higher attempt number | The old assertion was wrong if the search for a pair of sites outlasted the first checkpoint: the program then rightly rolls back within its attempt. The output and the timeouts are unchanged. Both paths were run, the second with a temporary delay |

@@ -125,7 +125,7 @@ def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
     for pair in itertools.combinations(range(7), 2):
         for program_id in program_ids:
             wait_until(lambda: b"'go' to exist" in cluster.run_neap("explain", program_id).stdout, "the program waits")
-        attempt_numbers = {entry["id"]: entry["attempt_number"] for entry in cluster.run_json("programs")["programs"]}
+        rollback_counts = {entry["id"]: entry["rollback_count"] for entry in cluster.run_json("programs")["programs"]}
         addresses = [cluster.addresses[index] for index in pair]
         stop_sites(cluster, pair, signal.SIGKILL)
         wait_until(lambda: cluster.get_active_addresses().isdisjoint(addresses), "both sites are suspect")
@@ -138,7 +138,8 @@ def test_a_program_restarts_while_both_its_replicas_stay_dead(start_cluster):
     cluster.run_neap("put", "go", "-", "--timeout", 120, stdin=b"done")
     for program_id in stalled_ids:
         result = cluster.run_json("result", program_id)
-        assert result["attempt_number"] > attempt_numbers[program_id]
+        # A program that has a checkpoint by now keeps its attempt number. A restart counts as a rollback too.
+        assert result["rollback_count"] > rollback_counts[program_id]
         assert result["output"] == [{"key": "", "value": "done"}]
 
 
