@@ -32,7 +32,23 @@ Outside the drain, it makes a small move about every 7 s, with the same effect.
 ## Without churn
 
 `night --eighth --length 24000 --no-churn`, with `min_relative_gain` 0.12 and loads smoothed over 3 s, reached 39.4% in 186 s. The
-defaults reached 36.3% in 199 s, but on another pool of machines, so they stayed.
+defaults reached 36.3% in 199 s, but on another pool of machines, so they stayed. On the variant's pool they later reached 37.4% in 191 s.
+
+Release 0.1.0, with its cheaper flood kernel, had these results on that workload:
+
+| Each machine | Makespan | Efficiency | Daemon CPU | Sent |
+|---|---|---|---|---|
+| 7 workers | 288 s | 17% | 2,549 s | 213 GB |
+| 2 workers | 349 s | about 49% | 3,638 s | 265 GB |
+| 1 core and 4 GiB | about 1,325 s | 25% | 0.25 of each core | 7 MB/s a site |
+
+One member on four machines of seven workers reached 36% in 98 s at `de6f2c5`, and 33% in 115 s with parallel loops but the old placement.
+
+## One core
+
+With churn, the eighth was unfinished after 1,400 s. After the drain, 28 sites with a memory cap of about 1 GB each held the whole night.
+They evicted 744 GB and moved 16,400 items, against 6,500 with seven workers, and the longest stall was 113 s. Plans that undo the offloading
+of cold items are a suspect, which was not checked. The old scheduler was not run on this workload, so this may be a regression.
 
 ## What to try next
 
