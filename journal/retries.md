@@ -81,3 +81,9 @@ so a large pool that runs tasks of over 250 ms keeps this hot spot; that was not
 can have over 64. A cgroup needs delegation. So the site polls `/proc`, at an interval that shrinks with the free part of the cap.
 If tasks exceed the cap only together, the second largest is requeued and fewer run at once. Failing the largest would send it to
 sites that are as full, and blame a program that fits.
+
+## An open failure
+
+At `b0cc126`, `simulate_faults --seed 551002454` fails `progress`; the other seeds from 551000000 to 551002999 pass. Site 4's workers
+stall. Each of its tasks then completes on another site, but only after 10 s, and site 4 is not suspended. It is not known why no site accepts
+the earlier offers, nor why `SiteHealth` does not count the wasted runs.
