@@ -9,7 +9,7 @@
 
 namespace neap {
 
-inline constexpr uint32_t kWireProtocolVersion = 3;
+inline constexpr uint32_t kWireProtocolVersion = 4;
 /// Senders split larger transfers; a peer that announces a larger message is disconnected.
 inline constexpr size_t kMaxMessageBytes = size_t{256} << 20;
 inline constexpr std::chrono::milliseconds kHandshakeOverloadDelay{100};

@@ -14,7 +14,7 @@ from commands import get_module_path, wait_until
 from local_cluster import LocalCluster, become_child_subreaper
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "released_clusters"
-SITE_COUNT = 3
+SITE_COUNT = 5
 # An archive has one cluster for each way to stop. Sites dial the addresses that they remember, so these are fixed.
 HOSTS = {"terminated": "127.63.0.1", "killed": "127.63.0.2"}
 

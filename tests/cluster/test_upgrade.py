@@ -9,7 +9,7 @@ import pytest
 
 from commands import NEAP, get_module_path, run_command
 from local_cluster import LocalCluster
-from released_cluster import ARCHIVE_DIRECTORY, AWAITED_NAME, HOSTS, ITEM_SIZES, SITE_COUNT, make_item_value
+from released_cluster import ARCHIVE_DIRECTORY, AWAITED_NAME, HOSTS, ITEM_SIZES, make_item_value
 
 
 @pytest.fixture
@@ -43,7 +43,7 @@ def check_rollback_to_checkpoint(cluster, checkpointed):
     assert any(f"checkpoint of {checkpointed['checkpoint_task_count']} tasks" in line for line in restarts)
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 @pytest.mark.parametrize("stop_method", HOSTS)
 def test_items_results_and_unfinished_programs_survive_an_upgrade(released_cluster, version, stop_method):
     cluster = released_cluster
@@ -63,8 +63,9 @@ def test_items_results_and_unfinished_programs_survive_an_upgrade(released_clust
         check_rollback_to_checkpoint(cluster, expected["checkpointed"])
 
     # The stores now mix the records of both versions, and a new site receives copies of both.
-    cluster.terminate_sites(*range(SITE_COUNT))
-    cluster.start_sites(SITE_COUNT + 1)
+    site_count = len(cluster.addresses)
+    cluster.terminate_sites(*range(site_count))
+    cluster.start_sites(site_count + 1)
     cluster.terminate_sites(0)
     check_stored_data(cluster, expected["results"])
     assert cluster.run_neap("run", get_module_path("fibonacci"), "--", 20).stdout == b"6765\n"

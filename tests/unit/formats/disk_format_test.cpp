@@ -8,7 +8,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 2;
+constexpr uint32_t kReleasedVersion = 3;
 
 TypeSamples build_record_samples() {
   TypeSamples types = build_shard_record_samples();
