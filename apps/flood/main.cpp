@@ -4,8 +4,10 @@
 
 #include <csignal>
 #include <map>
+#include <sstream>
 
 #include "tool/commands.h"
+#include "tool/standard_streams.h"
 
 namespace {
 
@@ -97,13 +99,12 @@ void record_usage_error(const BackendOptions& backend, const std::string& usage_
                   [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
     flood::record_invalid_command(command_options, connect_client(backend), usage_error);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what());
+    flood::print_text(stderr,
+                      fmt::format("neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what()));
   }
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
+int run_command(int argc, char** argv) {
   CLI::App app("Ensemble flood forecasts on a Neap cluster", "neap-flood");
   app.set_version_flag("--version", FLOOD_VERSION);
   app.require_subcommand(1);
@@ -152,7 +153,9 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    const int exit_code = app.exit(error);
+    std::ostringstream help_text;
+    const int exit_code = app.exit(error, help_text);
+    flood::print_text(stdout, help_text.view());
     if (exit_code != EXIT_SUCCESS && !detach->empty()) {
       record_usage_error(backend, error.what());
     }
@@ -170,7 +173,20 @@ int main(int argc, char** argv) {
     return detach->empty() ? flood::run_forecasts(command_options, *make_backend(backend))
                            : flood::detach_forecasts(command_options, connect_client(backend), get_module_path());
   } catch (const std::exception& error) {
-    fmt::print(stderr, "neap-flood: {}\n", error.what());
+    flood::print_text(stderr, fmt::format("neap-flood: {}\n", error.what()));
     return EXIT_FAILURE;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  flood::prepare_standard_streams();
+  const int exit_code = run_command(argc, argv);
+  if (flood::has_output_failed()) {
+    flood::print_text(stderr, "neap-flood: cannot write to standard output\n");
+    // Without --json, the lines there only describe the effects that the exit code reports.
+    return command_options.prints_json ? std::max(exit_code, EXIT_FAILURE) : exit_code;
+  }
+  return exit_code;
 }

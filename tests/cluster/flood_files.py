@@ -1,6 +1,7 @@
 """Writes input files for neap-flood, and measures the rain that it reads from them."""
 
 import json
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,12 @@ def project_point(system: str, longitude: float = 9, latitude: float = 50) -> tu
     return x, y
 
 
+def unproject_point(system: str, x: float, y: float) -> tuple[float, float]:
+    transformation = osr.CoordinateTransformation(parse_system(system), parse_system("EPSG:4326"))
+    longitude, latitude, _ = transformation.TransformPoint(x, y)
+    return longitude, latitude
+
+
 def write_level_terrain(
     path: Path,
     system: str = "EPSG:32632",
@@ -69,3 +76,20 @@ def run_basin(directory: Path, settings: str, terrain: str = "terrain.tif", exit
     )
     assert "HDF5-DIAG" not in result.stderr, result.stderr
     return json.loads(result.stdout)["forecasts"][0]
+
+
+def measure_rain_mm(directory: Path, grid_settings: str, points: Iterable[tuple[float, float]]) -> list[float | str]:
+    """Returns, for each longitude and latitude, the rain of four hours from 2027-01-13T00:00Z, or the error."""
+    scenarios = []
+    for index, (longitude, latitude) in enumerate(points):
+        origin = ((longitude + 180) % 360 - 180, latitude)
+        write_level_terrain(directory / f"{index}.tif", "EPSG:4326", origin, 1e-4)
+        scenarios.append(directory / f"{index}.toml")
+        scenarios[-1].write_text(
+            f"terrain = '{index}.tif'\nduration_s = 14400\nstart_time = 2027-01-13T00:00:00Z\n"
+            f"closed_edges = ['north', 'south', 'east', 'west']\n[rainfall_grid]\n{grid_settings}"
+        )
+    output = run_command(
+        *list_run_arguments(scenarios, directory / "output", *SEQUENTIAL), expected_exit_code=None
+    ).stdout
+    return [report.get("error") or 1000 * report["max_depth_m"] for report in json.loads(output)["forecasts"]]

@@ -13,6 +13,7 @@
 #include "tool/forecast_selection.h"
 #include "tool/output_directory.h"
 #include "tool/result_files.h"
+#include "tool/standard_streams.h"
 
 namespace flood {
 namespace {
@@ -238,7 +239,8 @@ int collect_forecasts(const CommandOptions& options, neap::Client client) {
   }
   const int exit_code = batch.run_jobs(jobs);
   if (options.arguments.empty() && !std::ranges::all_of(forecasts, &std::string::empty, &SelectedForecast::error)) {
-    fmt::print(stderr, "neap-flood: if a name is no longer in use, delete it with `neap-flood remove NAME`\n");
+    print_text(stderr,
+               fmt::format("neap-flood: if a name is no longer in use, delete it with `neap-flood remove NAME`\n"));
   }
   return exit_code;
 }
@@ -256,9 +258,10 @@ int remove_forecasts(const CommandOptions& options, neap::Client client) {
       }
     }
     if (delete_attempt_record(client, name) || program_count > 0) {
-      fmt::print("{}: removed, with {} program{}\n", name, program_count, program_count == 1 ? "" : "s");
+      print_text(stdout,
+                 fmt::format("{}: removed, with {} program{}\n", name, program_count, program_count == 1 ? "" : "s"));
     } else {
-      fmt::print(stderr, "neap-flood: no detached forecast has the name \"{}\"\n", name);
+      print_text(stderr, fmt::format("neap-flood: no detached forecast has the name \"{}\"\n", name));
       exit_code = EXIT_FAILURE;
     }
   }

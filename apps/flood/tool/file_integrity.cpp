@@ -10,7 +10,6 @@
 #include "tool/binary_file.h"
 #include "tool/error.h"
 #include "tool/gdal_support.h"
-#include "tool/grib_layout.h"
 #include "tool/text_grid.h"
 
 namespace flood {
@@ -175,7 +174,7 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
       check_netcdf_size(paths[0]);
     }
   } else if (format == "GRIB") {
-    scan_grib_messages(dataset.GetDescription());
+    throw_error("GRIB is supported only for rainfall; convert the file with `cdo -f nc copy`");
   } else if (format == "XYZ") {
     check_xyz_grid(dataset);
   }

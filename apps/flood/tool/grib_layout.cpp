@@ -1,10 +1,10 @@
 #include "tool/grib_layout.h"
 
 #include <algorithm>
-#include <cmath>
-#include <map>
+#include <array>
+#include <bit>
+#include <utility>
 
-#include "tool/binary_file.h"
 #include "tool/error.h"
 
 namespace flood {
@@ -32,74 +32,90 @@ uint64_t find_grib_message(const BinaryFile& file, uint64_t offset) {
   return file.get_size();
 }
 
-bool has_high_bit(const BinaryFile& file, uint64_t offset) { return file.read_big_endian(offset, 1) >= 0x80; }
-
-GribField read_grib2_grid(const BinaryFile& file, uint64_t offset, uint64_t size) {
-  // By template: latitude-longitude, rotated, Mercator, polar stereographic, Lambert and Gaussian.
-  static const std::map<uint64_t, uint64_t> kScanningModeOffsets = {{0, 71},  {1, 71},  {10, 59},
-                                                                    {20, 64}, {30, 64}, {40, 71}};
-  const auto entry = kScanningModeOffsets.find(file.read_big_endian(offset + 12, 2));
-  return {std::hash<std::string>()(file.read_bytes(offset, size)),
-          entry != kScanningModeOffsets.end() && has_high_bit(file, offset + entry->second)};
+/// Advances `offset` to the next section. The section's first `length_size` octets are its size.
+GribSection read_section(const BinaryFile& file, uint64_t& offset, uint64_t end, uint64_t length_size) {
+  const uint64_t size = file.read_big_endian(offset, length_size);
+  if (size < 5 || offset + size > end) {
+    throw_error("the GRIB section at offset {} is damaged", offset);
+  }
+  return {&file, std::exchange(offset, offset + size), size};
 }
 
-/// A GRIB2 message may have several fields. Each has a data section, and uses the latest grid section.
+/// A GRIB2 message may have several fields. Each has the sections 4 to 7, and uses the latest grid section.
 void append_grib2_fields(const BinaryFile& file, uint64_t offset, uint64_t end, std::vector<GribField>& fields) {
-  constexpr uint64_t kGridSection = 3;
-  constexpr uint64_t kDataSection = 7;
-  GribField field;
-  while (offset < end) {
-    const uint64_t size = file.read_big_endian(offset, 4);
-    const uint64_t number = file.read_big_endian(offset + 4, 1);
-    if (size < 5 || size > end - offset || number > kDataSection) {
-      throw_error("the GRIB section at offset {} is damaged", offset);
+  enum : uint8_t { kIdentification = 1, kLocal, kGrid, kProduct, kPacking, kBitmap, kData };
+  constexpr int kPreviousBitmap = 254;
+  constexpr int kNoBitmap = 255;
+  std::array<GribSection, kData + 1> sections;
+  GribSection latest_bitmap;
+  for (int64_t previous_number = 0; offset < end || previous_number != kData;) {
+    const GribSection section = read_section(file, offset, end, 4);
+    const int64_t number = section.read_unsigned(5);
+    const bool is_in_order = previous_number == kData ? number >= kLocal && number <= kProduct
+                                                      : number == previous_number + 1 ||
+                                                            (previous_number == kIdentification && number == kGrid);
+    if (!is_in_order) {
+      throw_error("the GRIB section at offset {} is damaged", section.offset);
     }
-    if (number == kGridSection) {
-      field = read_grib2_grid(file, offset, size);
-    } else if (number == kDataSection) {
-      fields.push_back(field);
+    sections[number] = section;
+    previous_number = number;
+    if (number == kData) {
+      const int64_t indicator = sections[kBitmap].read_unsigned(6);
+      if (indicator < kPreviousBitmap || latest_bitmap.size == 0) {
+        latest_bitmap = sections[kBitmap];
+      }
+      fields.push_back({false, sections[kIdentification], sections[kProduct], sections[kGrid], sections[kPacking],
+                        indicator == kNoBitmap ? GribSection() : latest_bitmap, section});
     }
-    offset += size;
   }
 }
 
-GribField read_grib1_field(const BinaryFile& file, uint64_t product_offset) {
-  const auto read_octet = [&](uint64_t number) {
-    return static_cast<int>(file.read_big_endian(product_offset + number - 1, 1));
-  };
-  const auto skip_section = [&](uint64_t start) { return start + file.read_big_endian(start, 3); };
-  const auto read_sign = [&](uint64_t start) { return has_high_bit(file, start) ? -1 : 1; };
-  GribField field{static_cast<size_t>(read_octet(7))};
-  uint64_t offset = skip_section(product_offset);
-  // Only ECMWF's local definitions for forecasts, 1 and 30, are known to number the members.
-  constexpr int kEcmwf = 98;
-  if (read_octet(5) == kEcmwf && offset - product_offset >= 51 && (read_octet(41) == 1 || read_octet(41) == 30)) {
-    field.member = read_octet(50);
-    field.member_count = read_octet(51);
+GribField read_grib1_field(const BinaryFile& file, uint64_t offset, uint64_t end) {
+  GribField field{.is_grib1 = true, .product = read_section(file, offset, end, 3)};
+  const int64_t flags = field.product.read_unsigned(8);
+  if ((flags & 0x80) != 0) {
+    field.grid = read_section(file, offset, end, 3);
   }
-  if (const bool has_grid_section = (read_octet(8) & 0x80) != 0; has_grid_section) {
-    // Octets 6 to 28 have the grid's type, size and position. The vertical coordinates around them may differ.
-    field.grid_hash = std::hash<std::string>()(file.read_bytes(offset + 5, 23));
-    field.scans_westward = has_high_bit(file, offset + 27);
-    offset = skip_section(offset);
+  if ((flags & 0x40) != 0) {
+    field.bitmap = read_section(file, offset, end, 3);
   }
-  if (const bool has_bitmap = (read_octet(8) & 0x40) != 0; has_bitmap) {
-    offset = skip_section(offset);
-  }
-  if (const uint64_t bits_per_value = file.read_big_endian(offset + 10, 1); bits_per_value == 0) {
-    // The reference value is an IBM float: a sign, a base-16 exponent in excess 64, and a 24-bit fraction.
-    const int exponent = static_cast<int>(file.read_big_endian(offset + 6, 1) & 0x7F) - 64;
-    const double magnitude = std::ldexp(static_cast<double>(file.read_big_endian(offset + 7, 3)), 4 * exponent - 24);
-    const int decimal_exponent = read_sign(product_offset + 26) * ((read_octet(27) & 0x7F) << 8 | read_octet(28));
-    field.constant_value = read_sign(offset + 6) * magnitude / std::pow(10, decimal_exponent);
-  }
+  field.data = read_section(file, offset, end, 3);
   return field;
 }
 
 }  // namespace
 
-GribLayout scan_grib_messages(const std::string& path) {
-  const BinaryFile file(path);
+void GribSection::check_range(uint64_t octet, uint64_t byte_count) const {
+  if (byte_count > size || octet - 1 > size - byte_count) {
+    throw_error("the GRIB section at offset {} is damaged: it has only {} bytes", offset, size);
+  }
+}
+
+std::string GribSection::read_bytes(uint64_t octet, uint64_t byte_count) const {
+  check_range(octet, byte_count);
+  return file->read_bytes(offset + octet - 1, byte_count);
+}
+
+int64_t GribSection::read_unsigned(uint64_t octet, uint64_t byte_count) const {
+  check_range(octet, byte_count);
+  return static_cast<int64_t>(file->read_big_endian(offset + octet - 1, byte_count));
+}
+
+int64_t GribSection::read_signed(uint64_t octet, uint64_t byte_count) const {
+  const int64_t sign_bit = int64_t{1} << (8 * byte_count - 1);
+  const int64_t value = read_unsigned(octet, byte_count);
+  return value < sign_bit ? value : sign_bit - value;
+}
+
+float GribSection::read_float(uint64_t octet) const {
+  return std::bit_cast<float>(static_cast<uint32_t>(read_unsigned(octet, 4)));
+}
+
+bool GribSection::is_missing(uint64_t octet, uint64_t byte_count) const {
+  return read_bytes(octet, byte_count) == std::string(byte_count, '\xFF');
+}
+
+GribLayout scan_grib_messages(const BinaryFile& file) {
   GribLayout layout;
   for (uint64_t offset = find_grib_message(file, 0); offset < file.get_size();) {
     const bool is_grib1 = file.read_big_endian(offset + 7, 1) == 1;
@@ -111,12 +127,15 @@ GribLayout scan_grib_messages(const std::string& path) {
       throw_error("the GRIB message at offset {} is truncated or damaged: it has no end marker", offset);
     }
     if (is_grib1) {
-      layout.fields.push_back(read_grib1_field(file, offset + header_size));
+      layout.fields.push_back(read_grib1_field(file, offset + header_size, end));
     } else {
       append_grib2_fields(file, offset + header_size, end, layout.fields);
     }
     layout.end_offset = offset + size;
     offset = find_grib_message(file, layout.end_offset);
+  }
+  if (layout.fields.empty()) {
+    throw_error("the file has no GRIB message");
   }
   return layout;
 }

@@ -151,7 +151,10 @@ std::string find_time_method(const NetcdfVariable& variable, const std::vector<T
   static const std::regex kComment(R"(\([^)]*\))");
   static const std::regex kEntry(R"((\w+) ?:(?= ?(?:\w+ ?: ?)*(\w+)))");
   const std::string text = std::regex_replace(get_lowercase_text(variable, "cell_methods"), kComment, "");
-  std::string method;
+  // cfgrib writes no cell_methods.
+  static const std::map<std::string, std::string> kStepMethods = {{"instant", ""}, {"avg", "mean"}, {"accum", "sum"}};
+  const std::string step_type = get_lowercase_text(variable, "GRIB_stepType");
+  std::string method = kStepMethods.contains(step_type) ? kStepMethods.at(step_type) : step_type;
   for (std::sregex_iterator entry(text.begin(), text.end(), kEntry); entry != std::sregex_iterator(); ++entry) {
     const std::string name = (*entry)[1];
     if (name == "time" || name == "forecast_period" ||
@@ -161,7 +164,7 @@ std::string find_time_method(const NetcdfVariable& variable, const std::vector<T
   }
   static const std::set<std::string> kUsableMethods = {"", "point", "mean", "average", "sum", "accumulation"};
   if (!kUsableMethods.contains(method)) {
-    throw_error("cell_methods declares the {} over time, but rainfall must be a mean, a sum or a point value", method);
+    throw_error("the variable declares the {} over time, but rainfall must be a mean, a sum or a point value", method);
   }
   return method;
 }

@@ -21,6 +21,11 @@ struct RainfallBand {
       time;  ///< Earlier if the file declares that the value is for an interval that ends at `time`.
 };
 
+struct MemberBands {
+  MemberLabel label;
+  std::vector<RainfallBand> bands;
+};
+
 struct RainfallBands {
   GridGeometry geometry;
   /// Returns the row-major values of a box, with NaN for missing ones. It keeps the file open.
@@ -29,7 +34,7 @@ struct RainfallBands {
   bool has_intervals = false;     ///< Every band has an interval, and none is empty.
   bool is_accumulated = false;    ///< A value is the integral over its interval, even if `unit` is that of a rate.
   int declared_member_count = 0;  ///< The size of the whole ensemble, or 0 if the file does not state it.
-  std::vector<std::vector<RainfallBand>> members;
+  std::vector<MemberBands> members;
 };
 
 RainfallBands list_netcdf_bands(const std::filesystem::path& path, const RainfallGridOptions& options);

@@ -54,10 +54,12 @@ Encoding parse_rain_unit(const std::string& unit) {
 
 Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
   const std::string& unit = options.unit.empty() ? file.unit : options.unit;
-  const Encoding encoding = parse_rain_unit(unit);
+  Encoding encoding = parse_rain_unit(unit);
+  if (file.is_accumulated && encoding.is_rate && options.unit.empty()) {
+    encoding = {encoding.scale / 3600};
+  }
   if (file.has_intervals) {
-    const bool is_integral = file.is_accumulated && encoding.is_rate && options.unit.empty();
-    return is_integral ? Encoding{encoding.scale / 3600} : encoding;
+    return encoding;
   }
   if (!encoding.is_rate && options.accumulation == Accumulation::kNone) {
     throw_error(
@@ -139,6 +141,8 @@ std::vector<RainSample> read_member(std::span<const RainInterval> intervals, con
                 kMaxMemberSampleCount);
   }
   std::vector<std::vector<RainSample>> series(cell_count, {RainSample{}});
+  // The amount by which a running total is below its maximum so far. Its recovery is not rain.
+  std::vector<double> deficits_mm(cell_count);
   for (const RainInterval& interval : intervals) {
     const std::vector<double> values = read_window(*interval.band, window);
     const std::vector<double> baseline =
@@ -156,7 +160,10 @@ std::vector<RainSample> read_member(std::span<const RainInterval> intervals, con
                     fmt::format("the rate of {:.6g} mm/h is {}; check unit and accumulation", rate_mm_per_h,
                                 rate_mm_per_h < 0 ? "negative" : "too large"));
       }
-      extend_rain(series[index], std::max(rate_mm_per_h, 0.0), std::min(interval.end_s, duration_s));
+      const double net_rate_mm_per_h =
+          rate_mm_per_h - (interval.baseline == nullptr ? 0 : deficits_mm[index] / length_h);
+      deficits_mm[index] = std::max(-net_rate_mm_per_h, 0.0) * length_h;
+      extend_rain(series[index], std::max(net_rate_mm_per_h, 0.0), std::min(interval.end_s, duration_s));
     }
   }
   std::vector<RainSample> samples;
@@ -175,7 +182,7 @@ RainfallGrid read_members(const std::filesystem::path& path, const RainfallGridO
   const Window window = map_terrain(file, terrain, grid.cell_indexes);
   grid.cell_count = static_cast<int>(window.box.get_cell_count());
   double end_s = axis.duration_s;
-  for (std::vector<RainfallBand>& bands : file.members) {
+  for (auto& [label, bands] : file.members) {
     std::ranges::stable_sort(
         bands, {}, [](const RainfallBand& band) { return std::pair(band.time, band.time - band.start_time); });
     if (bands.size() < (file.has_intervals ? 1 : 2)) {
@@ -190,7 +197,7 @@ RainfallGrid read_members(const std::filesystem::path& path, const RainfallGridO
       throw_error("it has {} members with {} cells at {} times, but the limit of their product is {}",
                   file.members.size(), grid.cell_count, intervals.size(), kMaxRainSampleCount);
     }
-    grid.members.push_back(read_member(intervals, encoding, window, axis.duration_s));
+    grid.members.push_back({label, read_member(intervals, encoding, window, axis.duration_s), path});
     end_s = std::min(end_s, intervals.back().end_s);
   }
   if (end_s < axis.duration_s) {

@@ -27,11 +27,28 @@ struct RainfallGridOptions {
   std::string member_dimension;  ///< A NetCDF dimension of members that the file does not mark as such.
 };
 
+/// What a file states about the identity of a member.
+struct MemberLabel {
+  bool has_number = false;
+  int number = 0;
+  int perturbation_type = 0;  ///< A negatively and a positively perturbed GRIB2 member may have one number.
+  std::string ensemble_key;   ///< Identifies one run of one weather model. It is empty for NetCDF.
+
+  bool operator==(const MemberLabel&) const = default;
+};
+
+struct RainfallMember {
+  MemberLabel label;
+  std::vector<RainSample> samples;  ///< A RainSeries.
+  std::filesystem::path path;
+  size_t file_index = 0;  ///< In the scenario's array of files.
+};
+
 struct RainfallGrid {
-  int cell_count = 0;                            ///< Of the smallest box of the file's cells that covers the domain.
-  int declared_member_count = 0;                 ///< Of the whole ensemble, or 0 if the file does not state it.
-  std::vector<float> cell_indexes;               ///< For each terrain cell, the cell that contains its centre.
-  std::vector<std::vector<RainSample>> members;  ///< Each is a RainSeries.
+  int cell_count = 0;               ///< Of the smallest box of the file's cells that covers the domain.
+  int declared_member_count = 0;    ///< Of the whole ensemble, or 0 if the file does not state it.
+  std::vector<float> cell_indexes;  ///< For each terrain cell, the cell that contains its centre.
+  std::vector<RainfallMember> members;
 };
 
 /// Throws std::runtime_error with the file, the band, the cell and the cause.

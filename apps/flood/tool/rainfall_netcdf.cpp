@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <regex>
 
 #include "tool/error.h"
@@ -19,9 +20,13 @@ NetcdfVariable select_variable(const std::filesystem::path& path, const std::str
   return name.empty() ? variables[0] : *std::ranges::find(variables, name, &NetcdfVariable::get_name);
 }
 
-bool is_member_dimension(const NetcdfVariable& variable, const GDALDimension& dimension) {
+bool is_member_label(const std::string& label) {
   static const std::regex kPattern(
       R"(member|ensemble|reali[sz]ation|perturbation|^(n_?)?(ens|eps|mem|number|e)(\d*$|_))", std::regex::icase);
+  return std::regex_search(label, kPattern);
+}
+
+bool is_member_dimension(const NetcdfVariable& variable, const GDALDimension& dimension) {
   std::vector<std::string> labels = {dimension.GetName()};
   for (const NetcdfVariable& coordinate : variable.list_coordinates()) {
     if (coordinate.get_array().GetDimensionCount() == 1 && coordinate.find_dimension(dimension)) {
@@ -30,7 +35,29 @@ bool is_member_dimension(const NetcdfVariable& variable, const GDALDimension& di
       }
     }
   }
-  return std::ranges::any_of(labels, [](const std::string& label) { return std::regex_search(label, kPattern); });
+  return std::ranges::any_of(labels, is_member_label);
+}
+
+/// Takes the numbers from the first member coordinate that has an integer for each of `members`, if there is one.
+void read_member_numbers(const NetcdfVariable& variable, const std::string& member_dimension,
+                         std::vector<MemberBands>& members) {
+  for (const NetcdfVariable& coordinate : variable.list_coordinates()) {
+    const GDALMDArray& array = coordinate.get_array();
+    const bool is_member = is_member_label(array.GetName()) || array.GetName() == member_dimension ||
+                           coordinate.get_text("standard_name") == "realization";
+    if (!is_member || array.GetDimensionCount() > 1 || array.GetTotalElementsCount() != members.size() ||
+        array.GetDataType().GetClass() != GEDTC_NUMERIC) {
+      continue;
+    }
+    const std::vector<double> numbers = coordinate.read_values({0}, {members.size()});
+    if (std::ranges::all_of(numbers,
+                            [](double number) { return std::abs(number) < 1e9 && number == std::round(number); })) {
+      for (size_t index = 0; index < members.size(); ++index) {
+        members[index].label = {.has_number = true, .number = static_cast<int>(numbers[index])};
+      }
+      return;
+    }
+  }
 }
 
 }  // namespace
@@ -42,6 +69,8 @@ RainfallBands list_netcdf_bands(const std::filesystem::path& path, const Rainfal
   RainfallBands file{grid.get_geometry(),
                      [grid](int number, const Box& box) { return grid.read_field(number - 1, box); },
                      variable.get_text("units")};
+  // cfgrib keeps the unit of a rate for its integral, as GRIB does.
+  file.is_accumulated = variable.get_text("GRIB_stepType") == "accum" && variable.get_text("GRIB_units") == file.unit;
   file.has_intervals =
       std::ranges::any_of(times.intervals, [](const auto& interval) { return interval.start < interval.end; });
   if (times.is_statistic && !file.has_intervals && options.accumulation == Accumulation::kNone) {
@@ -70,6 +99,7 @@ RainfallBands list_netcdf_bands(const std::filesystem::path& path, const Rainfal
                 kMaxBandCount);
   }
   file.members.resize(band_count / times.intervals.size());
+  read_member_numbers(variable, options.member_dimension, file.members);
   for (size_t band_index = 0; band_index < band_count; ++band_index) {
     const std::vector<GUInt64> indexes = grid.get_dimension_indexes(band_index);
     size_t member_index = 0;
@@ -78,7 +108,7 @@ RainfallBands list_netcdf_bands(const std::filesystem::path& path, const Rainfal
     }
     const auto [start, end] = times.intervals[times.dimension ? indexes[*times.dimension] : 0];
     if (!file.has_intervals || start < end) {
-      file.members[member_index].push_back({static_cast<int>(band_index) + 1, end, start});
+      file.members[member_index].bands.push_back({static_cast<int>(band_index) + 1, end, start});
     }
   }
   return file;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "tool/location.h"
+#include "tool/rainfall_ensemble.h"
 #include "tool/rainfall_file.h"
 #include "tool/rainfall_grid.h"
 
@@ -14,17 +15,13 @@ constexpr size_t kMaxGaugeNameBytes = 200;
 /// Spreadsheets open no more.
 constexpr size_t kMaxHydrographRowCount = 1'000'000;
 
-void check_member_count(const TomlReader& reader, int declared_count, int actual_count) {
+void check_member_count(const TomlReader& reader, int declared_count, std::span<const RainfallMember> members) {
   int stated_count = 0;
   reader.read_number("member_count", 1, 1'000'000, stated_count);
-  if (stated_count == 0 && actual_count < declared_count) {
-    throw_error(
-        "rainfall {0}: the ensemble is incomplete: it declares {1} members, but has {2}; supply the others, or set "
-        "member_count = {2} in [rainfall_grid] to use this subset",
-        reader.list_paths("file")[0].string(), declared_count, actual_count);
-  }
-  if (stated_count != 0 && stated_count != actual_count) {
-    reader.reject_value("member_count", fmt::format("the number of members in the files, {}", actual_count));
+  if (stated_count == 0) {
+    check_ensemble_completeness(members, declared_count);
+  } else if (stated_count != std::ssize(members)) {
+    reader.reject_value("member_count", fmt::format("the number of members in the files, {}", members.size()));
   }
 }
 
@@ -42,22 +39,31 @@ void read_rainfall_grids(const toml::table& table, TimeAxis& axis, Scenario& sce
   options.member_dimension = reader.get_string("member_dimension").value_or("");
   int declared_member_count = 0;
   const std::vector<std::filesystem::path> paths = reader.list_paths("file");
-  for (const std::filesystem::path& path : paths) {
+  std::vector<RainfallMember> members;
+  for (size_t file_index = 0; file_index < paths.size(); ++file_index) {
+    const std::filesystem::path& path = paths[file_index];
     RainfallGrid grid = read_rainfall_grid(path, options, scenario.terrain, axis, scenario.warnings);
-    if (!scenario.rain.empty() && grid.cell_indexes != scenario.features.rain_cell_indexes) {
+    if (file_index > 0 && grid.cell_indexes != scenario.features.rain_cell_indexes) {
       throw_error("rainfall {}: the grid differs from that of {}; all members need the same grid", path.string(),
                   paths[0].string());
     }
-    if (paths.size() * grid.members.size() * (grid.members[0].size() - grid.cell_count) > kMaxRainSampleCount) {
+    if (paths.size() * grid.members.size() * (grid.members[0].samples.size() - grid.cell_count) > kMaxRainSampleCount) {
       reader.reject_value("file",
                           fmt::format("files with at most {} values over the terrain in all", kMaxRainSampleCount));
     }
     scenario.forecast.rain_cell_count = grid.cell_count;
     scenario.features.rain_cell_indexes = std::move(grid.cell_indexes);
-    std::ranges::move(grid.members, std::back_inserter(scenario.rain));
+    for (RainfallMember& member : grid.members) {
+      member.file_index = file_index;
+      members.push_back(std::move(member));
+    }
     declared_member_count = std::max(declared_member_count, grid.declared_member_count);
   }
-  check_member_count(reader, declared_member_count, static_cast<int>(scenario.rain.size()));
+  check_member_consistency(members);
+  check_member_count(reader, declared_member_count, members);
+  for (RainfallMember& member : members) {
+    scenario.rain.push_back(std::move(member.samples));
+  }
 }
 
 void add_gauge(const toml::table& table, Scenario& scenario) {
