@@ -83,7 +83,7 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
                                       const std::string& metadata) {
   const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
   const bool has_expired = manifest && !uploads_.close_upload(manifest->upload_id);
-  const bool stays_sealed = value && item.state.value.is_sealed;
+  const bool stays_sealed = value && item.state.value.exists && item.state.value.is_sealed;
   if (has_expired || (stays_sealed && (manifest || *value != item.body))) {
     if (manifest) {
       uploads_.delete_chunks(manifest->upload_id);
@@ -92,7 +92,7 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
                                                        ? fmt::format("the upload of item '{}' has expired", name)
                                                        : fmt::format("item '{}' is sealed: delete it first", name)};
   }
-  const catalog::WriteReply reply{item.state.value.exists};
+  const catalog::WriteReply reply{item.state.value.exists || item.state.value.is_lost};
   if (const std::optional<ChunkManifest> replaced = parse_manifest(get_metadata(name, item))) {
     uploads_.delete_chunks(replaced->upload_id);
   }

@@ -55,10 +55,19 @@ struct Item {
     Permission permission = Permission::kRead;
     bool needs_existence = false;
     ByteRange range;  ///< Of a read.
+    /// The waiter has reserved the item, and gets the write permission ahead of the queue.
+    bool is_upgrade = false;
+    /// The waiter would pin the copy held, which is already revoked, so it waits for the next one.
+    bool needs_next_copy = false;
   };
 
   /// Whether another shard may still use the shared permission.
   bool has_remote_holders() const { return !state.holders.empty() || !state.awaited_releases.empty(); }
+  bool has_upgrade_wait() const { return !waits.empty() && waits.front().is_upgrade; }
+  /// Whether a pin delays a request, or would overtake one.
+  bool has_waiting_request() const {
+    return state.is_owned ? !state.queue.empty() || has_upgrade_wait() : state.is_revoked;
+  }
   /// At the directory: whether a shard reset has left the item without a known owner.
   bool awaits_salvage() const { return !state.is_owned && state.registered_owner == kNoShard; }
 
@@ -73,7 +82,8 @@ struct Item {
   std::unique_ptr<BodyExchange::Handle> body_handle;
   std::unique_ptr<PartialCopy> partial_copy;  ///< While the body is missing.
   uint32_t requested_permissions = 0;         ///< One bit for each permission with a request under way.
-  uint32_t delta_pin_count = 0;
+  uint32_t shared_pin_count = 0;              ///< Of the pins on ItemState::shared_permission.
+  uint32_t observer_count = 0;                ///< See ObservedVersions.
   uint32_t idle_count_at_use = 0;
   bool is_write_pinned = false;
   bool is_freed = false;

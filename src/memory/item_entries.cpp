@@ -41,7 +41,7 @@ bool ItemEntries::is_lost_by_default(const ItemId& id) const {
 
 bool ItemEntries::is_redundant(const Item& item) const {
   const ItemState& state = item.state;
-  if (!item.waits.empty() || item.is_write_pinned || item.delta_pin_count > 0) {
+  if (!item.waits.empty() || item.is_write_pinned || item.shared_pin_count > 0 || item.observer_count > 0) {
     return false;
   }
   if (item.is_freed) {

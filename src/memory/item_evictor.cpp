@@ -58,7 +58,8 @@ void ItemEvictor::scan_cold_items() {
   for (const ItemId& id : entries_.list_ids()) {
     Item& item = *entries_.find_item(id);
     // The copies of an input are never revoked.
-    if (id.kind == ItemKind::kInput || std::exchange(item.is_recently_used, false) || !item.waits.empty()) {
+    if (id.kind == ItemKind::kInput || std::exchange(item.is_recently_used, false) || !item.waits.empty() ||
+        item.observer_count > 0) {
       continue;
     }
     if (!item.state.is_owned && item.state.shared_permission == Permission::kRead) {

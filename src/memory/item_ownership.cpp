@@ -6,45 +6,83 @@
 namespace neap {
 
 void ItemOwnership::serve_queue(Item& item) {
+  while (serve_next_request(item)) {
+  }
+  serve_directory_read(item);
+}
+
+bool ItemOwnership::serve_next_request(Item& item) {
   ItemState& state = item.state;
-  while (!state.queue.empty() && state.awaited_releases.empty() && !item.is_write_pinned) {
-    PermissionRequest request = state.queue.front();
-    if (rounds_.should_move_to_root(item, request)) {
-      request.permission = Permission::kWrite;
-      context_.services.platform.reach_fault_point("ownership.moved_to_root");
-    } else if (rounds_.should_move_to_sole_user(item, request)) {
-      request.permission = Permission::kWrite;
-      context_.services.platform.reach_fault_point("ownership.moved_to_sole_user");
+  if (!state.awaited_releases.empty() || item.is_write_pinned) {
+    return false;
+  }
+  if (item.has_upgrade_wait()) {
+    if (!try_revocation(item)) {
+      return false;
     }
-    if (state.shared_permission != request.permission) {
-      if (state.shared_permission == Permission::kRead &&
-          NEAP_HAS_DEFECT(is_shared_item(item.id) ? "skipped_named_invalidation" : "skipped_invalidation")) {
-        state.holders.clear();
-      }
-      if (state.shared_permission && !state.holders.empty()) {
-        sharing_.revoke_holders(item);
-      }
-      if (item.has_remote_holders() || item.delta_pin_count > 0) {
-        return;
-      }
-      access_.switch_permission(item, request.permission);
-      if (request.permission == Permission::kRead) {
-        rounds_.push_copies(item);
-      } else if (is_delta(request.permission)) {
-        rounds_.record_delta_phase(item.id);
-      }
+    access_.switch_permission(item, Permission::kWrite);
+    ItemWaiter* waiter = item.waits.front().waiter;
+    item.waits.pop_front();
+    waiter->handle_permission(&item);
+    return true;
+  }
+  if (state.queue.empty()) {
+    return false;
+  }
+  PermissionRequest request = state.queue.front();
+  if (rounds_.should_move_to_root(item, request)) {
+    request.permission = Permission::kWrite;
+    context_.services.platform.reach_fault_point("ownership.moved_to_root");
+  } else if (rounds_.should_move_to_sole_user(item, request)) {
+    request.permission = Permission::kWrite;
+    context_.services.platform.reach_fault_point("ownership.moved_to_sole_user");
+  }
+  if (state.shared_permission != request.permission) {
+    if (!try_revocation(item)) {
+      return false;
     }
-    state.queue.erase(state.queue.begin());
-    rounds_.record_request(item.id, request);
+    access_.switch_permission(item, request.permission);
+    if (request.permission == Permission::kRead) {
+      rounds_.push_copies(item);
+    } else if (is_delta(request.permission)) {
+      rounds_.record_delta_phase(item.id);
+    }
+  }
+  state.queue.erase(state.queue.begin());
+  rounds_.record_request(item.id, request);
+  entries_.mark_changed(item, ItemTable::kState);
+  if (request.requester == context_.shard_id) {
+    item.requested_permissions &= ~get_permission_bit(request.permission);
+    access_.wake_waiters(item, request.permission);
+  } else if (request.permission == Permission::kWrite) {
+    transfer_ownership(item, request.requester);
+  } else {
+    sharing_.grant_permission(item, request);
+  }
+  return true;
+}
+
+bool ItemOwnership::try_revocation(Item& item) {
+  ItemState& state = item.state;
+  if (state.shared_permission == Permission::kRead &&
+      NEAP_HAS_DEFECT(is_shared_item(item.id) ? "skipped_named_invalidation" : "skipped_invalidation")) {
+    state.holders.clear();
+  }
+  if (state.shared_permission && !state.holders.empty()) {
+    sharing_.revoke_holders(item);
+  }
+  return !item.has_remote_holders() && item.shared_pin_count == 0;
+}
+
+void ItemOwnership::serve_directory_read(Item& item) {
+  ItemState& state = item.state;
+  const PermissionRequest request{item.id.directory_shard, Permission::kRead};
+  // A directory pins no copy, and gets none while its release is awaited. So it delays a writer by one revocation.
+  if (item.id.kind == ItemKind::kNamed && state.shared_permission == Permission::kRead &&
+      request.requester != context_.shard_id && std::ranges::count(state.awaited_releases, request.requester) == 0 &&
+      std::erase(state.queue, request) > 0) {
     entries_.mark_changed(item, ItemTable::kState);
-    if (request.requester == context_.shard_id) {
-      item.requested_permissions &= ~get_permission_bit(request.permission);
-      access_.wake_waiters(item, request.permission);
-    } else if (request.permission == Permission::kWrite) {
-      transfer_ownership(item, request.requester);
-    } else {
-      sharing_.grant_permission(item, request);
-    }
+    sharing_.grant_permission(item, request);
   }
 }
 

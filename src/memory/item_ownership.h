@@ -21,6 +21,13 @@ class ItemOwnership {
   void handle_message(ShardId sender, OwnershipTransfer& transfer);
 
  private:
+  /// Returns false if the first request has to wait, or if there is none.
+  bool serve_next_request(Item& item);
+  /// Starts to revoke the shared permission, and returns whether no holder and no pin is left.
+  bool try_revocation(Item& item);
+  /// Grants a copy of a named item to its directory while earlier requests wait for other readers.
+  void serve_directory_read(Item& item);
+
   const ItemSpaceContext& context_;
   ItemEntries& entries_;
   ItemRouter& router_;

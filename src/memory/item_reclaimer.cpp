@@ -14,7 +14,8 @@ bool ItemReclaimer::is_releasable_element(const Item& item) {
   const ItemState& state = item.state;
   return item.id.kind == ItemKind::kElement && state.is_owned && !state.value.exists && !state.value.is_sealed &&
          !state.shared_permission && !item.has_remote_holders() && state.queue.empty() && item.waits.empty() &&
-         !item.is_write_pinned && item.delta_pin_count == 0 && state.marks.get_sole_write().has_value();
+         !item.is_write_pinned && item.shared_pin_count == 0 && item.observer_count == 0 &&
+         state.marks.get_sole_write().has_value();
 }
 
 std::optional<AbsentElement> ItemReclaimer::release_element(const ItemId& id) {
@@ -88,7 +89,7 @@ bool ItemReclaimer::is_blocked_by(ShardId holder) {
 void ItemReclaimer::evict_unused_copy(Item& item) {
   const ItemState& state = item.state;
   if (item.id.kind == ItemKind::kNamed && !state.is_owned && state.shared_permission && !state.is_revoked &&
-      item.waits.empty()) {
+      item.waits.empty() && item.observer_count == 0) {
     sharing_.start_release(item);
   }
 }

@@ -84,7 +84,7 @@ void ItemSpace::serve_item(Item& item) {
     waiter->handle_permission(nullptr);
   }
   for (const Item::Wait& wait : item.waits) {
-    if (!wait.needs_existence || !item.state.is_owned || item.state.value.exists) {
+    if (!wait.is_upgrade && (!wait.needs_existence || !item.state.is_owned || item.state.value.exists)) {
       router_.request_permission(item, wait.permission);
     }
   }

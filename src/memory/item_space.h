@@ -25,8 +25,9 @@
 // an item takes no message.
 //
 // Channels are exactly-once and this state commits with them, so the protocol has no timeouts or retries. A pin delays
-// other requests while a frame runs or collects its permissions. Frames wait for pins in ascending order of item id,
-// which rules out deadlock.
+// other requests while a frame runs or collects its permissions; transaction.h explains why that cannot deadlock. Two
+// requests overtake the queue of a named item: the commit of the task that has reserved it, and a read by its
+// directory, which serves the clients.
 #pragma once
 
 #include "memory/item_evictor.h"
@@ -36,8 +37,8 @@
 namespace neap {
 
 /// Waiters are called only from handle_message(), serve_scheduled_items() and a timer, so the other functions are safe
-/// to call from a waiter. An Item reference stays valid while it has a pin or a waiter, and otherwise until one of
-/// those calls.
+/// to call from a waiter. An Item reference stays valid while it has a pin, a waiter or an observer, and otherwise
+/// until one of those calls.
 class ItemSpace {
  public:
   ItemSpace(MemoryServices& services, Shard& shard, ItemSpaceHost& host, std::string key_prefix,
@@ -49,6 +50,7 @@ class ItemSpace {
   /// Makes the event loop call serve_scheduled_items().
   void schedule_service() { entries_.schedule_service(); }
 
+  Platform& get_platform() const { return context_.services.platform; }
   ItemEvictor& get_evictor() { return evictor_; }
   ItemReclaimer& get_reclaimer() { return reclaimer_; }
   ItemSalvager& get_salvager() { return salvager_; }
@@ -65,13 +67,14 @@ class ItemSpace {
   bool try_permission(Item& item, Permission permission, ByteRange range = {}) {
     return access_.try_permission(item, permission, range);
   }
-  bool try_pinnable_permission(Item& item, Permission permission) {
-    return access_.try_pinnable_permission(item, permission);
+  bool try_pinnable_permission(Item& item, Permission permission, ByteRange range) {
+    return access_.try_pinnable_permission(item, permission, range);
   }
   void add_waiter(Item& item, const Item::Wait& wait) { access_.add_waiter(item, wait); }
   void remove_waiter(Item& item, const ItemWaiter& waiter) { access_.remove_waiter(item, waiter); }
-  void pin_item(Item& item, Permission permission) { LocalAccess::pin_item(item, permission); }
+  void pin_item(Item& item, Permission permission) { access_.pin_item(item, permission); }
   void unpin_item(Item& item, Permission permission) { access_.unpin_item(item, permission); }
+  void remove_observer(Item& item) { access_.remove_observer(item); }
   void set_value(Item& item, std::optional<Buffer> body, bool is_manifest = false) {
     access_.set_value(item, std::move(body), is_manifest);
   }

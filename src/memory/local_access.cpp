@@ -34,7 +34,7 @@ bool LocalAccess::try_permission(Item& item, Permission permission, ByteRange ra
   if (!state.is_owned && permission == Permission::kRead && (item.partial_copy || range != ByteRange{})) {
     get_partial_copy(item).add_pending_range(range);
   }
-  if (!state.is_owned || item.has_remote_holders() || item.delta_pin_count > 0) {
+  if (!state.is_owned || item.has_remote_holders() || item.shared_pin_count > 0) {
     return false;
   }
   if (state.shared_permission && permission == Permission::kRead) {
@@ -45,12 +45,12 @@ bool LocalAccess::try_permission(Item& item, Permission permission, ByteRange ra
   return true;
 }
 
-bool LocalAccess::try_pinnable_permission(Item& item, Permission permission) {
-  return (item.state.is_owned ? item.state.queue.empty() : !item.state.is_revoked) && try_permission(item, permission);
+bool LocalAccess::try_pinnable_permission(Item& item, Permission permission, ByteRange range) {
+  return !item.has_waiting_request() && try_permission(item, permission, range);
 }
 
 void LocalAccess::switch_permission(Item& item, Permission permission) {
-  NEAP_ASSERT(item.state.is_owned && !item.has_remote_holders() && item.delta_pin_count == 0);
+  NEAP_ASSERT(item.state.is_owned && !item.has_remote_holders() && item.shared_pin_count == 0);
   const auto shared = permission == Permission::kWrite ? std::nullopt : std::optional(permission);
   const auto previous = std::exchange(item.state.shared_permission, shared);
   if (previous == shared) {
@@ -165,7 +165,7 @@ Callback LocalAccess::make_damage_reporter(const ItemId& id) {
 }
 
 void LocalAccess::add_waiter(Item& item, const Item::Wait& wait) {
-  item.waits.push_back(wait);
+  item.waits.insert(wait.is_upgrade ? item.waits.begin() : item.waits.end(), wait);
   entries_.schedule_item(item);
 }
 
@@ -178,7 +178,8 @@ void LocalAccess::wake_waiters(Item& item, Permission permission) {
   // A waiter may add or remove waits, so no iterator survives a call; the count keeps later arrivals for a later turn.
   for (size_t remaining = item.waits.size(); remaining > 0; --remaining) {
     const auto wait = std::ranges::find_if(item.waits, [&](const Item::Wait& candidate) {
-      return candidate.permission == permission && (!candidate.needs_existence || item.state.value.exists);
+      return candidate.permission == permission && !candidate.needs_next_copy &&
+             (!candidate.needs_existence || item.state.value.exists);
     });
     if (wait == item.waits.end() || !try_permission(item, permission, wait->range)) {
       return;
@@ -193,18 +194,28 @@ void LocalAccess::pin_item(Item& item, Permission permission) {
   NEAP_ASSERT(!item.is_write_pinned);
   if (permission == Permission::kWrite) {
     item.is_write_pinned = true;
-  } else {
-    ++item.delta_pin_count;
+    return;
   }
+  if (item.state.shared_permission != permission) {
+    switch_permission(item, permission);  // An owner with no holders has read under its write permission.
+  }
+  ++item.shared_pin_count;
 }
 
 void LocalAccess::unpin_item(Item& item, Permission permission) {
   if (permission == Permission::kWrite) {
     item.is_write_pinned = false;
   } else {
-    --item.delta_pin_count;
+    --item.shared_pin_count;
   }
   if (!item.state.queue.empty() || !item.waits.empty() || item.state.is_revoked || !item.state.value.exists) {
+    entries_.schedule_item(item);
+  }
+}
+
+void LocalAccess::remove_observer(Item& item) {
+  --item.observer_count;
+  if (entries_.is_redundant(item) || !item.state.value.exists) {
     entries_.schedule_item(item);
   }
 }

@@ -15,15 +15,17 @@ class LocalAccess {
   /// `range`, only make_snapshot() may find its bytes.
   bool try_permission(Item& item, Permission permission, ByteRange range = {});
   /// As try_permission(), but false if a pin would overtake a waiting request.
-  bool try_pinnable_permission(Item& item, Permission permission);
+  bool try_pinnable_permission(Item& item, Permission permission, ByteRange range = {});
   /// At an owner with no holders and no pins. It applies the deltas of the previous permission.
   void switch_permission(Item& item, Permission permission);
 
   void add_waiter(Item& item, const Item::Wait& wait);
   void remove_waiter(Item& item, const ItemWaiter& waiter);
   void wake_waiters(Item& item, Permission permission);
-  static void pin_item(Item& item, Permission permission);
+  void pin_item(Item& item, Permission permission);
   void unpin_item(Item& item, Permission permission);
+  /// Decrements Item::observer_count.
+  void remove_observer(Item& item);
 
   /// Replaces the value, or with nullopt frees it. This and seal_item() need the write permission.
   void set_value(Item& item, std::optional<Buffer> body, bool is_manifest = false);

@@ -175,15 +175,15 @@ void PermissionSharing::serve_holder(Item& item) {
   }
   // A copy serves the readers that wait for its body before it is released, or frequent writes could starve them.
   const auto is_wait_loading = [&](const Item::Wait& wait) {
-    return wait.permission == permission && !access_.load_copy_range(item, wait.range);
+    return wait.permission == permission && !wait.needs_next_copy && !access_.load_copy_range(item, wait.range);
   };
   const bool is_loading = permission == Permission::kRead && std::ranges::count_if(item.waits, is_wait_loading) > 0;
-  // New pins must not prolong a revocation that already waits for pins.
-  if (!state.is_revoked || item.delta_pin_count == 0) {
+  // New pins must not prolong a revocation that already waits for pins. For reads, see Item::Wait::needs_next_copy.
+  if (!state.is_revoked || item.shared_pin_count == 0 || permission == Permission::kRead) {
     access_.wake_waiters(item, permission);
   }
   const bool is_unused = rounds_.should_release_early(item);
-  if ((!state.is_revoked && !is_unused) || item.has_remote_holders() || item.delta_pin_count > 0 || is_loading) {
+  if ((!state.is_revoked && !is_unused) || item.has_remote_holders() || item.shared_pin_count > 0 || is_loading) {
     return;
   }
   rounds_.record_release(item, permission);
@@ -197,6 +197,9 @@ void PermissionSharing::serve_holder(Item& item) {
   rounds_.record_dropped_copy(item);
   context_.host.send_item_message(state.grantor, std::move(release));
   state.is_revoked = false;
+  for (Item::Wait& wait : item.waits) {
+    wait.needs_next_copy = false;
+  }
   entries_.clear_value(item);
   ++context_.services.counters.invalidation_count;
   context_.services.platform.reach_fault_point("permission.released");

@@ -21,7 +21,7 @@ void RoundOptimizer::schedule_idle_releases() {
 
 bool RoundOptimizer::can_move_item(const Item& item, const PermissionRequest& request) const {
   return is_delta(request.permission) && request.requester != context_.shard_id && !item.has_remote_holders() &&
-         item.delta_pin_count == 0 && item.body.size() <= kMaxRelayedBodyBytes && !context_.host.has_frames(item.id);
+         item.shared_pin_count == 0 && item.body.size() <= kMaxRelayedBodyBytes && !context_.host.has_frames(item.id);
 }
 
 bool RoundOptimizer::should_move_to_sole_user(const Item& item, const PermissionRequest& request) const {

@@ -7,6 +7,16 @@
 namespace neap {
 namespace {
 
+using namespace std::chrono_literals;
+
+/// Much longer than a transfer of ownership takes on a healthy cluster.
+constexpr Duration kMinPinTimeout = 500ms;
+/// A commit may wait for as long as its task has run, up to this, before it risks the task's work.
+constexpr Duration kMaxCommitGraceTime = 5s;
+constexpr uint32_t kMaxDoublingCount = 20;
+/// A deadlock lasts until a timeout, so a frame risks one only if pinning its history has failed this often.
+constexpr uint32_t kMinStaleCountForUnorderedWaits = 3;
+
 Permission get_permission(const abi::Access& access) {
   if (is_delta(access.mode) && !is_shared_item(access.item)) {
     return access.mode;
@@ -29,14 +39,6 @@ bool has_valid_directory(const ItemId& id) {
   }
   const Uid uid{id.high, id.low};
   return id.directory_shard == get_catalog_shard(id.kind == ItemKind::kNamed ? uid : derive_uid(uid, id.index));
-}
-
-/// The entry of an absent item may be erased and recreated, so absence has one version.
-Uid get_version(const Item& item) { return item.state.value.exists ? item.state.value.version : Uid{}; }
-
-/// Reads come first and pins follow in id order, so a transaction only ever waits for an item above all its pins.
-std::pair<bool, abi::Access> get_step_rank(const abi::Access& access) {
-  return {get_permission(access) != Permission::kRead, access};
 }
 
 Item* find_readable_item(const ProgramMemory& memory, const ItemId& id) {
@@ -65,57 +67,80 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
     snapshots.push_back({access, true, item->body});
   }
   std::ranges::sort(snapshots, {}, [](const ItemSnapshot& snapshot) {
-    return std::pair(is_named_read(snapshot.access), get_step_rank(snapshot.access));
+    return std::tuple(is_named_read(snapshot.access), is_write(snapshot.access.mode), snapshot.access);
   });
   return snapshots;
 }
 
 Transaction::Transaction(const ProgramMemory& memory, const Accessor& accessor,
-                         absl::AnyInvocable<void(Status)> on_finished)
-    : memory_(memory), accessor_(accessor), on_finished_(std::move(on_finished)) {}
+                         absl::AnyInvocable<void(Status)> on_finished, ConflictHistory history)
+    : memory_(memory), accessor_(accessor), on_finished_(std::move(on_finished)), history_(std::move(history)) {}
 
 Transaction::~Transaction() {
   if (awaited_item_ != nullptr) {
     get_space(awaited_item_->id).remove_waiter(*awaited_item_, *this);
   }
-  release_pins();
 }
 
 ItemSpace& Transaction::get_space(const ItemId& id) const {
   return is_shared_item(id) ? memory_.shared_items : memory_.private_items;
 }
 
+bool Transaction::needs_pin(const Step& step) const {
+  return step.is_from_history || get_permission(step.access) != Permission::kRead ||
+         (phase_ == Phase::kUndeclared && history_.stale_count > 0 && is_named_read(step.access));
+}
+
 Transaction::Status Transaction::acquire_declared(std::span<const abi::Access> accesses) {
   for (const abi::Access& access : accesses) {
-    if (!is_delta(access.mode)) {
-      steps_.push_back(access);
-    } else if (!check_handle(access)) {
-      return Status::kFailed;
-    } else {
+    if (is_delta(access.mode)) {
+      if (!check_handle(access)) {
+        return Status::kFailed;
+      }
       ItemSpace& space = get_space(access.item);
       if (Item& item = space.get_item(access.item); !item.state.is_owned) {
         space.request_permission(item, get_permission(access));
       }
+      continue;
     }
+    steps_.push_back({access});
+    if (is_named_read(access)) {
+      declared_named_reads_.push_back(access);
+    }
+    if (access.mode == AccessMode::kAwait) {
+      required_ids_.insert(access.item);
+    }
+  }
+  std::ranges::sort(declared_named_reads_);
+  for (const auto& [id, access] : history_.accesses) {
+    steps_.push_back({.access = access, .is_from_history = true});
   }
   return start_phase(Phase::kDeclared);
 }
 
 Transaction::Status Transaction::acquire_undeclared(const abi::Access& access) {
-  steps_ = {access};
+  steps_ = {{access}};
   return start_phase(Phase::kUndeclared);
 }
 
 Transaction::Status Transaction::commit_result(const TaskResult& result) {
   result_ = &result;
+  read_timer_.cancel();
   steps_.clear();
   for (const ItemWrite& write : result.writes) {
     if (!write.is_created) {
-      steps_.push_back({write.item, AccessMode::kWrite});
+      steps_.push_back({{write.item, AccessMode::kWrite}});
     }
   }
   for (const ItemDelta& delta : result.deltas) {
-    steps_.push_back({delta.item, delta.mode});
+    if (steps_.empty() || steps_.back().access.item != delta.item) {
+      steps_.push_back({{delta.item, delta.mode}});
+    }
+  }
+  changes_named_item_ =
+      std::ranges::any_of(steps_, [](const Step& step) { return step.access.item.kind == ItemKind::kNamed; });
+  if (!changes_named_item_) {
+    pins_.release_read_pins();  // In the serial order, such a task stands at its last access.
   }
   return start_phase(Phase::kCommit);
 }
@@ -123,137 +148,241 @@ Transaction::Status Transaction::commit_result(const TaskResult& result) {
 Transaction::Status Transaction::start_phase(Phase phase) {
   phase_ = phase;
   next_step_ = 0;
-  if (!std::ranges::all_of(steps_, [this](const abi::Access& access) { return check_handle(access); })) {
+  if (!std::ranges::all_of(steps_, [this](const Step& step) { return check_handle(step.access); })) {
     return Status::kFailed;
   }
-  if (phase == Phase::kCommit) {
-    release_pins();
+  if (changes_named_item_ && !observed_versions_.are_current()) {
+    return Status::kStale;
+  }
+  if (phase == Phase::kCommit && !pins_.has_named_pin() && history_.accesses.empty()) {
+    pins_.release_pins();
     if (try_all_steps()) {
       return apply_result();
     }
   }
-  std::ranges::sort(steps_, {}, get_step_rank);
+  // The pins come last and in id order, so this phase waits only for items above all the pins that it has taken.
+  std::ranges::sort(steps_, {}, [this](const Step& step) { return std::pair(needs_pin(step), step.access); });
   const Status status = advance();
   for (size_t step = next_step_ + 1; status == Status::kWaiting && step < steps_.size(); ++step) {
-    ItemSpace& space = get_space(steps_[step].item);
-    if (Item& item = space.get_item(steps_[step].item);
-        !space.try_permission(item, get_permission(steps_[step]), get_range(steps_[step]))) {
-      space.request_permission(item, get_permission(steps_[step]));
+    const abi::Access& access = steps_[step].access;
+    ItemSpace& space = get_space(access.item);
+    if (Item& item = space.get_item(access.item);
+        pins_.find_pin(access.item) == nullptr &&
+        !space.try_permission(item, get_permission(access), get_range(access))) {
+      space.request_permission(item, get_permission(access));
     }
   }
   return status;
 }
 
 bool Transaction::try_all_steps() {
-  return std::ranges::all_of(steps_, [this](const abi::Access& access) {
-    ItemSpace& space = get_space(access.item);
-    return space.try_permission(space.get_item(access.item), get_permission(access));
+  return std::ranges::all_of(steps_, [this](const Step& step) {
+    ItemSpace& space = get_space(step.access.item);
+    return space.try_permission(space.get_item(step.access.item), get_permission(step.access));
   });
 }
 
 Transaction::Status Transaction::advance() {
   while (next_step_ < steps_.size()) {
-    const abi::Access& access = steps_[next_step_];
-    const Permission permission = get_permission(access);
-    const bool needs_existence = access.mode == AccessMode::kAwait;
-    ItemSpace& space = get_space(access.item);
-    Item& item = space.get_item(access.item);
-    const bool is_pinned_here = (item.is_write_pinned || item.delta_pin_count > 0) &&
-                                std::ranges::count(pins_, &item, &std::pair<Item*, Permission>::first) > 0;
-    const bool is_usable =
-        is_pinned_here || (permission == Permission::kRead ? space.try_permission(item, permission, get_range(access))
-                                                           : space.try_pinnable_permission(item, permission));
-    if (!is_usable || (needs_existence && !item.state.value.exists)) {
-      if (phase_ == Phase::kUndeclared) {
-        release_pins();
-      }
-      awaited_item_ = &item;
-      space.add_waiter(item, {this, permission, needs_existence, get_range(access)});
+    const ItemId& id = steps_[next_step_].access.item;
+    Item& item = get_space(id).get_item(id);
+    if (!try_step(item)) {
       return Status::kWaiting;
     }
-    if (!is_pinned_here && permission != Permission::kRead) {
-      space.pin_item(item, permission);
-      pins_.emplace_back(&item, permission);
-    }
-    if (!perform_step(&item)) {
-      return Status::kFailed;
+    if (const Status status = perform_step(&item); status != Status::kDone) {
+      return status;
     }
   }
-  if (phase_ != Phase::kCommit) {
-    return Status::kDone;
+  if (phase_ == Phase::kCommit) {
+    pins_.release_pins();
+    return apply_result();
   }
-  release_pins();
-  return apply_result();
+  if (phase_ == Phase::kDeclared && pins_.has_named_pin()) {
+    start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);  // It waits for a worker.
+  }
+  return Status::kDone;
+}
+
+bool Transaction::try_step(Item& item) {
+  const Step& step = steps_[next_step_];
+  ItemSpace& space = get_space(item.id);
+  Item::Wait wait{this, get_permission(step.access), step.access.mode == AccessMode::kAwait, get_range(step.access)};
+  if (const PinSet::Pin* pin = pins_.find_pin(item.id); pin != nullptr) {
+    const bool is_change = wait.permission != Permission::kRead;
+    if (pin->permission != Permission::kRead || (is_change && pin->is_reservation && phase_ != Phase::kCommit)) {
+      return true;
+    }
+    if (is_change) {
+      wait.is_upgrade = pin->is_reservation;
+      pins_.release_pin(item.id);
+    }
+  }
+  const bool needs_new_pin = needs_pin(step) && !wait.is_upgrade && pins_.find_pin(item.id) == nullptr;
+  const bool is_usable = needs_new_pin ? space.try_pinnable_permission(item, wait.permission, wait.range)
+                                       : space.try_permission(item, wait.permission, wait.range);
+  if (is_usable && (!wait.needs_existence || item.state.value.exists)) {
+    pin_step(item);
+    return true;
+  }
+  if (phase_ == Phase::kUndeclared &&
+      history_.stale_count < (pins_.is_wait_ordered(item.id) ? 1 : kMinStaleCountForUnorderedWaits)) {
+    pins_.release_pins();
+  }
+  if (pins_.has_named_pin() || !pins_.is_wait_ordered(item.id)) {
+    start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);
+  }
+  wait.needs_next_copy = needs_new_pin && wait.permission == Permission::kRead && item.state.is_revoked;
+  awaited_item_ = &item;
+  space.add_waiter(item, wait);
+  return false;
+}
+
+void Transaction::pin_step(Item& item) {
+  const Step& step = steps_[next_step_];
+  if (!needs_pin(step) || pins_.find_pin(item.id) != nullptr) {
+    return;
+  }
+  const Permission permission = get_permission(step.access);
+  const bool is_reservation =
+      permission == Permission::kWrite && item.id.kind == ItemKind::kNamed && phase_ != Phase::kCommit;
+  pins_.add_pin({&get_space(item.id), &item, is_reservation ? Permission::kRead : permission, is_reservation});
 }
 
 void Transaction::handle_permission(Item* item) {
   awaited_item_ = nullptr;
-  const Permission permission = get_permission(steps_[next_step_]);
-  if (item != nullptr && permission != Permission::kRead) {
-    get_space(item->id).pin_item(*item, permission);
-    pins_.emplace_back(item, permission);
+  wait_timer_.cancel();
+  Status status = Status::kDone;
+  if (std::exchange(must_repeat_steps_, false)) {
+    next_step_ = 0;
+  } else {
+    if (item != nullptr) {
+      pin_step(*item);
+    }
+    status = perform_step(item);
   }
-  const Status status = perform_step(item) ? advance() : Status::kFailed;
+  if (status == Status::kDone) {
+    status = advance();
+  }
   if (status != Status::kWaiting) {
     on_finished_(status);
   }
 }
 
-bool Transaction::perform_step(Item* item) {
-  const abi::Access& access = steps_[next_step_++];
+Transaction::Status Transaction::perform_step(Item* item) {
+  const auto& [access, is_from_history] = steps_[next_step_++];
+  if (is_from_history) {
+    return Status::kDone;
+  }
   if (item == nullptr) {
-    return fail_access(access.item, "accesses", "which has been freed");
+    fail_access(access.item, "accesses", "which has been freed");
+    return classify_failure();
   }
   if (phase_ == Phase::kCommit) {
-    return true;
+    return Status::kDone;
   }
-  if (item->state.value.is_lost) {
-    return fail_access(access.item, "accesses", "which was lost in a recovery, if it existed: put or delete it");
-  }
-  if (item->state.value.is_manifest) {
-    return fail_access(access.item, "accesses", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
-  }
-  if (item->has_unpacking_failed) {
-    return fail_access(access.item, "accesses", "which has a checksum mismatch: submit the program again");
+  // The task itself asks for an awaited item with kRead.
+  if ((!item->state.value.exists && required_ids_.contains(access.item)) ||
+      (phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current())) {
+    return Status::kStale;
   }
   has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
+  const bool is_prefetch = is_named_read(access) && phase_ == Phase::kDeclared;  // See read_named_items().
+  return check_value(*item, "accesses") && (is_prefetch || observe_item(*item, access)) ? Status::kDone
+                                                                                        : classify_failure();
+}
+
+bool Transaction::observe_item(Item& item, const abi::Access& access) {
   if (is_write(access.mode)) {
-    seen_versions_.try_emplace(access.item, get_version(*item));
-  } else if (is_named_read(access) && phase_ == Phase::kDeclared) {
-    return true;  // Only a prefetch: see read_named_items().
-  } else if (check_depth(*item, access)) {
-    record_access(*item, access);
+    seen_versions_.try_emplace(access.item, get_version(item));
+  } else if (check_depth(item, access)) {
+    record_access(item, access);
   } else {
     return false;
   }
-  snapshots_.push_back(LocalAccess::make_snapshot(*item, access));
+  if (is_concurrent_access(access)) {
+    observed_versions_.add_item(get_space(access.item), item, access);
+  }
+  snapshots_.push_back(LocalAccess::make_snapshot(item, access));
   return true;
 }
 
 std::vector<ItemSnapshot> Transaction::take_snapshots() {
-  if (phase_ == Phase::kDeclared && has_read_named_item_) {
+  if (phase_ == Phase::kDeclared) {
+    wait_timer_.cancel();
+    task_start_time_ = get_loop().get_time();
     read_named_items();
+    if (history_.stale_count > 0) {
+      start_pin_timer(read_timer_, std::max(kMinPinTimeout, 2 * history_.max_run_time),
+                      &Transaction::handle_read_timeout);
+    }
   }
   return std::exchange(snapshots_, {});
 }
 
 void Transaction::read_named_items() {
-  for (const abi::Access& access : steps_) {
-    Item* item = is_named_read(access) ? memory_.shared_items.find_item(access.item) : nullptr;
+  for (const abi::Access& access : declared_named_reads_) {
+    Item* item = memory_.shared_items.find_item(access.item);
     if (item != nullptr && item->state.value.exists && !item->state.value.is_manifest &&
-        memory_.shared_items.try_permission(*item, Permission::kRead, get_range(access)) &&
-        check_depth(*item, access)) {
-      record_access(*item, access);
-      snapshots_.push_back(LocalAccess::make_snapshot(*item, access));
+        memory_.shared_items.try_permission(*item, Permission::kRead, get_range(access))) {
+      observe_item(*item, access);  // After a race, the task's own request fails.
     }
   }
 }
 
-void Transaction::release_pins() {
-  for (const auto& [item, permission] : pins_) {
-    get_space(item->id).unpin_item(*item, permission);
+Duration Transaction::compute_wait_timeout() const {
+  Duration timeout = memory_.shared_items.get_platform().dilate_time(kMinPinTimeout) *
+                     (int64_t{1} << std::min(history_.timeout_count, kMaxDoublingCount));
+  if (phase_ == Phase::kCommit && task_start_time_) {
+    timeout = std::max(timeout, std::min(get_loop().get_time() - *task_start_time_, kMaxCommitGraceTime));
   }
-  pins_.clear();
+  // The jitter lets one of the frames in a deadlock keep its pins.
+  return timeout + Duration(accessor_.frame_tag % static_cast<uint64_t>(timeout.count()));
+}
+
+void Transaction::start_pin_timer(Timer& timer, Duration timeout, void (Transaction::*handler)()) {
+  timer.start(timeout, [this, &timer, handler] {
+    if (pins_.is_contended()) {
+      (this->*handler)();
+    } else {
+      start_pin_timer(timer, kMinPinTimeout, handler);
+    }
+  });
+}
+
+void Transaction::handle_wait_timeout() {
+  ++history_.timeout_count;
+  pins_.release_pins();
+  memory_.shared_items.get_platform().trace.add_count("pin_timeout_count");
+  if (awaited_item_ == nullptr) {
+    on_finished_(Status::kStale);
+    return;
+  }
+  must_repeat_steps_ = next_step_ > 0;
+  if (phase_ == Phase::kDeclared) {
+    snapshots_.clear();
+    seen_versions_.clear();
+    observed_versions_.clear();
+  }
+}
+
+void Transaction::handle_read_timeout() {
+  pins_.release_read_pins();
+  start_pin_timer(read_timer_, kMinPinTimeout, &Transaction::handle_read_timeout);
+}
+
+ConflictHistory Transaction::take_history() {
+  ++history_.stale_count;
+  if (task_start_time_) {
+    history_.max_run_time = std::max(history_.max_run_time, get_loop().get_time() - *task_start_time_);
+  }
+  observed_versions_.add_to_history(history_);
+  for (const abi::Access& access : declared_named_reads_) {
+    history_.add_access(access);
+  }
+  for (const Step& step : steps_) {
+    history_.add_access(step.access);
+  }
+  return std::exchange(history_, {});
 }
 
 bool Transaction::offer_read(const ItemId& id, size_t max_bytes, std::vector<ItemSnapshot>& items) {
@@ -300,6 +429,9 @@ Transaction::Status Transaction::apply_result() {
   }
   if (const Status status = check_fused_reads(); status != Status::kDone) {
     return status;
+  }
+  if (changes_named_item_ && !observed_versions_.are_current()) {
+    return Status::kStale;
   }
   for (const ItemWrite& write : result_->writes) {
     const auto seen = seen_versions_.find(write.item);
@@ -357,6 +489,17 @@ bool Transaction::check_handle(const abi::Access& access) {
   return true;
 }
 
+bool Transaction::check_value(const Item& item, std::string_view action) {
+  if (item.state.value.is_lost) {
+    return fail_access(item.id, action, "which was lost in a recovery, if it existed: put or delete it");
+  }
+  if (item.state.value.is_manifest) {
+    return fail_access(item.id, action, fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
+  }
+  return !item.has_unpacking_failed ||
+         fail_access(item.id, action, "which has a checksum mismatch: submit the program again");
+}
+
 bool Transaction::check_depth(const Item& item, const abi::Access& access) {
   const auto race = item.state.marks.find_race(memory_.program.low, access, accessor_);
   if (race) {
@@ -381,12 +524,15 @@ bool Transaction::check_write(const ItemWrite& write) {
   if (item.state.value.is_manifest) {
     return fail_access(write.item, "writes", fmt::format("which has more than {} bytes", abi::kMaxItemBytes));
   }
+  if (write.item.kind == ItemKind::kNamed && write.is_sealed && !write.body && !item.state.value.exists) {
+    return check_value(item, "seals") && fail_access(write.item, "seals", "which does not exist");
+  }
   if (item.state.value.is_sealed && write.body && !write.is_freed) {
     if (write.item.kind != ItemKind::kNamed) {
       return fail_access(write.item, "writes", "which is sealed");
     }
-    // A program that loads and seals a named item can be run again.
-    if (!write.is_sealed || *write.body != item.body) {
+    // A program that loads and seals a named item can be run again. Disk formats 1 to 3 can hold sealed absent items.
+    if (item.state.value.exists && (!write.is_sealed || *write.body != item.body)) {
       return fail_access(write.item, "writes", "which is sealed: free it in an earlier frame, or delete it");
     }
   }
@@ -397,6 +543,9 @@ bool Transaction::check_delta(const ItemDelta& delta) {
   select_call(delta.origin);
   const Item& item = get_space(delta.item).get_item(delta.item);
   const ValueHeader& value = item.state.value;
+  if (!check_value(item, "changes a range of")) {
+    return false;
+  }
   if (!value.exists || value.is_sealed) {
     return fail_access(delta.item, "changes a range of", value.exists ? "which is sealed" : "which does not exist");
   }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <string>
 #include <vector>
 
-#include "memory/item_space.h"
+#include "memory/observed_versions.h"
+#include "memory/pin_set.h"
 
 namespace neap {
 
@@ -25,9 +27,18 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
 
 /// The accesses of one run of one frame: it acquires their permissions, applies the depth rule and commits the writes.
 ///
-/// A read takes effect when it is acquired, and needs no pin. An item to be written stays pinned while the task runs.
-/// A transaction that has to wait later drops its pins first, and the commit then verifies that the values it saw are
-/// still current.
+/// Transactions are serializable. Only concurrent accesses (is_concurrent_access) need care, since the depth rule
+/// orders all others. The task gets the value for one only if all that it has seen is still current, so it never
+/// computes on, or fails because of, values that did not exist together. A commit that changes a named item checks them
+/// again.
+///
+/// A first run is optimistic: its reads take no pins, and it releases the pins of its writes when an undeclared access
+/// waits. After kStale, the next run pins all items of the ConflictHistory before its task starts, and pins further
+/// reads.
+///
+/// Pins are taken in ascending order of id. A wait has a timeout if it breaks that order, which could deadlock, or if a
+/// named item is pinned, for which clients may wait. Contended pins are then released, and the frame's timeout doubles.
+/// A running task keeps contended read pins for twice as long as its longest stale run.
 class Transaction : private ItemWaiter {
  public:
   enum class Status : uint8_t {
@@ -37,7 +48,9 @@ class Transaction : private ItemWaiter {
     kStale,    ///< Another frame has changed an item that this one used, so it must run again.
   };
 
-  Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished);
+  /// `on_finished` also reports kStale if the wait between acquire_declared() and take_snapshots() times out.
+  Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished,
+              ConflictHistory history = {});
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
   /// It may be destroyed inside `on_finished`.
@@ -45,7 +58,7 @@ class Transaction : private ItemWaiter {
 
   Status acquire_declared(std::span<const abi::Access> accesses);
   Status acquire_undeclared(const abi::Access& access);
-  /// Returns the values that the last acquisition found.
+  /// Returns the values that the last acquisition found, with which the task now starts or resumes.
   std::vector<ItemSnapshot> take_snapshots();
 
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
@@ -57,12 +70,17 @@ class Transaction : private ItemWaiter {
 
   const std::string& get_error() const { return error_; }
   /// Returns the access that the transaction waits for, if any.
-  const abi::Access* get_awaited_access() const { return awaited_item_ != nullptr ? &steps_[next_step_] : nullptr; }
+  const abi::Access* get_awaited_access() const {
+    return awaited_item_ != nullptr ? &steps_[next_step_].access : nullptr;
+  }
   /// Returns whether other transactions wait for the same item.
   bool is_wait_shared() const { return awaited_item_ != nullptr && awaited_item_->waits.size() > 1; }
   /// Returns whether the commit depends on the version of `id` that the task saw.
   bool has_acquired_for_write(const ItemId& id) const { return seen_versions_.contains(id); }
   bool has_read_named_item() const { return has_read_named_item_; }
+
+  /// After kStale: returns the history for the frame's next run.
+  ConflictHistory take_history();
 
   /// `handler` is called once commit_result() has all permissions, before it applies the result.
   void set_commit_handler(Callback handler) { on_commit_ = std::move(handler); }
@@ -70,18 +88,38 @@ class Transaction : private ItemWaiter {
  private:
   enum class Phase : uint8_t { kDeclared, kUndeclared, kCommit };
 
+  struct Step {
+    abi::Access access;
+    bool is_from_history = false;  ///< It only pins the item, which this run may never use.
+  };
+
+  EventLoop& get_loop() const { return memory_.shared_items.get_platform().loop; }
+  bool needs_pin(const Step& step) const;
   ItemSpace& get_space(const ItemId& id) const;
   Status start_phase(Phase phase);
   bool try_all_steps();
   Status advance();
-  bool perform_step(Item* item);
+  /// Returns whether the permission of the next step is usable, and pinned if need be. If not, starts to wait for it.
+  bool try_step(Item& item);
+  void pin_step(Item& item);
+  Status perform_step(Item* item);
+  /// Applies the depth rule to a read, and appends the snapshot for `access`. Returns false for a race.
+  bool observe_item(Item& item, const abi::Access& access);
+  /// Returns kStale if the error may be due to a value that has changed, and otherwise kFailed.
+  Status classify_failure() const { return observed_versions_.are_current() ? Status::kFailed : Status::kStale; }
   /// Makes the declared reads of named items all at one moment, so that they are linearizable in any order. The task
   /// asks for those whose copies are gone again.
   void read_named_items();
   void handle_permission(Item* item) override;
-  void release_pins();
+  Duration compute_wait_timeout() const;
+  /// Calls `handler` once `timeout` has passed and a pin is contended.
+  void start_pin_timer(Timer& timer, Duration timeout, void (Transaction::*handler)());
+  void handle_wait_timeout();
+  void handle_read_timeout();
 
   bool check_handle(const abi::Access& access);
+  /// Returns false if tasks cannot use the value of `item`.
+  bool check_value(const Item& item, std::string_view action);
   bool check_depth(const Item& item, const abi::Access& access);
   bool check_write(const ItemWrite& write);
   bool check_delta(const ItemDelta& delta);
@@ -99,14 +137,23 @@ class Transaction : private ItemWaiter {
   absl::AnyInvocable<void(Status)> on_finished_;
   Callback on_commit_;
   Phase phase_ = Phase::kDeclared;
-  std::vector<abi::Access> steps_;
+  std::vector<Step> steps_;
   size_t next_step_ = 0;
   Item* awaited_item_ = nullptr;
-  std::vector<std::pair<Item*, Permission>> pins_;
+  bool must_repeat_steps_ = false;  ///< The earlier steps of this phase have lost their pins.
+  ConflictHistory history_;
+  PinSet pins_;
+  ObservedVersions observed_versions_;
+  Timer wait_timer_{get_loop()};
+  Timer read_timer_{get_loop()};
+  std::optional<TimePoint> task_start_time_;
+  std::vector<abi::Access> declared_named_reads_;
+  absl::flat_hash_set<ItemId> required_ids_;  ///< Of the kAwait accesses.
   std::vector<ItemSnapshot> snapshots_;
   absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.
   std::vector<std::pair<ItemId, Uid>> offered_versions_;
   const TaskResult* result_ = nullptr;
+  bool changes_named_item_ = false;  ///< Whether `result_` does.
   std::string error_;
   bool has_read_named_item_ = false;
 };

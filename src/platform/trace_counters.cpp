@@ -31,6 +31,9 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "retry_started_count",
     "retry_completed_count",
     "retry_served_ns",
+    // Conflicts between tasks.
+    "stale_run_count",
+    "pin_timeout_count",
     // Bytes by purpose.
     "sent_background_bytes",
     "sent_channel_bytes",

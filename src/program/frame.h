@@ -1,8 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "memory/conflict_history.h"
 #include "platform/event_loop.h"
 #include "program/pool_interval.h"
 #include "task/task.h"
@@ -43,7 +45,8 @@ struct Frame {
   uint32_t empty_slot_count = 0;
   size_t byte_count = 0;  ///< Of the arguments and the slots.
   TimePoint ready_time;
-  bool is_at_home = false;  ///< It was placed here for its items; see item_affinity.h.
+  bool is_at_home = false;                           ///< It was placed here for its items; see item_affinity.h.
+  std::shared_ptr<const ConflictHistory> conflicts;  ///< Null unless a run in this shard was stale.
 
   // Bookkeeping of the AnchorPlacement, for a keyed frame.
   bool is_interior = false;  ///< No other shard is expected to wait for it.

@@ -149,6 +149,8 @@ void FrameRunner::commit_run(Run& run) {
     }
     link_.get_platform().reach_fault_point("fusion.committed");
   }
+  // The frames and tokens of any call in the batch can take the item to another shard.
+  record_follower_writes(run);
   const uint64_t old_message_count = link_.get_uncollected_message_count();
   const size_t token_bytes = run.result.tokens.empty() ? 0 : run.result.tokens.front().value.size();
   if (run.frame.header.kind == FrameKind::kContinuation && !run.is_fused) {
@@ -167,22 +169,26 @@ void FrameRunner::commit_run(Run& run) {
   on_frame_removed_();
 }
 
+void FrameRunner::record_follower_writes(Run& run) {
+  for (size_t index = 0; index < run.followers.size(); ++index) {
+    // The leader has just stored the body, so the item is still here.
+    const TaskResult result{.writes = {{run.frame.header.anchor, AccessMode::kCommutativeWrite}}};
+    Transaction transaction(memory_, get_accessor(*run.followers[index]), nullptr);
+    const Transaction::Status status = transaction.commit_result(result);
+    NEAP_ASSERT(status == Transaction::Status::kDone || status == Transaction::Status::kFailed);
+    if (status == Transaction::Status::kFailed) {
+      link_.fail_program(transaction.get_error());
+      return_followers(run, index);
+    }
+  }
+}
+
 void FrameRunner::commit_follower(Frame& frame, FollowerResult effects) {
   TaskResult result{.frames = std::move(effects.frames),
                     .tokens = std::move(effects.tokens),
                     .keyed_tokens = std::move(effects.keyed_tokens),
                     .outputs = std::move(effects.outputs)};
-  // The leader has just stored the body, so the item is still here, and this write only applies the depth rule.
-  result.writes = {{frame.header.anchor, AccessMode::kCommutativeWrite}};
-  Transaction transaction(memory_, get_accessor(frame), nullptr);
-  const Transaction::Status status = transaction.commit_result(result);
-  NEAP_ASSERT(status == Transaction::Status::kDone || status == Transaction::Status::kFailed);
-  if (status == Transaction::Status::kDone) {
-    commit_frame(frame, result, false);
-  } else {
-    link_.fail_program(transaction.get_error());
-    graph_.get_ready_queue().push_frame(frame);
-  }
+  commit_frame(frame, result, false);
 }
 
 void FrameRunner::commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item) {

@@ -36,10 +36,15 @@ std::vector<Buffer> FrameRunner::list_slot_values(const Frame& frame) {
 }
 
 FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
-    : frame(ready_frame), id(task_id), transaction(runner.memory_, get_accessor(frame), [this, &runner](Status status) {
-        runner.dispatcher_.request_dispatch();
-        runner.advance_run(*this, status);
-      }) {}
+    : frame(ready_frame),
+      id(task_id),
+      transaction(
+          runner.memory_, get_accessor(frame),
+          [this, &runner](Status status) {
+            runner.dispatcher_.request_dispatch();
+            runner.advance_run(*this, status);
+          },
+          frame.conflicts ? *frame.conflicts : ConflictHistory()) {}
 
 FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
                          ItemSpace& shared_items, std::function<void()> on_frame_removed)
@@ -349,10 +354,18 @@ void FrameRunner::advance_run(Run& run, Status status) {
     fetching_microthread_ = run.frame.header.kind == FrameKind::kContinuation
                                 ? std::optional(run.frame.header.spec.microthread)
                                 : std::nullopt;
-  } else if (status != Status::kDone) {
-    if (status == Status::kFailed && run.is_fused) {
+  } else if (status == Status::kStale) {
+    run.frame.conflicts = std::make_shared<ConflictHistory>(run.transaction.take_history());
+    if (run.stage == Stage::kRunnable) {
+      std::erase(runnable_runs_, &run);
+    }
+    link_.get_platform().trace.add_count("stale_run_count");
+    cancel_run(run);
+    dispatcher_.request_dispatch();
+  } else if (status == Status::kFailed) {
+    if (run.is_fused) {
       fusion_.record_failure();
-    } else if (status == Status::kFailed) {
+    } else {
       link_.fail_program(run.transaction.get_error());
     }
     cancel_run(run);

@@ -150,6 +150,8 @@ class FrameRunner {
   TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
+  /// Applies the depth rule to the followers of a batch. After a race, it fails the program and returns the rest.
+  void record_follower_writes(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);
   void commit_frame(Frame& frame, TaskResult& result, bool has_read_named_item);
 

@@ -1,5 +1,6 @@
-// Programs that share named items with clients. Arguments: "await NAME", "store NAME", "increment NAME COUNT", "loop"
-// or "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists, and then fails.
+// Programs that share named items with clients. Arguments: "await NAME", "store NAME", "seal NAME", "accumulate NAME",
+// "increment NAME COUNT", "loop" or "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists,
+// and then fails.
 #include <neap/neap.h>
 
 namespace {
@@ -29,6 +30,12 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   }
   if (action == "store") {
     return context.assign(context.get_named_item(name), name);
+  }
+  if (action == "seal") {
+    return context.seal(context.get_named_item(name));
+  }
+  if (action == "accumulate") {
+    return context.accumulate(context.get_named_item<uint64_t>(name), 0, 1);
   }
   if (action == "overwrite") {
     context.spawn<fail_program>(context.get_named_item("fail"));

@@ -60,9 +60,9 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"accumulation_rounds", "contended_writers", "element_reuse", "fast_producer", "fibonacci", "hashed_ring",
-        "hot_items", "invalid_programs", "long_chains", "named_item_programs", "named_operations", "racy_accesses",
-        "random_program", "stencil", "varying_fan_out"}) {
+       {"account_transfers", "accumulation_rounds", "contended_writers", "element_reuse", "fast_producer", "fibonacci",
+        "hashed_ring", "hot_items", "invalid_programs", "long_chains", "named_item_programs", "named_operations",
+        "racy_accesses", "random_program", "stencil", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -246,6 +246,24 @@ ProgramCase ProgramGenerator::draw_named_operations() {
     return std::string();
   };
   return program;
+}
+
+std::vector<ProgramCase> ProgramGenerator::draw_account_transfers() {
+  const uint32_t account_count = random_.draw_value({2, 3, 5});
+  std::vector<ProgramCase> programs;
+  for (uint32_t index = random_.draw_count(2, 4); index-- > 0;) {
+    is_durable_ = index < 2 || random_.draw_chance(0.4);
+    const uint32_t step_count = random_.draw_count(5, 20);
+    ProgramCase& program = programs.emplace_back(
+        make_case("account_transfers", random_.draw_bits(), step_count, account_count, index, is_durable_ ? 1 : 0));
+    program.created_names = {fmt::format("leader{}", index)};
+    program.check_result = [](const ProgramResult& result) { return expect_output(result, "done"); };
+  }
+  programs.back().created_names.emplace_back("gate");
+  for (uint32_t index = 0; index < account_count; ++index) {
+    programs.back().created_names.push_back(fmt::format("account{}", index));
+  }
+  return programs;
 }
 
 ProgramCase ProgramGenerator::draw_await() {

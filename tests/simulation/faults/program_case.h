@@ -34,6 +34,7 @@ struct ProgramCase {
   Duration late_request_delay{};
   /// The delay then starts when the program is created, so the request races with the uploads.
   bool is_delay_from_creation = false;
+  std::vector<std::string> created_names;  ///< Of the items to delete once all programs have ended.
   /// Returns what was expected instead, or an empty string. It is not called after a cancellation has taken effect.
   std::function<std::string(const ProgramResult& result)> check_result;
 };
@@ -71,6 +72,8 @@ class ProgramGenerator {
     is_durable_ = false;
     return draw_named_operations();
   }
+  /// Returns programs that check the serializability of their tasks on the same named items. Call it at most once.
+  std::vector<ProgramCase> draw_account_transfers();
   /// Returns a verified program, which may fail if its runs disagree but may never publish a wrong output.
   ProgramCase draw_verified_program();
 

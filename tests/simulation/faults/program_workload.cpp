@@ -107,6 +107,9 @@ void ProgramWorkload::verify_and_remove_programs() {
     if (const auto* put = program.late_request ? std::get_if<catalog::PutItem>(&*program.late_request) : nullptr) {
       delete_item(client_, put->name);
     }
+    for (const std::string& name : program.created_names) {
+      delete_item(client_, name);
+    }
   }
   delete_item(client_, kSharedArrayName);
 }

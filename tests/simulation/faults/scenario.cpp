@@ -122,6 +122,7 @@ class Scenario {
  public:
   Scenario(uint64_t seed, const ModuleLibrary& modules)
       : random_(seed),
+        transfer_random_(derive_uid({}, seed).low),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
@@ -162,6 +163,8 @@ class Scenario {
     }
     if (faulty_site_.is_enabled()) {
       run_with_faulty_site();
+    } else if (transfer_random_.draw_chance(0.2)) {
+      run_account_transfers();
     }
     injector_.heal_cluster();
     if (is_progress_promised_) {
@@ -258,6 +261,17 @@ class Scenario {
     ++report_.counters["scenario.faulty_site"];
   }
 
+  /// The tasks of several programs conflict on named items, during further faults.
+  void run_account_transfers() {
+    for (ProgramCase& program : generator_.draw_account_transfers()) {
+      programs_.start_program(std::move(program));
+    }
+    for (size_t count = transfer_random_.draw_count(0, 4); count > 0; --count) {
+      simulator_.run_for(transfer_random_.draw_duration(50ms, 2s));
+      injector_.inject_random_fault();
+    }
+  }
+
   /// Programs roll back and are relocated again and again. Random faults relocate one in under 0.5% of the seeds.
   void run_checkpoint_outages() {
     const Duration loss_bound = cluster_.get_host(0).get_options().limits.max_progress_loss;
@@ -339,6 +353,7 @@ class Scenario {
 
   ScenarioReport report_;
   RandomSource random_;
+  RandomSource transfer_random_;
   bool is_progress_promised_;
   bool is_injecting_ = false;
   bool has_cut_power_ = false;  ///< After the faults, for the check of the loss bound.

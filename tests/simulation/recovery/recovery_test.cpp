@@ -82,7 +82,11 @@ class Recovery : public testing::TestWithParam<uint64_t>, public DataflowFixture
       }
       if (read_item(name) == kLost) {
         EXPECT_THAT(wait_for_output(submit_increments(name)), HasSubstr("was lost in a recovery"));
-        delete_item(client, name);
+        for (const std::string action : {"accumulate", "seal"}) {
+          EXPECT_THAT(wait_for_output(submit_module("named_item_programs", {action, name}, true)),
+                      HasSubstr("was lost in a recovery"));
+        }
+        EXPECT_TRUE(delete_item(client, name)) << "a lost item may have existed";
         EXPECT_THAT(read_item(name), HasSubstr("no item is named"));
       }
     }

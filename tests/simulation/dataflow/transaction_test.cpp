@@ -1,0 +1,149 @@
+// Tasks are serializable, they finish under contention, and their pins do not keep items from clients.
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+constexpr Duration kSlowTaskDuration = 10min;
+
+class TransactionFixture : public DataflowFixture {
+ public:
+  explicit TransactionFixture(uint64_t seed = 0)
+      : DataflowFixture({.seed = seed,
+                         .site_count = 4,
+                         .executor = {.min_task_duration = 1ms,
+                                      .max_task_duration = 5ms,
+                                      .adjust_duration = [](std::string_view name, Duration drawn) {
+                                        return name.ends_with("slowly")
+                                                   ? kSlowTaskDuration
+                                                   : drawn / (name.ends_with("start_tile") ? 100 : 1);
+                                      }}}) {
+    put_counter(0);
+  }
+
+  ProgramUid submit_case(const std::string& name, uint32_t count = 1, bool is_durable = true) {
+    return submit_module("transaction_cases", {name, std::to_string(count)}, is_durable);
+  }
+
+  ProgramUid submit_transfers(uint32_t index, uint32_t step_count, bool is_writer) {
+    return submit_module(
+        "account_transfers",
+        {std::to_string(index), std::to_string(step_count), "16", std::to_string(index), is_writer ? "1" : "0"},
+        is_writer);
+  }
+
+  void put_counter(int64_t value) { client.put_item("counter", {reinterpret_cast<const char*>(&value), sizeof value}); }
+
+  int64_t get_counter() {
+    int64_t value = 0;
+    get_item(client, "counter").copy(reinterpret_cast<char*>(&value), sizeof value);
+    return value;
+  }
+
+  void run_for(Duration duration) { cluster.get_simulator().run_for(duration); }
+};
+
+TEST(Transactions, ReadThenWriteLosesNoUpdate) {
+  for (const std::string method : {"assign", "write_range", "write"}) {
+    TransactionFixture fixture;
+    std::vector<ProgramUid> programs(4);
+    std::ranges::generate(programs, [&] { return fixture.submit_case(method, 100); });
+    for (const ProgramUid& program : programs) {
+      EXPECT_EQ(fixture.wait_for_output(program), "");
+    }
+    EXPECT_EQ(fixture.get_counter(), 400) << method;
+  }
+}
+
+TEST(Transactions, TasksSeeConsistentAccountsAndFinishDuringEndlessTransfers) {
+  for (const bool is_writer : {false, true}) {
+    TransactionFixture fixture;
+    for (uint32_t index = 0; index < 3; ++index) {
+      fixture.submit_transfers(index, UINT32_MAX, true);
+    }
+    EXPECT_EQ(fixture.wait_for_output(fixture.submit_transfers(3, 100, is_writer)), "done");
+    EXPECT_THAT(list_programs(fixture.client), testing::Each(testing::Field(&ProgramInfo::error, "")));
+  }
+}
+
+TEST(Transactions, CommutativeWritesOfTwoPrivateItemsAreConsistent) {
+  TransactionFixture fixture;
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 200, false)), "");
+}
+
+TEST(Transactions, AwaitedItemExistsAlthoughAClientDeletesIt) {
+  TransactionFixture fixture;
+  delete_item(fixture.client, "counter");  // The next put wakes more frames than can start before the next delete.
+  const ProgramUid program = fixture.submit_case("await", 500, false);
+  for (int round = 0; round < 100; ++round) {
+    delete_item(fixture.client, "counter");
+    fixture.run_for(10ms);
+    fixture.put_counter(round);
+    fixture.run_for(10ms);
+  }
+  EXPECT_EQ(fixture.wait_for_output(program), "");
+}
+
+TEST(Transactions, BatchCommitsAlthoughItsFramesTakeTheItemAway) {
+  TransactionFixture fixture;
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("spawning_updates", 20, false)), std::to_string(2 * 64 * 20));
+}
+
+TEST(Transactions, TaskThatWaitsForAWorkerBlocksNoClient) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TransactionFixture fixture(seed);
+    for (int index = 0; index < 4; ++index) {
+      fixture.submit_case("write_forever");
+    }
+    fixture.client.submit_program({.module_path = NEAP_MODULE_DIRECTORY "/named_item_programs.so",
+                                   .arguments = {"loop"},
+                                   .deadline = std::chrono::system_clock::time_point(1h)});
+    for (int round = 0; round < 4; ++round) {
+      fixture.run_for(500ms);
+      fixture.put_counter(1'000'000);
+      EXPECT_GE(fixture.get_counter(), 1'000'000);
+    }
+  }
+}
+
+TEST(Transactions, ClientsReadAnItemThatALongTaskWrites) {
+  TransactionFixture fixture;
+  const std::array programs{fixture.submit_case("write_slowly"), fixture.submit_case("assign")};
+  fixture.run_for(1s);
+  const int64_t saved_value = fixture.get_counter();
+  const ProgramUid queued_writer = fixture.submit_case("assign");
+  for (int round = 0; round < 3; ++round) {
+    fixture.run_for(1s);
+    EXPECT_EQ(fixture.get_counter(), saved_value);
+    EXPECT_EQ(list_items(fixture.client).size(), 1);
+  }
+  fixture.run_for(kSlowTaskDuration);
+  for (const ProgramUid& program : {programs[0], programs[1], queued_writer}) {
+    EXPECT_EQ(fixture.wait_for_output(program), "");
+  }
+  EXPECT_EQ(fixture.get_counter(), 3);
+}
+
+TEST(Transactions, EndOfAnotherProgramDoesNotRepeatALongTask) {
+  TransactionFixture fixture;
+  fixture.submit_case("increment_slowly");
+  fixture.run_for(kSlowTaskDuration + 1min);  // The task has read the counter, and runs for as long again.
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 50)), "");
+  fixture.run_for(kSlowTaskDuration);
+  EXPECT_EQ(fixture.get_counter(), 1);
+}
+
+TEST(Transactions, SealingAnAbsentNamedItemFailsAndLeavesItWritable) {
+  TransactionFixture fixture;
+  delete_item(fixture.client, "counter");
+  EXPECT_THAT(fixture.wait_for_output(fixture.submit_module("named_item_programs", {"seal", "counter"}, true)),
+              HasSubstr("which does not exist"));
+  fixture.put_counter(7);
+  EXPECT_EQ(fixture.get_counter(), 7);
+}
+
+}  // namespace
+}  // namespace neap
