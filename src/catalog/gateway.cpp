@@ -22,6 +22,20 @@ constexpr uint32_t kMaxRetryDoublingCount = 6;
 constexpr Duration kPollInterval = 1s;
 /// An unanswered poll also makes the messenger look for a relay.
 constexpr Duration kFirstPollDelay = 250ms;
+/// Polls wait behind the large transfers of the opposite direction.
+constexpr Duration kUnpolledReplyTimeout = 10 * kPollInterval;
+
+Priority select_priority(const Message& message) {
+  return message.get_byte_count() <= kMaxControlBytes ? Priority::kControl : Priority::kBackground;
+}
+
+PendingSend await_send_capacity(Messenger& messenger, SiteId receiver, Priority priority, Callback send) {
+  if (priority != Priority::kControl) {
+    return messenger.await_send_capacity(receiver, priority, std::move(send));
+  }
+  send();
+  return nullptr;
+}
 
 }  // namespace
 
@@ -73,8 +87,12 @@ void Gateway::send_request(OutgoingRequest& request) {
   }
   request.receiver = config->second.primary;
   request.epoch = config->second.epoch;
-  send_message(request.receiver.site, request.message);
-  schedule_poll(request, kFirstPollDelay);
+  request.timer.cancel();
+  const Priority priority = select_priority(request.message);
+  request.pending_send = await_send_capacity(messenger_, request.receiver.site, priority, [this, &request, priority] {
+    messenger_.send_message(request.receiver.site, Service::kGateway, priority, request.message);
+    schedule_poll(request, kFirstPollDelay);
+  });
 }
 
 void Gateway::schedule_poll(OutgoingRequest& request, Duration delay) {
@@ -87,7 +105,9 @@ void Gateway::schedule_poll(OutgoingRequest& request, Duration delay) {
 }
 
 void Gateway::handle_poll(SiteId sender, const RequestPoll& poll) {
-  if (!incoming_requests_.contains({poll.incarnation, poll.id})) {
+  if (const auto reply = unsent_replies_.find({poll.incarnation, poll.id}); reply != unsent_replies_.end()) {
+    reply->second.poll_time = platform_.loop.get_time();
+  } else if (!incoming_requests_.contains({poll.incarnation, poll.id})) {
     messenger_.send_message(sender, Service::kGateway, Priority::kBackground,
                             encode(GatewayMessage(ForwardedReply{poll.incarnation, poll.id})));
   }
@@ -97,6 +117,7 @@ void Gateway::schedule_retry(OutgoingRequest& request) {
   request.timer.start(kRetryDelay * (1U << std::min(request.retry_count++, kMaxRetryDoublingCount)),
                       [this, &request] { send_request(request); });
   request.receiver = {};
+  request.pending_send.reset();
 }
 
 void Gateway::handle_view_change() {
@@ -142,13 +163,13 @@ void Gateway::handle_request(SiteId sender, ForwardedRequest& request) {
   CatalogShard* shard =
       find_shard_(resolve_shard(get_request_shard(request.request), get_request_program(request.request)));
   if (shard == nullptr) {
-    send_message(sender, encode(GatewayMessage(ForwardedReply{key.first, key.second})));
-  } else if (incoming_requests_.insert(key).second) {
+    send_reply(sender, {key.first, key.second});
+  } else if (!unsent_replies_.contains(key) && incoming_requests_.insert(key).second) {
     absl::Cleanup registration = [this, key] { incoming_requests_.erase(key); };
-    shard->handle_request(
-        std::move(request.request), [this, sender, key, registration = std::move(registration)](catalog::Reply reply) {
-          send_message(sender, encode(GatewayMessage(ForwardedReply{key.first, key.second, std::move(reply)})));
-        });
+    shard->handle_request(std::move(request.request),
+                          [this, sender, key, registration = std::move(registration)](catalog::Reply reply) {
+                            send_reply(sender, {key.first, key.second, std::move(reply)});
+                          });
   }
 }
 
@@ -168,9 +189,20 @@ void Gateway::complete_request(RequestId id, catalog::Reply reply) {
   outgoing_requests_.extract(id).mapped().on_reply(std::move(reply));
 }
 
-void Gateway::send_message(SiteId receiver, Message message) {
-  const Priority priority = message.get_byte_count() <= kMaxControlBytes ? Priority::kControl : Priority::kBackground;
-  messenger_.send_message(receiver, Service::kGateway, priority, std::move(message));
+void Gateway::send_reply(SiteId receiver, ForwardedReply reply) {
+  const IncomingKey key(reply.incarnation, reply.id);
+  Message message = encode(GatewayMessage(std::move(reply)));
+  const Priority priority = select_priority(message);
+  PendingSend pending_send = await_send_capacity(
+      messenger_, receiver, priority, [this, receiver, priority, key, message = std::move(message)]() mutable {
+        const auto unsent = unsent_replies_.extract(key);
+        if (!unsent || platform_.loop.get_time() - unsent.mapped().poll_time < kUnpolledReplyTimeout) {
+          messenger_.send_message(receiver, Service::kGateway, priority, std::move(message));
+        }
+      });
+  if (pending_send) {
+    unsent_replies_[key] = {platform_.loop.get_time(), std::move(pending_send)};
+  }
 }
 
 }  // namespace neap

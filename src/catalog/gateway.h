@@ -3,6 +3,9 @@
 // The gateway keeps no replicated state. It sends a request again when the shard is reconfigured, the link is
 // interrupted, the receiver is not the primary, or a poll shows that the request or its reply was lost; every request
 // is idempotent. A poll and its answer have the priority of large transfers, so they never overtake and repeat one.
+//
+// Large requests and replies wait for capacity in the send queue. A reply whose polls have stopped meanwhile is
+// dropped, so that clients that time out and retry cannot fill the link with replies that nobody awaits.
 #pragma once
 
 #include <functional>
@@ -67,7 +70,16 @@ class Gateway {
     ProcessId receiver;
     uint64_t epoch = 0;
     uint32_t retry_count = 0;
+    PendingSend pending_send;
     Timer timer;
+  };
+
+  /// The incarnation of the requesting process, and its id of the request.
+  using IncomingKey = std::pair<uint64_t, RequestId>;
+
+  struct UnsentReply {
+    TimePoint poll_time;
+    PendingSend pending_send;
   };
 
   ShardId resolve_shard(ShardId shard, const std::optional<ProgramUid>& program) const;
@@ -78,7 +90,7 @@ class Gateway {
   void handle_request(SiteId sender, ForwardedRequest& request);
   void handle_reply(ForwardedReply& reply);
   void complete_request(RequestId id, catalog::Reply reply);
-  void send_message(SiteId receiver, Message message);
+  void send_reply(SiteId receiver, ForwardedReply reply);
 
   Platform& platform_;
   const Membership& membership_;
@@ -87,7 +99,8 @@ class Gateway {
   RequestId last_request_id_ = 0;
   std::map<RequestId, OutgoingRequest> outgoing_requests_;
   /// (incarnation, id) of the requests being served here, so that resends do not pile up behind a stalled one.
-  std::set<std::pair<uint64_t, RequestId>> incoming_requests_;
+  std::set<IncomingKey> incoming_requests_;
+  std::map<IncomingKey, UnsentReply> unsent_replies_;
 };
 
 }  // namespace neap

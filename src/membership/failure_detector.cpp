@@ -1,5 +1,7 @@
 #include "membership/failure_detector.h"
 
+#include "base/codec.h"
+
 namespace neap {
 namespace {
 
@@ -8,6 +10,7 @@ constexpr uint32_t kProbeTicks = 4;
 constexpr uint32_t kReportTicks = 8;
 constexpr uint32_t kOverdueTicks = 20;
 constexpr uint32_t kVerificationTicks = 3;
+constexpr uint32_t kBusyNoticeTicks = 6;
 constexpr Duration kMaxTimeoutExtension = std::chrono::seconds(4);
 /// The extension shrinks by this much a tick, so a smaller lateness has no effect.
 constexpr Duration kToleratedLateness = std::chrono::milliseconds(100);
@@ -39,7 +42,23 @@ void insert_ring_neighbors(Iterator begin, Iterator start, Iterator end, size_t 
 
 FailureDetector::FailureDetector(EventLoop& loop, SiteId site, const View& view, RoutingMessenger& messenger,
                                  Handlers handlers)
-    : loop_(loop), site_(site), view_(view), messenger_(messenger), handlers_(std::move(handlers)), tick_timer_(loop) {}
+    : loop_(loop), site_(site), view_(view), messenger_(messenger), handlers_(std::move(handlers)), tick_timer_(loop) {
+  messenger.get_network().set_message_handler(Port::kBusyNotice, [this](const Address&, const Message& message) {
+    if (const auto process = decode<ProcessId>(message); view_.has_process(process)) {
+      busy_ticks_[process] = kBusyNoticeTicks;
+    }
+  });
+}
+
+void FailureDetector::update_busy_notice() {
+  BusyNotice notice{.message = encode(messenger_.get_local_process())};
+  for (const SiteId voter : view_.voters) {
+    if (const SiteInfo* info = view_.find_site(voter); info != nullptr && voter != site_) {
+      notice.receivers.push_back(info->address);
+    }
+  }
+  messenger_.get_network().set_busy_notice(notice);
+}
 
 void FailureDetector::handle_view(const ViewChange& change) {
   for (const ShardId shard : change.shards) {
@@ -59,6 +78,7 @@ void FailureDetector::handle_view(const ViewChange& change) {
   }
   announce_confirmed_failures(change);
   last_view_number_ = view_.number;
+  update_busy_notice();
   update_watches();
 }
 
@@ -224,6 +244,12 @@ void FailureDetector::advance_watches() {
 }
 
 void FailureDetector::advance_verifications() {
+  for (auto entry = busy_ticks_.begin(); entry != busy_ticks_.end();) {
+    if (verification_ticks_.erase(entry->first) != 0) {
+      verify_failure(entry->first);
+    }
+    entry = --entry->second == 0 ? busy_ticks_.erase(entry) : std::next(entry);
+  }
   for (auto entry = verification_ticks_.begin(); entry != verification_ticks_.end();) {
     if (++entry->second >= kVerificationTicks + timeout_extension_ / kTick) {
       handlers_.on_verified_failure(entry->first);

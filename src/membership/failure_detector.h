@@ -6,6 +6,10 @@
 //
 // Silence is counted in timer ticks, so a pause of the observer counts as one tick; late ticks also extend the timeout.
 //
+// A site whose event loop is in a long step, such as the restoration of a large shard, cannot answer probes. Its
+// network then sends busy notices to the voters, and the leader postpones the verification. Replacing that site would
+// only move the same step to its partner.
+//
 // A report is *overdue* if no view has confirmed it after five seconds, as during an outage. The observer then also
 // watches the sites behind its reported neighbours, so that the time of each failure is known.
 #pragma once
@@ -60,6 +64,7 @@ class FailureDetector {
   void update_watches();
   void mark_reported(Watch& watch, Duration silence);
   void announce_confirmed_failures(const ViewChange& change) const;
+  void update_busy_notice();
   void schedule_tick();
   void handle_tick(Duration lateness);
   void advance_watches();
@@ -74,6 +79,8 @@ class FailureDetector {
   std::map<ShardId, SiteId> partners_;  ///< The other replica of each shard of which this site has one.
   std::map<SiteId, Watch> watches_;
   std::map<ProcessId, uint32_t> verification_ticks_;
+  /// The remaining ticks for which the last busy notice of each process is valid.
+  std::map<ProcessId, uint32_t> busy_ticks_;
   Duration timeout_extension_{};
   size_t ring_width_ = 1;          ///< Watched neighbours in each direction.
   uint32_t quiet_ticks_ = 0;       ///< Since the last timeout.

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "membership/view.h"
+#include "platform/event_loop.h"
 
 namespace neap {
 
@@ -22,6 +24,9 @@ enum class Service : uint8_t {
   kRetry
 };
 
+/// A send that waits for capacity. Destroying it cancels the send, which is legal inside its own callback.
+using PendingSend = std::shared_ptr<Callback>;
+
 /// Messaging between the sites of one cluster, by site id. A broken link between two live sites is relayed around.
 ///
 /// Delivery is at most once, and in order for one receiver, service and priority except around an interruption. A
@@ -39,6 +44,16 @@ class Messenger {
   /// `handler` learns that messages to or from `peer` may have been lost or reordered. It is a cue to resend early;
   /// protocols still need a timeout.
   virtual void add_interruption_handler(InterruptionHandler handler) = 0;
+
+  /// Returns whether the send queue of `priority` to `receiver` is below its limit, and no other sender waits for it.
+  /// send_message() ignores that limit, so a sender of bulk data asks before each message.
+  virtual bool has_send_capacity(SiteId /*receiver*/, Priority /*priority*/) const { return true; }
+  /// Calls `send`, which may send one message: inside this call if has_send_capacity(), and then returns null, or else
+  /// after the senders that already wait.
+  [[nodiscard]] virtual PendingSend await_send_capacity(SiteId /*receiver*/, Priority /*priority*/, Callback send) {
+    send();
+    return nullptr;
+  }
 };
 
 }  // namespace neap

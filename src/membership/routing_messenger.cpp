@@ -66,6 +66,16 @@ void RoutingMessenger::send_message(SiteId receiver, Service service, Priority p
   }
 }
 
+PendingSend RoutingMessenger::await_send_capacity(SiteId receiver, Priority priority, Callback send) {
+  return has_send_capacity(receiver, priority) ? Messenger::await_send_capacity(receiver, priority, std::move(send))
+                                               : limiter_.await_capacity(receiver, priority, std::move(send));
+}
+
+size_t RoutingMessenger::get_queued_bytes(SiteId receiver, Priority priority) const {
+  const auto route = relayed_routes_.find(receiver);
+  return transport_.get_queued_bytes(route != relayed_routes_.end() ? route->second.relay : receiver, priority);
+}
+
 void RoutingMessenger::send_on_path(SiteId receiver, Service service, Priority priority, Message message) {
   SiteId relay = kNoSite;
   if (const auto route = relayed_routes_.find(receiver); route != relayed_routes_.end()) {

@@ -20,6 +20,7 @@
 
 #include "membership/local_membership.h"
 #include "membership/overlay_router.h"
+#include "membership/send_limiter.h"
 #include "membership/site_transport.h"
 
 namespace neap {
@@ -33,6 +34,10 @@ class RoutingMessenger final : public Messenger {
   void send_message(SiteId receiver, Service service, Priority priority, Message message) override;
   void set_message_handler(Service service, MessageHandler handler) override;
   void add_interruption_handler(InterruptionHandler handler) override;
+  bool has_send_capacity(SiteId receiver, Priority priority) const override {
+    return limiter_.has_capacity(receiver, priority);
+  }
+  PendingSend await_send_capacity(SiteId receiver, Priority priority, Callback send) override;
 
   void send_membership_message(SiteId receiver, const MembershipMessage& message);
   /// Passes a message from another site to the handler of `service`.
@@ -46,6 +51,8 @@ class RoutingMessenger final : public Messenger {
   /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
   void observe_origin(const Origin& origin);
   bool is_overloaded() const { return platform_.network.is_overloaded(); }
+  const ProcessId& get_local_process() const { return transport_.get_local_process(); }
+  Network& get_network() const { return platform_.network; }
   void handle_view() { overlay_.handle_view(); }
 
  private:
@@ -70,6 +77,7 @@ class RoutingMessenger final : public Messenger {
   };
 
   void send_on_path(SiteId receiver, Service service, Priority priority, Message message);
+  size_t get_queued_bytes(SiteId receiver, Priority priority) const;
   DirectPathUse& get_direct_path_use(SiteId peer);
   void record_direct_send(SiteId peer);
   bool is_directly_confirmed(SiteId peer) const;
@@ -95,6 +103,7 @@ class RoutingMessenger final : public Messenger {
   std::function<void(SiteId site)> on_refused_;
   LocalMessenger loopback_;
   OverlayRouter overlay_;
+  SendLimiter limiter_{platform_, std::bind_front(&RoutingMessenger::get_queued_bytes, this)};
   std::vector<InterruptionHandler> interruption_handlers_;
 
   std::map<SiteId, RelayedRoute> relayed_routes_;

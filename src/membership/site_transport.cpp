@@ -76,6 +76,11 @@ void SiteTransport::send_identity_message(const Address& address, const Membersh
       encode_envelope(kNoSite, kNoSite, Service::kMembership, Priority::kControl, encode(message)));
 }
 
+size_t SiteTransport::get_queued_bytes(SiteId first_hop, Priority priority) const {
+  const Address* address = find_address(first_hop);
+  return address != nullptr ? platform_.network.get_queued_bytes(*address, priority) : 0;
+}
+
 std::vector<SiteId> SiteTransport::find_sites(const Address& address) const {
   if (!is_remote_address(address)) {
     return {};

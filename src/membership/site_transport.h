@@ -52,6 +52,9 @@ class SiteTransport {
   /// As send_to_address(), but `address` may be the local one, which another process may advertise too.
   void send_identity_message(const Address& address, const MembershipMessage& message);
 
+  const ProcessId& get_local_process() const { return process_; }
+  /// As in Network.
+  size_t get_queued_bytes(SiteId first_hop, Priority priority) const;
   /// Returns the sites whose messages go to `address`.
   std::vector<SiteId> find_sites(const Address& address) const;
 

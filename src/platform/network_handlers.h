@@ -10,7 +10,7 @@
 
 namespace neap {
 
-inline constexpr size_t kPortCount = 2;
+inline constexpr size_t kPortCount = 3;
 
 /// Returns the name of connection number `connection_id` from a peer at `origin` that does not listen.
 Address make_client_name(std::string_view origin, uint64_t connection_id);

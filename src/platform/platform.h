@@ -33,6 +33,8 @@ struct Platform {
   /// The factor by which a site of a large pool is slowed by others on its cores. Its messages and bytes then take as
   /// many times more of its CPU share, so it stretches its optional protocols by this factor. It affects only speed.
   double time_dilation = 1;
+  /// Called by a step whose duration grows with `record_count`. The simulator charges CPU time for it.
+  std::function<void(size_t record_count)> charge_records = [](size_t /*record_count*/) {};
 
   Duration dilate_time(Duration time) const { return std::chrono::duration_cast<Duration>(time * time_dilation); }
 

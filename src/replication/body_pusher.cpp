@@ -19,7 +19,10 @@ void BodyPusher::push_body(SiteId destination, ShardId receiver, uint64_t id, co
     schedule_erasure(push, {});
     return;
   }
-  context_.send_payload(destination, receiver, Priority::kBackground, PushedBody{context_.get_id(), id, body});
+  push->pending_send = context_.get_messenger().await_send_capacity(destination, Priority::kBackground, [this, push] {
+    context_.send_payload(push->destination, push->receiver, Priority::kBackground,
+                          PushedBody{context_.get_id(), push->id, push->body});
+  });
   schedule_erasure(push, kReceiptTimeout);
   context_.get_platform().reach_fault_point("replication.body_pushed");
 }

@@ -35,6 +35,7 @@ class BodyPusher {
     uint64_t id = 0;
     Buffer body;
     Callback on_ended;  ///< Null once the receipt has arrived.
+    PendingSend pending_send;
     Timer timer;
   };
 

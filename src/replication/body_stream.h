@@ -35,8 +35,8 @@ class BodySender {
   /// Must not outlive the sender. A body that loses its last handle before its turn is not sent.
   using BodyHandle = std::shared_ptr<Body>;
 
-  BodySender(const ShardContext& context, SendWindow::Transmitter transmit)
-      : context_(context), window_(context, 0, std::move(transmit)) {}
+  BodySender(const ShardContext& context, const ProcessId& follower, SendWindow::Transmitter transmit)
+      : context_(context), window_(context, follower, Priority::kBackground, 0, std::move(transmit)) {}
 
   BodyHandle add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
                       BodyPriority priority = BodyPriority::kOrdinary);

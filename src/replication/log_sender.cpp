@@ -28,7 +28,7 @@ void LogSender::open_stream() {
   catch_up_.reset();
   staged_bodies_.clear();
   reset_window();
-  bodies_ = std::make_unique<BodySender>(context_, make_transmitter(Priority::kBackground));
+  bodies_ = std::make_unique<BodySender>(context_, follower_, make_transmitter(Priority::kBackground));
   // A follower that is at this position acknowledges it once its disk is there too.
   append_changes({}, open_position_);
   open_timer_.start();
@@ -36,7 +36,7 @@ void LogSender::open_stream() {
 }
 
 void LogSender::reset_window() {
-  window_ = std::make_unique<SendWindow>(context_, 0, make_transmitter(Priority::kBulk));
+  window_ = std::make_unique<SendWindow>(context_, follower_, Priority::kBulk, 0, make_transmitter(Priority::kBulk));
   markers_.clear();
 }
 

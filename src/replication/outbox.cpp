@@ -22,7 +22,7 @@ constexpr size_t kMaxPreviewedChannelBytes = kWindowBytes / 2;
 Outbox::Channel::Channel(const ShardContext& context, BodyPusher& pusher, ShardId receiver, uint64_t first_index)
     : erased_count(first_index),
       written_count(first_index),
-      window(context, first_index,
+      window(context, destination, Priority::kBulk, first_index,
              std::bind_front(&Channel::send_segment, this, std::cref(context), std::ref(pusher), receiver)) {}
 
 void Outbox::Channel::send_segment(const ShardContext& context, BodyPusher& pusher, ShardId receiver, Segment segment) {
@@ -200,6 +200,7 @@ void Outbox::send_previews(std::span<const Packet> packets) {
     Channel& channel = entry->second;
     if (channel.destination.site != kNoSite && channel.paused_packets.empty() &&
         channel.unreleased_bytes + channel.window.get_queued_bytes() < kMaxPreviewedChannelBytes &&
+        context_.get_messenger().has_send_capacity(channel.destination.site, Priority::kBulk) &&
         packet.contents.is_intact()) {
       const uint64_t id = channel.previews.emplace_back(packet.index, next_preview_id_++).second;
       context_.send_payload(channel.destination.site, packet.receiver, Priority::kBulk,

@@ -17,6 +17,7 @@ Primary::Primary(ShardContext& context, ReplicaStore& store, StateMachineFactory
           context.get_platform().loop, [this] { return state_machine_->get_batch_delay(); }, [this] { cut_batch(); }),
       next_version_(context.get_platform().loop.generate_random()),
       initial_write_count_(store.get_write_count()) {
+  context.get_platform().charge_records(store.get_records().size());
   RecordMap records;
   for (const auto& [key, record] : store.get_records()) {
     if (!key.starts_with(kReservedKeyByte)) {

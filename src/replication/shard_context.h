@@ -36,6 +36,7 @@ class ShardContext {
   ReplicationCounters& get_counters() const { return site_.counters; }
   const View& get_view() const { return site_.membership.get_view(); }
   ProcessId get_local_process() const { return site_.membership.get_local_process(); }
+  Messenger& get_messenger() const { return site_.messenger; }
   LoanTable& get_loan_table() const { return *site_.loan_table; }
   double get_crash_rate() const { return site_.crash_rate_estimator.get_rate(site_.platform.loop.get_time()); }
   uint64_t allocate_stream_id() { return ++site_.last_stream_id; }

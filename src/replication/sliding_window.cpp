@@ -4,8 +4,11 @@
 
 namespace neap::replication {
 
-SendWindow::SendWindow(const ShardContext& context, uint64_t first_index, Transmitter transmit)
+SendWindow::SendWindow(const ShardContext& context, const ProcessId& receiver, Priority priority, uint64_t first_index,
+                       Transmitter transmit)
     : context_(context),
+      receiver_(receiver),
+      priority_(priority),
       transmit_(std::move(transmit)),
       first_index_(first_index),
       next_index_(first_index),
@@ -17,20 +20,37 @@ void SendWindow::append_entry(Message entry) {
 }
 
 void SendWindow::send_entries() {
-  while (next_index_ < get_appended_count() && in_flight_bytes_ < kWindowBytes) {
-    Segment segment{attempt_, next_index_, {}};
-    const size_t limit_bytes = in_flight_bytes_ + kEntryBytes;
-    while (next_index_ < get_appended_count() && in_flight_bytes_ < limit_bytes) {
-      segment.entries.push_back(entries_[next_index_++ - first_index_]);
-      in_flight_bytes_ += segment.entries.back().get_byte_count();
-    }
-    if (std::ranges::all_of(segment.entries, &Message::is_intact)) {
-      transmit_(std::move(segment));
+  Messenger& messenger = context_.get_messenger();
+  while (!pending_send_ && has_sendable_entry()) {
+    if (messenger.has_send_capacity(receiver_.site, priority_)) {
+      send_segment();
     } else {
-      context_.report_damage("a value for another site");
+      pending_send_ = messenger.await_send_capacity(receiver_.site, priority_, [this] { resume_sending(); });
     }
-    retry_timer_.start(context_.get_platform().time_dilation);
   }
+}
+
+void SendWindow::resume_sending() {
+  pending_send_.reset();
+  if (has_sendable_entry()) {
+    send_segment();
+    send_entries();
+  }
+}
+
+void SendWindow::send_segment() {
+  Segment segment{attempt_, next_index_, {}};
+  const size_t limit_bytes = in_flight_bytes_ + kEntryBytes;
+  while (next_index_ < get_appended_count() && in_flight_bytes_ < limit_bytes) {
+    segment.entries.push_back(entries_[next_index_++ - first_index_]);
+    in_flight_bytes_ += segment.entries.back().get_byte_count();
+  }
+  if (std::ranges::all_of(segment.entries, &Message::is_intact)) {
+    transmit_(std::move(segment));
+  } else {
+    context_.report_damage("a value for another site");
+  }
+  retry_timer_.start(context_.get_platform().time_dilation);
 }
 
 void SendWindow::handle_receipt(const Receipt& receipt) {
@@ -53,6 +73,7 @@ void SendWindow::handle_receipt(const Receipt& receipt) {
 }
 
 void SendWindow::resend_entries() {
+  pending_send_.reset();
   rewind_to(first_index_);
   send_entries();
 }

@@ -4,6 +4,8 @@
 // answered with a Receipt that names its attempt. The sender then goes back and begins a new attempt, so it ignores
 // further reports of the same gap. A timeout sends only an empty segment, which queues behind the data. Entries are
 // therefore resent when they are lost, and never because they are slow.
+//
+// Each segment also waits for capacity in the send queue, which the windows of all shards share.
 #pragma once
 
 #include <deque>
@@ -23,7 +25,10 @@ class SendWindow {
  public:
   using Transmitter = absl::AnyInvocable<void(Segment segment)>;
 
-  SendWindow(const ShardContext& context, uint64_t first_index, Transmitter transmit);
+  /// `transmit` sends to `receiver` with `priority`. `receiver` outlives the window, and resend_entries() follows each
+  /// of its changes.
+  SendWindow(const ShardContext& context, const ProcessId& receiver, Priority priority, uint64_t first_index,
+             Transmitter transmit);
 
   /// Queues `entry` until send_entries() is called or a receipt arrives.
   void append_entry(Message entry);
@@ -45,10 +50,16 @@ class SendWindow {
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
+  bool has_sendable_entry() const { return next_index_ < get_appended_count() && in_flight_bytes_ < kWindowBytes; }
+  void send_segment();
+  void resume_sending();
   void rewind_to(uint64_t index);
 
   const ShardContext& context_;
+  const ProcessId& receiver_;
+  Priority priority_;
   Transmitter transmit_;
+  PendingSend pending_send_;
   std::deque<Message> entries_;
   uint64_t first_index_;
   uint64_t next_index_;

@@ -11,6 +11,29 @@ using client_protocol::Reply;
 
 constexpr size_t kMaxUnreleasedBytes = size_t{128} << 20;
 constexpr size_t kMemberSampleCount = 16;
+/// Above every valid request, and below the size of a record, in which a field of the request may be stored.
+constexpr size_t kMaxRequestBytes = size_t{2} * abi::kMaxItemBytes;
+constexpr size_t kMaxAddressBytes = 1024;
+
+std::optional<client_protocol::Error> validate_request_size(const client_protocol::Request& request,
+                                                            size_t byte_count) {
+  const auto make_error = [](std::string_view subject, size_t size, size_t max_size) {
+    return client_protocol::Error{ClientError::Code::kInvalid,
+                                  fmt::format("{} has {} bytes, but must have at most {}", subject, size, max_size)};
+  };
+  const size_t address_bytes =
+      std::visit(Overloaded{[](const client_protocol::LeaveCluster& leave) { return leave.address.size(); },
+                            [](const client_protocol::ReadmitSite& readmission) { return readmission.address.size(); },
+                            [](const auto& /*other*/) { return size_t{0}; }},
+                 request);
+  if (address_bytes > kMaxAddressBytes) {
+    return make_error("the address", address_bytes, kMaxAddressBytes);
+  }
+  if (byte_count > kMaxRequestBytes) {
+    return make_error("the request", byte_count, kMaxRequestBytes);
+  }
+  return std::nullopt;
+}
 
 /// Site ids are random, so the active sites that follow `seed` are a random sample, and a stable one.
 std::vector<Address> sample_members(const View& view, uint64_t seed) {
@@ -71,7 +94,13 @@ void ClientService::announce_leave() {
 
 void ClientService::handle_message(const Address& client, const Message& message) {
   std::visit(Overloaded{[&](const client_protocol::Ping& ping) { handle_ping(client, ping); },
-                        [&](client_protocol::Call&& call) { handle_call(client, std::move(call)); },
+                        [&](client_protocol::Call&& call) {
+                          if (auto error = validate_request_size(call.request, message.get_byte_count())) {
+                            send_to_client(client, client_protocol::Answer{call.id, *std::move(error)});
+                          } else {
+                            handle_call(client, std::move(call));
+                          }
+                        },
                         [&](const client_protocol::Release& release) { handle_release(client, release.id); }},
              client_protocol::decode_client_message(message));
 }

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/codec.h"
+#include "platform/network_handlers.h"
 
 namespace neap {
 namespace {
@@ -48,10 +49,12 @@ void Connection::send_message(Port port, Priority priority, Message message) {
   if (port == Port::kSite && priority == Priority::kBulk) {
     context_.transfer_limit_end_time = context_.loop.get_time() + kTransferLimitTime;
   }
+  if (const size_t limit = context_.options.max_send_queue_bytes;
+      writer_.get_pending_byte_count() > limit && is_client_name(peer_name_)) {
+    return fail_connection({DisconnectReason::kReset, fmt::format("the send queue exceeds {} bytes", limit)});
+  }
   writer_.append_message(port, priority, std::move(message));
-  if (const size_t limit = context_.options.max_send_queue_bytes; writer_.get_pending_byte_count() > limit) {
-    fail_connection({DisconnectReason::kReset, fmt::format("the send queue exceeds {} bytes", limit)});
-  } else if (state_ == State::kEstablished) {
+  if (state_ == State::kEstablished) {
     schedule_write();
   }
 }

@@ -64,8 +64,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_outbound() const { return is_outbound_; }
   bool is_closing() const { return is_closing_; }
   TimePoint get_last_activity_time() const { return last_activity_time_; }
+  size_t get_queued_bytes(Priority priority) const { return writer_.get_pending_byte_count(priority); }
 
-  /// Requires !is_closing(). Fails the connection if the send queue overflows.
+  /// Requires !is_closing(). Fails the connection to a client if its send queue is full.
   void send_message(Port port, Priority priority, Message message);
   /// Fails the connection if it has reached NetworkOptions::max_retransmission_count. It is cheap to call often.
   void check_retransmissions();

@@ -18,6 +18,9 @@ class FrameWriter {
 
   void append_message(Port port, Priority priority, Message message);
   size_t get_pending_byte_count() const;
+  size_t get_pending_byte_count(Priority priority) const {
+    return streams_.at(static_cast<size_t>(priority)).messages.get_pending_byte_count();
+  }
   /// Returns the size of the frame, or 0 if none is due at `now`. With `limits_transfers`, a frame of a large transfer
   /// takes room in the window.
   size_t write_frame(TlsStream& tls, TimePoint now, bool limits_transfers = false);

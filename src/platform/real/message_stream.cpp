@@ -12,18 +12,69 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 constexpr uint32_t kChecksumFlag = 1U << 31U;
+constexpr uint32_t kContinuationFlag = 1U << 30U;
+constexpr uint32_t kPortMask = kContinuationFlag - 1;
 /// A received buffer of this size is typically a backup's, or an item that one task reads before it is replaced.
 constexpr size_t kMinColdBufferBytes = size_t{1} << 20U;
+
+std::vector<Message> split_message(Message message) {
+  std::vector<Message> fragments;
+  size_t free_bytes = 0;
+  message.visit_parts([&](const Buffer& part) {
+    const bool is_header = fragments.empty();
+    if (is_header || part.size() > free_bytes || fragments.back().attachments.size() == kMaxAttachmentCount) {
+      fragments.emplace_back();
+      free_bytes = kMaxMessageBytes;
+    }
+    Buffer* slice = is_header ? &fragments.back().header : &fragments.back().attachments.emplace_back();
+    size_t offset = 0;
+    for (; part.size() - offset > kMaxMessageBytes; offset += kMaxMessageBytes) {
+      *slice = part.get_slice(offset, kMaxMessageBytes);
+      slice = &fragments.emplace_back().header;
+    }
+    *slice = offset == 0 ? part : part.get_slice(offset, part.size() - offset);
+    free_bytes -= slice->size();
+  });
+  return fragments;
+}
+
+Message join_fragments(const std::vector<Message>& fragments) {
+  Message message;
+  Buffer* last_part = &message.header;
+  std::vector<Buffer> slices;
+  for (const Message& fragment : fragments) {
+    if (slices.empty() || !fragment.header.empty()) {
+      slices.push_back(fragment.header);
+    }
+    for (const Buffer& attachment : fragment.attachments) {
+      *last_part = Buffer::join_parts(slices);
+      last_part = &message.attachments.emplace_back();
+      slices = {attachment};
+    }
+  }
+  *last_part = Buffer::join_parts(slices);
+  return message;
+}
 
 }  // namespace
 
 void MessageStreamWriter::append_message(Port port, Message message) {
-  const size_t byte_count = message.get_byte_count();
-  NEAP_ASSERT(byte_count <= kMaxMessageBytes && message.attachments.size() <= kMaxAttachmentCount);
-  pending_byte_count_ += sizeof(MessagePrefix) + message.attachments.size() * sizeof(uint32_t) + byte_count;
   message.add_checksums();
-  message.visit_parts([this](const Buffer& part) { pending_byte_count_ += part.get_checksums().size_bytes(); });
-  messages_.push_back({port, std::move(message)});
+  const uint32_t port_word = static_cast<uint32_t>(port) | kChecksumFlag;
+  if (message.get_byte_count() <= kMaxMessageBytes && message.attachments.size() <= kMaxAttachmentCount) {
+    return append_fragment(port_word, std::move(message));
+  }
+  std::vector<Message> fragments = split_message(std::move(message));
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    append_fragment(port_word | (index + 1 < fragments.size() ? kContinuationFlag : 0), std::move(fragments[index]));
+  }
+}
+
+void MessageStreamWriter::append_fragment(uint32_t port_word, Message fragment) {
+  pending_byte_count_ += sizeof(MessagePrefix) + fragment.attachments.size() * sizeof(uint32_t);
+  fragment.visit_parts(
+      [this](const Buffer& part) { pending_byte_count_ += part.size() + part.get_checksums().size_bytes(); });
+  messages_.push_back({port_word, std::move(fragment)});
 }
 
 void MessageStreamWriter::take_bytes(std::span<std::byte> destination) {
@@ -55,11 +106,11 @@ void MessageStreamWriter::skip_bytes(size_t byte_count) {
 }
 
 std::span<const std::byte> MessageStreamWriter::get_current_part() {
-  auto& [port, message] = messages_.front();
+  auto& [port_word, message] = messages_.front();
   if (part_index_ > 0) {
     return (part_index_ == 1 ? message.header : message.attachments[part_index_ - 2]).as_span();
   }
-  prefix_words_ = {static_cast<uint32_t>(port) | kChecksumFlag, static_cast<uint32_t>(message.header.size()),
+  prefix_words_ = {port_word, static_cast<uint32_t>(message.header.size()),
                    static_cast<uint32_t>(message.attachments.size())};
   for (const Buffer& attachment : message.attachments) {
     prefix_words_.push_back(static_cast<uint32_t>(attachment.size()));
@@ -88,17 +139,29 @@ std::optional<PortMessage> MessageStreamReader::commit_bytes(size_t byte_count) 
     } else {
       completed_part_count_ = 0;
       destination_ = std::as_writable_bytes(std::span(&prefix_, 1));
-      message_.add_checksums();
-      return PortMessage{static_cast<Port>(prefix_.port & ~kChecksumFlag), std::exchange(message_, {})};
+      return finish_fragment();
     }
   }
   return std::nullopt;
 }
 
+std::optional<PortMessage> MessageStreamReader::finish_fragment() {
+  message_.add_checksums();
+  if ((prefix_.port & kContinuationFlag) != 0) {
+    earlier_fragments_.push_back(std::exchange(message_, {}));
+    return std::nullopt;
+  }
+  if (!earlier_fragments_.empty()) {
+    earlier_fragments_.push_back(std::move(message_));
+    message_ = join_fragments(std::exchange(earlier_fragments_, {}));
+  }
+  return PortMessage{static_cast<Port>(prefix_.port & kPortMask), std::exchange(message_, {})};
+}
+
 void MessageStreamReader::start_sizes() {
-  if ((prefix_.port & ~kChecksumFlag) >= kPortCount || prefix_.attachment_count > kMaxAttachmentCount) {
-    throw DecodeError(fmt::format("message has an invalid port ({}) or attachment count ({})",
-                                  prefix_.port & ~kChecksumFlag, prefix_.attachment_count));
+  if ((prefix_.port & kPortMask) >= kPortCount || prefix_.attachment_count > kMaxAttachmentCount) {
+    throw DecodeError(fmt::format("message has an invalid port ({}) or attachment count ({})", prefix_.port & kPortMask,
+                                  prefix_.attachment_count));
   }
   attachment_sizes_.resize(prefix_.attachment_count);
   destination_ = std::as_writable_bytes(std::span(attachment_sizes_));

@@ -4,6 +4,9 @@
 //   u64 checksum of each chunk of the header and of each attachment, the header, the attachments
 //
 // The top bit of the port says that the checksums are present. Disk format 1 has none.
+//
+// A message above kMaxMessageBytes or kMaxAttachmentCount is written as several such *fragments*. The next bit of the
+// port says that another fragment follows, whose header continues the last buffer of this one.
 #pragma once
 
 #include <deque>
@@ -41,10 +44,16 @@ class MessageStreamWriter {
   void skip_bytes(size_t byte_count);
 
  private:
-  /// The parts of the first message are its prefix with the sizes and checksums, its header, and its attachments.
+  struct Fragment {
+    uint32_t port_word = 0;
+    Message message;
+  };
+
+  void append_fragment(uint32_t port_word, Message fragment);
+  /// The parts of the first fragment are its prefix with the sizes and checksums, its header, and its attachments.
   std::span<const std::byte> get_current_part();
 
-  std::deque<PortMessage> messages_;
+  std::deque<Fragment> messages_;
   std::vector<uint32_t> prefix_words_;
   size_t part_index_ = 0;
   size_t part_offset_ = 0;
@@ -61,13 +70,14 @@ class MessageStreamReader {
   /// The storage for the next bytes of the stream; never empty.
   std::span<std::byte> get_destination() const { return destination_; }
   /// Records that `byte_count` bytes were written to get_destination(), and returns the message that they complete.
-  /// Throws DecodeError for an invalid port or size, before allocating the message.
+  /// Throws DecodeError for an invalid port or size, before allocating the fragment.
   std::optional<PortMessage> commit_bytes(size_t byte_count);
 
  private:
   void start_sizes();
   void start_checksums();
   void start_buffer(Buffer& buffer, size_t size);
+  std::optional<PortMessage> finish_fragment();
 
   BufferUse use_;
   MessagePrefix prefix_;
@@ -75,6 +85,7 @@ class MessageStreamReader {
   std::vector<uint64_t> checksums_;
   std::span<const uint64_t> unassigned_checksums_;
   Message message_;
+  std::vector<Message> earlier_fragments_;
   size_t completed_part_count_ = 0;
   std::span<std::byte> destination_ = std::as_writable_bytes(std::span(&prefix_, 1));
 };

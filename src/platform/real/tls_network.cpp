@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "platform/network_handlers.h"
+#include "platform/real/busy_notifier.h"
 #include "platform/real/connection.h"
 #include "platform/real/tcp_listener.h"
 
@@ -68,6 +69,23 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
     } else {
       select_connection(receiver).send_message(port, priority, std::move(message));
     }
+  }
+
+  size_t get_queued_bytes(const Address& peer, Priority priority) const override {
+    size_t byte_count = 0;
+    if (const auto entry = peers_.find(peer); entry != peers_.end()) {
+      for (const Connection* connection : entry->second.connections) {
+        byte_count += connection->get_queued_bytes(priority);
+      }
+    }
+    return byte_count;
+  }
+
+  void set_busy_notice(const BusyNotice& notice) override {
+    if (!busy_notifier_) {
+      busy_notifier_ = std::make_unique<BusyNotifier>(context_.loop, context_.options);
+    }
+    busy_notifier_->set_notice(notice);
   }
 
  private:
@@ -253,6 +271,7 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
   Timer disconnect_timer_{context_.loop};
   Timer idle_timer_{context_.loop};
   TimePoint idle_check_time_;
+  std::unique_ptr<BusyNotifier> busy_notifier_;
 };
 
 }  // namespace

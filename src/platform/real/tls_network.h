@@ -51,8 +51,11 @@ struct NetworkOptions {
   size_t max_queued_handshake_count = 256;
   /// Above this count of incomplete inbound handshakes, the oldest is closed, so silent peers cannot block others.
   size_t max_unauthenticated_count = 1024;
-  /// A peer's connection is reset when more than this is queued for it.
+  /// A message to a client resets its connection if more than this is already queued for it.
   size_t max_send_queue_bytes = 4 * kMaxMessageBytes;
+  /// Busy notices stop when one step of the loop has lasted this long, since it may be endless. The limit doubles
+  /// whenever such a step ends after all.
+  Duration max_busy_time = std::chrono::seconds(60);
   /// Only tests change this.
   uint32_t wire_protocol_version = kWireProtocolVersion;
 };

@@ -22,6 +22,8 @@ class SimulatedEventLoop final : public EventLoop {
   bool is_paused() const { return is_paused_; }
   /// Delays all later callbacks by `cpu_time`.
   void charge_cpu_time(Duration cpu_time);
+  /// Returns when the charged time ends, on the simulator's clock.
+  TimePoint get_busy_end_time() const { return busy_end_time_; }
   /// Returns the sum of the charged times.
   Duration get_cpu_time() const { return cpu_time_; }
 

@@ -17,7 +17,11 @@ struct SimulatedHost::Process {
         network(host, loop),
         storage(host.simulator_, host, loop),
         platform{loop, network, storage, host.logger_,
-                 [&host](std::string_view name) { host.simulator_.record_fault_point(host, name); }} {}
+                 [&host](std::string_view name) { host.simulator_.record_fault_point(host, name); }} {
+    platform.charge_records = [this, &host](size_t record_count) {
+      network.charge_step(host.options_.record_cpu_time * static_cast<int64_t>(record_count));
+    };
+  }
 
   SimulatedEventLoop loop;
   SimulatedNetwork network;

@@ -28,6 +28,7 @@ struct HostOptions {
   /// Sending or receiving a message occupies the event loop for this long, plus `kibibyte_cpu_time` for each KiB.
   Duration message_cpu_time{};
   Duration kibibyte_cpu_time{};
+  Duration record_cpu_time{};  ///< For each record of Platform::charge_records().
   /// A new connection occupies one of `handshake_thread_count` threads for this long.
   Duration handshake_cpu_time{};
   size_t handshake_thread_count = 1;
@@ -57,6 +58,8 @@ struct TrafficCounters {
   uint64_t received_message_count = 0;
   uint64_t received_byte_count = 0;
   uint64_t handshake_count = 0;
+  /// The most bytes that a message has found in its send queue.
+  uint64_t max_queued_bytes = 0;
 };
 
 /// A machine with an address and a disk, which runs at most one process at a time.

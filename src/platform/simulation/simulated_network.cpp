@@ -1,10 +1,12 @@
 #include "platform/simulation/simulated_network.h"
 
-#include "base/assert.h"
 #include "base/hash.h"
 #include "platform/simulation/simulator.h"
 
 namespace neap {
+
+SimulatedNetwork::SimulatedNetwork(SimulatedHost& host, SimulatedEventLoop& loop)
+    : NetworkHandlers(host.logger_), host_(host), loop_(loop), busy_timer_(host.simulator_) {}
 
 bool SimulatedNetwork::is_connected(const Address& peer) const {
   const auto entry = sending_sockets_.find(peer);
@@ -15,7 +17,6 @@ bool SimulatedNetwork::is_overloaded() const { return host_.simulator_.get_time(
 
 void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority priority, Message message) {
   const size_t byte_count = message.get_byte_count();
-  NEAP_ASSERT(byte_count <= kMaxMessageBytes);
   if (is_closed_) {
     return;
   }
@@ -31,6 +32,44 @@ void SimulatedNetwork::send_message(const Address& receiver, Port port, Priority
     socket->start_connecting();
     socket->send_message(port, priority, std::move(message));
   }
+}
+
+size_t SimulatedNetwork::get_queued_bytes(const Address& peer, Priority priority) const {
+  const auto entry = sending_sockets_.find(peer);
+  return entry != sending_sockets_.end() ? entry->second->get_queued_bytes(priority) : 0;
+}
+
+void SimulatedNetwork::charge_step(Duration cpu_time) {
+  loop_.charge_cpu_time(cpu_time);
+  schedule_busy_notice();
+}
+
+void SimulatedNetwork::schedule_busy_notice() {
+  if (busy_timer_.is_pending() || loop_.get_busy_end_time() < host_.simulator_.get_time() + kBusyNoticeInterval) {
+    return;
+  }
+  busy_timer_.start(kBusyNoticeInterval, [this] {
+    for (const Address& receiver : busy_notice_.receivers) {
+      send_busy_notice(receiver);
+    }
+    schedule_busy_notice();
+  });
+}
+
+// A real notice has a connection of its own, which is not modelled.
+void SimulatedNetwork::send_busy_notice(const Address& receiver) {
+  Simulator& simulator = host_.simulator_;
+  SimulatedHost* peer = simulator.find_host(receiver);
+  if (is_closed_ || loop_.is_paused() || peer == nullptr || !peer->is_running() ||
+      simulator.is_link_blocked(host_, *peer) || simulator.is_link_blocked(*peer, host_)) {
+    return;
+  }
+  SimulatedNetwork& network = peer->get_network();
+  network.loop_.schedule_timer(
+      host_.get_options().latency + peer->get_options().latency,
+      [&network, sender = make_client_name(host_.get_address(), 0), message = busy_notice_.message] {
+        std::ignore = network.dispatch_message(sender, Port::kBusyNotice, message);
+      });
 }
 
 void SimulatedNetwork::charge_message(size_t byte_count) {

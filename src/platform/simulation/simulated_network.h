@@ -19,13 +19,17 @@ class SimulatedNetwork final : public NetworkHandlers {
   /// link, since a real site handles other events between the frames of a large message.
   static constexpr size_t kUnstreamedBytes = size_t{256} << 10U;
 
-  SimulatedNetwork(SimulatedHost& host, SimulatedEventLoop& loop)
-      : NetworkHandlers(host.logger_), host_(host), loop_(loop) {}
+  SimulatedNetwork(SimulatedHost& host, SimulatedEventLoop& loop);
 
   const Address& get_local_address() const override { return host_.get_advertised_address(); }
   bool is_overloaded() const override;
   bool is_connected(const Address& peer) const override;
   void send_message(const Address& receiver, Port port, Priority priority, Message message) override;
+  size_t get_queued_bytes(const Address& peer, Priority priority) const override;
+  void set_busy_notice(const BusyNotice& notice) override { busy_notice_ = notice; }
+
+  /// Occupies the event loop for `cpu_time`, and sends busy notices meanwhile.
+  void charge_step(Duration cpu_time);
 
   /// Closes all sockets (see SimulatedSocket::close_socket) and drops all later messages.
   void close_sockets(Duration linger);
@@ -41,6 +45,8 @@ class SimulatedNetwork final : public NetworkHandlers {
  private:
   SocketPointer add_socket(SimulatedHost* peer, const Address& peer_name);
   void charge_message(size_t byte_count);
+  void schedule_busy_notice();
+  void send_busy_notice(const Address& receiver);
   void reset_sockets_of_other_hosts(SimulatedSocket& current);
   void post_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
 
@@ -48,6 +54,8 @@ class SimulatedNetwork final : public NetworkHandlers {
   SimulatedEventLoop& loop_;
   std::multimap<Address, SocketPointer> sockets_;
   absl::flat_hash_map<Address, SimulatedSocket*> sending_sockets_;
+  BusyNotice busy_notice_;
+  Timer busy_timer_;
   bool has_ambiguous_peer_name_ = false;
   bool is_closed_ = false;
 };

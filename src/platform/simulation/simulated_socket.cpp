@@ -21,7 +21,10 @@ void SimulatedSocket::start_connecting() { schedule_advance(2 * generate_latency
 
 void SimulatedSocket::send_message(Port port, Priority priority, Message message) {
   const size_t byte_count = kFramingBytes + message.get_byte_count();
-  streams_.at(static_cast<size_t>(priority)).waiting.push_back({port, std::move(message), byte_count});
+  Stream& stream = streams_.at(static_cast<size_t>(priority));
+  host_.traffic_.max_queued_bytes = std::max(host_.traffic_.max_queued_bytes, stream.waiting_bytes);
+  stream.waiting.push_back({port, std::move(message), byte_count});
+  stream.waiting_bytes += byte_count;
   transmit_when_ready(priority);
 }
 
@@ -31,6 +34,7 @@ void SimulatedSocket::close_socket(Duration linger) {
   TimePoint reset_arrival = now + generate_latency();
   for (Stream& stream : streams_) {
     stream.waiting.clear();
+    stream.waiting_bytes = 0;
     stream.in_flight.remove_if([&](const Packet& packet) { return packet.arrival - now >= linger; });
     if (!stream.in_flight.empty()) {
       reset_arrival = std::max(reset_arrival, stream.in_flight.back().arrival + Duration(1));
@@ -96,6 +100,7 @@ void SimulatedSocket::transmit_chunk(Priority priority) {
       }
     }
     packet.unsent_byte_count -= byte_count;
+    stream.waiting_bytes -= byte_count;
     stream.transmission_end = std::max(host_.egress_.reserve_transmission(now, priority, byte_count),
                                        peer_host_->ingress_.reserve_transmission(now, priority, byte_count));
     if (packet.unsent_byte_count == 0) {

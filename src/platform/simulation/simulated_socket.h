@@ -24,6 +24,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   const SimulatedHost* get_peer_host() const { return peer_host_; }
   TimePoint get_handshake_end() const { return handshake_end_; }
   bool is_half_open() const { return is_connected_ && !find_open_peer(); }
+  size_t get_queued_bytes(Priority priority) const { return streams_.at(static_cast<size_t>(priority)).waiting_bytes; }
 
   void start_connecting();
   void send_message(Port port, Priority priority, Message message);
@@ -42,6 +43,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   struct Stream {
     std::list<Packet> waiting;
     std::list<Packet> in_flight;
+    size_t waiting_bytes = 0;
     TimePoint transmission_end;
     bool is_transmission_scheduled = false;
   };

@@ -2,6 +2,9 @@
 
 #include <asio/ip/tcp.hpp>
 
+#include <thread>
+
+#include "platform/real/message_stream.h"
 #include "test_environment.h"
 
 namespace neap {
@@ -51,7 +54,7 @@ TEST_F(TlsNetworkTest, ReportsInvalidAddresses) {
 TEST_F(TlsNetworkTest, PeerMayBeDialedUnderTwoNames) {
   auto& sender = start_site();
   auto& receiver = start_site();
-  const Address alias = "localhost" + receiver.get_address().substr(receiver.get_address().find(':'));
+  const Address alias = "127.1" + receiver.get_address().substr(receiver.get_address().find(':'));
   for (size_t count = 1; count <= 6; ++count) {
     sender.send_text(count % 2 == 0 ? alias : receiver.get_address(), "text");
     ASSERT_TRUE(run_until([&] { return receiver.texts.size() == count; }));
@@ -101,15 +104,89 @@ TEST_F(TlsNetworkTest, ANewMessageReplacesAConnectionInRetransmissionBackoff) {
   expect_disconnect(*this, sender, kReset, "retransmissions");
 }
 
-TEST_F(TlsNetworkTest, SendQueueIsBounded) {
+TEST_F(TlsNetworkTest, SendQueueOfAClientIsBounded) {
+  options.max_send_queue_bytes = 1000;
+  auto& site = start_site();
+  auto& client = start_client();
+  transfer_text(*this, client, site, "before");
+  site.send_bulk(site.senders.back(), make_pattern_buffer(1000));
+  site.send_text(site.senders.back(), "excess");
+  EXPECT_THAT(site.reasons, IsEmpty());
+  expect_disconnect(*this, site, kReset, "send queue exceeds 1000 bytes");
+  ASSERT_TRUE(run_until([&] { return !client.reasons.empty(); }));
+  transfer_text(*this, client, site, "after");
+}
+
+TEST_F(TlsNetworkTest, LongSendQueueDoesNotResetTheConnectionToASite) {
   options.max_send_queue_bytes = 1000;
   auto& sender = start_site();
   auto& receiver = start_site();
-  transfer_text(*this, sender, receiver, "before");
-  sender.send_bulk(receiver.get_address(), make_pattern_buffer(1000));
+  for (int count = 0; count < 10; ++count) {
+    sender.send_bulk(receiver.get_address(), make_pattern_buffer(1000));
+  }
+  EXPECT_GT(sender.network.get_queued_bytes(receiver.get_address(), Priority::kBulk), 10'000);
+  EXPECT_EQ(sender.network.get_queued_bytes(receiver.get_address(), Priority::kBackground), 0);
+  EXPECT_TRUE(run_until([&] { return receiver.messages.size() == 10; }));
+  EXPECT_EQ(sender.network.get_queued_bytes(receiver.get_address(), Priority::kBulk), 0);
   EXPECT_THAT(sender.reasons, IsEmpty());
-  expect_disconnect(*this, sender, kReset, "send queue exceeds 1000 bytes");
-  transfer_text(*this, sender, receiver, "after");
+}
+
+TEST_F(TlsNetworkTest, DeliversMessagesAboveTheLimitsOfAFragment) {
+  auto& sender = start_site();
+  auto& receiver = start_site();
+  const Buffer small = make_pattern_buffer(3);
+  std::vector<Message> messages(2, make_text_message("large"));
+  messages[0].attachments = {small, make_pattern_buffer(kMaxMessageBytes + 5), {}, small};
+  messages[1].attachments.assign(2 * kMaxAttachmentCount + 1, small);
+  for (const Message& message : messages) {
+    sender.network.send_message(receiver.get_address(), Port::kSite, Priority::kBulk, message);
+    ASSERT_TRUE(loop.run_until([&] { return !receiver.messages.empty(); }, 5min));
+    EXPECT_TRUE(std::exchange(receiver.messages, {}).front() == message);
+  }
+  EXPECT_THAT(sender.reasons, IsEmpty());
+}
+
+/// A site whose loop the test blocks, and a receiver of its busy notices with a loop of its own.
+struct BusyNoticeTest : TlsNetworkTest {
+  void start_sites() {
+    receiver_environment.options.key = options.key;
+    auto& receiver = receiver_environment.start_site();
+    receiver.network.set_message_handler(Port::kBusyNotice, [this](const Address&, const Message& message) {
+      notice_count += message.header.as_string_view() == "busy" ? 1 : 0;
+    });
+    start_site().network.set_busy_notice({{receiver.get_address()}, make_text_message("busy")});
+    receiver_thread = std::jthread([this] { receiver_environment.loop.run_loop(); });
+  }
+
+  void TearDown() override { receiver_environment.loop.stop_loop(); }
+
+  /// Computes without running the loop, and returns whether a notice has arrived within `timeout`.
+  bool compute_until_notice(Duration timeout) {
+    for (const TimePoint deadline = loop.get_time() + timeout; notice_count == 0 && loop.get_time() < deadline;) {
+    }
+    return notice_count > 0;
+  }
+
+  RealEnvironment receiver_environment;
+  std::atomic<int> notice_count = 0;
+  std::jthread receiver_thread;
+};
+
+TEST_F(BusyNoticeTest, IsSentDuringALongStep) {
+  start_sites();
+  EXPECT_TRUE(compute_until_notice(50s));
+}
+
+TEST_F(BusyNoticeTest, IsNotSentForABlockedLoop) {
+  start_sites();
+  std::this_thread::sleep_for(6 * kBusyNoticeInterval);
+  EXPECT_EQ(notice_count, 0);
+}
+
+TEST_F(BusyNoticeTest, IsNotSentAfterTheMaximumBusyTime) {
+  options.max_busy_time = kBusyNoticeInterval / 2;
+  start_sites();
+  EXPECT_FALSE(compute_until_notice(6 * kBusyNoticeInterval));
 }
 
 TEST_F(TlsNetworkTest, IdleClosesLoseAndReorderNothing) {

@@ -13,6 +13,10 @@ class ForwardingNetwork : public Network {
   const Address& get_local_address() const override { return network_.get_local_address(); }
   bool is_overloaded() const override { return network_.is_overloaded(); }
   bool is_connected(const Address& peer) const override { return network_.is_connected(peer); }
+  size_t get_queued_bytes(const Address& peer, Priority priority) const override {
+    return network_.get_queued_bytes(peer, priority);
+  }
+  void set_busy_notice(const BusyNotice& notice) override { network_.set_busy_notice(notice); }
   void set_message_handler(Port port, MessageHandler handler) override {
     network_.set_message_handler(port, std::move(handler));
   }
