@@ -110,9 +110,21 @@ void CheckpointStore::schedule_retention_queries() {
 
 void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope& envelope) {
   const Uid& program = envelope.program;
+  if (const auto* reply = std::get_if<BlockReply>(&envelope.payload)) {
+    context_.block_window.handle_reply({sender, program, reply->block});
+  }
   std::visit(
       Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
                  [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
+                 [&](const checkpoint::BlockProbe& probe) {
+                   if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
+                     context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block},
+                                           Priority::kBackground);
+                   }
+                 },
+                 [&](const checkpoint::BlockNotQueued& notice) {
+                   context_.block_window.handle_unqueued_block({sender, program, notice.block});
+                 },
                  [&](const checkpoint::RetentionQuery& query) {
                    if (query.view_number <= context_.membership.get_view().number) {
                      retention_handler_(sender, program);
@@ -155,24 +167,26 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
 }
 
 void CheckpointStore::serve_block(SiteId requester, const Uid& program, const BlockId& block) {
-  const auto send_reply = [this, requester, program, block](std::optional<Buffer> contents) {
-    context_.send_payload(requester, program, BlockReply{block, std::move(contents)});
-  };
+  const checkpoint::BlockTransferKey key{requester, program, block};
+  if (context_.unsent_blocks.contains(key)) {
+    return;
+  }
   for (const auto& [id, transfer] : context_.transfers) {
     if (transfer->get_program() == program && transfer->serve_block(requester, block)) {
       return;
     }
   }
   if (checkpoint::ProgramFiles& files = open_program(program); files.has_block(block)) {
-    files.read_block(block, [this, program, send_reply](std::optional<Buffer> contents) {
+    context_.unsent_blocks.try_emplace(key);
+    files.read_block(block, [this, key](std::optional<Buffer> contents) {
       if (!contents) {
         context_.platform.logger.warn("a checkpoint file of program {} is missing or has a checksum mismatch",
-                                      format_uid(program));
+                                      format_uid(key.program));
       }
-      send_reply(std::move(contents));
+      context_.send_block(key, std::move(contents));
     });
   } else {
-    send_reply(std::nullopt);
+    context_.send_block(key, std::nullopt);
   }
 }
 

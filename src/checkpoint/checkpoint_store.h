@@ -5,6 +5,7 @@
 //   StoreRequest   -> StoreReply      Repeated until the holder has synced the object. The holder skips the blocks that
 //                                     are on its disk, and takes those that it can from its replica of the shard.
 //   BlockRequest   -> BlockReply      From memory or from the disk, behind all batches and tokens.
+//   BlockProbe     -> BlockNotQueued  Detects the loss of a request or a reply: see block_window.h.
 //   RetentionQuery -> RetentionReply  Each holder periodically asks the program's catalog shard what to keep, so a site
 //                                     that was away removes its files too.
 //   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone.

@@ -38,12 +38,13 @@ void ObjectDownload::fill_window() {
 }
 
 void ObjectDownload::request_block(const BlockId& block) {
-  const std::set<SiteId>& lacking_sites = requests_[block];
+  Request& request = requests_[block];
   bool may_exist = false;
   for (const SiteId site : object_.holders) {
-    const SiteInfo* info = lacking_sites.contains(site) ? nullptr : get_view().find_site(site);
+    const SiteInfo* info = request.lacking_sites.contains(site) ? nullptr : get_view().find_site(site);
     if (info != nullptr && info->is_live()) {
-      return send_payload(site, BlockRequest{block});
+      request.handle = get_context().block_window.request_block({site, get_program(), block});
+      return;
     }
     may_exist |= info != nullptr && !info->is_replaced;
   }
@@ -52,15 +53,23 @@ void ObjectDownload::request_block(const BlockId& block) {
   }
 }
 
+bool ObjectDownload::is_waiting_for_source() const {
+  uint64_t requested_bytes = 0;
+  for (const auto& [block, request] : requests_) {
+    requested_bytes += block.byte_count;
+  }
+  return !requests_.empty() && requested_bytes == window_bytes_;
+}
+
 void ObjectDownload::start_timeout(Duration timeout) {
   timeout_timer_.start(timeout, [this, timeout] {
     if (requests_.empty() || has_ended_) {
       return;
     }
-    // Requests to a live holder may only be slow, and each repetition adds to its queue.
+    // Requests to a live holder may only be slow, and each further holder sends the blocks again.
     start_timeout(object_.count_live_holders(get_view()) == 0 ? kMinTimeout : std::min(2 * timeout, kMaxTimeout));
     std::ranges::rotate(object_.holders, object_.holders.begin() + 1);
-    for (const auto& [block, lacking_sites] : requests_) {
+    for (const auto& [block, request] : requests_) {
       request_block(block);
     }
   });
@@ -75,7 +84,7 @@ void ObjectDownload::handle_payload(SiteId sender, const Payload& payload) {
   if (reply->contents && compute_block_id(*reply->contents) == reply->block && reply->contents->is_intact()) {
     requests_.erase(reply->block);
     accept_block(reply->block, *reply->contents);
-  } else if (requests_[reply->block].insert(sender).second) {
+  } else if (requests_[reply->block].lacking_sites.insert(sender).second) {
     request_block(reply->block);
   }
 }
@@ -91,7 +100,6 @@ void ObjectDownload::accept_block(const BlockId& block, const Buffer& contents) 
 
 void ObjectDownload::finish_block(const BlockId& block) {
   window_bytes_ -= block.byte_count;
-  ++finished_block_count_;
   if (!has_ended_ && !step_timer_.is_pending()) {
     step_timer_.start({}, [this] { fill_window(); });
   }

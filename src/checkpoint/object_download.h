@@ -14,7 +14,6 @@ class ObjectDownload : public Transfer {
   ObjectDownload(SiteContext& context, const Uid& program, StoredObject object);
 
   void handle_payload(SiteId sender, const Payload& payload) override;
-  uint64_t get_finished_block_count() const { return finished_block_count_; }
 
  protected:
   virtual bool is_block_needed(const BlockId& /*block*/) { return true; }
@@ -28,8 +27,15 @@ class ObjectDownload : public Transfer {
   void end_download(bool is_complete);
   const BlockId& get_root() const { return object_.root; }
   const ObjectIndex& get_index() const { return index_; }
+  /// Returns whether every block of the window has yet to arrive.
+  bool is_waiting_for_source() const;
 
  private:
+  struct Request {
+    std::set<SiteId> lacking_sites;
+    BlockWindow::RequestHandle handle;
+  };
+
   void fill_window();
   void request_block(const BlockId& block);
   void accept_block(const BlockId& block, const Buffer& contents);
@@ -38,10 +44,8 @@ class ObjectDownload : public Transfer {
   StoredObject object_;  ///< Its first holder is the preferred one.
   ObjectIndex index_;
   std::deque<BlockId> waiting_blocks_;
-  /// The unanswered requests, with the holders that lack the block.
-  std::map<BlockId, std::set<SiteId>> requests_;
+  std::map<BlockId, Request> requests_;  ///< The unanswered ones.
   uint64_t window_bytes_ = 0;
-  uint64_t finished_block_count_ = 0;
   bool has_ended_ = false;
   Timer step_timer_{get_platform().loop};
   Timer timeout_timer_{get_platform().loop};

@@ -18,9 +18,10 @@ ObjectReceiver::ObjectReceiver(SiteContext& context, const Uid& program, Program
       on_end_(std::move(on_end)) {}
 
 void ObjectReceiver::report_progress() {
+  const bool is_repetition = expiry_timer_.is_pending();
   expiry_timer_.start(kRequestTimeout, [this] { end_request(StoreReply::State::kFetching); });
-  if (get_finished_block_count() > 0) {
-    send_reply(StoreReply::State::kFetching);
+  if (is_repetition) {
+    send_reply(is_waiting_for_source() ? StoreReply::State::kAwaitingBlocks : StoreReply::State::kFetching);
   }
 }
 
@@ -45,7 +46,10 @@ FileStore::WriteHandler ObjectReceiver::make_write_handler(Callback on_synced) {
 
 void ObjectReceiver::handle_block(const BlockId& block, const Buffer& contents) {
   get_platform().trace.add_count("written_checkpoint_bytes", contents.size());
-  files_.write_block(block, contents, make_write_handler([this, block] { finish_block(block); }));
+  files_.write_block(block, contents, make_write_handler([this, block] {
+                       ++get_context().written_block_count;
+                       finish_block(block);
+                     }));
 }
 
 void ObjectReceiver::handle_end(bool is_complete) {
@@ -59,7 +63,7 @@ void ObjectReceiver::handle_end(bool is_complete) {
 }
 
 void ObjectReceiver::send_reply(StoreReply::State state) const {
-  send_payload(sender_, StoreReply{get_root(), label_.number, state, get_finished_block_count()});
+  send_payload(sender_, StoreReply{get_root(), label_.number, state, get_context().written_block_count});
 }
 
 void ObjectReceiver::end_request(StoreReply::State state) {

@@ -9,6 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStallTimeout = 10s;
+/// In a drain, a block may wait behind the catch-ups of hundreds of shards, and would on the link of any other holder.
+constexpr Duration kLinkStallTimeout = 60s;
 constexpr Duration kSubstitutionDelay = 8s;
 constexpr Duration kMaxPause = 20s;
 constexpr size_t kMinCopyCount = 2;
@@ -47,39 +49,42 @@ bool ObjectUpload::is_paused(SiteId holder) const {
           is_copying_large_shard(get_view(), holder, !is_urgent_()));
 }
 
+bool ObjectUpload::is_stalled(const Progress& progress) const {
+  const TimePoint now = get_platform().loop.get_time();
+  return now >= std::max(progress.change_time, progress.link_wait_time) + kStallTimeout ||
+         now >= progress.change_time + kLinkStallTimeout;
+}
+
 bool ObjectUpload::serve_block(SiteId requester, const BlockId& block) {
   const auto found = blocks_.find(block);
   if (found == blocks_.end() || !unfinished_holders_.contains(requester)) {
     return false;
   }
   if (is_paused(requester)) {
-    paused_requests_.emplace(requester, block);
+    deferral_time_ = unfinished_holders_.at(requester).change_time = get_platform().loop.get_time();
+    send_payload(requester, BlockNotQueued{block});
     get_platform().reach_fault_point("checkpoint.upload_paused");
   } else if (!found->second.is_intact()) {
     timer_.start({}, [this] { std::exchange(on_end_, nullptr)(std::nullopt); });
     get_platform().reach_fault_point("checkpoint.block_damaged");
   } else {
-    send_payload(requester, BlockReply{block, found->second});
+    get_context().send_block({requester, get_program(), block}, found->second);
   }
   return true;
 }
 
 void ObjectUpload::poll_holders() {
   timer_.start(kPollInterval, [this] { poll_holders(); });
-  for (const auto& [requester, block] : std::exchange(paused_requests_, {})) {
-    if (serve_block(requester, block)) {
-      unfinished_holders_.at(requester).change_time = get_platform().loop.get_time();
-    }
-  }
   for (const auto& [site, progress] : std::map(unfinished_holders_)) {
-    if (get_view().is_site_live(site) && get_platform().loop.get_time() - progress.change_time < kStallTimeout) {
+    if (get_view().is_site_live(site) && !is_stalled(progress)) {
       send_payload(site, request_);
     } else {
       drop_holder(site);
     }
   }
   // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
-  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount && paused_requests_.empty() &&
+  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount &&
+      get_platform().loop.get_time() > deferral_time_ + 2 * kPollInterval &&
       get_platform().loop.get_time() >= substitution_time_) {
     substitution_time_ = TimePoint::max();
     std::vector<SiteId> finished_holders = holders_;
@@ -135,6 +140,8 @@ void ObjectUpload::handle_payload(SiteId sender, const Payload& payload) {
     drop_holder(sender);
   } else if (reply->finished_block_count != holder->second.finished_block_count) {
     holder->second = {reply->finished_block_count, get_platform().loop.get_time()};
+  } else if (reply->state == StoreReply::State::kAwaitingBlocks) {
+    holder->second.link_wait_time = get_platform().loop.get_time();
   }
   add_holders();
 }

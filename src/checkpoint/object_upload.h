@@ -25,9 +25,12 @@ class ObjectUpload final : public Transfer {
   struct Progress {
     uint64_t finished_block_count = 0;
     TimePoint change_time;
+    /// When the holder last waited for the link and not for its disk.
+    TimePoint link_wait_time = TimePoint::min();
   };
 
   bool is_paused(SiteId holder) const;
+  bool is_stalled(const Progress& progress) const;
   void poll_holders();
   void drop_holder(SiteId site);
   /// Returns false if no site is left.
@@ -40,7 +43,7 @@ class ObjectUpload final : public Transfer {
   TimePoint substitution_time_;
   std::function<bool()> is_urgent_;
   TimePoint start_time_ = get_platform().loop.get_time();
-  std::set<std::pair<SiteId, BlockId>> paused_requests_;
+  TimePoint deferral_time_ = TimePoint::min();  ///< Of the last request that arrived during a pause.
   std::vector<SiteId> holders_;
   std::map<SiteId, Progress> unfinished_holders_;
   std::set<SiteId> asked_sites_;

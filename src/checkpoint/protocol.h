@@ -29,12 +29,13 @@ struct StoreRequest {
 };
 
 struct StoreReply {
-  enum class State : uint8_t { kFetching, kStored, kRefused };
+  /// kAwaitingBlocks is as kFetching, but the holder waits for the link and not for its disk.
+  enum class State : uint8_t { kFetching, kStored, kRefused, kAwaitingBlocks };
 
   BlockId root;
   uint64_t number = 0;
   State state = State::kFetching;
-  uint64_t finished_block_count = 0;
+  uint64_t finished_block_count = 0;  ///< Of all objects, since they share the holder's link and disk.
 };
 
 struct BlockRequest {
@@ -44,6 +45,16 @@ struct BlockRequest {
 struct BlockReply {
   BlockId block;
   std::optional<Buffer> contents;  ///< Empty if the sender has no intact copy.
+};
+
+/// Answered with BlockNotQueued, unless the reply to the request for `block` has yet to be sent.
+struct BlockProbe {
+  BlockId block;
+};
+
+/// No BlockReply follows unless the request is repeated.
+struct BlockNotQueued {
+  BlockId block;
 };
 
 /// To the primary of the program's catalog shard.
@@ -67,7 +78,7 @@ struct ManifestReply {
 };
 
 using Payload = std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply,
-                             ManifestQuery, ManifestReply>;
+                             ManifestQuery, ManifestReply, BlockProbe, BlockNotQueued>;
 
 struct Envelope {
   Uid program;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checkpoint/protocol.h"
+#include "checkpoint/block_window.h"
 
 namespace neap::checkpoint {
 
@@ -13,8 +13,13 @@ struct SiteContext {
   Messenger& messenger;
   std::map<uint64_t, Transfer*> transfers;
   uint64_t last_transfer_id = 0;
+  uint64_t written_block_count = 0;
+  BlockWindow block_window{*this};
+  /// The replies that wait for the disk or for capacity in the send queue.
+  std::map<BlockTransferKey, PendingSend> unsent_blocks;
 
-  void send_payload(SiteId receiver, const Uid& program, Payload payload) const;
+  void send_payload(SiteId receiver, const Uid& program, Payload payload, Priority priority = Priority::kControl) const;
+  void send_block(const BlockTransferKey& key, std::optional<Buffer> contents);
 };
 
 /// An exchange with other sites about one program. Its destructor cancels it.
@@ -31,10 +36,11 @@ class Transfer {
   const Uid& get_program() const { return program_; }
   /// Receives every message about the program.
   virtual void handle_payload(SiteId sender, const Payload& payload) = 0;
-  /// Returns whether this transfer answers the request, now or later.
+  /// Returns whether this transfer answers the request.
   virtual bool serve_block(SiteId /*requester*/, const BlockId& /*block*/) { return false; }
 
  protected:
+  SiteContext& get_context() const { return context_; }
   Platform& get_platform() const { return context_.platform; }
   const View& get_view() const { return context_.membership.get_view(); }
   SiteId get_local_site() const { return context_.membership.get_local_process().site; }
