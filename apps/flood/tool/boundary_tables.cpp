@@ -14,6 +14,9 @@ constexpr size_t kMaxBoundaryCount = 64;
 constexpr size_t kMaxBoundarySampleCount = 10'000;
 constexpr size_t kMaxEnsembleSampleCount = 50'000;
 constexpr double kMaxDischargeM3PerS = 500'000;
+/// A value of only nines that is this far from all others marks a missing one.
+constexpr double kMaxLevelJumpM = 5;
+constexpr double kMaxDischargeJumpM3PerS = 500;
 
 /// Returns the rows that the forecast needs, with `datum` subtracted from their values.
 std::vector<BoundarySample> select_boundary_samples(const SeriesFile& file, double duration_s, double datum) {
@@ -42,10 +45,11 @@ void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& bou
   const Terrain& terrain = scenario.terrain;
   const bool is_stage = boundary.is_stage;
   const double lowest_m = terrain.datum_m + boundary.min_bed_m;
-  const SeriesFile file = is_stage
-                              ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis)
-                              : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)", "discharge (m³/s)"}, 0,
-                                           kMaxDischargeM3PerS, axis);
+  const SeriesFile file =
+      is_stage ? SeriesFile(path, {"level_m"}, kMinElevationM, std::floor(lowest_m + kMaxDepthM), axis,
+                            Interpolation::kTidal)
+               : SeriesFile(path, {"discharge_m3_per_s", "discharge (m3/s)"}, 0, kMaxDischargeM3PerS, axis);
+  file.check_missing_markers(is_stage ? kMaxLevelJumpM : kMaxDischargeJumpM3PerS);
   std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
   boundary.series.push_back(select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0));
   if (is_stage && std::ranges::max(boundary.series.back(), {}, &BoundarySample::value).value <= boundary.min_bed_m) {

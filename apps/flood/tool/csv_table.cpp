@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <cpl_string.h>
 
 #include <algorithm>
 #include <cmath>
@@ -35,24 +34,20 @@ std::string read_text(const std::filesystem::path& path) {
                              {{"\r\n", "\n"}, {"\r", "\n"}, {"\uFEFF", ""}, {"\u00A0", " "}, {"\u202F", " "}});
 }
 
-/// Omits trailing empty fields.
-std::vector<std::string> split_fields(const std::string& line, char delimiter) {
-  const CPLStringList tokens(
-      CSLTokenizeString2(line.c_str(), std::string(1, delimiter).c_str(), CSLT_HONOURSTRINGS | CSLT_ALLOWEMPTYTOKENS));
-  std::vector<std::string> fields(tokens.size());
-  for (int index = 0; index < tokens.size(); ++index) {
-    fields[index] = std::string(absl::StripAsciiWhitespace(tokens[index]));
-  }
-  while (!fields.empty() && fields.back().empty()) {
-    fields.pop_back();
-  }
-  return fields;
+/// Keeps non-ASCII characters, because m²/s is not m³/s, and µs is not s.
+std::string normalize_name(std::string_view name) {
+  // The second is ³ in Latin-1.
+  std::string normalized =
+      absl::StrReplaceAll(absl::AsciiStrToLower(std::string(name)), {{"³", "3"}, {"\xB3", "3"}, {"⁻¹", ""}, {"·", ""}});
+  std::erase_if(normalized,
+                [](char character) { return absl::ascii_isascii(character) && !absl::ascii_isalnum(character); });
+  return normalized;
 }
 
-std::string normalize_name(std::string_view name) {
-  std::string normalized = absl::AsciiStrToLower(std::string(name));
-  std::erase_if(normalized, [](char character) { return !absl::ascii_isalnum(character); });
-  return normalized;
+/// Is true if the two fields would be one number without the comma between them.
+bool may_be_split_number(const std::string& first, const std::string& second) {
+  static const std::regex kPattern(R"([-+]?(\d+,\d+([eE][-+]?\d+)?|\d{1,3},\d{3}\.\d*))");
+  return first.size() + second.size() < kMaxFieldLength && std::regex_match(first + ',' + second, kPattern);
 }
 
 /// Matches 1,800 and 1.800.000, but not 0.125 or 1,80.
@@ -78,36 +73,53 @@ CsvTable::CsvTable(const std::filesystem::path& path, std::span<const ColumnName
     throw_error("{}: the file is not UTF-8 text; save it as \"CSV UTF-8\"", path_);
   }
   bool has_header = false;
-  size_t line_number = 0;
-  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++line_number;
-    if (has_header) {
-      parse_row(std::string(line), line_number);
-    } else {
-      has_header = parse_header(std::string(line), columns);
+  size_t line_number = 1;
+  for (std::string_view rest = text; !rest.empty();) {
+    size_t byte_count = std::min(rest.find('\n'), rest.size() - 1) + 1;
+    if (!has_header) {
+      const std::optional<size_t> header_size = parse_header(rest, columns);
+      has_header = header_size.has_value();
+      byte_count = header_size.value_or(byte_count);
+    } else if (!rest.starts_with("# ")) {
+      const CsvRecord record = parse_csv_record(rest, delimiter_);
+      byte_count = record.byte_count;
+      check_quotes(record, rest.substr(0, byte_count), line_number);
+      parse_row(record, line_number);
     }
+    line_number += std::ranges::count(rest.substr(0, byte_count), '\n');
+    rest.remove_prefix(byte_count);
   }
   if (!has_header) {
-    ColumnNames names;
-    std::ranges::transform(columns, std::back_inserter(names), [](const ColumnNames& column) { return column[0]; });
+    std::vector<std::string> names;
+    std::ranges::transform(columns, std::back_inserter(names), [](const ColumnNames& column) {
+      return column.size() > 1 ? fmt::format("{} (or {})", column[0], column[1]) : std::string(column[0]);
+    });
     throw_error("{}: no line is a header with the columns {}, separated by commas, semicolons or tabs", path_,
                 fmt::join(names, " and "));
   }
   if (rows_.empty()) {
     throw_error("{}: there are no rows below the header", path_);
   }
+  check_split_numbers();
   TruncationDetector detector;
   for (const Row& row : rows_) {
     detector.add_number(row.fields.back());
   }
-  if (field_indexes_.back() + 1 == header_field_count_ && rows_.back().line_number == line_number) {
+  if (field_indexes_.back() + 1 == rows_.back().field_count && rows_.back().line_number == line_number) {
     detector.check_end(text, path_);
+    if (rows_.size() > 2 && std::ranges::count(rows_, rows_.back().field_count, &Row::field_count) == 1) {
+      throw_error(
+          "{}:{}: the file appears to be truncated: only its last row lacks the further columns; if that is correct, "
+          "add a line break",
+          path_, line_number);
+    }
   }
 }
 
-bool CsvTable::parse_header(const std::string& line, std::span<const ColumnNames> columns) {
+std::optional<size_t> CsvTable::parse_header(std::string_view text, std::span<const ColumnNames> columns) {
   for (const char delimiter : {';', '\t', ','}) {
-    const std::vector<std::string> fields = split_fields(line, delimiter);
+    const CsvRecord record = parse_csv_record(text, delimiter);
+    const std::vector<std::string>& fields = record.fields;
     field_indexes_.clear();
     column_names_.clear();
     for (const ColumnNames& names : columns) {
@@ -122,29 +134,79 @@ bool CsvTable::parse_header(const std::string& line, std::span<const ColumnNames
     if (field_indexes_.size() < columns.size()) {
       continue;
     }
-    for (const std::string& name : column_names_) {
-      if (std::ranges::count(fields, normalize_name(name), normalize_name) > 1) {
-        throw_error("{}: the header has more than one column named {}", path_, name);
-      }
-    }
     delimiter_ = delimiter;
-    header_field_count_ = fields.size();
-    return true;
+    header_ = record;
+    for (const std::string& name : column_names_) {
+      check_single_column({name});
+    }
+    return record.byte_count;
   }
-  return false;
+  return std::nullopt;
 }
 
-void CsvTable::parse_row(const std::string& line, size_t line_number) {
-  std::vector<std::string> fields = split_fields(line, delimiter_);
-  if (fields.empty() || line.starts_with("# ")) {
+/// A stray quote, such as a ditto mark, would make the following rows a part of one field.
+void CsvTable::check_quotes(const CsvRecord& record, std::string_view text, size_t line_number) const {
+  if (text.find('\n') >= text.size() - 1) {
+    if (record.has_stray_quote && !text.ends_with('\n') && std::ranges::count(text, '"') % 2 == 1) {
+      throw_error("{}:{}: the file is truncated within a quoted field", path_, line_number);
+    }
     return;
   }
-  if (fields.size() > header_field_count_) {
-    throw_error("{}:{}: the row has {} fields, but the header has {}; quote values that contain '{}'", path_,
-                line_number, fields.size(), header_field_count_, delimiter_);
+  const auto resembles_row = [this](const std::string& line) {
+    const std::vector<std::string> fields = parse_csv_record(line, delimiter_).fields;
+    return std::ranges::all_of(field_indexes_, [&](size_t index) {
+      return index < fields.size() && fields[index].find_first_of("0123456789") <= 1;
+    });
+  };
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  if (record.has_stray_quote || std::ranges::count_if(lines, resembles_row) > 1) {
+    throw_error("{}:{}: a quoted field includes the following rows; remove its opening quote, or close it", path_,
+                line_number);
   }
-  fields.resize(header_field_count_);
-  Row& row = rows_.emplace_back(Row{line_number});
+}
+
+/// An unquoted 1,250 moves the following fields to the right, which only their count shows if the last is empty.
+void CsvTable::check_split_numbers() const {
+  const bool has_intact_row = !std::ranges::all_of(rows_, &Row::may_have_split_number);
+  const size_t min_count = std::ranges::min(rows_, {}, &Row::field_count).field_count;
+  const size_t expected_count = has_intact_row ? min_count : std::min(min_count, header_.field_count);
+  for (const Row& row : rows_) {
+    if (row.may_have_split_number && row.field_count > expected_count) {
+      throw_error(
+          "{}:{}: the row has {} fields, but {} has {}; quote values that contain ',', and give all rows the same "
+          "columns",
+          path_, row.line_number, row.field_count, expected_count == header_.field_count ? "the header" : "another row",
+          expected_count);
+    }
+  }
+}
+
+void CsvTable::check_single_column(const ColumnNames& names) const {
+  const auto is_match = [&](const std::string& field) {
+    return std::ranges::count(names, normalize_name(field), normalize_name) > 0;
+  };
+  if (std::ranges::count_if(header_.fields, is_match) > 1) {
+    throw_error("{}: the header has more than one column named {}", path_, names[0]);
+  }
+}
+
+void CsvTable::parse_row(const CsvRecord& record, size_t line_number) {
+  std::vector<std::string> fields = record.fields;
+  if (fields.empty()) {
+    return;
+  }
+  if (fields.size() > header_.fields.size()) {
+    throw_error("{}:{}: the row has {} fields, but the header has {}; quote values that contain '{}'", path_,
+                line_number, fields.size(), header_.fields.size(), delimiter_);
+  }
+  Row& row = rows_.emplace_back(Row{.line_number = line_number, .field_count = record.field_count});
+  if (const size_t count = std::ranges::max(field_indexes_) + 2; delimiter_ == ',' && fields.size() >= count) {
+    const std::span leading_fields = std::span(fields).first(count);
+    double number = 0;
+    row.may_have_split_number = absl::SimpleAtod(leading_fields.back(), &number) &&
+                                std::ranges::adjacent_find(leading_fields, may_be_split_number) != leading_fields.end();
+  }
+  fields.resize(header_.fields.size());
   for (size_t column = 0; column < field_indexes_.size(); ++column) {
     const std::string& field = row.fields.emplace_back(fields[field_indexes_[column]]);
     if (field.empty() || field.size() > kMaxFieldLength) {

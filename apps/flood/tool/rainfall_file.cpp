@@ -33,6 +33,8 @@ void extend_rain(std::vector<RainSample>& samples, double rate_mm_per_h, double 
 std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxis& axis,
                                       std::vector<std::string>& warnings) {
   const SeriesFile file(path, {"rain_mm_per_h", "rain (mm/h)"}, 0, kMaxRainMmPerH, axis, Interpolation::kConstant);
+  constexpr double kMaxRateJumpMmPerH = 500;
+  file.check_missing_markers(kMaxRateJumpMmPerH);
   const std::vector<double>& times_s = file.get_times_s();
   const std::vector<double>& rates_mm_per_h = file.get_values();
   const size_t last_index = times_s.size() - 1;

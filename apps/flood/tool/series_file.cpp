@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 
 #include "tool/error.h"
 
@@ -19,12 +20,14 @@ constexpr size_t kMinRecordIntervalCount = 6;
 
 SeriesFile::SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
                        double maximum, TimeAxis& axis, Interpolation interpolation)
-    : table_(path, std::array{CsvTable::ColumnNames{"time_s", "timestamp"}, value_column}) {
+    : table_(path, std::array{CsvTable::ColumnNames{"timestamp", "time_s"}, value_column}) {
+  table_.check_single_column(value_column);
   const std::vector<CsvTable::Row>& rows = table_.get_rows();
   if (rows.size() > kMaxRowCount) {
     throw_error("{}: the file has {} rows, but the limit is {}", path.string(), rows.size(), kMaxRowCount);
   }
   detect_time_format();
+  check_time_ranges();
   if (!axis.start) {
     axis.start = parse_timestamp(rows.front().fields[kTimeColumn], date_order_);
   }
@@ -58,6 +61,46 @@ void SeriesFile::detect_time_format() {
   }
 }
 
+/// The end of a range such as 06:00-07:00 is also a valid UTC offset, but an offset does not advance with the time.
+void SeriesFile::check_time_ranges() const {
+  static const std::regex kPattern(R"([ Tt](\d\d?)[:.]?(\d\d)(?::00)? ?-(\d\d):?(\d\d)(?::00)?$)");
+  std::optional<std::pair<int, int>> previous_minutes;
+  for (size_t index = 0; has_timestamps_ && index < table_.get_rows().size(); ++index) {
+    std::smatch match;
+    if (!std::regex_search(table_.get_rows()[index].fields[kTimeColumn], match, kPattern)) {
+      return;
+    }
+    const int start = 60 * std::stoi(match[1]) + std::stoi(match[2]);
+    const int end = 60 * std::stoi(match[3]) + std::stoi(match[4]);
+    if (previous_minutes && end > start && end > previous_minutes->second &&
+        (start == previous_minutes->second || end - start == previous_minutes->second - previous_minutes->first)) {
+      throw_error("{} appears to be a range of times; write only its start", describe_time(index));
+    }
+    previous_minutes = {start, end};
+  }
+}
+
+void SeriesFile::check_missing_markers(double min_distance) const {
+  const auto is_marker = [](double value) {
+    std::string digits = fmt::format("{:.6g}", std::abs(value));
+    const size_t point_count = std::erase(digits, '.');
+    return digits.size() >= 2 + point_count && digits.find_first_not_of('9') == std::string::npos;
+  };
+  std::vector<double> others = values_;
+  if (std::erase_if(others, is_marker) == 0 || others.empty()) {
+    return;
+  }
+  const auto [minimum, maximum] = std::ranges::minmax(others);
+  for (size_t index = 0; index < values_.size(); ++index) {
+    if (std::max(minimum - values_[index], values_[index] - maximum) > std::max(min_distance, maximum - minimum)) {
+      throw_error(
+          "{} appears to mark a missing value, because the others are between {} and {}; supply the value, or change "
+          "its last digit if it is correct",
+          describe_value(index), minimum, maximum);
+    }
+  }
+}
+
 bool SeriesFile::accept_gap(const TimeGap& gap, Interpolation interpolation) {
   const size_t index = gap.end_index;
   const bool is_last = index + 1 == values_.size();
@@ -67,8 +110,9 @@ bool SeriesFile::accept_gap(const TimeGap& gap, Interpolation interpolation) {
     return is_last && is_constant && values_[index] == 0;
   }
   const bool is_outermost = index == 1 || is_last;
-  // Base flow before, between or after floods.
-  if (is_constant && (is_outermost || std::min(values_[index - 2], values_[index + 1]) >= values_[index])) {
+  // Base flow before, between or after floods. A gap between two equal low waters of a tide is not.
+  if (is_constant && (is_outermost || (interpolation != Interpolation::kTidal &&
+                                       std::min(values_[index - 2], values_[index + 1]) >= values_[index]))) {
     return true;
   }
   // A record with missing rows, unlike a series of break points, has a fixed interval on both sides of the gap.

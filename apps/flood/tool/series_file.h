@@ -6,11 +6,15 @@
 
 namespace flood {
 
-enum class Interpolation : uint8_t { kLinear, kConstant };
+enum class Interpolation : uint8_t {
+  kLinear,
+  kTidal,  ///< Linear, but the series has no base flow.
+  kConstant,
+};
 
 class SeriesFile {
  public:
-  /// Reads the column time_s or timestamp, and `value_column`. Times are seconds from the start, or
+  /// Reads the column timestamp, or else time_s, and `value_column`. Times are seconds from the start, or
   /// timestamps, of which the first becomes the start if `axis` has none. Throws with the file, the line and the cause.
   SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
              double maximum, TimeAxis& axis, Interpolation interpolation = Interpolation::kLinear);
@@ -20,12 +24,16 @@ class SeriesFile {
   [[nodiscard]] bool has_timestamps() const { return has_timestamps_; }
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
 
+  /// Throws if a value such as -99 or 999.9 is further from all others than `min_distance` and than their range.
+  void check_missing_markers(double min_distance) const;
+
   /// These return the start of a message about a field.
   [[nodiscard]] std::string describe_time(size_t row_index) const;
   [[nodiscard]] std::string describe_value(size_t row_index) const;
 
  private:
   void detect_time_format();
+  void check_time_ranges() const;
   bool accept_gap(const TimeGap& gap, Interpolation interpolation);
   [[nodiscard]] double parse_time_s(size_t row_index, const TimeAxis& axis) const;
 

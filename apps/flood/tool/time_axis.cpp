@@ -40,7 +40,11 @@ std::optional<Timestamp> parse_iso_8601(const std::string& text) {
       // The year check rejects day-first dates such as 01-02-24.
       if (text.find('-') == 4 &&
           absl::ParseTime(std::string(format) + (has_offset ? "%Ez" : ""), text, &time, nullptr)) {
-        return Timestamp{time, has_offset};
+        absl::Time local_time = time;
+        if (has_offset) {
+          absl::ParseTime(format, text.substr(0, text.find_last_of("+-Zz")), &local_time, nullptr);
+        }
+        return is_utc_offset(local_time - time) ? std::optional(Timestamp{time, has_offset}) : std::nullopt;
       }
     }
   }
@@ -48,6 +52,10 @@ std::optional<Timestamp> parse_iso_8601(const std::string& text) {
 }
 
 }  // namespace
+
+bool is_utc_offset(absl::Duration offset) {
+  return offset >= absl::Hours(-12) && offset <= absl::Hours(14) && offset % absl::Minutes(15) == absl::ZeroDuration();
+}
 
 std::optional<Timestamp> parse_timestamp(const std::string& text, DateOrder order) {
   const std::optional<Timestamp> timestamp = parse_iso_8601(text);

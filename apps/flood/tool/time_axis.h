@@ -18,6 +18,9 @@ struct Timestamp {
   bool has_offset = false;
 };
 
+/// Returns whether a time zone may have `offset`.
+bool is_utc_offset(absl::Duration offset);
+
 /// Accepts ISO 8601 dates and times, and the forms of convert_to_iso_8601.
 std::optional<Timestamp> parse_timestamp(const std::string& text, DateOrder order = DateOrder::kUnknown);
 std::string format_timestamp(const Timestamp& start, double elapsed_s = 0);
