@@ -34,12 +34,13 @@ double read_save_time_s(const TomlReader& reader, const Scenario& scenario) {
 }
 
 /// Returns 0 outside the domain, and NaN for NODATA in it. `convert_value(value, bed_m)` must be at most `maximum`.
-std::vector<float> read_cell_values(const TomlReader& reader, std::string_view key, std::string_view expected,
-                                    double maximum, const auto& convert_value, Scenario& scenario) {
+std::vector<float> read_cell_values(const TomlReader& reader, std::string_view key, RasterQuantity quantity,
+                                    std::string_view expected, double maximum, const auto& convert_value,
+                                    Scenario& scenario) {
   const Terrain& terrain = scenario.terrain;
   const std::string description = fmt::format("{} {}", key, reader.get_path(key).string());
   const std::vector<double> values =
-      read_raster_on_terrain(description, reader.get_path(key), terrain, scenario.warnings);
+      read_raster_on_terrain(description, reader.get_path(key), quantity, terrain, scenario.warnings);
   std::vector<float> converted(values.size());
   for (int index = 0; index < std::ssize(values); ++index) {
     converted[index] = is_domain_bed(terrain.bed_m[index]) ? convert_value(values[index], terrain.bed_m[index]) : 0;
@@ -57,8 +58,9 @@ void add_loss_rates(const TomlReader& reader, std::string_view key, Scenario& sc
   float uniform_mm_per_h = 0;
   if (reader.get_table()[key].is_string()) {
     const auto reject_nodata = [](double rate, float /*bed_m*/) { return std::isnan(rate) ? -1 : rate; };
-    rates_mm_per_h = read_cell_values(reader, key, fmt::format("between 0 and {}", kMaxLossMmPerH), kMaxLossMmPerH,
-                                      reject_nodata, scenario);
+    rates_mm_per_h =
+        read_cell_values(reader, key, RasterQuantity::kRateMmPerH, fmt::format("between 0 and {}", kMaxLossMmPerH),
+                         kMaxLossMmPerH, reject_nodata, scenario);
   } else if (reader.read_number(key, 0, kMaxLossMmPerH, uniform_mm_per_h); uniform_mm_per_h == 0) {
     return;
   }
@@ -81,8 +83,8 @@ std::vector<float> read_initial_depths_m(const TomlReader& reader, Scenario& sce
     return depth_m <= convert_to_metres(kDryDepth) ? 0 : depth_m;
   };
   std::vector<float> depths_m =
-      read_cell_values(reader, "initial_water_level", fmt::format("at most {} m above the terrain", kMaxDepthM),
-                       kMaxDepthM, get_depth_m, scenario);
+      read_cell_values(reader, "initial_water_level", RasterQuantity::kElevationM,
+                       fmt::format("at most {} m above the terrain", kMaxDepthM), kMaxDepthM, get_depth_m, scenario);
   if (std::ranges::none_of(depths_m, [](float depth_m) { return depth_m > 0; })) {
     reader.reject_value("initial_water_level",
                         "above the terrain somewhere: it holds elevations in metres, not depths");

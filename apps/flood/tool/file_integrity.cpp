@@ -141,31 +141,63 @@ void check_raw_vrt_size(VRTRawRasterBand& band) {
       0, compute_array_end(band, get_number("ImageOffset"), get_number("PixelOffset"), get_number("LineOffset")));
 }
 
-std::set<std::string> list_vrt_sources(GDALDataset& dataset) {
-  const CPLStringList paths(dataset.GetFileList());
-  std::set<std::string> names(paths.List(), paths.List() + paths.size());
-  // That list omits sources that are not paths, such as NETCDF:"file":variable.
-  auto* band = dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1));
-  for (int index = 0; band != nullptr && index < band->nSources; ++index) {
-    const auto* source = dynamic_cast<VRTSimpleSource*>(band->papoSources[index]);
-    if (source != nullptr && source->GetRasterBand() != nullptr && source->GetRasterBand()->GetDataset() != nullptr) {
-      names.insert(source->GetRasterBand()->GetDataset()->GetDescription());
+/// GDAL's PCRaster driver ignores a short read.
+void check_pcraster_size(GDALDataset& dataset) {
+  constexpr uint64_t kHeaderSize = 256;
+  const BinaryFile file(dataset.GetDescription());
+  // The low two bits of the cell representation, which is a byte in a word of either byte order, give the cell's size.
+  const uint64_t representation = file.read_big_endian(66, 1) | file.read_big_endian(67, 1);
+  file.check_range(kHeaderSize,
+                   (uint64_t{1} << (representation & 3)) * dataset.GetRasterXSize() * dataset.GetRasterYSize());
+}
+
+/// The tests show for these drivers that values and positions are right, and that a truncated file is refused.
+void check_format(const std::string& format) {
+  static const std::set<std::string> kFormats = {
+      "AAIGrid", "AIG",     "BT",   "DTED",  "EHdr",    "ENVI",    "ERS",         "GPKG",   "GRASSASCIIGrid",
+      "GS7BG",   "GSAG",    "GSBG", "GTiff", "HFA",     "ILWIS",   "JP2OpenJPEG", "netCDF", "PCRaster",
+      "PNG",     "RRASTER", "RST",  "SAGA",  "SRTMHGT", "USGSDEM", "VRT",         "XYZ"};
+  if (!kFormats.contains(format)) {
+    throw_error("the format {} is not supported{}; convert the file to GeoTIFF with gdal_translate", format,
+                format.starts_with("WM") || format == "WCS" ? ", because input files have no network access" : "");
+  }
+}
+
+/// GDAL reads NODATA where a tile has become smaller since the mosaic was built.
+void check_vrt_source_sizes(GDALDataset& mosaic) {
+  auto* band = dynamic_cast<VRTSourcedRasterBand*>(mosaic.GetRasterBand(1));
+  const CPLXMLTreeCloser xml(CPLParseXMLFile(mosaic.GetDescription()));
+  const CPLXMLNode* band_node = CPLGetXMLNode(xml.get(), "=VRTDataset.VRTRasterBand");
+  if (band == nullptr || band_node == nullptr) {
+    return;
+  }
+  int index = 0;
+  for (const CPLXMLNode* node = band_node->psChild; node != nullptr && index < band->nSources; node = node->psNext) {
+    if (node->eType != CXT_Element || !std::string_view(node->pszValue).ends_with("Source")) {
+      continue;
+    }
+    const auto* source = dynamic_cast<VRTSimpleSource*>(band->papoSources[index++]);
+    GDALRasterBand* tile = source == nullptr ? nullptr : source->GetRasterBand();
+    const int64_t column_count = CPLAtoGIntBig(CPLGetXMLValue(node, "SourceProperties.RasterXSize", "0"));
+    const int64_t row_count = CPLAtoGIntBig(CPLGetXMLValue(node, "SourceProperties.RasterYSize", "0"));
+    if (tile != nullptr && column_count > 0 && (tile->GetXSize() != column_count || tile->GetYSize() != row_count)) {
+      throw_error("source {} has {} x {} cells, but the mosaic declares {} x {}; rebuild it with gdalbuildvrt",
+                  CPLGetXMLValue(node, "SourceFilename", ""), tile->GetXSize(), tile->GetYSize(), column_count,
+                  row_count);
     }
   }
-  return names;
 }
 
 void check_projection_file(GDALDataset& dataset) {
   const std::filesystem::path path = std::filesystem::path(dataset.GetDescription()).replace_extension(".prj");
   const bool uses_projection_file = is_ascii_grid(dataset) || std::string_view(dataset.GetDriverName()) == "EHdr";
   if (uses_projection_file && dataset.GetSpatialRef() == nullptr && exists(path)) {
-    throw_error("{} is not a projection that GDAL reads; rewrite it with `gdalsrsinfo --single-line -o wkt_esri`",
-                path.string());
+    reject_projection_file(path);
   }
 }
 
 void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::path>& visited_paths) {
-  visited_paths.insert(std::filesystem::weakly_canonical(dataset.GetDescription()));
+  check_format(dataset.GetDriverName());
   check_raw_size(dataset);
   check_projection_file(dataset);
   const std::string format = dataset.GetDriverName();
@@ -173,8 +205,8 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
     if (const CPLStringList paths(dataset.GetFileList()); !paths.empty()) {
       check_netcdf_size(paths[0]);
     }
-  } else if (format == "GRIB") {
-    throw_error("GRIB is supported only for rainfall; convert the file with `cdo -f nc copy`");
+  } else if (format == "PCRaster") {
+    check_pcraster_size(dataset);
   } else if (format == "XYZ") {
     check_xyz_grid(dataset);
   }
@@ -184,27 +216,13 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
   if (auto* band = dynamic_cast<VRTRawRasterBand*>(dataset.GetRasterBand(1))) {
     check_raw_vrt_size(*band);
   }
-  for (const std::string& name : list_vrt_sources(dataset)) {
-    try {
-      if (!VSIIsLocal(name.c_str())) {
-        throw_error("input files have no network access, so use a local copy");
-      }
-      if (visited_paths.contains(std::filesystem::weakly_canonical(name))) {
-        continue;
-      }
-      const GDALDatasetUniquePtr source(GDALDataset::Open(name.c_str(), GDAL_OF_RASTER));
-      if (source == nullptr) {
-        // It is a sidecar file, or else reading the mosaic fails.
-        continue;
-      }
-      check_files_recursively(*source, visited_paths);
-      if (is_ascii_grid(*source)) {
-        read_ascii_grid(*source, false);
-      }
-    } catch (const std::runtime_error& error) {
-      throw_error("source {}: {}", name, error.what());
+  visit_vrt_sources(dataset, visited_paths, [&](GDALDataset& source) {
+    check_files_recursively(source, visited_paths);
+    if (is_ascii_grid(source)) {
+      read_ascii_grid(source, false);
     }
-  }
+  });
+  check_vrt_source_sizes(dataset);
 }
 
 }  // namespace
@@ -220,6 +238,10 @@ void check_netcdf_size(const std::string& path) {
     const BinaryFile file(path);
     file.check_range(0, NetcdfHeader(file).read_data_end());
   }
+}
+
+void reject_projection_file(const std::string& path) {
+  throw_error("{} is not a projection that GDAL reads; rewrite it with `gdalsrsinfo --single-line -o wkt_esri`", path);
 }
 
 void check_raster_files(GDALDataset& dataset) {

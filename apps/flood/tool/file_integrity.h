@@ -13,7 +13,9 @@ bool is_classic_netcdf(const std::string& path);
 /// Throws if `path` is a classic NetCDF file that is shorter than its header declares. HDF5 checks NetCDF-4 itself.
 void check_netcdf_size(const std::string& path);
 
-/// Checks the size of a raw or NetCDF raster, its projection file, and every source of a VRT mosaic.
+[[noreturn]] void reject_projection_file(const std::string& path);
+
+/// Checks a raster's format and size, its projection file, and every source of a VRT mosaic.
 void check_raster_files(GDALDataset& dataset);
 
 }  // namespace flood

@@ -1,5 +1,7 @@
 #include "tool/gdal_support.h"
 
+#include <vrtdataset.h>
+
 #include <cmath>
 #include <mutex>
 
@@ -19,6 +21,20 @@ std::vector<Value> read_box(GDALRasterBand& band, const Box& box, GDALDataType t
                          0, 0) == CE_None;
   });
   return values;
+}
+
+std::set<std::string> list_vrt_sources(GDALDataset& dataset) {
+  const CPLStringList paths(dataset.GetFileList());
+  std::set<std::string> names(paths.List(), paths.List() + paths.size());
+  // That list omits sources that are not paths, such as NETCDF:"file":variable.
+  auto* band = dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1));
+  for (int index = 0; band != nullptr && index < band->nSources; ++index) {
+    const auto* source = dynamic_cast<VRTSimpleSource*>(band->papoSources[index]);
+    if (source != nullptr && source->GetRasterBand() != nullptr && source->GetRasterBand()->GetDataset() != nullptr) {
+      names.insert(source->GetRasterBand()->GetDataset()->GetDescription());
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -68,6 +84,31 @@ GDALRasterBand& get_first_band(GDALDataset& dataset) {
     throw_error("band 1 holds the colours of an image; supply the raster of values from which it was drawn");
   }
   return band;
+}
+
+void visit_vrt_sources(GDALDataset& mosaic, std::set<std::filesystem::path>& visited_paths,
+                       const std::function<void(GDALDataset&)>& visit_source) {
+  visited_paths.insert(std::filesystem::weakly_canonical(mosaic.GetDescription()));
+  if (mosaic.GetRasterCount() == 0) {
+    return;
+  }
+  for (const std::string& name : list_vrt_sources(mosaic)) {
+    try {
+      if (!VSIIsLocal(name.c_str())) {
+        throw_error("input files have no network access, so use a local copy");
+      }
+      if (name.ends_with(".ovr") || name.ends_with(".msk") ||
+          !visited_paths.insert(std::filesystem::weakly_canonical(name)).second) {
+        continue;
+      }
+      // A file that does not open is a sidecar file, or else reading the mosaic fails.
+      if (const GDALDatasetUniquePtr source{GDALDataset::Open(name.c_str(), GDAL_OF_RASTER)}) {
+        visit_source(*source);
+      }
+    } catch (const std::runtime_error& error) {
+      throw_error("source {}: {}", name, error.what());
+    }
+  }
 }
 
 std::array<double, 6> get_transform(GDALDataset& dataset) {

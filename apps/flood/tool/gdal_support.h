@@ -4,6 +4,9 @@
 #include <gdal_priv.h>
 
 #include <array>
+#include <filesystem>
+#include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +24,9 @@ std::string identify_format(const std::string& name);
 GDALDatasetUniquePtr open_raster(const std::string& name);
 /// Refuses a colour image.
 GDALRasterBand& get_first_band(GDALDataset& dataset);
+/// Opens each source of a VRT that is not in `visited_paths`, and adds it to them. Errors get the source's name.
+void visit_vrt_sources(GDALDataset& mosaic, std::set<std::filesystem::path>& visited_paths,
+                       const std::function<void(GDALDataset&)>& visit_source);
 std::array<double, 6> get_transform(GDALDataset& dataset);
 /// Returns an empty string for an empty system.
 std::string format_wkt(const OGRSpatialReference& system);

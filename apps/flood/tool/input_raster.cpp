@@ -1,5 +1,7 @@
 #include "tool/input_raster.h"
 
+#include <absl/strings/ascii.h>
+
 #include <cfloat>
 #include <cmath>
 
@@ -7,6 +9,7 @@
 #include "tool/file_integrity.h"
 #include "tool/gdal_support.h"
 #include "tool/netcdf_grid.h"
+#include "tool/raster_unit.h"
 #include "tool/text_grid.h"
 
 namespace flood {
@@ -30,25 +33,48 @@ InputRaster open_netcdf_raster(const std::filesystem::path& path) {
     throw_error("the file has {} gridded variables; extract one with `ncks -v VARIABLE`", variables.size());
   }
   const NetcdfGrid grid(variables[0]);
-  if (grid.get_field_count() == 0) {
-    throw_error("the variable {} has no values", variables[0].get_name());
+  if (grid.get_field_count() != 1) {
+    throw_error("the variable {} has {} grids, but must have one; select it with `ncks -d DIMENSION,INDEX`",
+                variables[0].get_name(), grid.get_field_count());
+  }
+  if (absl::AsciiStrToLower(variables[0].get_text("positive")) == "down" ||
+      variables[0].get_text("standard_name").find("depth") != std::string::npos) {
+    reject_depth_values();
   }
   const auto& [columns, rows, system, is_in_metres] = grid.get_geometry();
   InputRaster raster{static_cast<int>(columns.size()), static_cast<int>(rows.size())};
   raster.georeference = {
       {columns[0].lower, get_even_cell_width(columns, 'x'), 0, -rows[0].lower, 0, -get_even_cell_width(rows, 'y')},
       format_wkt(system)};
-  if (const GDALMDArray& array = variables[0].get_array(); array.GetRawNoDataValue() != nullptr) {
-    raster.georeference.nodata_value = array.GetNoDataValueAsDouble();
+  if (const std::vector<double> values = variables[0].list_missing_values(); !values.empty()) {
+    raster.georeference.nodata_value = values[0];
   }
   if (!system.IsEmpty()) {
     raster.reference_system = system;
+  } else if (const double unit_m = grid.get_axis_unit_m(); unit_m < 1) {
+    // A raster in feet keeps its coordinates.
+    OGRSpatialReference& local_system = raster.reference_system.emplace();
+    local_system.SetLocalCS("unknown");
+    local_system.SetLinearUnits("foot", unit_m);
+    std::ranges::for_each(raster.georeference.transform, [unit_m](double& term) { term /= unit_m; });
   }
-  raster.unit = variables[0].get_text("units");
+  raster.unit = combine_with_vertical_unit(variables[0].get_text("units"), &system);
   raster.read_values = [grid, box = Box{{0, raster.column_count}, {0, raster.row_count}}] {
     return grid.read_field(0, box);
   };
   return raster;
+}
+
+/// GDAL's XYZ driver ignores a projection file.
+void read_xyz_projection(const std::filesystem::path& path, InputRaster& raster) {
+  CPLStringList lines(CSLLoad(path.c_str()));
+  OGRSpatialReference& system = raster.reference_system.emplace();
+  if (system.importFromESRI(lines.List()) != OGRERR_NONE) {
+    reject_projection_file(path);
+  }
+  system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  raster.georeference.projection_wkt = format_wkt(system);
+  raster.unit = combine_with_vertical_unit(raster.unit, &system);
 }
 
 }  // namespace
@@ -64,10 +90,13 @@ InputRaster open_input_raster(const std::filesystem::path& path) {
   if (const double nodata = band.GetNoDataValue(&has_nodata); has_nodata != 0) {
     raster.georeference.nodata_value = nodata;
   }
+  raster.unit = read_raster_unit(*dataset);
+  const std::filesystem::path projection_path = std::filesystem::path(path).replace_extension(".prj");
   if (const OGRSpatialReference* system = dataset->GetSpatialRef()) {
     raster.reference_system = *system;
+  } else if (std::string_view(dataset->GetDriverName()) == "XYZ" && exists(projection_path)) {
+    read_xyz_projection(projection_path, raster);
   }
-  raster.unit = band.GetUnitType();
   raster.read_values = [dataset, &band] {
     check_raster_files(*dataset);
     return is_ascii_grid(*dataset) ? read_ascii_grid(*dataset)

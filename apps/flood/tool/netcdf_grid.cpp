@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "tool/error.h"
+#include "tool/netcdf_mapping.h"
 #include "tool/terrain_units.h"
 
 namespace flood {
@@ -91,80 +92,18 @@ std::optional<NetcdfVariable> find_grid_mapping(const NetcdfVariable& variable, 
   return variable.find_variable(name);
 }
 
-double get_parameter(const NetcdfVariable& mapping, const char* name, double default_value = 0) {
-  const std::vector<double> values = mapping.get_numbers(name);
-  return values.empty() ? default_value : values[0];
-}
-
-OGRSpatialReference read_ellipsoid(const NetcdfVariable& mapping) {
-  const double radius_m = get_parameter(mapping, "semi_major_axis", get_parameter(mapping, "earth_radius"));
-  if (radius_m <= 0) {
-    return OGRSpatialReference(SRS_WKT_WGS84_LAT_LONG);
-  }
-  const double inverse_flattening = OSRCalcInvFlattening(radius_m, get_parameter(mapping, "semi_minor_axis", radius_m));
-  OGRSpatialReference system;
-  system.SetGeogCS("unknown", nullptr, "Spheroid", radius_m,
-                   get_parameter(mapping, "inverse_flattening", inverse_flattening), nullptr,
-                   get_parameter(mapping, "longitude_of_prime_meridian"));
-  return system;
-}
-
-OGRSpatialReference get_gdal_system(const NetcdfVariable& variable) {
-  const std::shared_ptr<OGRSpatialReference> system = variable.get_array().GetSpatialRef();
-  return system == nullptr ? OGRSpatialReference() : *system;
-}
-
-/// Returns the system that the CF parameters of `mapping` define, in metres if it is projected.
-OGRSpatialReference build_cf_system(const NetcdfVariable& variable, const NetcdfVariable& mapping, double axis_unit_m) {
-  const std::string name = mapping.get_text("grid_mapping_name");
-  const std::vector<double> parallels = mapping.get_numbers("standard_parallel");
-  const double easting = get_parameter(mapping, "false_easting");
-  const double northing = get_parameter(mapping, "false_northing");
-  OGRSpatialReference system = read_ellipsoid(mapping);
-  if (name == "lambert_conformal_conic" && parallels.size() == 1 &&
-      mapping.get_numbers("scale_factor_at_projection_origin").empty()) {
-    // GDAL 3.6 makes the cone tangent at the origin, instead of at the standard parallel.
-    system.SetLCC(parallels[0], parallels[0], get_parameter(mapping, "latitude_of_projection_origin"),
-                  get_parameter(mapping, "longitude_of_central_meridian"), easting, northing);
-  } else if (name == "rotated_latitude_longitude") {
-    // GDAL 3.6 ignores the rotation if the mapping has no ellipsoid.
-    system.SetDerivedGeogCRSWithPoleRotationNetCDFCFConvention(
-        "Rotated pole", get_parameter(mapping, "grid_north_pole_latitude"),
-        get_parameter(mapping, "grid_north_pole_longitude"), get_parameter(mapping, "north_pole_grid_longitude"));
-  } else {
-    system = get_gdal_system(variable);
-  }
-  // CF gives the false origin in the unit of the axes, but many files in kilometres give it in metres.
-  constexpr double kMaxFalseOriginM = 65e6;
-  if (system.IsProjected() != 0 && axis_unit_m != 1 &&
-      std::max(std::abs(easting), std::abs(northing)) * axis_unit_m < kMaxFalseOriginM) {
-    system.SetProjParm(SRS_PP_FALSE_EASTING, easting * axis_unit_m);
-    system.SetProjParm(SRS_PP_FALSE_NORTHING, northing * axis_unit_m);
-  }
-  return system;
-}
-
 OGRSpatialReference read_reference_system(const NetcdfVariable& variable, const HorizontalCoordinate& x) {
   const std::optional<double> unit_m = parse_length_unit_m(x.variable.get_text("units"));
   const bool has_longitudes = x.kind == AxisKind::kGeographic && !unit_m;
   const std::optional<NetcdfVariable> mapping = find_grid_mapping(variable, x.variable.get_array().GetName());
-  const bool has_wkt = mapping && !(mapping->get_text("crs_wkt").empty() && mapping->get_text("spatial_ref").empty());
-  const bool has_parameters = mapping && !mapping->get_text("grid_mapping_name").empty();
-  OGRSpatialReference system = mapping && has_parameters && !has_wkt
-                                   ? build_cf_system(variable, *mapping, unit_m.value_or(1))
-                                   : get_gdal_system(variable);
-  if (mapping) {
-    // For an unknown grid_mapping_name, GDAL returns nothing, or only the ellipsoid.
-    const auto is_unknown = [&] { return system.IsEmpty() ? !has_longitudes : unit_m && system.IsGeographic() != 0; };
-    for (const char* attribute : {"epsg_code", "proj4", "proj4_params", "proj4text", "proj4string"}) {
-      if (const std::string text = mapping->get_text(attribute); is_unknown() && !text.empty()) {
-        system.SetFromUserInput(text.c_str(), OGRSpatialReference::SET_FROM_USER_INPUT_LIMITATIONS_get());
-      }
-    }
-    if (is_unknown() && (has_wkt || has_parameters)) {
-      throw_error("the projection of the grid mapping {} is unknown; give it a valid attribute crs_wkt",
-                  mapping->get_name());
-    }
+  const std::string name = mapping ? mapping->get_text("grid_mapping_name") : "";
+  // A file that was regridded to longitudes may keep the mapping of its former projection.
+  const bool is_obsolete =
+      has_longitudes && !name.empty() && name != "latitude_longitude" && !name.starts_with("rotated");
+  OGRSpatialReference system = mapping && !is_obsolete ? read_grid_mapping(*mapping, unit_m) : OGRSpatialReference();
+  // GDAL knows attributes other than grid_mapping that name a system.
+  if (const auto named_system = mapping ? nullptr : variable.get_array().GetSpatialRef()) {
+    system = *named_system;
   }
   if (x.kind == AxisKind::kRotated && system.IsDerivedGeographic() == 0) {
     throw_error("the coordinate {} is rotated, but no grid_mapping gives the pole", x.variable.get_name());
@@ -213,6 +152,21 @@ GridAxis infer_cell_bounds(const std::vector<double>& centres) {
   return axis;
 }
 
+/// Returns the two bounds of each value in the coordinate's unit, or nothing if the file has none.
+std::vector<double> read_axis_bounds(const NetcdfVariable& coordinate) {
+  const std::optional<NetcdfVariable> variable = coordinate.find_bounds();
+  if (!variable) {
+    return {};
+  }
+  std::vector<double> bounds = variable->read_coordinates();
+  const std::optional<double> coordinate_unit_m = parse_length_unit_m(coordinate.get_text("units"));
+  if (const auto unit_m = parse_length_unit_m(variable->get_text("units")); unit_m && coordinate_unit_m) {
+    std::ranges::transform(bounds, bounds.begin(),
+                           [scale = *unit_m / *coordinate_unit_m](double bound) { return bound * scale; });
+  }
+  return bounds;
+}
+
 /// Multiplies the coordinates by `scale`. Sets `is_reversed` if they then decrease.
 GridAxis read_axis(const NetcdfVariable& coordinate, double scale, bool is_longitude, bool& is_reversed) {
   const auto convert_value = [&](double value, double nearby_value) {
@@ -225,7 +179,7 @@ GridAxis read_axis(const NetcdfVariable& coordinate, double scale, bool is_longi
   for (size_t index = 0; index < centres.size(); ++index) {
     centres[index] = convert_value(centres[index], centres[may_wrap && index > 0 ? index - 1 : index]);
   }
-  std::vector<double> bounds = coordinate.read_bounds();
+  std::vector<double> bounds = read_axis_bounds(coordinate);
   is_reversed = centres.front() > centres.back();
   if (is_reversed) {
     std::ranges::reverse(centres);
@@ -266,7 +220,10 @@ NetcdfGrid::NetcdfGrid(NetcdfVariable variable) : variable_(std::move(variable))
   x_.dimension = x.dimension;
   y_.dimension = y.dimension;
   const OGRSpatialReference& system = geometry_.reference_system = read_reference_system(variable_, x);
-  geometry_.is_in_metres = system.IsEmpty() && parse_length_unit_m(x.variable.get_text("units"));
+  const std::optional<double> unit_m =
+      system.IsEmpty() ? parse_length_unit_m(x.variable.get_text("units")) : std::nullopt;
+  geometry_.is_in_metres = unit_m.has_value();
+  axis_unit_m_ = unit_m.value_or(1);
   geometry_.columns =
       read_axis(x.variable, get_axis_scale(x.variable, system), system.IsGeographic() != 0, x_.is_reversed);
   geometry_.rows = read_axis(y.variable, -get_axis_scale(y.variable, system), false, y_.is_reversed);

@@ -12,6 +12,8 @@ class NetcdfGrid {
   explicit NetcdfGrid(NetcdfVariable variable);
 
   [[nodiscard]] const GridGeometry& get_geometry() const { return geometry_; }
+  /// Returns the unit from which a geometry that `is_in_metres` was converted, and otherwise 1.
+  [[nodiscard]] double get_axis_unit_m() const { return axis_unit_m_; }
   [[nodiscard]] bool is_horizontal(size_t dimension) const {
     return dimension == x_.dimension || dimension == y_.dimension;
   }
@@ -31,6 +33,7 @@ class NetcdfGrid {
 
   NetcdfVariable variable_;
   GridGeometry geometry_;
+  double axis_unit_m_ = 1;
   AxisLayout x_;
   AxisLayout y_;
 };

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "tool/error.h"
+#include "tool/time_axis.h"
 
 namespace flood {
 namespace {
@@ -47,11 +48,15 @@ absl::Time parse_epoch(const NetcdfVariable& coordinate, const std::string& text
   const absl::CivilSecond epoch(get_field(1), get_field(2), get_field(3), get_field(4), get_field(5), get_field(6));
   // The standard calendar is Julian before this year.
   constexpr int kMinYear = 1583;
-  if (epoch.month() != get_field(2) || (epoch.year() < kMinYear && calendar != "proleptic_gregorian")) {
-    throw_error("the units \"{}\" of the coordinate {} need a Gregorian date such as 2024-05-31 18:00:00",
-                coordinate.get_text("units"), coordinate.get_name());
-  }
   const int offset_minutes = (match[7] == "-" ? -1 : 1) * (60 * get_field(8) + get_field(9));
+  // Without a sign or a preceding time, UDUNITS reads the digits as a time of day, and cftime ignores them.
+  const bool has_valid_offset =
+      offset_minutes == 0 || (match[4].matched && match[7] != " " && is_utc_offset(absl::Minutes(offset_minutes)));
+  if (epoch.month() != get_field(2) || get_field(4) > 24 || epoch.minute() != get_field(5) || !has_valid_offset ||
+      (epoch.year() < kMinYear && calendar != "proleptic_gregorian")) {
+    throw_error("the epoch \"{}\" of the coordinate {} must be a Gregorian date such as 2024-05-31 18:00:00", text,
+                coordinate.get_name());
+  }
   return absl::FromCivil(epoch, absl::UTCTimeZone()) - absl::Minutes(offset_minutes);
 }
 
@@ -132,7 +137,7 @@ std::vector<TimeCoordinate> select_time_terms(const NetcdfVariable& variable) {
         })) {
       return {valid->dimensions.empty() ? reference.value_or(*valid) : *valid, *lead};
     }
-    if (reference && valid->variable.read_bounds().empty() && !lead->variable.read_bounds().empty()) {
+    if (reference && !valid->variable.find_bounds() && lead->variable.find_bounds()) {
       return {*reference, *lead};
     }
   }
@@ -169,6 +174,30 @@ std::string find_time_method(const NetcdfVariable& variable, const std::vector<T
   return method;
 }
 
+/// Returns the bounds in the units of `term`. xarray gives them a unit and an epoch of their own.
+std::vector<double> read_time_bounds(const NetcdfVariable& variable, const TimeCoordinate& term) {
+  const std::optional<NetcdfVariable> bounds = term.variable.find_bounds();
+  if (!bounds) {
+    return {};
+  }
+  const std::optional<TimeCoordinate> encoding =
+      bounds->get_text("units").empty() ? term : identify_time(variable, *bounds);
+  if (!encoding || (encoding->epoch_text.empty() ? !term.epoch_text.empty() && encoding->unit_s != term.unit_s
+                                                 : term.epoch_text.empty())) {
+    throw_error("the units \"{}\" of the bounds {} do not match those of {}; correct them with ncatted",
+                bounds->get_text("units"), bounds->get_name(), term.variable.get_name());
+  }
+  const double shift_s = encoding->epoch_text.empty()
+                             ? 0
+                             : absl::ToDoubleSeconds(parse_epoch(term.variable, encoding->epoch_text) -
+                                                     parse_epoch(term.variable, term.epoch_text));
+  std::vector<double> values = bounds->read_coordinates();
+  std::ranges::transform(values, values.begin(), [&, unit_s = encoding->unit_s](double value) {
+    return (value * unit_s + shift_s) / term.unit_s;
+  });
+  return values;
+}
+
 }  // namespace
 
 NetcdfTimes read_netcdf_times(const NetcdfVariable& variable) {
@@ -196,7 +225,7 @@ NetcdfTimes read_netcdf_times(const NetcdfVariable& variable) {
   for (const TimeCoordinate& term : terms) {
     const std::vector<double> values = term.variable.read_coordinates();
     const std::vector<double> bounds =
-        times.is_statistic && &term == &terms.back() ? term.variable.read_bounds() : std::vector<double>();
+        times.is_statistic && &term == &terms.back() ? read_time_bounds(variable, term) : std::vector<double>();
     times.intervals.resize(std::max(values.size(), times.intervals.size()), NetcdfTimes::Interval(times.intervals[0]));
     for (size_t index = 0; index < times.intervals.size(); ++index) {
       const size_t offset = index % values.size();

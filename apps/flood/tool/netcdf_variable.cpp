@@ -1,6 +1,7 @@
 #include "tool/netcdf_variable.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -16,14 +17,38 @@ namespace flood {
 namespace {
 
 constexpr size_t kMaxCoordinateCount = 10'000'000;
-/// Values that were never written have the default fill value.
-constexpr std::array<const char*, 2> kArrayOptions = {"USE_DEFAULT_FILL_AS_NODATA=YES", nullptr};
+
+/// Returns libnetcdf's fill value, which values that were never written have. GDAL reports 0 instead for a variable
+/// in no-fill mode. Bytes have none that a reader may assume.
+std::optional<double> get_default_fill_value(GDALDataType type, bool is_stored_signed) {
+  if (GDALDataTypeIsFloating(type) != 0) {
+    return 9.9692099683868690e+36;
+  }
+  const int bit_count = GDALGetDataTypeSizeBits(type);
+  if (bit_count <= 8) {
+    return std::nullopt;
+  }
+  return is_stored_signed ? 1 - std::ldexp(1, bit_count - 1) : std::ldexp(1, bit_count) - 1;
+}
+
+bool has_unsigned_attribute(const NetcdfVariable& variable) {
+  return absl::AsciiStrToLower(variable.get_text("_Unsigned")) == "true";
+}
+
+/// GDAL's multidimensional API widens signed bytes to 16 bits, and its classic API does not.
+bool is_stored_as_byte(const GDALMDArray& array) {
+  const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
+  const GDALDatasetUniquePtr dataset(GDALDataset::Open(
+      fmt::format("NETCDF:\"{}\":{}", array.GetFilename(), array.GetFullName()).c_str(), GDAL_OF_RASTER));
+  return dataset != nullptr && dataset->GetRasterCount() > 0 &&
+         GDALGetDataTypeSizeBits(dataset->GetRasterBand(1)->GetRasterDataType()) == 8;
+}
 
 void append_variables(const std::shared_ptr<GDALGroup>& root, const GDALGroup& group,
                       std::vector<NetcdfVariable>& variables) {
   constexpr std::array<const char*, 3> kListOptions = {"SHOW_COORDINATES=NO", "SHOW_BOUNDS=NO", nullptr};
   for (const std::string& name : group.GetMDArrayNames(kListOptions.data())) {
-    const std::shared_ptr<GDALMDArray> array = group.OpenMDArray(name, kArrayOptions.data());
+    const std::shared_ptr<GDALMDArray> array = group.OpenMDArray(name);
     if (array != nullptr && array->GetDimensionCount() >= 2 && array->GetDataType().GetClass() == GEDTC_NUMERIC) {
       variables.emplace_back(root, array);
     }
@@ -64,14 +89,23 @@ std::string NetcdfVariable::get_text(const std::string& attribute) const {
 
 std::vector<double> NetcdfVariable::get_numbers(const std::string& attribute) const {
   const std::shared_ptr<GDALAttribute> value = array_->GetAttribute(attribute);
-  const bool is_numeric = value != nullptr && (value->GetDataType().GetClass() == GEDTC_NUMERIC ||
-                                               CPLGetValueType(get_text(attribute).c_str()) != CPL_VALUE_STRING);
-  return is_numeric ? value->ReadAsDoubleArray() : std::vector<double>();
+  if (value != nullptr && value->GetDataType().GetClass() == GEDTC_NUMERIC) {
+    return value->ReadAsDoubleArray();
+  }
+  const std::string text = get_text(attribute);
+  std::vector<double> numbers;
+  for (const absl::string_view word : absl::StrSplit(text, absl::ByAnyChar(" ,"), absl::SkipEmpty())) {
+    if (!absl::SimpleAtod(word, &numbers.emplace_back())) {
+      throw_error("the attribute {} of {} is \"{:.40}\", but must be a number; correct it with ncatted", attribute,
+                  get_name(), text);
+    }
+  }
+  return numbers;
 }
 
 std::optional<NetcdfVariable> NetcdfVariable::find_variable(const std::string& name) const {
   const std::string group = std::filesystem::path(array_->GetFullName()).parent_path();
-  const auto array = name.empty() ? nullptr : root_->ResolveMDArray(name, group, kArrayOptions.data());
+  const auto array = name.empty() ? nullptr : root_->ResolveMDArray(name, group);
   return array == nullptr ? std::nullopt : std::optional(NetcdfVariable(root_, array));
 }
 
@@ -96,24 +130,54 @@ std::vector<NetcdfVariable> NetcdfVariable::list_coordinates() const {
   return coordinates;
 }
 
+std::vector<double> NetcdfVariable::list_missing_values() const {
+  std::vector<double> values = get_numbers("_FillValue");
+  const GDALDataType type = array_->GetDataType().GetNumericDataType();
+  const std::optional<double> default_value =
+      values.empty() ? get_default_fill_value(type, GDALDataTypeIsSigned(type) != 0 || has_unsigned_attribute(*this))
+                     : std::nullopt;
+  std::ranges::copy(get_numbers("missing_value"), std::back_inserter(values));
+  if (default_value) {
+    values.push_back(*default_value);
+  }
+  return values;
+}
+
+/// Readers disagree on whether the default fill value of a byte is missing.
+void NetcdfVariable::check_unwritten_bytes(const std::vector<double>& stored_values) const {
+  const GDALDataType type = array_->GetDataType().GetNumericDataType();
+  const double fill_value = type == GDT_Byte ? 255 : -127;
+  if (std::ranges::count(stored_values, fill_value) > 0 && get_numbers("_FillValue").empty() &&
+      std::ranges::count(list_missing_values(), fill_value) == 0 &&
+      (type == GDT_Byte || (type == GDT_Int16 && is_stored_as_byte(*array_)))) {
+    throw_error("the byte {} in {} may be a value or unwritten; give the variable a _FillValue with ncatted",
+                fill_value, get_name());
+  }
+}
+
 void NetcdfVariable::unpack_values(std::vector<double>& values) const {
+  check_unwritten_bytes(values);
+  const auto read_attribute = [this](const char* name, size_t count) {
+    std::vector<double> numbers = get_numbers(name);
+    if (!numbers.empty() && numbers.size() != count) {
+      throw_error("the attribute {} of {} has {} values, but must have {}; correct it with ncatted", name, get_name(),
+                  numbers.size(), count);
+    }
+    return numbers;
+  };
   const GDALDataType type = array_->GetDataType().GetNumericDataType();
   const bool is_integer = GDALDataTypeIsInteger(type) != 0;
-  const double modulus =
-      is_integer && get_text("_Unsigned") == "true" ? std::ldexp(1, GDALGetDataTypeSizeBits(type)) : 0;
+  const double modulus = is_integer && has_unsigned_attribute(*this) ? std::ldexp(1, GDALGetDataTypeSizeBits(type)) : 0;
   const auto convert_to_stored = [&](double value) {
     return type == GDT_Float32 ? GDALAdjustValueToDataType(type, value, nullptr, nullptr)
                                : value + (value < 0 ? modulus : 0);
   };
-  std::vector<double> missing_values = get_numbers("missing_value");
-  if (array_->GetRawNoDataValue() != nullptr) {
-    missing_values.push_back(array_->GetNoDataValueAsDouble());
-  }
+  std::vector<double> missing_values = list_missing_values();
   std::ranges::transform(missing_values, missing_values.begin(), convert_to_stored);
-  const double scale = array_->GetScale();
-  const double offset = array_->GetOffset();
+  const double scale = read_attribute("scale_factor", 1).empty() ? 1 : get_numbers("scale_factor")[0];
+  const double offset = read_attribute("add_offset", 1).empty() ? 0 : get_numbers("add_offset")[0];
   const auto get_limit = [&](const char* name, size_t range_index) -> double {
-    const char* attribute = get_numbers("valid_range").size() == 2 ? "valid_range" : name;
+    const char* attribute = read_attribute("valid_range", 2).empty() ? name : "valid_range";
     const std::vector<double> limits = get_numbers(attribute);
     if (limits.empty()) {
       return NAN;
@@ -163,8 +227,8 @@ std::vector<double> NetcdfVariable::read_coordinates() const {
   return values;
 }
 
-std::vector<double> NetcdfVariable::read_bounds() const {
-  const std::optional<NetcdfVariable> bounds = find_variable(get_text("bounds"));
+std::optional<NetcdfVariable> NetcdfVariable::find_bounds() const {
+  std::optional<NetcdfVariable> bounds = find_variable(get_text("bounds"));
   if (!bounds) {
     return {};
   }
@@ -174,7 +238,7 @@ std::vector<double> NetcdfVariable::read_bounds() const {
     throw_error("the bounds {} must have the dimensions of {}, followed by one of length 2", bounds->get_name(),
                 get_name());
   }
-  return bounds->read_coordinates();
+  return bounds;
 }
 
 std::vector<NetcdfVariable> list_netcdf_variables(const std::filesystem::path& path) {

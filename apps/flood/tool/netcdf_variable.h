@@ -24,7 +24,7 @@ class NetcdfVariable {
   /// Returns the index of `dimension` among this variable's.
   [[nodiscard]] std::optional<size_t> find_dimension(const GDALDimension& dimension) const;
 
-  /// These return an empty value if the attribute is absent.
+  /// These return an empty value if the attribute is absent. get_numbers throws if it is text other than numbers.
   [[nodiscard]] std::string get_text(const std::string& attribute) const;
   [[nodiscard]] std::vector<double> get_numbers(const std::string& attribute) const;
 
@@ -38,10 +38,13 @@ class NetcdfVariable {
                                                 const std::vector<size_t>& counts) const;
   /// Returns all values. Throws if one is missing.
   [[nodiscard]] std::vector<double> read_coordinates() const;
-  /// Returns the two bounds of each value, or nothing if the file has none.
-  [[nodiscard]] std::vector<double> read_bounds() const;
+  /// Returns the variable with the two bounds of each value. It may have units of its own.
+  [[nodiscard]] std::optional<NetcdfVariable> find_bounds() const;
+  /// Returns the stored values that mean a missing one: _FillValue, missing_value, and the default of _FillValue.
+  [[nodiscard]] std::vector<double> list_missing_values() const;
 
  private:
+  void check_unwritten_bytes(const std::vector<double>& stored_values) const;
   void unpack_values(std::vector<double>& values) const;
 
   std::shared_ptr<GDALGroup> root_;

@@ -1,15 +1,13 @@
 #include "tool/rainfall_grid.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <cmath>
-#include <map>
 
 #include "model/units.h"
 #include "tool/error.h"
 #include "tool/input_sandbox.h"
 #include "tool/netcdf_variable.h"
+#include "tool/rain_unit.h"
 #include "tool/rainfall_bands.h"
 #include "tool/rainfall_file.h"
 #include "tool/rainfall_intervals.h"
@@ -24,37 +22,16 @@ constexpr size_t kMaxMemberSampleCount = 4'000'000;
 /// Lossy packing makes running totals decrease, and zeros negative, by up to about this.
 constexpr double kPackingErrorMm = 0.1;
 
-struct Encoding {
-  double scale = 1;  ///< To mm/h or mm.
-  bool is_rate = false;
-};
-
-/// Parses a depth, optionally divided by a duration, such as "mm/h" or "kg m-2 s-1".
-Encoding parse_rain_unit(const std::string& unit) {
-  static const std::map<std::string, double> kDepthsMm = {{"mm", 1},   {"kgm-2", 1}, {"kg/m2", 1},   {"cm", 10},
-                                                          {"m", 1000}, {"in", 25.4}, {"inch", 25.4}, {"inches", 25.4}};
-  static const std::map<std::string, double> kDurationsS = {{"s", 1},       {"min", 60},  {"h", 3600},   {"hr", 3600},
-                                                            {"hour", 3600}, {"d", 86400}, {"day", 86400}};
-  std::string key = absl::AsciiStrToLower(unit);
-  std::erase_if(key,
-                [](char character) { return std::string_view(" []()^*.").find(character) != std::string_view::npos; });
-  for (const auto& [depth, depth_mm] : kDepthsMm) {
-    if (key == depth) {
-      return {depth_mm};
-    }
-    const std::string suffix = key.starts_with(depth) ? key.substr(depth.size()) : "";
-    for (const auto& [duration, duration_s] : kDurationsS) {
-      if (suffix == "/" + duration || suffix == duration + "-1" || (depth == "kg/m2" && suffix == duration)) {
-        return {depth_mm * 3600 / duration_s, true};
-      }
-    }
+RainUnit parse_rain_unit(const std::string& unit) {
+  if (const std::optional<RainUnit> encoding = find_rain_unit(unit)) {
+    return *encoding;
   }
   throw_error(R"(the unit "{}" is unknown; set unit to "mm/h", "mm/s", "m/s", "mm" or "m")", unit);
 }
 
-Encoding select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
+RainUnit select_encoding(const RainfallBands& file, const RainfallGridOptions& options) {
   const std::string& unit = options.unit.empty() ? file.unit : options.unit;
-  Encoding encoding = parse_rain_unit(unit);
+  RainUnit encoding = parse_rain_unit(unit);
   if (file.is_accumulated && encoding.is_rate && options.unit.empty()) {
     encoding = {encoding.scale / 3600};
   }
@@ -133,7 +110,7 @@ void check_repeated_bands(std::span<const RainfallBand> bands, bool has_interval
   }
 }
 
-std::vector<RainSample> read_member(std::span<const RainInterval> intervals, const Encoding& encoding,
+std::vector<RainSample> read_member(std::span<const RainInterval> intervals, const RainUnit& encoding,
                                     const Window& window, double duration_s) {
   const size_t cell_count = window.box.get_cell_count();
   if (cell_count * intervals.size() > kMaxMemberSampleCount) {
@@ -177,7 +154,7 @@ RainfallGrid read_members(const std::filesystem::path& path, const RainfallGridO
                           TimeAxis& axis, std::vector<std::string>& warnings) {
   RainfallBands file =
       is_netcdf_file(path) ? list_netcdf_bands(path, options) : list_grib_bands(path, options.variable);
-  const Encoding encoding = select_encoding(file, options);
+  const RainUnit encoding = select_encoding(file, options);
   RainfallGrid grid{.declared_member_count = file.declared_member_count};
   const Window window = map_terrain(file, terrain, grid.cell_indexes);
   grid.cell_count = static_cast<int>(window.box.get_cell_count());

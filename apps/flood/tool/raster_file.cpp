@@ -6,6 +6,7 @@
 #include "tool/gdal_support.h"
 #include "tool/input_raster.h"
 #include "tool/input_sandbox.h"
+#include "tool/rain_unit.h"
 
 namespace flood {
 namespace {
@@ -51,7 +52,8 @@ void check_same_grid(const InputRaster& raster, const Terrain& terrain) {
                 describe_grid(column_count, row_count, actual),
                 describe_grid(terrain.grid.column_count, terrain.grid.row_count, expected));
   }
-  if (raster.reference_system && !terrain.georeference.projection_wkt.empty()) {
+  if (raster.reference_system && raster.reference_system->IsLocal() == 0 &&
+      !terrain.georeference.projection_wkt.empty()) {
     std::array systems = {*raster.reference_system, OGRSpatialReference(terrain.georeference.projection_wkt.c_str())};
     for (OGRSpatialReference& system : systems) {
       system.StripVertical();
@@ -62,6 +64,25 @@ void check_same_grid(const InputRaster& raster, const Terrain& terrain) {
                   systems[0].GetName(), systems[1].GetName());
     }
   }
+}
+
+double get_unit_scale(const std::string& unit, RasterQuantity quantity) {
+  // A raster of any quantity that was derived from the terrain may keep the terrain's unit.
+  if (unit.empty() || parse_unit(unit) == Unit::kMetre) {
+    return 1;
+  }
+  const bool is_rate = quantity == RasterQuantity::kRateMmPerH;
+  const std::optional<RainUnit> rain_unit = find_rain_unit(unit);
+  if (is_rate && rain_unit && rain_unit->is_rate) {
+    return rain_unit->scale;
+  }
+  // The name of a datum may follow, as in "m AOD".
+  if (is_rate || rain_unit || parse_unit(unit.substr(0, unit.find(' '))) != Unit::kMetre ||
+      unit.find(" or ") != std::string::npos) {
+    throw_error("the unit is {}, but must be {}; convert the values with gdal_calc.py", unit,
+                is_rate ? "a rate such as mm/h" : "metres");
+  }
+  return 1;
 }
 
 std::vector<float> read_manning_values(const InputRaster& raster, const Terrain& terrain) {
@@ -111,15 +132,15 @@ size_t count_raster_cells(const std::filesystem::path& path) {
 }
 
 std::vector<double> read_raster_on_terrain(const std::string& description, const std::filesystem::path& path,
-                                           const Terrain& terrain, std::vector<std::string>& warnings) {
+                                           RasterQuantity quantity, const Terrain& terrain,
+                                           std::vector<std::string>& warnings) {
   std::vector<double> values;
   run_input_reader(description, warnings, [&] {
     const InputRaster raster = open_input_raster(path);
     check_same_grid(raster, terrain);
-    if (const std::optional<Unit> unit = parse_unit(raster.unit); unit && unit != Unit::kMetre) {
-      throw_error("the unit is {}, but must be metric; convert the values with gdal_calc.py", raster.unit);
-    }
+    const double scale = get_unit_scale(raster.unit, quantity);
     values = raster.read_values();
+    std::ranges::for_each(values, [scale](double& value) { value *= scale; });
   });
   return values;
 }

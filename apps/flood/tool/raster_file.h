@@ -15,9 +15,12 @@ Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& unit
 
 size_t count_raster_cells(const std::filesystem::path& path);
 
+enum class RasterQuantity : uint8_t { kElevationM, kRateMmPerH };
+
 /// Reads band 1, which must have the grid of `terrain`, with NaN for NODATA. `description` starts each message.
 std::vector<double> read_raster_on_terrain(const std::string& description, const std::filesystem::path& path,
-                                           const Terrain& terrain, std::vector<std::string>& warnings);
+                                           RasterQuantity quantity, const Terrain& terrain,
+                                           std::vector<std::string>& warnings);
 
 inline constexpr double kMinManningN = 0.01;
 inline constexpr double kMaxManningN = 1;

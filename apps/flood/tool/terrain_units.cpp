@@ -1,6 +1,7 @@
 #include "tool/terrain_units.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <ogr_spatialref.h>
 
 #include <cmath>
@@ -72,9 +73,12 @@ std::optional<Unit> parse_unit(const std::string& name) {
                                                      {"feet", Unit::kFoot},
                                                      {"us survey foot", Unit::kUsSurveyFoot},
                                                      {"us survey feet", Unit::kUsSurveyFoot},
+                                                     {"us ft", Unit::kUsSurveyFoot},
+                                                     {"ftus", Unit::kUsSurveyFoot},
+                                                     {"foot us", Unit::kUsSurveyFoot},
                                                      {"degree", Unit::kDegree},
                                                      {"degrees", Unit::kDegree}};
-  const auto entry = kUnits.find(absl::AsciiStrToLower(name));
+  const auto entry = kUnits.find(absl::StrReplaceAll(absl::AsciiStrToLower(name), {{"_", " "}, {"-", " "}}));
   return entry == kUnits.end() ? std::nullopt : std::optional(entry->second);
 }
 
@@ -122,9 +126,6 @@ double get_metres_per_vertical_unit(const std::string& band_unit, const OGRSpati
       throw_error("the elevation unit \"{}\" is unknown; set vertical_unit = \"metre\" or \"foot\"", band_unit);
     }
     return get_metres_per_unit(*unit);
-  }
-  if (reference_system != nullptr && reference_system->IsVertical() != 0) {
-    return reference_system->GetTargetLinearUnits("VERT_CS");
   }
   if (get_metres_per_horizontal_unit(reference_system, units).value_or(1) != 1) {
     throw_error(

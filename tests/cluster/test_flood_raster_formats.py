@@ -1,0 +1,163 @@
+"""Each supported raster format gives its elevations in their declared unit, and is refused if it is truncated."""
+
+import json
+import struct
+
+import numpy
+import pytest
+from osgeo import gdal
+
+from flood_files import parse_system, run_basin, write_level_terrain
+from test_flood_rasters import run_terrain
+
+ELEVATIONS = numpy.random.default_rng(1).integers(1, 200, (121, 121))
+# The file to open, and the one with the values if that is another.
+FORMATS = {
+    "AAIGrid": "a.asc",
+    "AIG": "a/hdr.adf a/w001001.adf",
+    "BT": "a.bt",
+    "DTED": "a.dt0",
+    "EHdr": "a.bil",
+    "ENVI": "a.dat",
+    "ERS": "a.ers a",
+    "GPKG": "a.gpkg",
+    "GS7BG": "a.grd",
+    "GSAG": "a.grd",
+    "GSBG": "a.grd",
+    "GTiff": "a.tif",
+    "HFA": "a.img",
+    "ILWIS": "a.mpr a.mp#",
+    "JP2OpenJPEG": "a.jp2",
+    "PCRaster": "a.map",
+    "PNG": "a.png",
+    "RRASTER": "a.grd a.gri",
+    "RST": "a.rst",
+    "SAGA": "a.sdat",
+    "SRTMHGT": "N00E009.hgt",
+    "USGSDEM": "a.dem",
+}
+OPTIONS = {
+    "JP2OpenJPEG": "-co REVERSIBLE=YES -co QUALITY=100",
+    "PCRaster": "-ot Float32 -mo PCRASTER_VALUESCALE=VS_SCALAR",
+    "PNG": "-ot UInt16",
+}
+
+
+def write_arcinfo_grid(directory, values, transform):
+    """GDAL does not write this format. The grid is one uncompressed tile of floats."""
+    size, (west, step, _, north, _, _) = len(values), transform
+    word_count = 2 * values.size
+    magic = struct.pack(">2i16x", 0x270A, -1004)
+    files = {
+        "hdr": struct.pack(">16s2i232x2d16x5i", b"GRID1.2", 2, 0, step, step, 1, 1, size, 1, size),
+        "dblbnd": struct.pack(">4d", west, north - size * step, west + size * step, north),
+        "sta": struct.pack(">4d", values.min(), values.max(), values.mean(), values.std()),
+        "w001001x": magic + struct.pack(">i72x2i", 54, 50, word_count),
+        "w001001": magic + struct.pack(">i72xH", 51 + word_count, word_count) + values.astype(">f4").tobytes(),
+    }
+    directory.mkdir()
+    for name, content in files.items():
+        (directory / f"{name}.adf").write_bytes(content)
+
+
+def read_elevations_m(directory, name, points=((500_005, 4_399_995),), settings=""):
+    (directory / "rain.csv").write_text("time_s,rain_mm_per_h\n0,0\n")
+    gauges = "".join(f"[[gauge]]\nname = '{point}'\npoint = {list(point)}\n" for point in points)
+    run_basin(directory, f"rainfall = 'rain.csv'\n{settings}\n{gauges}", name)
+    return [gauge["elevation_m"] for gauge in json.loads((directory / "output" / "summary.json").read_text())["gauges"]]
+
+
+@pytest.mark.parametrize("driver", FORMATS)
+def test_format_is_read_whole_or_refused(tmp_path, driver):
+    values = numpy.resize(ELEVATIONS, (1201, 1201)) if driver == "SRTMHGT" else ELEVATIONS
+    step = 1 / (len(values) - 1)
+    transform = [9 - step / 2, step, 0, 1 + step / 2, 0, -step]
+    names = FORMATS[driver].split()
+    if driver == "AIG":
+        write_arcinfo_grid(tmp_path / "a", values, transform)
+    else:
+        source = gdal.GetDriverByName("MEM").Create("", *values.shape, 1, gdal.GDT_Int16)
+        source.SetGeoTransform(transform)
+        source.SetSpatialRef(parse_system("EPSG:4326"))
+        source.WriteArray(values)
+        gdal.Translate(str(tmp_path / names[0]), source, options=f"-of {driver} {OPTIONS.get(driver, '')}")
+    cells = [(0, 0), (3, 100), (len(values) - 1, len(values) - 1)]
+    points = [(9 + column * step, 1 - row * step) for row, column in cells]
+    settings = "horizontal_unit = 'degree'"
+    assert read_elevations_m(tmp_path, names[0], points, settings) == [values[cell] for cell in cells]
+    content = (tmp_path / names[-1]).read_bytes()
+    for percentage in (95, 60):
+        (tmp_path / names[-1]).write_bytes(content[: len(content) * percentage // 100])
+        error = run_basin(tmp_path, f"rainfall = 'rain.csv'\n{settings}", names[0], 1)["error"]
+        assert "the elevation" not in error
+
+
+@pytest.mark.parametrize("driver", ["GRIB", "PCIDSK"])
+def test_other_format_is_refused_alone_and_in_a_mosaic(tmp_path, driver):
+    write_level_terrain(tmp_path / "terrain", driver=driver)
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), [str(tmp_path / "terrain")])
+    for name in ("terrain", "mosaic.vrt"):
+        assert f"the format {driver} is not supported" in run_terrain(tmp_path, name, 1)["error"]
+
+
+def write_tile(path, unit="", system="EPSG:26913", west=500_000, driver="GTiff"):
+    write_level_terrain(path, system, (west, 4_400_000), driver=driver)
+    if unit:
+        dataset = gdal.Open(str(path), gdal.GA_Update)
+        dataset.GetRasterBand(1).SetUnitType(unit)
+    return str(path)
+
+
+def write_mosaic(directory, *units):
+    tiles = [
+        write_tile(directory / f"{index}.tif", unit, west=500_000 + 200 * index) for index, unit in enumerate(units)
+    ]
+    gdal.BuildVRT(str(directory / "mosaic.vrt"), tiles)
+
+
+def test_mosaic_has_the_unit_of_its_tiles(tmp_path):
+    write_mosaic(tmp_path, "US survey foot", "ft")
+    gdal.BuildVRT(str(tmp_path / "nested.vrt"), [str(tmp_path / "mosaic.vrt")])
+    gdal.Warp(str(tmp_path / "warped.vrt"), str(tmp_path / "mosaic.vrt"))
+    for name in ("mosaic.vrt", "nested.vrt", "warped.vrt"):
+        assert read_elevations_m(tmp_path, name) == pytest.approx([30.48], abs=1e-3)
+    gdal.Translate(str(tmp_path / "scaled.vrt"), str(tmp_path / "0.tif"), options="-scale 0 1 0 0.3048")
+    assert "set vertical_unit" in run_terrain(tmp_path, "scaled.vrt", 1)["error"]
+    for unit, expected_text in [("m", "that of another source is ft"), ("", "set vertical_unit")]:
+        write_mosaic(tmp_path, "ft", unit)
+        assert expected_text in run_terrain(tmp_path, "mosaic.vrt", 1)["error"]
+
+
+def test_tile_that_has_become_smaller_is_refused(tmp_path):
+    write_mosaic(tmp_path, "", "")
+    gdal.Translate(str(tmp_path / "1.tif"), str(tmp_path / "0.tif"), srcWin=[0, 0, 20, 10])
+    assert "has 20 x 10 cells, but the mosaic declares 20 x 20" in run_terrain(tmp_path, "mosaic.vrt", 1)["error"]
+
+
+@pytest.mark.parametrize("driver, name", [("AAIGrid", "a.asc"), ("EHdr", "a.bil"), ("XYZ", "a.xyz")])
+def test_projection_file_declares_the_elevation_unit(tmp_path, driver, name):
+    write_tile(tmp_path / name, system="", driver=driver)
+    arcinfo = "Projection UTM\nZone 13\nDatum NAD83\nUnits METERS\nZunits {}\nParameters\n"
+    compound = parse_system("EPSG:26913+6360")
+    for text, expected_m in [
+        (arcinfo.format("FEET"), 30.48),
+        (arcinfo.format("NO"), 100),
+        (compound.ExportToWkt(["FORMAT=WKT1_ESRI"]), 30.48),
+    ]:
+        (tmp_path / "a.prj").write_text(text)
+        assert read_elevations_m(tmp_path, name) == pytest.approx([expected_m], abs=1e-3)
+
+
+def test_vertical_system_of_depths_is_refused(tmp_path):
+    write_tile(tmp_path / "terrain.tif", system="EPSG:26913+5715")
+    assert "declared as depths" in run_terrain(tmp_path, "terrain.tif", 1)["error"]
+
+
+def test_loss_raster_is_read_in_its_unit(tmp_path):
+    write_tile(tmp_path / "terrain.tif")
+    (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,10\n")
+    settings = "rainfall = 'rain.csv'\ninfiltration_mm_per_h = 'loss.tif'"
+    write_tile(tmp_path / "loss.tif", "mm/day")
+    assert run_basin(tmp_path, settings)["max_depth_m"] == pytest.approx(0.02 - 0.1 / 12, abs=1e-4)
+    write_tile(tmp_path / "loss.tif", "percent")
+    assert "the unit is percent" in run_basin(tmp_path, settings, exit_code=1)["error"]
