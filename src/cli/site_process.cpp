@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <climits>
 #include <csignal>
 #include <fstream>
+
+#include "base/process_group.h"
 
 namespace neap::cli {
 namespace {
@@ -40,23 +41,21 @@ SiteProcess SiteProcess::start_site(const std::filesystem::path& data_directory,
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
 
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  const FileDescriptor log_file(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
+  if (!log_file.is_open()) {
+    throw fmt::system_error(errno, "cannot start a site with log {}", log_path.string());
+  }
   // A new process group keeps the terminal's signals away. A new session would also be a new scheduler autogroup, in
   // which the site's idle-priority workers would compete as equals with the other sites' daemons.
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
-  pid_t pid = 0;
-  const int spawn_error = posix_spawn(&pid, argv[0], &actions, &attributes, argv.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (spawn_error != 0) {
-    throw fmt::system_error(spawn_error, "cannot start a site with log {}", log_path.string());
+  const pid_t pid = fork_process_group();
+  if (pid == 0) {
+    dup2(log_file.get_number(), STDOUT_FILENO);
+    dup2(STDOUT_FILENO, STDERR_FILENO);
+    dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
+    closefrom(STDERR_FILENO + 1);
+    execv(argv[0], argv.data());
+    std::perror(argv[0]);
+    std::_Exit(EXIT_FAILURE);
   }
   SiteProcess site(pid);
   if (!site.pidfd_->is_open()) {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/random/random.h>
+#include <poll.h>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
@@ -40,7 +41,10 @@ class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
     if (error) {
       throw std::system_error(error, "cannot watch the file descriptor");
     }
-    on_readable_();
+    // Asio reuses the state of a removed descriptor, and can complete this wait with that descriptor's queued event.
+    if (pollfd entry{.fd = descriptor_.native_handle(), .events = POLLIN}; ::poll(&entry, 1, 0) > 0) {
+      on_readable_();
+    }
     if (descriptor_.is_open()) {
       wait_for_event();
     }

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/process_group.h"
 #include "daemon/logger.h"
 #include "supervisor/control_socket.h"
 #include "supervisor/schedule.h"
@@ -146,14 +147,10 @@ class Supervisor {
     may_be_member_ = true;
     save_state();
     const pid_t parent_pid = ::getpid();
-    child_pid_ = ::fork();
-    if (child_pid_ < 0) {
-      throw fmt::system_error(errno, "cannot start the site process");
-    }
+    child_pid_ = fork_process_group();
     if (child_pid_ == 0) {
       // The child dies with the supervisor, and gets a terminal's SIGINT only through it.
       ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      ::setpgid(0, 0);
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       std::_Exit(::getppid() == parent_pid ? run_site_process() : EXIT_FAILURE);
     }

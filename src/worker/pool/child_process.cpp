@@ -55,11 +55,13 @@ pid_t spawn_process(std::vector<std::string> arguments, std::span<const int> des
   ::posix_spawnattr_init(&attributes);
   const std::shared_ptr<posix_spawnattr_t> attributes_owner(&attributes, ::posix_spawnattr_destroy);
   sigset_t signals;
-  ::sigemptyset(&signals);
-  ::posix_spawnattr_setsigmask(&attributes, &signals);
   ::sigfillset(&signals);
   ::posix_spawnattr_setsigdefault(&attributes, &signals);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  ::sigdelset(&signals, SIGSYS);
+  ::posix_spawnattr_setsigmask(&attributes, &signals);
+  // With POSIX_SPAWN_SETPGROUP, the child could get the old group's SIGSTOP but not its SIGCONT. This thread would then
+  // wait for its exec for ever.
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
@@ -117,9 +119,13 @@ std::optional<std::chrono::nanoseconds> ChildProcess::measure_cpu_time() const {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-void ChildProcess::kill_process() const {
+void ChildProcess::kill_process() const { send_signal(SIGKILL); }
+
+void ChildProcess::resume_process() const { send_signal(SIGCONT); }
+
+void ChildProcess::send_signal(int signal_number) const {
   if (!wait_status_) {  // Once the process is reaped, its id may be reused.
-    ::kill(pid_, SIGKILL);
+    ::kill(pid_, signal_number);
   }
 }
 

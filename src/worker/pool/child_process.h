@@ -10,7 +10,8 @@
 
 namespace neap {
 
-/// A process in its own process group, with an empty environment and default signal handling.
+/// A process with an empty environment and default signal handling. It starts in its parent's process group, with all
+/// signals blocked except SIGSYS, which the sandbox needs.
 class ChildProcess {
  public:
   /// Starts `arguments[0]`. `descriptors[i]` becomes its descriptor i, and it inherits no other. Throws
@@ -31,10 +32,14 @@ class ChildProcess {
   /// Returns the sum over all threads, or nullopt if the kernel does not tell.
   std::optional<std::chrono::nanoseconds> measure_cpu_time() const;
   void kill_process() const;
+  /// Continues the process if it is stopped.
+  void resume_process() const;
   /// Blocks until the process has ended, and returns its status as waitpid() does.
   int wait_for_exit();
 
  private:
+  void send_signal(int signal_number) const;
+
   pid_t pid_ = 0;
   FileDescriptor exit_descriptor_;
   std::optional<int> wait_status_;

@@ -35,6 +35,7 @@ class WorkerConnection {
   /// Returns the next untrusted report, valid until the next call, or null. Throws DecodeError.
   const Message* receive_report();
   pid_t get_process_id() const { return process_->get_id(); }
+  void resume_process() const { process_->resume_process(); }
   void set_preempting(bool is_preempting) { process_->set_preempting(is_preempting); }
   void set_own_gate(GateIndex gate) { shared_state_.own_gate = gate; }
   void set_successor_gate(GateIndex gate) { shared_state_.successor_gate = gate; }

@@ -100,6 +100,10 @@ void WorkerMonitor::replace_stalled_workers() {
     const std::optional<Duration> cpu_time = worker->connection.measure_cpu_time();
     const bool is_stalled =
         cpu_time && std::exchange(worker->cpu_time, *cpu_time) == *cpu_time && worker->predecessor == nullptr;
+    if (is_stalled && !worker->has_loaded_module) {
+      // It may have left the site's process group between that group's SIGSTOP and SIGCONT.
+      worker->connection.resume_process();
+    }
     // Counting polls leaves out a pause of the whole site.
     worker->stall_time = is_stalled ? worker->stall_time + interval_ : Duration();
     if (worker->stall_time >= options_.stall_timeout) {

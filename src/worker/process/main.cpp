@@ -22,7 +22,18 @@ MemoryMapping map_and_close(int descriptor, size_t size, int protection) {
   return {size, protection, MAP_SHARED, file.get_number()};
 }
 
+/// Also discards the blocked signals that were sent to the site's group, and unblocks all signals.
+void leave_process_group() {
+  check_system_call(::setpgid(0, 0), "setpgid");
+  sigset_t signals;
+  ::sigfillset(&signals);
+  for (const timespec timeout{}; ::sigtimedwait(&signals, nullptr, &timeout) > 0;) {
+  }
+  ::sigprocmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 [[noreturn]] void run_worker() {
+  leave_process_group();
   const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
   const MemoryMapping pool_mapping =
       map_and_close(kPoolStateDescriptor, sizeof(SharedPoolState), PROT_READ | PROT_WRITE);

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/system_call.h"
 #include "test_environment.h"
 
 namespace neap {
@@ -33,6 +34,28 @@ TEST(RealEventLoopTest, DescriptorWatchIsLevelTriggeredAndMayEndInItsHandler) {
   ASSERT_TRUE(loop.run_until([&] { return count == 3; }, kTestTimeout));
   EXPECT_FALSE(loop.run_until([&] { return count > 3; }, std::chrono::milliseconds(20)));
   EXPECT_EQ(::close(descriptor), 0);
+}
+
+TEST(RealEventLoopTest, NewDescriptorWatchGetsNoEventOfARemovedOne) {
+  RealEventLoop loop;
+  const FileDescriptor unreadable(::eventfd(0, EFD_CLOEXEC), "eventfd");
+  std::array<FileDescriptor, 2> readable;
+  std::vector<RealEventLoop::Watch> watches;
+  int replacement_count = 0;
+  // The first handler removes both watches while the other's event is queued.
+  const auto replace_watches = [&] {
+    watches.clear();
+    watches.push_back(loop.watch_descriptor(unreadable.get_number(), [] { FAIL() << "the descriptor is unreadable"; }));
+    ++replacement_count;
+  };
+  for (FileDescriptor& descriptor : readable) {
+    descriptor = FileDescriptor(::eventfd(1, EFD_CLOEXEC), "eventfd");
+    watches.push_back(loop.watch_descriptor(descriptor.get_number(), replace_watches));
+  }
+  ASSERT_TRUE(loop.run_until([&] { return replacement_count == 1; }, kTestTimeout));
+  bool is_queue_drained = false;
+  loop.post_callback([&] { is_queue_drained = true; });
+  ASSERT_TRUE(loop.run_until([&] { return is_queue_drained; }, kTestTimeout));
 }
 
 TEST(RealEventLoopTest, ReportsEachSignal) {

@@ -160,6 +160,17 @@ TEST_F(WorkerPoolTest, RunsATaskAgainAfterAnExternalKill) {
   }
 }
 
+// The script receives what a worker does if the site's process group is signalled while the worker starts.
+TEST_F(WorkerPoolTest, StartingWorkerOutlastsSignalsToTheSitesProcessGroup) {
+  const std::filesystem::path script = testing::TempDir() + "neap-worker-" + std::to_string(::getpid());
+  std::ofstream(script) << "#!/bin/sh\n[ $# = 1 ] || { kill -TERM $$; kill -STOP $$; }\nexec " WORKER_EXECUTABLE
+                           " \"$@\"\n";
+  std::filesystem::permissions(script, std::filesystem::perms::owner_all);
+  start_pool({.worker_executable = script});
+  EXPECT_EQ(run_script({}).error, "");
+  std::filesystem::remove(script);
+}
+
 TEST_F(WorkerPoolTest, EndsAStoppedWorkerWhoseTaskIsCancelled) {
   start_pool();
   const pid_t pid = get_worker_pid();
