@@ -39,5 +39,17 @@ TEST(GoldenFiles, CoverEveryDecodedType) {
   }
 }
 
+// A shard stores the messages that it has sent or parked, so only those that bypass its channels are exempt.
+TEST(GoldenFiles, CountEveryTypeThatAShardDecodesAsStored) {
+  const std::filesystem::path root = NEAP_SOURCE_DIRECTORY;
+  std::set<std::string> known_types = find_type_arguments(root / "tests/unit/formats", "add_decoded_type");
+  known_types.insert({"BodyMessage", "GatewayMessage", "ShardId", "T"});
+  for (const char* layer : {"catalog", "execution", "memory", "program"}) {
+    for (const std::string& name : find_type_arguments(root / "src" / layer, "decode")) {
+      EXPECT_TRUE(known_types.contains(name)) << "add " << name << " to shard_records.cpp";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace neap::formats
