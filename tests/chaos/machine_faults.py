@@ -9,7 +9,7 @@ from bit_flips import flip_random_bits
 from proxied_cluster import TIMEOUT_S
 
 AUDITED_RING_ARGUMENTS = [24, 40000, 8, 600]
-# Damage to the two meta pages of LMDB has the effect of an old disk, which is a fault of its own.
+# tests/unit/platform/lmdb_store_test.cpp covers damage to the two meta pages of LMDB.
 META_PAGE_BYTES = 2 * mmap.PAGESIZE
 
 

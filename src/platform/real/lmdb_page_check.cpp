@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <tuple>
 
 #include "base/system_call.h"
 #include "platform/storage.h"
@@ -15,7 +16,6 @@ namespace neap {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kMetaPageCount = 2;
 constexpr size_t kMaxTreeDepth = 31;
 constexpr size_t kMaxNodeKeyBytes = 511;
 constexpr uint64_t kNoPage = UINT64_MAX;
@@ -60,36 +60,51 @@ class PageChecker {
   explicit PageChecker(const std::filesystem::path& path) : path_(path), file_(path, O_RDONLY) {}
 
   void check_file() {
-    const size_t file_bytes = file_.is_open() ? std::filesystem::file_size(path_) : 0;
-    if (file_bytes == 0) {
-      return;
+    if (!file_.is_open()) {
+      throw StorageError(fmt::format("cannot open {}: {}", path_.string(), std::generic_category().message(errno)));
     }
+    const size_t file_bytes = std::filesystem::file_size(path_);
     const std::array metas{parse_value<MetaPage>(read_bytes(0, kPageBytes), 0),
                            parse_value<MetaPage>(read_bytes(1, kPageBytes), 0)};
     const size_t newest = metas[0].transaction_id < metas[1].transaction_id ? 1 : 0;
     meta_ = metas.at(newest);
     require_valid(metas[0].free_tree.page_bytes == kPageBytes && meta_.free_tree.page_bytes == kPageBytes, "page size");
-    require_valid(meta_.transaction_id % kMetaPageCount == newest && meta_.transaction_id < INT64_MAX,
+    require_valid(meta_.transaction_id % kLmdbMetaPageCount == newest && meta_.transaction_id < INT64_MAX,
                   "transaction id");
     require_valid((meta_.free_tree.flags & ~MDB_NOSUBDIR) == MDB_INTEGERKEY && meta_.record_tree.flags == 0,
                   "tree type");
     if (meta_.last_page >= file_bytes / kPageBytes) {
       fail_truncated(meta_.last_page);
     }
-    require_valid(meta_.last_page + 1 >= kMetaPageCount, "page count");
-    is_page_used_.resize(meta_.last_page + 1);
-    claim_pages(0, kMetaPageCount);
-    for (const Tree* tree : {&meta_.free_tree, &meta_.record_tree}) {
-      require_valid(tree->depth <= kMaxTreeDepth && (tree->depth == 0) == (tree->root == kNoPage), "tree depth");
-      is_free_tree_ = tree == &meta_.free_tree;
-      min_key_.clear();
-      if (tree->depth > 0) {
-        check_subtree(tree->root, tree->depth);
-      }
-    }
+    require_valid(meta_.last_page + 1 >= kLmdbMetaPageCount, "page count");
+    check_free_tree(meta_);
+    check_tree(meta_.record_tree, false);
+    // If damage has lowered the last commit's id, that commit's page seems to be the older one. LMDB reuses no page of
+    // the last two commits.
+    const MetaPage& older_meta = metas.at(1 - newest);
+    require_valid(older_meta.transaction_id + 1 == std::max<uint64_t>(meta_.transaction_id, 1), "transaction id");
+    check_free_tree(older_meta);
   }
 
  private:
+  /// Each transaction after the first frees a page, so the last key of its free tree is its id.
+  void check_free_tree(const MetaPage& meta) {
+    is_page_used_.assign(meta_.last_page + 1, false);
+    claim_pages(0, kLmdbMetaPageCount);
+    last_free_key_ = std::min<uint64_t>(meta.transaction_id, 1);
+    check_tree(meta.free_tree, true);
+    require_valid(last_free_key_ == meta.transaction_id, "transaction id");
+  }
+
+  void check_tree(const Tree& tree, bool is_free_tree) {
+    require_valid(tree.depth <= kMaxTreeDepth && (tree.depth == 0) == (tree.root == kNoPage), "tree depth");
+    is_free_tree_ = is_free_tree;
+    min_key_.clear();
+    if (tree.depth > 0) {
+      check_subtree(tree.root, tree.depth);
+    }
+  }
+
   [[noreturn]] void fail_truncated(uint64_t page) const {
     throw StorageError(fmt::format("{} is truncated: it ends before page {} does", path_.string(), page));
   }
@@ -168,8 +183,8 @@ class PageChecker {
 
   void check_key(std::string key, bool is_leaf) {
     if (is_free_tree_) {
-      const auto transaction_id = parse_value<uint64_t>(key, 0);
-      require_valid(key.size() == sizeof transaction_id && transaction_id <= meta_.transaction_id, "free list key");
+      last_free_key_ = parse_value<uint64_t>(key, 0);
+      require_valid(key.size() == sizeof last_free_key_, "free list key");
       std::ranges::reverse(key);
     }
     require_valid(!key.empty() && key.size() <= kMaxNodeKeyBytes && key >= min_key_, "key order");
@@ -207,11 +222,22 @@ class PageChecker {
   MetaPage meta_{};
   std::vector<bool> is_page_used_;
   bool is_free_tree_ = false;
+  uint64_t last_free_key_ = 0;
   std::string min_key_;  ///< The lower bound of the next key in the traversal.
 };
 
 }  // namespace
 
 void check_lmdb_pages(const std::filesystem::path& path) { PageChecker(path).check_file(); }
+
+std::string read_lmdb_meta_page(int descriptor, size_t index) {
+  std::string bytes(sizeof(MetaPage), '\0');
+  std::ignore = ::pread(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(index * kPageBytes));
+  return bytes;
+}
+
+bool write_lmdb_meta_page(int descriptor, size_t index, std::string_view bytes) {
+  return ::pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(index * kPageBytes)) == std::ssize(bytes);
+}
 
 }  // namespace neap

@@ -17,6 +17,8 @@ namespace neap {
 namespace {
 
 constexpr std::string_view kVersionKey = "version";
+constexpr std::string_view kDigestKey = "sum";
+constexpr uint32_t kFirstVersionWithDigest = 4;
 constexpr char kDataKeyPrefix = 'd';
 /// The page number 0, the type of a meta page, and LMDB's magic number.
 constexpr std::array<uint32_t, 5> kFirstPagePrefix{0, 0, 0x0008'0000, 0, 0xBEEF'C0DE};
@@ -38,6 +40,15 @@ std::string make_data_key(std::string_view key) { return kDataKeyPrefix + std::s
 
 uint64_t compute_checksum(std::string_view key, std::span<const std::byte> stream) {
   return hash_text(key).high ^ hash_bytes(stream).low;
+}
+
+/// Returns the last 8 bytes of `record`, or 0 if it is shorter.
+uint64_t get_stored_checksum(std::string_view record) {
+  uint64_t checksum = 0;
+  if (record.size() >= sizeof checksum) {
+    std::memcpy(&checksum, &record[record.size() - sizeof checksum], sizeof checksum);
+  }
+  return checksum;
 }
 
 /// Returns nothing if the checksum does not match.
@@ -77,6 +88,7 @@ const std::filesystem::path& create_data_directory(const std::filesystem::path& 
 class LmdbStore::Transaction {
  public:
   Transaction(LmdbStore& store, unsigned flags) : store_(store), action_(flags == MDB_RDONLY ? "read" : "write") {
+    store_.verify_meta_pages();
     MDB_txn* transaction = nullptr;
     store_.check_status(mdb_txn_begin(store.environment_.get(), nullptr, flags, &transaction), action_);
     transaction_.reset(transaction);
@@ -112,15 +124,32 @@ class LmdbStore::Transaction {
     return {static_cast<std::byte*>(value_.mv_data), size};
   }
 
-  void apply_mutation(const Mutation& mutation) {
+  bool seek_key(std::string_view key) { return seek_prefix(key) && get_key() == key; }
+
+  /// Returns nothing unless the record `key` holds a decimal number.
+  std::optional<uint64_t> read_number(std::string_view key) {
+    uint64_t number = 0;
+    return seek_key(key) && absl::SimpleAtoi(std::string(get_value()), &number) ? std::optional(number) : std::nullopt;
+  }
+
+  void write_number(std::string_view key, uint64_t number) {
+    const std::string text = std::to_string(number);
+    std::ranges::copy(std::as_bytes(std::span(text)), reserve_value(key, text.size()).begin());
+  }
+
+  /// Also updates `digest`.
+  void apply_mutation(const Mutation& mutation, uint64_t& digest) {
     const std::string key = make_data_key(mutation.key);
     store_.count_touched_bytes(kFaultAroundBytes);
     if (mutation.kind != Mutation::Kind::kPut) {
-      while (seek_prefix(key) && (mutation.kind == Mutation::Kind::kErasePrefix || get_key() == key)) {
-        store_.count_touched_bytes(std::min(key_.mv_size + value_.mv_size, kFaultAroundBytes));
+      while (mutation.kind == Mutation::Kind::kErasePrefix ? seek_prefix(key) : seek_key(key)) {
+        digest -= read_checksum();
         store_.check_status(mdb_cursor_del(cursor_.get(), 0), action_);
       }
       return;
+    }
+    if (seek_key(key)) {
+      digest -= read_checksum();
     }
     writer_.append_message(Port::kSite, mutation.value);
     const size_t stream_size = writer_.get_pending_byte_count();
@@ -132,14 +161,33 @@ class LmdbStore::Transaction {
                                      mutation.key));
     }
     std::memcpy(record.data() + stream_size, &checksum, sizeof(checksum));
+    digest += checksum;
   }
 
   void commit_changes() {
     cursor_.reset();
-    store_.check_status(mdb_txn_commit(transaction_.release()), action_);
+    const uint64_t id = mdb_txn_id(transaction_.get());
+    if (id != store_.transaction_id_ + 1) {
+      store_.fail_corrupt(fmt::format("transaction {} follows transaction {}", id, store_.transaction_id_));
+    }
+    const int status = mdb_txn_commit(transaction_.release());
+    if (status != MDB_SUCCESS && status != MDB_MAP_FULL) {
+      // LMDB undoes a failed write of a meta page only in part, and the rest would count as damage at the next start.
+      write_lmdb_meta_page(store_.get_descriptor(), id % kLmdbMetaPageCount,
+                           store_.meta_pages_[id % kLmdbMetaPageCount]);
+    }
+    store_.check_status(status, action_);
+    store_.transaction_id_ = id;
+    store_.meta_pages_[id % kLmdbMetaPageCount] = read_lmdb_meta_page(store_.get_descriptor(), id % kLmdbMetaPageCount);
   }
 
  private:
+  /// Of the record at the cursor, which is about to be replaced or erased. That touches its first and last pages.
+  uint64_t read_checksum() {
+    store_.count_touched_bytes(std::min(key_.mv_size + value_.mv_size, 2 * kFaultAroundBytes));
+    return get_stored_checksum(get_value());
+  }
+
   LmdbStore& store_;
   std::string_view action_;
   std::unique_ptr<MDB_txn, void (*)(MDB_txn*)> transaction_{nullptr, mdb_txn_abort};
@@ -154,18 +202,42 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
       lock_file_(data_directory / "lock", O_RDWR | O_CREAT),
       environment_(nullptr, mdb_env_close) {
   if (!lock_file_.is_open() || ::flock(lock_file_.get_number(), LOCK_EX | LOCK_NB) != 0) {
-    const std::string cause =
-        errno == EWOULDBLOCK ? "it is in use by another process" : std::generic_category().message(errno);
-    throw StorageError(fmt::format("cannot lock data directory {}: {}", data_directory.string(), cause));
+    if (errno == EWOULDBLOCK) {
+      throw StorageLockedError(
+          fmt::format("cannot lock data directory {}: it is in use by another process", data_directory.string()));
+    }
+    throw StorageError(fmt::format("cannot lock data directory {}: {}", data_directory.string(),
+                                   std::generic_category().message(errno)));
+  }
+  if (!std::filesystem::exists(path_)) {
+    create_file();
+    return;
   }
   check_lmdb_pages(path_);
-  open_environment();
-  resize_map(get_information().me_mapsize);
-  check_format_version();
+  open_environment(path_);
+  read_format_version();
   verify_records();
+  if (format_version_ != kDiskFormatVersion) {
+    commit_mutations({});
+  }
+}
+
+// The file gets its name only after its first commit, so an empty one is a truncated one.
+void LmdbStore::create_file() {
+  const std::filesystem::path temporary_path = path_.string() + ".new";
+  ::unlink(temporary_path.c_str());
+  open_environment(temporary_path);
+  commit_mutations({});
+  if (::rename(temporary_path.c_str(), path_.c_str()) != 0 || !sync_directory_entry(path_)) {
+    check_status(errno, "create");
+  }
 }
 
 void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& visitor) {
+  scan_records(prefix, [&visitor](std::string_view key, Message value, uint64_t) { visitor(key, std::move(value)); });
+}
+
+void LmdbStore::scan_records(std::string_view prefix, const RecordVisitor& visitor) {
   const std::lock_guard lock(mutex_);
   const std::string data_prefix = make_data_key(prefix);
   Transaction transaction(*this, MDB_RDONLY);
@@ -175,9 +247,9 @@ void LmdbStore::scan_prefix(std::string_view prefix, const Storage::Visitor& vis
     const std::string_view key = transaction.get_key().substr(1);
     auto value = parse_record(key, std::as_bytes(std::span(transaction.get_value())));
     if (!value) {
-      throw StorageError(fmt::format("{} is corrupt: checksum mismatch for key {:?}", path_.string(), key));
+      fail_corrupt(fmt::format("checksum mismatch for key {:?}", key));
     }
-    visitor(key, std::move(*value));
+    visitor(key, std::move(*value), get_stored_checksum(transaction.get_value()));
   }
 }
 
@@ -201,7 +273,7 @@ void LmdbStore::locate_map() {
     std::byte* first_page = page - page_number * page_bytes;
     // Unmapping at a wrong address would silently zero the heap.
     if (std::memcmp(first_page, kFirstPagePrefix.data(), sizeof kFirstPagePrefix) != 0) {
-      throw StorageError(fmt::format("{} is corrupt: the page number {} is wrong", path_.string(), page_number));
+      fail_corrupt(fmt::format("the page number {} is wrong", page_number));
     }
     map_ = {first_page, get_information().me_mapsize};
   }
@@ -212,15 +284,26 @@ void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
   while (true) {
     try {
       Transaction transaction(*this, 0);
+      uint64_t digest = digest_;
       for (const Mutation& mutation : mutations) {
-        transaction.apply_mutation(mutation);
+        transaction.apply_mutation(mutation, digest);
       }
-      transaction.commit_changes();
+      if (digest != digest_ || format_version_ != kDiskFormatVersion) {
+        transaction.write_number(kDigestKey, digest);
+        transaction.write_number(kVersionKey, kDiskFormatVersion);
+        transaction.commit_changes();
+        digest_ = digest;
+        format_version_ = kDiskFormatVersion;
+      }
       return;
     } catch (const MapFullError&) {
       resize_map(2 * get_information().me_mapsize);
     }
   }
+}
+
+void LmdbStore::fail_corrupt(std::string_view reason) const {
+  throw StorageError(fmt::format("{} is corrupt: {}", path_.string(), reason));
 }
 
 void LmdbStore::check_status(int status, std::string_view action) const {
@@ -237,19 +320,27 @@ void LmdbStore::check_status(int status, std::string_view action) const {
   }
 }
 
-void LmdbStore::open_environment() {
+void LmdbStore::open_environment(const std::filesystem::path& path) {
   MDB_env* environment = nullptr;
   check_status(mdb_env_create(&environment), "open");
   environment_.reset(environment);
   check_status(mdb_env_set_mapsize(environment, kInitialMapBytes), "open");
-  check_status(mdb_env_open(environment, path_.c_str(), MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS, S_IRUSR | S_IWUSR),
+  check_status(mdb_env_open(environment, path.c_str(), MDB_NOSUBDIR | MDB_NOLOCK | MDB_NOTLS, S_IRUSR | S_IWUSR),
                "open");
-  // LMDB leaves this descriptor inheritable, and a worker must not get it.
-  int descriptor = -1;
-  check_status(mdb_env_get_fd(environment, &descriptor), "open");
-  if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || !sync_directory_entry(path_)) {
+  // LMDB leaves this descriptor inheritable, and a worker must not get it. A restored file may not be synced yet.
+  if (::fcntl(get_descriptor(), F_SETFD, FD_CLOEXEC) != 0 || ::fdatasync(get_descriptor()) != 0 ||
+      !sync_directory_entry(path)) {
     check_status(errno, "open");
   }
+  transaction_id_ = get_information().me_last_txnid;
+  meta_pages_ = {read_lmdb_meta_page(get_descriptor(), 0), read_lmdb_meta_page(get_descriptor(), 1)};
+  resize_map(get_information().me_mapsize);
+}
+
+int LmdbStore::get_descriptor() const {
+  int descriptor = -1;
+  check_status(mdb_env_get_fd(environment_.get(), &descriptor), "open");
+  return descriptor;
 }
 
 MDB_envinfo LmdbStore::get_information() const {
@@ -267,39 +358,49 @@ MDB_stat LmdbStore::get_statistics() const {
 // LMDB may leave its last pages unwritten. The file is extended sparsely to the map, so a short file is a truncated
 // one.
 void LmdbStore::resize_map(size_t map_bytes) {
-  check_status(::truncate(path_.c_str(), static_cast<off_t>(map_bytes)) == 0 ? MDB_SUCCESS : errno, "write");
+  check_status(::ftruncate(get_descriptor(), static_cast<off_t>(map_bytes)) == 0 ? MDB_SUCCESS : errno, "write");
   check_status(mdb_env_set_mapsize(environment_.get(), map_bytes), "map");
   locate_map();
 }
 
-// A record whose key is damaged would be missing from the scan of its prefix, so all records are checked once.
-void LmdbStore::verify_records() {
-  size_t record_count = 1;  // The version.
-  scan_prefix("", [&](std::string_view, const Message&) { ++record_count; });
-  const MDB_stat statistics = get_statistics();
-  if (record_count != statistics.ms_entries) {
-    throw StorageError(fmt::format("{} is corrupt: {} of {} records are readable", path_.string(), record_count,
-                                   statistics.ms_entries));
+// LMDB starts each transaction from the meta pages in the file, so it would continue from an older commit.
+void LmdbStore::verify_meta_pages() const {
+  for (size_t index = 0; index < kLmdbMetaPageCount; ++index) {
+    if (read_lmdb_meta_page(get_descriptor(), index) != meta_pages_[index]) {
+      fail_corrupt(fmt::format("meta page {} has changed since this process wrote it", index));
+    }
   }
 }
 
-void LmdbStore::check_format_version() {
-  Transaction transaction(*this, 0);
-  uint32_t version = 0;
-  if (transaction.move_cursor(MDB_FIRST)) {
-    if (!transaction.seek_prefix(kVersionKey) || !absl::SimpleAtoi(std::string(transaction.get_value()), &version)) {
-      throw StorageError(fmt::format("{} is corrupt: it has no disk format version", path_.string()));
-    }
-    if (version < kOldestDiskFormatVersion || version > kDiskFormatVersion) {
-      throw StorageError(fmt::format("{} has disk format version {}, but this build reads versions {} to {}",
-                                     path_.string(), version, kOldestDiskFormatVersion, kDiskFormatVersion));
-    }
+// A record whose key is damaged would be missing from the scan of its prefix, so all records are checked once.
+void LmdbStore::verify_records() {
+  const bool has_digest = format_version_ >= kFirstVersionWithDigest;
+  size_t record_count = (format_version_ != 0 ? 1 : 0) + (has_digest ? 1 : 0);
+  scan_records("", [&](std::string_view, const Message&, uint64_t checksum) {
+    ++record_count;
+    digest_ += checksum;
+  });
+  if (const size_t entry_count = get_statistics().ms_entries; record_count != entry_count) {
+    fail_corrupt(fmt::format("{} of {} records are readable", record_count, entry_count));
   }
-  if (version != kDiskFormatVersion) {
-    const std::string text = std::to_string(kDiskFormatVersion);
-    std::ranges::copy(std::as_bytes(std::span(text)), transaction.reserve_value(kVersionKey, text.size()).begin());
-    transaction.commit_changes();
+  if (has_digest && Transaction(*this, MDB_RDONLY).read_number(kDigestKey) != digest_) {
+    fail_corrupt("its records are not those of one commit, as in a copy that was made while the site ran");
   }
+}
+
+void LmdbStore::read_format_version() {
+  if (transaction_id_ == 0) {
+    return;  // Up to format 3, the file had its name before its first commit.
+  }
+  const std::optional<uint64_t> version = Transaction(*this, MDB_RDONLY).read_number(kVersionKey);
+  if (!version) {
+    fail_corrupt("it has no disk format version");
+  }
+  if (*version < kOldestDiskFormatVersion || *version > kDiskFormatVersion) {
+    throw StorageError(fmt::format("{} has disk format version {}, but this build reads versions {} to {}",
+                                   path_.string(), *version, kOldestDiskFormatVersion, kDiskFormatVersion));
+  }
+  format_version_ = *version;
 }
 
 }  // namespace neap

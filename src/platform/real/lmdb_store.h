@@ -2,12 +2,14 @@
 
 #include <lmdb.h>
 
+#include <array>
 #include <filesystem>
 #include <memory>
 #include <mutex>
 #include <optional>
 
 #include "base/system_call.h"
+#include "platform/real/lmdb_page_check.h"
 #include "platform/storage.h"
 
 namespace neap {
@@ -15,10 +17,17 @@ namespace neap {
 /// A store of this or a later version can be opened. It then has kDiskFormatVersion, so an older build refuses it.
 inline constexpr uint32_t kOldestDiskFormatVersion = 1;
 
+/// Another process uses the data directory.
+class StorageLockedError : public StorageError {
+ public:
+  using StorageError::StorageError;
+};
+
 /// A blocking, thread-safe key-value store in one LMDB file. Every failure throws StorageError.
 ///
 /// The record "version" holds kDiskFormatVersion in decimal. The record "d<key>" holds a message stream of one message,
-/// followed by a 64-bit checksum of the key and that stream.
+/// followed by a 64-bit checksum of the key and that stream. The record "sum" holds the digest in decimal: the sum of
+/// all those checksums modulo 2^64. It proves that the records are those of one commit.
 class LmdbStore {
  public:
   /// Creates `data_directory` if needed and locks it.
@@ -30,16 +39,22 @@ class LmdbStore {
 
  private:
   class Transaction;
+  using RecordVisitor = std::function<void(std::string_view key, Message value, uint64_t checksum)>;
 
+  void create_file();
+  void scan_records(std::string_view prefix, const RecordVisitor& visitor);
   /// Adds to `touched_bytes_`, and unmaps all pages once it is large. Pointers into the map stay valid.
   void count_touched_bytes(size_t byte_count);
   void locate_map();
   void check_status(int status, std::string_view action) const;
-  void open_environment();
+  [[noreturn]] void fail_corrupt(std::string_view reason) const;
+  void open_environment(const std::filesystem::path& path);
+  int get_descriptor() const;
   MDB_envinfo get_information() const;
   MDB_stat get_statistics() const;
   void resize_map(size_t map_bytes);
-  void check_format_version();
+  void read_format_version();
+  void verify_meta_pages() const;
   void verify_records();
 
   std::filesystem::path path_;
@@ -49,6 +64,11 @@ class LmdbStore {
   std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
   std::span<std::byte> map_;  ///< Empty until a new store first grows.
   size_t touched_bytes_ = 0;  ///< An estimate of the map's resident pages.
+  // The state after the last commit.
+  uint32_t format_version_ = 0;  ///< 0 before the first.
+  uint64_t digest_ = 0;
+  uint64_t transaction_id_ = 0;
+  std::array<std::string, kLmdbMetaPageCount> meta_pages_;
 };
 
 }  // namespace neap

@@ -12,6 +12,7 @@
 #include "membership/large_pool.h"
 #include "platform/real/disk_storage.h"
 #include "platform/real/file_system.h"
+#include "platform/real/lmdb_store.h"
 #include "platform/real/memory_cap.h"
 #include "platform/real/process_memory.h"
 #include "platform/real/tcp_socket.h"
@@ -41,6 +42,12 @@ void require_way_to_join(const DaemonOptions& options, bool is_new_site) {
         fmt::format("data directory {} belongs to no cluster: pass --join, or create a cluster with 'neap init'",
                     options.data_directory.string()));
   }
+}
+
+std::unique_ptr<Storage> open_site_storage(RealEventLoop& loop, const std::filesystem::path& data_directory) try {
+  return open_disk_storage(loop, data_directory);
+} catch (const StorageLockedError& error) {
+  throw SiteConflictError(fmt::format("{}; stop that process, or give this site its own --data-dir", error.what()));
 }
 
 /// Other storage-only sites do not count, or all of them would leave together and restart forever.
@@ -130,6 +137,8 @@ SiteExit run_site(const DaemonOptions& options) {
              .on_preemption_ratio = std::ref(handle_preemption_ratio)});
   MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
                        options.memory_cap_bytes.value_or(get_default_memory_cap(read_memory_limit_bytes())));
+  // Before the network, since a second process with the same configuration could not listen either.
+  const std::unique_ptr<Storage> storage = open_site_storage(loop, options.data_directory);
   MessageCounters message_counters;
   const std::unique_ptr<Network> network = create_tls_network(loop, logger,
                                                               {.key = key,
@@ -139,7 +148,6 @@ SiteExit run_site(const DaemonOptions& options) {
                                                                .link_mbit = options.link_mbit,
                                                                .compresses_bulk = options.trade_offs.compresses_bodies,
                                                                .counters = &message_counters});
-  const std::unique_ptr<Storage> storage = open_disk_storage(loop, options.data_directory);
   require_way_to_join(options, !has_site_state(*storage));
 
   Platform platform{loop, *network, *storage, logger};

@@ -1,5 +1,5 @@
 // Opens a damaged store. An input is a list of 4-byte edits to a valid file. The store must be refused with a
-// StorageError, or hold one of its last two commits and stay writable. The older commit counts as an old disk.
+// StorageError, or hold its last commit and stay writable.
 #include <fmt/core.h>
 
 #include <cstring>
@@ -52,7 +52,6 @@ struct ValidStore {
     Random random(1);
     for (int batch = 0; batch < 20; ++batch) {
       LmdbStore store(directory);
-      previous_records = records;
       commit_random_batch(store, records, random);
     }
     file_bytes = (std::ostringstream() << std::ifstream(directory + "/store.mdb").rdbuf()).str();
@@ -60,7 +59,6 @@ struct ValidStore {
   ~ValidStore() { std::filesystem::remove_all(directory); }
 
   std::string directory = "/dev/shm/neap_fuzz_XXXXXX";  ///< In memory, so that a sync costs nothing.
-  Records previous_records;
   Records records;
   std::string file_bytes;
 };
@@ -92,7 +90,7 @@ bool run_input(std::string_view input) {
     return false;
   }
   Records records = read_records(*store);
-  NEAP_ASSERT(records == kValid.records || records == kValid.previous_records);
+  NEAP_ASSERT(records == kValid.records);
   Random random(2);
   for (int batch = 0; batch < 3; ++batch) {
     commit_random_batch(*store, records, random);

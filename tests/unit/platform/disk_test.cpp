@@ -58,7 +58,7 @@ TEST_F(DiskTest, DetectsADamagedValue) { expect_damage_detected("stored value", 
 
 TEST_F(DiskTest, DetectsADamagedKey) { expect_damage_detected("dkey", "dKey", "checksum mismatch"); }
 
-TEST_F(DiskTest, DetectsAnUnreachableRecord) { expect_damage_detected("dkey", "ekey", "1 of 2 records"); }
+TEST_F(DiskTest, DetectsAnUnreachableRecord) { expect_damage_detected("dkey", "ekey", "2 of 3 records"); }
 
 TEST_F(DiskTest, DetectsATruncatedFile) {
   sync_batch(*this, reopen_storage(), {{.key = "key", .value = {make_pattern_buffer(100'000), {}}}});

@@ -1,0 +1,149 @@
+// A store holds exactly the records of one commit, and never returns to an earlier one.
+#include "platform/real/lmdb_store.h"
+
+#include <fstream>
+
+#include "test_environment.h"
+
+namespace neap {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using Records = std::map<std::string, Message>;
+
+constexpr size_t kPageBytes = 4096;
+constexpr size_t kTransactionIdOffset = 144;
+
+struct LmdbStoreTest : testing::Test, RealEnvironment {
+  void reopen_store() { store.emplace(directory.get_path()); }
+
+  void put_record(const std::string& key, const std::string& text) {
+    store->commit_mutations({{.key = key, .value = make_text_message(text)}});
+  }
+
+  Records read_records() {
+    Records records;
+    store->scan_prefix("", [&](std::string_view key, Message value) { records.emplace(key, std::move(value)); });
+    return records;
+  }
+
+  std::string read_file() const { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
+  void overwrite_file(const std::string& bytes) const { std::fstream(path) << bytes; }
+
+  /// Returns nothing if the store refuses a file that starts with `bytes`.
+  std::optional<Records> open_file(const std::string& bytes) try {
+    store.reset();
+    overwrite_file(bytes);
+    reopen_store();
+    return read_records();
+  } catch (const StorageError&) {
+    return std::nullopt;
+  }
+
+  /// Rewrites the store as disk format 3, in one transaction, so that it has no free page.
+  void convert_to_format_3() {
+    store.reset();
+    const std::array paths{directory.get_path() / "source.mdb", path};
+    std::filesystem::rename(path, paths[0]);
+    std::array<MDB_env*, 2> environments{};
+    std::array<MDB_txn*, 2> transactions{};
+    MDB_dbi database = 0;
+    for (size_t index = 0; index < paths.size(); ++index) {
+      mdb_env_create(&environments[index]);
+      mdb_env_set_mapsize(environments[index], size_t{1} << 30U);
+      ASSERT_EQ(mdb_env_open(environments[index], paths[index].c_str(), MDB_NOSUBDIR | MDB_NOLOCK, 0600), MDB_SUCCESS);
+      mdb_txn_begin(environments[index], nullptr, 0, &transactions[index]);
+      mdb_dbi_open(transactions[index], nullptr, 0, &database);
+    }
+    MDB_cursor* cursor = nullptr;
+    mdb_cursor_open(transactions[0], database, &cursor);
+    char version = '3';
+    for (MDB_val key{}, value{}; mdb_cursor_get(cursor, &key, &value, MDB_NEXT) == MDB_SUCCESS;) {
+      if (const std::string_view name(static_cast<char*>(key.mv_data), key.mv_size); name != "sum") {
+        value = name == "version" ? MDB_val{1, &version} : value;
+        mdb_put(transactions[1], database, &key, &value, 0);
+      }
+    }
+    mdb_txn_abort(transactions[0]);
+    EXPECT_EQ(mdb_txn_commit(transactions[1]), MDB_SUCCESS);
+    std::ranges::for_each(environments, mdb_env_close);
+  }
+
+  std::filesystem::path path = directory.get_path() / "store.mdb";
+  std::optional<LmdbStore> store{directory.get_path()};
+};
+
+TEST_F(LmdbStoreTest, UpgradesAStoreWithNoFreePage) {
+  put_record("key", std::string(2'000'000, 'v'));
+  const Records expected = read_records();
+  convert_to_format_3();
+  for (int start = 0; start < 2; ++start) {
+    reopen_store();
+    EXPECT_EQ(read_records(), expected);
+  }
+}
+
+TEST_F(LmdbStoreTest, RefusesAnEmptyFile) {
+  store.reset();
+  std::filesystem::resize_file(path, 0);
+  EXPECT_THAT([&] { reopen_store(); }, ThrowsMessage<StorageError>(HasSubstr("is truncated")));
+}
+
+TEST_F(LmdbStoreTest, RepeatsAnInterruptedCreation) {
+  store.reset();
+  std::filesystem::resize_file(path, 100);
+  std::filesystem::rename(path, path.string() + ".new");
+  reopen_store();
+  EXPECT_EQ(read_records(), Records());
+}
+
+TEST_F(LmdbStoreTest, StopsIfItsFileRevertsWhileItIsOpen) {
+  put_record("key", "first");
+  const std::string old_bytes = read_file();
+  put_record("key", "second");
+  overwrite_file(old_bytes);
+  EXPECT_THROW(read_records(), StorageError);
+  EXPECT_THROW(put_record("other", "value"), StorageError);
+}
+
+TEST_F(LmdbStoreTest, DetectsEachFlippedBitOfATransactionId) {
+  for (int commit = 0; commit < 4; ++commit) {
+    put_record("key", std::to_string(commit));
+    const std::string meta_pages = read_file().substr(0, 2 * kPageBytes);
+    for (size_t bit = 0; bit < 128; ++bit) {
+      SCOPED_TRACE(fmt::format("commit {}, page {}, bit {}", commit, bit / 64, bit % 64));
+      std::string damaged = meta_pages;
+      damaged[bit / 64 * kPageBytes + kTransactionIdOffset + bit % 64 / 8] ^= static_cast<char>(1U << bit % 8);
+      overwrite_file(damaged);
+      ASSERT_THROW(put_record("other", "value"), StorageError);
+      ASSERT_EQ(open_file(damaged), std::nullopt);
+      ASSERT_NE(open_file(meta_pages), std::nullopt);
+    }
+  }
+}
+
+// The values have pages of their own, which later versions of the same record reuse.
+TEST_F(LmdbStoreTest, RefusesRecordsOfDifferentCommits) {
+  std::vector<std::string> files;
+  std::vector<Records> committed_states;
+  for (char version = 'a'; version < 'k'; ++version) {
+    store->commit_mutations({{.key = "item", .value = make_text_message(std::string(3000, version))},
+                             {.key = "position", .value = make_text_message(std::string(1, version))}});
+    files.push_back(read_file());
+    committed_states.push_back(read_records());
+  }
+  const size_t used_bytes = files.back().find_last_not_of('\0') + kPageBytes;
+  for (const std::string& old_file : files) {
+    for (size_t offset = 0; offset < used_bytes; offset += kPageBytes) {
+      const std::string mixed =
+          files.back().substr(0, 2 * used_bytes).replace(offset, kPageBytes, old_file, offset, kPageBytes);
+      if (const std::optional<Records> records = open_file(mixed)) {
+        ASSERT_TRUE(std::ranges::count(committed_states, *records) > 0) << "page " << offset / kPageBytes;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace neap
