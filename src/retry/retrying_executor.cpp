@@ -75,7 +75,7 @@ bool RetryingExecutor::has_capacity() const {
 
 void RetryingExecutor::submit_task(Task task) {
   schedule_poll();
-  if (may_run_locally_) {
+  if (may_run_locally_ && get_worker_count() > 0) {
     ForwardingExecutor::submit_task(std::move(task));
   } else {
     start_round(add_retry(task.id, /*has_local_run=*/false));  // A replay, which cannot move like a frame.
@@ -258,9 +258,12 @@ void RetryingExecutor::start_round(Retry& retry) {
     get_channel(retry, site).send_content(Offer{task.program, task.microthread, age.count(), has_no_run});
     platform_.trace.add_count("retry_offer_count", 1);
   }
-  if (has_no_run && retry.offered_sites.empty()) {
+  if (has_no_run && retry.offered_sites.empty() && get_worker_count() > 0) {
     retry.runs[get_local_site()] = {};
     ForwardingExecutor::submit_task(task);
+  } else if (has_no_run && !retry.is_transferable) {
+    deliver_result(retry, {.error = "this site has no workers, and the task is too large to send to another site",
+                           .error_kind = TaskErrorKind::kSiteFault});
   }
 }
 

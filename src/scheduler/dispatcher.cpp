@@ -22,6 +22,8 @@ constexpr Duration kMinBackfillTime = 2ms;
 /// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
 constexpr double kMaxBackfillThreadCount = 2;
 constexpr uint32_t kBackfillReplayDivisor = 2;
+/// A site with no workers has other sites run at most this many of its replayed tasks at once.
+constexpr size_t kMaxRemoteReplayedTasks = 8;
 
 }  // namespace
 
@@ -150,7 +152,12 @@ void Dispatcher::dispatch_tasks() {
   for (FrameRunner* runner : runners_) {
     runner->start_frees();
   }
-  if (!is_stopped_ && executor_.has_capacity()) {
+  if (!is_stopped_ && executor_.get_worker_count() == 0) {
+    for (AttemptReplay* replay : replays_) {
+      while (replayed_tasks_.size() < kMaxRemoteReplayedTasks && replay->submit_next_task()) {
+      }
+    }
+  } else if (!is_stopped_ && executor_.has_capacity()) {
     for (AttemptReplay* replay : replays_) {
       const size_t task_limit = is_backfill_replay(*replay, runners_, get_worker_count())
                                     ? (get_worker_count() + kBackfillReplayDivisor - 1) / kBackfillReplayDivisor

@@ -29,9 +29,6 @@ AttemptReplay::AttemptReplay(TaskDispatcher& dispatcher, AttemptLink& link, Item
       opener_(dispatcher, link, memory_),
       completion_timer_(link.get_platform().loop) {
   dispatcher_.add_replay(*this);
-  if (dispatcher_.get_executor().get_worker_count() == 0 && task_count_ > 0) {
-    abandon_attempt("this site has no workers");
-  }
 }
 
 AttemptReplay::~AttemptReplay() {

@@ -11,8 +11,9 @@ namespace neap {
 /// Recomputes the derived bodies of an attempt's part of a shard (see lineage_log.h).
 ///
 /// The logged tasks run on their logged inputs, and commit nothing. The attempt counts as active meanwhile, and its
-/// messages are parked. If the site has no workers, or a task does not reproduce the checksum of its
-/// outputs, the program starts a new attempt. So the effects of two different runs of a frame never mix.
+/// messages are parked. A site with no workers runs them on other sites, and waits while there is none. If a task does
+/// not reproduce the checksum of its outputs, the program starts a new attempt. So the effects of two different runs of
+/// a frame never mix.
 class AttemptReplay {
  public:
   /// `plan` is not complete. `on_complete` may destroy the replay.

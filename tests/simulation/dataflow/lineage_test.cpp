@@ -322,7 +322,7 @@ TEST(Lineage, CancellationResumesPausedChannelsWithNoFurtherMessage) {
   EXPECT_GT(paused_count, 0);
 }
 
-TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
+TEST(Lineage, SiteWithoutWorkersReplaysOnAnotherSite) {
   SimulatedClusterOptions options{.site_count = 2,
                                   .executor = {.min_task_duration = 100ms, .max_task_duration = 100ms}};
   options.host.limits.flush_run_time_per_byte = 1ms;
@@ -344,7 +344,7 @@ TEST(Lineage, ProgramRestartsIfOnlyASiteWithoutWorkersHoldsItsLog) {
   ASSERT_TRUE(fixture.cluster.wait_until_exited(0));
   fixture.cluster.restart_site(0);
   EXPECT_EQ(fixture.wait_for_output(program), expected_output);
-  EXPECT_GT(simulator.get_fault_point_count("lineage.replay_abandoned"), 0);
+  EXPECT_EQ(get_program(fixture.client, program).rollback_count, 0);
 }
 
 }  // namespace
