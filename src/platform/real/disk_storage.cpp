@@ -14,8 +14,6 @@ namespace {
 
 /// LMDB holds a copy of a transaction's values, so a group takes no further batch once it has this size.
 constexpr size_t kMaxGroupBytes = size_t{16} << 20;
-/// write_batch() blocks while this much waits for the disk.
-constexpr size_t kMaxQueuedBytes = size_t{2} << 30;
 
 /// Group commit: a writer thread puts the batches that arrived during one transaction into the next.
 class DiskStorage final : public Storage {
@@ -36,8 +34,6 @@ class DiskStorage final : public Storage {
     }
     callbacks_->push_back(std::move(on_synced));
     std::unique_lock lock(mutex_);
-    queue_changed_.wait(lock, [this] { return queued_bytes_ < kMaxQueuedBytes || has_failed_; });
-    queued_bytes_ += byte_count;
     queue_.push_back({std::move(mutations), byte_count});
     lock.unlock();
     queue_changed_.notify_all();
@@ -64,9 +60,6 @@ class DiskStorage final : public Storage {
     } catch (const StorageError& error) {
       // A copy of `error` would share its text through a reference count in libstdc++, which TSan cannot see.
       loop_.post_callback([message = std::string(error.what())] { throw StorageError(message); });
-      const std::lock_guard lock(mutex_);
-      has_failed_ = true;
-      queue_changed_.notify_all();
     }
   }
 
@@ -83,8 +76,6 @@ class DiskStorage final : public Storage {
       byte_count += queue_.front().byte_count;
       ++group.batch_count;
     }
-    queued_bytes_ -= byte_count;
-    queue_changed_.notify_all();
     return group;
   }
 
@@ -110,8 +101,6 @@ class DiskStorage final : public Storage {
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::deque<Batch> queue_;
-  size_t queued_bytes_ = 0;
-  bool has_failed_ = false;
   std::jthread writer_;
 };
 
