@@ -72,7 +72,7 @@ class MembershipService::Components final : public Membership {
                  .is_always_on = options.is_always_on,
                  .worker_count = options.worker_count},
                 replica_, messenger_, detector_, dialer_, forwarder_),
-        departure_(platform, replica_, sender_, detector_),
+        departure_(platform, replica_, sender_, messenger_, detector_),
         conflict_guard_(platform, replica_, transport_, sender_, [this] { report_exclusion(); }) {
     // Only the messages that this site sends to itself arrive here.
     messenger_.set_message_handler(Service::kMembership, [this](const ProcessId& sender, const Message& message) {
@@ -195,6 +195,7 @@ class MembershipService::Components final : public Membership {
                    [&](const ProbeReply&) {
                      detector_.record_contact(origin.process);
                      messenger_.handle_probe_reply(origin);
+                     departure_.handle_probe_reply(origin.process);
                    },
                    [&](const Hello&) { disseminator_.handle_hello(origin); },
                    [&](const Referral& referral) { disseminator_.handle_referral(referral); },
@@ -367,6 +368,8 @@ const View& MembershipService::get_last_known_view() const { return components_-
 void MembershipService::begin_leave(Callback on_left) { components_->get_departure().begin_leave(std::move(on_left)); }
 
 bool MembershipService::is_leave_blocked() const { return components_->get_departure().is_leave_blocked(); }
+
+void MembershipService::announce_offline() { components_->get_departure().announce_offline(); }
 
 void MembershipService::exit_as_offline(Callback on_finished) {
   components_->get_departure().exit_as_offline(std::move(on_finished));

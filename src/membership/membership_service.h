@@ -4,8 +4,8 @@
 //   1. Construction. The site asks its seeds and the members it remembers to admit this incarnation. It is a member
 //      once get_view().sites holds get_local_process().
 //   2. begin_leave() marks it kLeaving. Its replicas and its vote move to other sites.
-//   3. Either `on_left` runs, and the process may exit; or is_leave_blocked() holds, so the caller saves its replicas
-//      to disk and calls exit_as_offline().
+//   3. Either `on_left` runs, and the process may exit; or is_leave_blocked() holds, so the caller calls
+//      announce_offline(), saves its replicas to disk and calls exit_as_offline().
 #pragma once
 
 #include <memory>
@@ -60,8 +60,11 @@ class MembershipService {
   /// without a new view.
   bool is_leave_blocked() const;
 
-  /// Asks the voters to list this site as kOffline, so that its replicas are awaited. Call it once they are saved to
-  /// disk. `on_finished` runs when that is committed, or after a short timeout without a quorum. `on_left` is dropped.
+  /// Asks the voters to list this site as kOffline, so that its replicas are awaited. It precedes their saving, which
+  /// can outlast the voters.
+  void announce_offline();
+  /// Call it once the replicas are saved to disk. `on_finished` runs when the view lists this site as kOffline, or
+  /// after a short timeout without a quorum. `on_left` is dropped.
   void exit_as_offline(Callback on_finished);
 
   /// Returns what a join or a leave waits for, as a sentence for the operator, or an empty string.

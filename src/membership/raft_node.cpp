@@ -19,6 +19,10 @@ constexpr uint32_t kMaxRetryDoublings = 5;
 constexpr Duration kCandidacyStagger = 10ms;
 constexpr uint32_t kHeartbeatsPerQuorumCheck = 5;
 
+bool is_removing_third_voter(const RaftLog& log) {
+  return log.committed_voters.size() == 3 && log.get_voters().size() == 2;
+}
+
 }  // namespace
 
 RaftNode::RaftNode(SiteId site, RaftState state, uint64_t random_seed, TimePoint first_election_time)
@@ -217,7 +221,8 @@ void RaftNode::handle_append_reply(SiteId sender, const AppendReply& reply, cons
   // Two voters have no majority plus one. Both must learn of a third, or an old disk and the other could ignore it.
   const bool has_previous_quorum =
       log.committed_voters.size() != 2 || matches_.has_quorum(log.committed_voters, last_index);
-  if (has_previous_quorum && has_quorum(matches_, last_index)) {
+  const bool lacks_witness = is_removing_third_voter(log) && matches_.lacks_witness(log.get_voters(), last_index);
+  if (has_previous_quorum && !lacks_witness && has_quorum(matches_, last_index)) {
     is_incumbent_ = !is_recovering_;
     commit_entries(last_index);
   }
@@ -297,7 +302,8 @@ void RaftNode::commit_entries(uint64_t index) {
 
 void RaftNode::broadcast_append(bool includes_entries) {
   ++round_;
-  for (const SiteId voter : state_.log.get_voters()) {
+  const RaftLog& log = state_.log;
+  for (const SiteId voter : is_removing_third_voter(log) ? log.committed_voters : log.get_voters()) {
     if (voter != site_) {
       send_append(voter, includes_entries);
     }

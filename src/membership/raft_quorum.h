@@ -10,7 +10,8 @@
 // which names another voter as its *witness*, and is recovering from then on. Among three voters, it counts in full in
 // a quorum that includes the witness. Each quorum therefore includes the witness until the log admits a later process
 // of the voter, and the witness holds that entry. If the disk with the closure is old, the witness's is current: either
-// it has forgotten nothing that the voter has, or its log shows the closure to be obsolete.
+// it has forgotten nothing that the voter has, or its log shows the closure to be obsolete. So a change to two voters
+// needs the witness of each closure too.
 //
 // Of four voters, a restarted one would need all four, so adding a site that has just crashed would leave no voter to
 // spare. But any two majorities of four overlap in two voters. The fourth is needed only for the overlap with the
@@ -70,6 +71,14 @@ class QuorumTracker {
     }
     const size_t majority = voters.size() / 2 + 1;
     return recovered_count >= majority || total_count >= std::min(majority + 1, voters.size());
+  }
+
+  /// Returns whether one of `voters` has acknowledged `value` only with a closure, and its witness has not.
+  bool lacks_witness(const std::vector<SiteId>& voters, uint64_t value) const {
+    return std::ranges::any_of(voters, [&](SiteId voter) {
+      const Values values = get_values(voter);
+      return values.highest_recovered < value && values.highest_closed >= value && get_value(values.witness) < value;
+    });
   }
 
   bool has_three_of_four(const std::vector<SiteId>& voters, uint64_t value) const {

@@ -8,19 +8,26 @@ namespace {
 constexpr Duration kQuorumCheckInterval = std::chrono::seconds(1);
 /// Long enough for the election that follows the silent death of a leader.
 constexpr uint32_t kMaxUnansweredChecks = 6;
+/// While the voters run. It leaves three of the five minutes of packaging/neap.service to save the replicas.
+constexpr uint32_t kMaxLeaderlessChecks = 120;
+/// Sites that were started together with the leave join within this time.
+constexpr Duration kSuccessorTimeout = std::chrono::seconds(3);
 /// A replica that can resume alone has done so after this many checks.
 constexpr uint32_t kResumeCheckCount = 2;
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
+/// While the voters run, kExitTimeout starts again this many times.
+constexpr uint32_t kMaxExitExtensionCount = 10;
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
 SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender,
-                             const FailureDetector& detector)
+                             RoutingMessenger& messenger, const FailureDetector& detector)
     : platform_(platform),
       replica_(replica),
       view_(replica.get_view()),
       sender_(sender),
+      messenger_(messenger),
       detector_(detector),
       release_timer_(platform.loop),
       quorum_timer_(platform.loop),
@@ -35,31 +42,68 @@ void SiteDeparture::begin_leave(Callback on_left) {
   }
   release_timer_.start(Duration::zero(), [this] { check_release(); });
   quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
+  update_successor_deadline();
   platform_.reach_fault_point("membership.leave_begun");
+}
+
+void SiteDeparture::announce_offline() {
+  is_saving_replicas_ = true;
+  is_join_pending_ = false;
+  sender_.announce_state(SiteState::kOffline);
 }
 
 void SiteDeparture::exit_as_offline(Callback on_finished) {
   on_finished_ = std::move(on_finished);
-  is_join_pending_ = false;
-  sender_.announce_state(SiteState::kOffline);
+  announce_offline();
+  is_saving_replicas_ = false;
   release_timer_.start(Duration::zero(), [this] { check_release(); });
-  exit_timer_.start(kExitTimeout, [this] {
-    if (replica_.was_admitted() || !view_.is_voter(replica_.get_process().site)) {
-      return finish_departure();
-    }
-    // An admission of which this process never learns would void the closure on its disk.
-    sender_.stop_announcements();
-    exit_timer_.start(kAdmissionTimeout, [this] { finish_departure(); });
-  });
+  start_exit_timer();
 }
 
-bool SiteDeparture::lacks_quorum() const { return unanswered_check_count_ >= kMaxUnansweredChecks; }
+bool SiteDeparture::is_leave_blocked() const {
+  // With no active site, the whole pool is stopping.
+  const bool is_successor_overdue =
+      lacks_successors() &&
+      (count_successors() == 0 || (successor_deadline_ && platform_.loop.get_time() >= *successor_deadline_));
+  return is_departing() && (lacks_quorum() || is_successor_overdue || awaits_absent_replica());
+}
 
-bool SiteDeparture::lacks_successors() const {
-  const auto successor_count = std::ranges::count_if(view_.sites, [this](const auto& entry) {
+bool SiteDeparture::lacks_quorum() const {
+  const bool are_voters_running = has_running_majority(kMaxUnansweredChecks * kQuorumCheckInterval);
+  return unanswered_check_count_ >= (are_voters_running ? kMaxLeaderlessChecks : kMaxUnansweredChecks);
+}
+
+bool SiteDeparture::lacks_successors() const { return count_successors() < 2 && count_replicas() > 0; }
+
+size_t SiteDeparture::count_successors() const {
+  return static_cast<size_t>(std::ranges::count_if(view_.sites, [this](const auto& entry) {
     return entry.second.state == SiteState::kActive && entry.first != replica_.get_process().site;
-  });
-  return successor_count < 2 && count_replicas() > 0;
+  }));
+}
+
+bool SiteDeparture::has_running_majority(Duration max_age) const {
+  const auto is_running = [&](SiteId voter) {
+    if (voter == replica_.get_process().site) {
+      return replica_.was_admitted();
+    }
+    const auto reply_time = voter_reply_times_.find(voter);
+    return reply_time != voter_reply_times_.end() && platform_.loop.get_time() - reply_time->second < max_age;
+  };
+  return std::ranges::count_if(view_.voters, is_running) > std::ssize(view_.voters) / 2;
+}
+
+void SiteDeparture::handle_probe_reply(const ProcessId& process) {
+  if (is_probing_voters() && view_.is_voter(process.site) && view_.has_process(process)) {
+    voter_reply_times_[process.site] = platform_.loop.get_time();
+  }
+}
+
+void SiteDeparture::update_successor_deadline() {
+  if (!is_departing() || !lacks_successors()) {
+    successor_deadline_.reset();
+  } else if (!successor_deadline_) {
+    successor_deadline_ = platform_.loop.get_time() + kSuccessorTimeout;
+  }
 }
 
 bool SiteDeparture::awaits_absent_replica() const {
@@ -88,8 +132,7 @@ bool SiteDeparture::awaits_absent_replica() const {
          });
 }
 
-size_t SiteDeparture::count_replicas() const {
-  const SiteId site = replica_.get_process().site;
+size_t SiteDeparture::count_replicas(SiteId site) const {
   return static_cast<size_t>(
       std::ranges::count_if(view_.shards, [site](const auto& entry) { return entry.second.depends_on(site); }));
 }
@@ -99,6 +142,7 @@ void SiteDeparture::handle_view() {
     sender_.announce_state(SiteState::kLeaving);
   }
   unanswered_check_count_ = 0;
+  update_successor_deadline();
   check_release();
 }
 
@@ -112,21 +156,35 @@ bool SiteDeparture::is_vote_needed() const {
     return false;
   }
   const View next_view = replica_.build_last_logged_view();
-  const auto is_suspect = [&](SiteId voter) { return next_view.sites.at(voter).state == SiteState::kSuspect; };
   return std::ranges::any_of(view_.sites,
                              [](const auto& entry) { return entry.second.state == SiteState::kLeaving; }) ||
-         (std::ranges::any_of(view_.voters, is_suspect) &&
-          (next_view.voters != view_.voters || plan_voter_change(next_view) != VoterChange{}));
+         next_view.voters != view_.voters || plan_voter_change(next_view) != VoterChange{};
 }
 
 void SiteDeparture::check_release() {
-  if (!is_departing() || is_join_pending_ || !is_released()) {
+  if (!is_departing() || is_join_pending_ || is_saving_replicas_ || !is_released()) {
     return;
   }
   if (!is_vote_needed()) {
     finish_departure();
   } else if (!exit_timer_.is_pending()) {
-    exit_timer_.start(kExitTimeout, [this] { finish_departure(); });
+    start_exit_timer();
+  }
+}
+
+void SiteDeparture::start_exit_timer() {
+  exit_timer_.start(kExitTimeout, [this] { handle_exit_timeout(); });
+}
+
+void SiteDeparture::handle_exit_timeout() {
+  if (has_running_majority(kExitTimeout) && ++exit_timeout_count_ <= kMaxExitExtensionCount) {
+    start_exit_timer();
+  } else if (replica_.was_admitted() || !view_.is_voter(replica_.get_process().site)) {
+    finish_departure();
+  } else {
+    // An admission of which this process never learns would void the closure on its disk.
+    sender_.stop_announcements();
+    exit_timer_.start(kAdmissionTimeout, [this] { finish_departure(); });
   }
 }
 
@@ -137,6 +195,11 @@ void SiteDeparture::check_quorum() {
       is_read_pending_ = false;
       unanswered_check_count_ = 0;
     });
+  }
+  for (const SiteId voter : view_.voters) {
+    if (is_probing_voters() && voter != replica_.get_process().site) {
+      messenger_.probe_peer(voter);
+    }
   }
   quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
 }
@@ -150,7 +213,8 @@ SiteId SiteDeparture::select_witness() const {
     const bool has_failed =
         info.state == SiteState::kSuspect || std::ranges::count(reports, info.process, &FailureReport::process) != 0;
     // If there was no quorum to release this site, a voter that is listed as active has probably failed since.
-    return std::tuple(!has_failed, (info.state == SiteState::kActive) == is_released(), voter == view_.leader);
+    return std::tuple(!has_failed, count_replicas(voter) > 0, (info.state == SiteState::kActive) == is_released(),
+                      voter == view_.leader);
   };
   return voters.empty() ? kNoSite : std::ranges::max(voters, {}, compute_rank);
 }

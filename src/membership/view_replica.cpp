@@ -194,7 +194,13 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
   for (auto& [receiver, message] : output.messages) {
     if (unsynced_writes_.empty() || std::holds_alternative<AppendRequest>(message.body)) {
       handlers_.send_message(receiver, std::move(message));
-    } else if (unsynced_writes_.back().size() < kMaxMessagesPerWrite) {
+      continue;
+    }
+    // The round only confirms the leader's term, which needs no write. So a slow disk delays no heartbeat or read.
+    if (const auto* reply = std::get_if<AppendReply>(&message.body); reply != nullptr && !output.must_persist) {
+      handlers_.send_message(receiver, {message.term, message.status, AppendReply{.round = reply->round}});
+    }
+    if (unsynced_writes_.back().size() < kMaxMessagesPerWrite) {
       unsynced_writes_.back().emplace_back(receiver, std::move(message));
     }
   }

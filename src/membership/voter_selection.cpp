@@ -59,6 +59,21 @@ Rank find_worst_voter(const View& view, const Sites& voters) {
   return worst;
 }
 
+/// Returns the voter that has left gracefully and holds no replica, if the only other two voters are active.
+SiteId find_unused_third_voter(const View& view, const Sites& active_voters) {
+  // The entry that admits a voter commits with a closure's witness only if it keeps the voters.
+  const auto is_admission_committed = [&](const SiteInfo* voter) { return voter->join_view_number < view.number; };
+  if (std::ranges::count_if(active_voters, is_admission_committed) != 2) {
+    return kNoSite;
+  }
+  const auto voter = std::ranges::find_if(view.voters, [&](SiteId site) {
+    const SiteState state = view.sites.at(site).state;
+    return (state == SiteState::kLeaving || state == SiteState::kOffline) &&
+           std::ranges::none_of(view.shards, [site](const auto& entry) { return entry.second.depends_on(site); });
+  });
+  return voter == view.voters.end() ? kNoSite : *voter;
+}
+
 }  // namespace
 
 VoterChange plan_voter_change(const View& view) {
@@ -91,7 +106,7 @@ VoterChange plan_voter_change(const View& view) {
     return {.removed = leaving_voter};
   }
   if (active_voters.size() < kTargetVoterCount) {
-    return {};
+    return {.removed = find_unused_third_voter(view, active_voters)};
   }
   const Rank worst = find_worst_voter(view, active_voters);
   if (active_voters.size() > kTargetVoterCount) {

@@ -5,7 +5,8 @@
 namespace neap {
 
 inline constexpr size_t kTargetVoterCount = 5;
-/// With three voters, any two sites that stay can admit others.
+/// With three voters, any two sites that stay can admit others. Only a graceful leave after which two active voters
+/// hold all replicas goes below it, because those two could not restart without the third.
 inline constexpr size_t kMinVoterCount = 3;
 
 /// At most one of the two is set.

@@ -61,6 +61,7 @@ void Site::close_replicas() {
   phase_ = Phase::kClosing;
   leave_timer_.cancel();
   platform_.reach_fault_point("site.replicas_closing");
+  membership_service_.announce_offline();
   replica_manager_.close([this] {
     platform_.reach_fault_point("site.replicas_closed");
     if (phase_ == Phase::kClosing) {

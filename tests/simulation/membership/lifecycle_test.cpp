@@ -160,8 +160,8 @@ TEST(MembershipLifecycle, TwoSitesThatStayAdmitOthers) {
     }
   }
   ASSERT_TRUE(cluster.wait_until_stable(1s));
-  EXPECT_EQ(cluster.get_latest_view().voters.size(), kMinVoterCount);
-  EXPECT_EQ(cluster.get_latest_view().sites.size(), kMinVoterCount);
+  EXPECT_EQ(cluster.get_latest_view().voters.size(), 2);
+  EXPECT_EQ(cluster.get_latest_view().sites.size(), 2);
   cluster.add_site();
   ASSERT_TRUE(cluster.wait_until_stable(1s));
   EXPECT_EQ(cluster.get_latest_view().shards.size(), shard_count);

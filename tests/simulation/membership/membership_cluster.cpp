@@ -174,7 +174,14 @@ void MembershipCluster::check_view(const View& view) {
 
 void MembershipCluster::check_successor(const View& view) const {
   SCOPED_TRACE(fmt::format("view {}", view.number));
-  EXPECT_GE(view.voters.size(), std::min(latest_view_.voters.size(), kMinVoterCount));
+  EXPECT_GE(view.voters.size(), std::min(latest_view_.voters.size(), kMinVoterCount - 1));
+  for (const SiteId voter : latest_view_.voters) {
+    if (view.number == latest_view_.number + 1 && view.voters.size() < kMinVoterCount && !view.is_voter(voter)) {
+      const auto is_active = [&](SiteId site) { return view.sites.at(site).state == SiteState::kActive; };
+      EXPECT_TRUE(!is_active(voter) && view.sites.at(voter).state != SiteState::kSuspect);
+      EXPECT_TRUE(std::ranges::all_of(view.voters, is_active));
+    }
+  }
   for (const auto& [shard, config] : view.shards) {
     EXPECT_TRUE(view.sites.contains(config.primary.site));
     EXPECT_TRUE(config.epoch == 0 || view.sites.contains(config.backup.site));

@@ -15,8 +15,11 @@ using namespace std::chrono_literals;
 
 class RaftScheduler {
  public:
-  RaftScheduler(uint64_t seed, bool writes_closures)
-      : writes_closures_(writes_closures), random_(seed), nodes_(3 + (writes_closures ? seed % 4 / 3 * 2 : seed % 4)) {
+  RaftScheduler(uint64_t seed, bool writes_closures, size_t min_voter_count)
+      : writes_closures_(writes_closures),
+        min_voter_count_(min_voter_count),
+        random_(seed),
+        nodes_(3 + (writes_closures ? seed % 4 / 3 * 2 : seed % 4)) {
     std::vector<SiteId> voters(2 + draw_index(nodes_.size() - 1));
     absl::c_iota(voters, 1);
     for (SiteId site = 1; site <= nodes_.size(); ++site) {
@@ -186,7 +189,7 @@ class RaftScheduler {
     if (other != site && draw_index(2) == 0) {
       if (!absl::c_linear_search(voters, other)) {
         voters.push_back(other);
-      } else if (voters.size() > 3) {
+      } else if (voters.size() > min_voter_count_) {
         std::erase(voters, other);
       } else {
         raft.transfer_leadership(other);
@@ -254,6 +257,7 @@ class RaftScheduler {
   static constexpr size_t kMaxDelayedPackets = 40;
 
   bool writes_closures_;
+  size_t min_voter_count_;
   std::mt19937_64 random_;
   std::vector<Node> nodes_;
   TimePoint now_;
@@ -269,21 +273,21 @@ class RaftScheduler {
 };
 
 /// Returns the number of committed entries.
-size_t run_schedule(uint64_t seed, bool writes_closures = false) {
+size_t run_schedule(uint64_t seed, bool writes_closures = false, size_t min_voter_count = 3) {
   SCOPED_TRACE("seed " + std::to_string(seed));
-  RaftScheduler scheduler(seed, writes_closures);
+  RaftScheduler scheduler(seed, writes_closures, min_voter_count);
   for (int step = 0; step < 10000 && !testing::Test::HasFailure(); ++step) {
     scheduler.run_step();
   }
   return scheduler.get_commit_count();
 }
 
-void run_schedules(bool writes_closures) {
+void run_schedules(bool writes_closures, size_t min_voter_count = 3) {
   constexpr uint64_t kSeedCount = 3000;
   const uint64_t first_seed = kSeedCount * GTEST_FLAG_GET(random_seed);
   size_t commit_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
-    commit_count += run_schedule(seed, writes_closures);
+    commit_count += run_schedule(seed, writes_closures, min_voter_count);
   }
   EXPECT_GT(commit_count, 10 * kSeedCount);
 }
@@ -291,6 +295,8 @@ void run_schedules(bool writes_closures) {
 TEST(RaftRandomSchedules, CommitsLeadersAndReadsAreConsistent) { run_schedules(false); }
 
 TEST(RaftRandomSchedules, ClosuresKeepThemConsistent) { run_schedules(true); }
+
+TEST(RaftRandomSchedules, ChangesToTwoVotersKeepThemConsistent) { run_schedules(true, 2); }
 
 TEST(RaftRandomSchedules, DeposedLeaderInstallsSnapshotOfEarlierTerm) { EXPECT_GT(run_schedule(6528), 0); }
 

@@ -34,7 +34,7 @@ TEST(VoterSelection, OldestSitesVoteUnlessAnotherZoneJoins) {
   EXPECT_THAT(view.voters, UnorderedElementsAre(1, 2, 3, 4, 8));
 }
 
-TEST(VoterSelection, RandomChurnKeepsThreeToFiveVoters) {
+TEST(VoterSelection, RandomChurnKeepsThreeToFiveVotersUnlessTwoSitesStay) {
   std::mt19937_64 random(1);
   View view = build_view(10);
   converge_voters(view);
@@ -45,10 +45,21 @@ TEST(VoterSelection, RandomChurnKeepsThreeToFiveVoters) {
     info.zone = std::to_string(random() % 4);
     info.is_always_on = random() % 4 == 0;
     view.leader = view.voters[random() % view.voters.size()];
+    const std::vector<SiteId> previous_voters = view.voters;
     ASSERT_NO_FATAL_FAILURE(converge_voters(view));
     const size_t active_count =
         std::ranges::count(view.sites, SiteState::kActive, [](const auto& entry) { return entry.second.state; });
-    ASSERT_EQ(view.voters.size(), std::clamp(active_count, kMinVoterCount, kTargetVoterCount));
+    const auto has_left = [&view](SiteId site) {
+      return view.sites.at(site).state == SiteState::kLeaving || view.sites.at(site).state == SiteState::kOffline;
+    };
+    if (view.voters.size() == 2 && view.voters != previous_voters) {
+      ASSERT_EQ(active_count, 2);
+      ASSERT_TRUE(std::ranges::any_of(previous_voters, has_left));
+    } else if (view.voters.size() == 2) {
+      ASSERT_LE(active_count, 2);
+    } else {
+      ASSERT_EQ(view.voters.size(), std::clamp(active_count, kMinVoterCount, kTargetVoterCount));
+    }
   }
 }
 

@@ -289,10 +289,12 @@ TEST(LostVoter, OtherTwoRestartInTurn) {
 TEST(LostVoter, OldDiskWithAClosureFormsNoQuorumWithItsWitness) {
   MonitoredCluster cluster(make_cluster_options(3, 1ms));
   Simulator& simulator = cluster.get_simulator();
+  cluster.kill_site(2);  // Otherwise the leaver would give up its vote.
   cluster.stop_site(1);
   ASSERT_TRUE(cluster.wait_until_exited(1));
   const SimulatedDisk closed_disk{cluster.get_host(1).get_disk().records};
   cluster.restart_site(1);
+  cluster.restart_site(2);
   ASSERT_TRUE(cluster.wait_until_stable());
   const uint64_t view_number = cluster.get_view().number;
   simulator.isolate_host(cluster.get_host(0));  // The leader is the witness.
