@@ -6,6 +6,7 @@
 #include <memory_resource>
 #include <set>
 
+#include "worker/input_isolation.h"
 #include "worker/task_host.h"
 
 namespace neap {
@@ -39,7 +40,6 @@ class FusedHost {
       : module_(module), task_(task), measure_call_(measure_call) {
     for (uint32_t index = 0; index < task.fusion.items.size(); ++index) {
       item_indexes_[task.fusion.items[index].access.item] = index;
-      bodies_.push_back(task.fusion.items[index].body);
     }
   }
 
@@ -61,9 +61,11 @@ class FusedHost {
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
     check_direct_access(*access);
-    Buffer& body = bodies_[record_read(*access)];
-    if (reinterpret_cast<uintptr_t>(body.data()) % alignof(std::max_align_t) != 0) {
-      body = Buffer::copy_from(body.as_span());
+    const uint32_t index = record_read(*access);
+    const auto [entry, is_first_read] = call_bodies_.try_emplace(index);
+    Buffer& body = entry->second;
+    if (is_first_read) {
+      body = isolate_input(task_.fusion.items[index].body);
     }
     *view = {const_cast<std::byte*>(body.data()), body.size(), true};
   }
@@ -239,7 +241,6 @@ class FusedHost {
   const Task& task_;
   const CallTimer& measure_call_;
   absl::flat_hash_map<ItemId, uint32_t> item_indexes_;
-  std::vector<Buffer> bodies_;
   std::pmr::monotonic_buffer_resource arena_;
   std::pmr::deque<LocalFrame> frames_{&arena_};
   absl::flat_hash_map<FrameId, LocalFrame*> waiting_frames_;
@@ -257,6 +258,7 @@ class FusedHost {
   CallOrigin origin_;
   uint64_t created_count_ = 0;
   std::vector<abi::Bytes> slot_values_;
+  absl::flat_hash_map<uint32_t, Buffer> call_bodies_;  ///< By item index.
 };
 
 template <class Result, class... Arguments>
@@ -292,6 +294,7 @@ void FusedHost::run_call(const LocalFrame& frame) {
   running_frame_ = frame.id;
   origin_ = {frame.depth_offset, frame.microthread};
   created_count_ = 0;
+  call_bodies_.clear();
   for (const abi::Access& access : frame.accesses) {
     if (access.mode == AccessMode::kRead) {
       record_read(access);

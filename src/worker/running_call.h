@@ -13,8 +13,6 @@ struct RunningCall {
   Perturbation perturbation = Perturbation::kNone;
   /// Whether the running code is the module's, or a library function that the module has called.
   bool is_in_module = false;
-  /// Set whenever a function of abi::Host returns.
-  bool has_called_host = false;
   /// If null, parallel loops run on this thread.
   LoopRunner* loop_runner = nullptr;
 };

@@ -3,6 +3,8 @@
 #include <fpu_control.h>
 #include <xmmintrin.h>
 
+#include "worker/input_isolation.h"
+
 namespace neap {
 namespace {
 
@@ -202,10 +204,12 @@ TaskResult run_call(const abi::Module& module, const Task& task, TaskItems::Requ
                     EffectBudget& budget, ChunkHashes& hashes, bool are_bodies_private) {
   TaskHost host(module, task, request_snapshot, budget, hashes, are_bodies_private);
   absl::InlinedVector<abi::Bytes, 16> slots;
+  absl::InlinedVector<Buffer, 4> slot_values;
+  slot_values.reserve(task.slots.size());
   for (const Buffer& slot : task.slots) {
-    slots.push_back(as_abi_bytes(slot));
+    slots.push_back(as_abi_bytes(slot_values.emplace_back(isolate_input(slot))));
   }
-  invoke_microthread(module, task.microthread, kHost, host, task.arguments, slots);
+  invoke_microthread(module, task.microthread, kHost, host, isolate_input(task.arguments), slots);
   return host.take_result();
 }
 

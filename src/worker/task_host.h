@@ -28,7 +28,6 @@ bool call_host(abi::Task* task, Arguments... arguments) {
       host.record_error(error.what());
     }
   }
-  running_call.has_called_host = true;
   return !host.has_failed();
 }
 

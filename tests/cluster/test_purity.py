@@ -28,10 +28,10 @@ def test_no_task_sees_the_variables_of_another(case, suspends):
 
 @pytest.mark.parametrize("suspends", [0, 1])
 @pytest.mark.parametrize("case", ["slow_table", "slow_table_once", "changed_slow_table"])
-def test_slow_constant_initializer_is_not_repeated_by_every_task(case, suspends):
-    result = run_local("global_state", [case, 3000, suspends], "--workers", 1)
-    assert result.stdout == b"3000"
-    assert result.stderr.count("computing a table") < 300
+def test_every_task_runs_the_slow_initializers_that_it_uses(case, suspends):
+    result = run_local("global_state", [case, 300, suspends], "--workers", 1)
+    assert result.stdout == b"300"
+    assert result.stderr.count("computing a table") >= 300
 
 
 def test_slow_initializer_that_depends_on_the_task_is_never_kept():
@@ -45,7 +45,7 @@ def test_worker_that_leaks_memory_is_replaced(suspends):
     assert result.stderr.count("loading the module") > 10
 
 
-@pytest.mark.parametrize("case", ["constants", "slow_table", "global"])
+@pytest.mark.parametrize("case", ["constants", "slow_table", "global", "static_from_argument"])
 def test_check_accepts_variables_that_carry_no_state(case):
     assert run_local("global_state", [case, 20, 1], "--workers", 2, "--check").stdout == b"20"
 
@@ -53,8 +53,7 @@ def test_check_accepts_variables_that_carry_no_state(case):
 @pytest.mark.parametrize(
     "module, case",
     [("hidden_inputs", case) for case in ("heap", "grown_heap", "stack")]
-    + [("hidden_inputs", case) for case in ("heap_address", "stack_address", "code_address", "address_order")]
-    + [("global_state", "static_from_argument")],
+    + [("hidden_inputs", case) for case in ("heap_address", "stack_address", "code_address", "address_order")],
 )
 def test_check_finds_a_token_that_depends_on_more_than_the_inputs(module, case):
     error = run_local(module, [case, 2], "--workers", 1, "--check", expected_exit_code=1).stderr

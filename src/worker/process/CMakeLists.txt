@@ -5,7 +5,7 @@ add_executable(neap-worker)
 target_link_libraries(neap-worker PRIVATE neap_worker_process)
 target_link_libraries(neap_worker_process PUBLIC neap_worker_ring PkgConfig::seccomp neap_warnings)
 # Modules and libraries must find these replacements of library functions.
-foreach(symbol IN ITEMS malloc calloc realloc free memalign aligned_alloc posix_memalign sysconf pthread_once
+foreach(symbol IN ITEMS malloc calloc realloc free memalign aligned_alloc posix_memalign sysconf pthread_once strtok
                         __cxa_guard_acquire __cxa_guard_release __cxa_guard_abort __cxa_atexit __cxa_thread_atexit)
   target_link_options(neap-worker PRIVATE LINKER:--export-dynamic-symbol=${symbol})
 endforeach()

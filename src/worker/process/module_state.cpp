@@ -1,5 +1,6 @@
 #include "worker/process/module_state.h"
 
+#include <cxxabi.h>
 #include <dlfcn.h>
 #include <link.h>
 #include <x86gprintrin.h>
@@ -19,14 +20,8 @@ constexpr uint64_t kLongRepetitionTicks = 3'000'000'000;
 /// About 20 µs. Shorter initializers are not reported.
 constexpr uint64_t kMinReportedInitializerTicks = 60'000;
 
-/// Returns for how long an initializer is repeated before its result is kept. A checked task runs both with the value
-/// of a worker's first task and with its own, so its results differ if the value depends on the task.
-uint64_t get_repetition_limit_ticks(Perturbation perturbation) {
-  if (perturbation == Perturbation::kNone) {
-    return kLongRepetitionTicks / 100;
-  }
-  return perturbation == Perturbation::kZerosAndKeptStatics ? 0 : kLongRepetitionTicks;
-}
+/// False on the helper threads of parallel loops.
+thread_local constinit bool is_calling_thread = false;
 
 struct ModuleVariables {
   std::string_view path;
@@ -59,7 +54,12 @@ int find_module_variables(dl_phdr_info* library, size_t /*size*/, void* data) {
 }  // namespace
 
 ModuleState::ModuleState(std::string path, ThreadTeam& team)
-    : path_(std::move(path)), team_(team), static_heap_(memory_), report_threshold_ticks_(kLongRepetitionTicks) {
+    : path_(std::move(path)),
+      team_(team),
+      static_heap_(memory_),
+      default_terminate_handler_(std::set_terminate(handle_termination)),
+      report_threshold_ticks_(kLongRepetitionTicks) {
+  is_calling_thread = true;
   set_static_heap(static_heap_);
 }
 
@@ -85,7 +85,7 @@ void ModuleState::load_and_track_module() {
   }
   has_thread_local_block_ = !variables.thread_local_block.empty();
   memory_.add_compared_region(variables.thread_local_block);
-  memory_.keep_changes();
+  memory_.set_baseline();
   isolated_module_ = *module_;
   isolated_module_.run_microthread = [](uint32_t microthread, const abi::Invocation* invocation) {
     instance->run_call(microthread, *invocation);
@@ -102,28 +102,26 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
   }
   select_loop_runner();
   errno = 0;
+  library_state = {};
   std::exception_ptr escaped_exception;
   {
     const ModuleCodeScope module_code(true);
     try {
-      if (perturbation == Perturbation::kNone) {
-        module_->run_microthread(microthread, &invocation);
-      } else {
-        run_perturbed_call(*module_, microthread, invocation);
-      }
+      run_module_code(call, microthread, invocation);
     } catch (...) {
       escaped_exception = std::current_exception();
     }
+    call.invocation = nullptr;
     while (!call.destructors.empty()) {
       const Destructor destructor = call.destructors.back();
       call.destructors.pop_back();
-      call.has_only_constant_changes = false;
       destructor.function(destructor.object);
     }
   }
   memory_.undo_changes();
   call_ = nullptr;
   leaked_bytes_ += allocation_policy.allocated_bytes;
+  has_exhausted_mappings_ = memory_.has_exhausted_mappings();
   if (discarded_initializer_ticks_ > report_threshold_ticks_) {
     report_repeated_initializers(invocation);
   }
@@ -132,21 +130,50 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
   }
 }
 
+void ModuleState::run_module_code(Call& call, uint32_t microthread, const abi::Invocation& invocation) {
+  call.invocation = &invocation;
+  // glibc's longjmp would also run the cleanup handlers of calls that are suspended in pthread_once.
+  if (__builtin_setjmp(call.exit_point.data()) != 0) {
+    library_state = {};
+    running_call.is_in_module = true;
+    while (call.initializer_depth > 0) {
+      end_initializer();
+    }
+    __cxxabiv1::__cxa_end_catch();  // Frees the exception, if the runtime has caught it.
+  } else if (running_call.perturbation == Perturbation::kNone) {
+    module_->run_microthread(microthread, &invocation);
+  } else {
+    run_perturbed_call(*module_, microthread, invocation);
+  }
+}
+
+// The SDK throws once the host has ended a call, for example to replay it later. If that exception cannot leave a
+// noexcept function, the call's remaining stack frames are dropped, and their heap blocks count as leaked.
+void ModuleState::handle_termination() {
+  Call* call = is_calling_thread && !instance->team_.is_loop_running() ? instance->call_ : nullptr;
+  // Every function of the host fails once it has ended the call.
+  if (call != nullptr && call->invocation != nullptr &&
+      !call->invocation->host->add_progress(call->invocation->task, 0, 0)) {
+    __builtin_longjmp(call->exit_point.data(), 1);
+  }
+  instance->default_terminate_handler_();
+  std::abort();
+}
+
 void ModuleState::select_loop_runner() {
   // Beside an open initializer, even that of a suspended call, a helper could wait for `mutex_` for ever.
-  const bool needs_one_thread = has_thread_local_block_ || is_keeping_deferred_ || open_initializer_count_ > 0;
+  const bool needs_one_thread = has_thread_local_block_ || open_initializer_count_ > 0;
   running_call.loop_runner = needs_one_thread ? nullptr : &team_;
 }
 
 void ModuleState::report_repeated_initializers(const abi::Invocation& invocation) {
   constexpr std::string_view kLine =
-      "every call repeats the slow initializer of a static local, because its value varies or the call has changed "
-      "another global variable; define constant tables at namespace scope";
+      "every call repeats the slow initializer of a static local; define constant tables at namespace scope";
   invocation.host->add_log_line(invocation.task, {kLine.data(), kLine.size()});
   report_threshold_ticks_ = 8 * discarded_initializer_ticks_;
 }
 
-bool ModuleState::has_exceeded_leak_limit() const { return leaked_bytes_ > kMaxLeakedBytes; }
+bool ModuleState::has_exceeded_leak_limit() const { return leaked_bytes_ > kMaxLeakedBytes || has_exhausted_mappings_; }
 
 bool ModuleState::handle_write_fault(void* address) {
   // The fault is synchronous, and glibc's allocator never writes to tracked memory, so the handler can allocate.
@@ -158,16 +185,19 @@ bool ModuleState::handle_write_fault(void* address) {
 void ModuleState::suspend_call(absl::FunctionRef<void()> suspend) {
   Call& call = *call_;
   const AllocationPolicy policy = allocation_policy;
-  call.suspended_changes = memory_.copy_changed_pages();
-  if (!call.suspended_changes.empty()) {
+  const LibraryState own_library_state = library_state;
+  const int error_number = errno;
+  const TrackedMemory::PageImages changes = memory_.copy_changed_pages();
+  if (!changes.empty()) {
     memory_.undo_changes();
-    suspended_calls_.insert(&call);
   }
   suspend();
-  suspended_calls_.erase(&call);
-  memory_.write_pages(std::exchange(call.suspended_changes, {}));
+  memory_.write_pages(changes);
   allocation_policy = policy;
+  library_state = own_library_state;
+  errno = error_number;
   call_ = &call;
+  select_loop_runner();
 }
 
 bool ModuleState::is_module_variable(void* address) const {
@@ -178,65 +208,30 @@ bool ModuleState::is_module_variable(void* address) const {
   return ::_dl_find_object(address, &library) == 0 && library.dlfo_link_map->l_name == path_;
 }
 
-void ModuleState::begin_initializer(const void* guard) {
+void ModuleState::begin_initializer() {
   mutex_.lock();
   ++open_initializer_count_;
   select_loop_runner();
-  Call& call = *call_;
-  if (call.initializer_depth++ > 0) {
-    return;
+  if (call_->initializer_depth++ == 0) {
+    allocation_policy.uses_static_heap = true;
+    call_->initializer_begin_ticks = __rdtsc();
   }
-  const uint64_t expected_digest = call.initializer.digest_after;
-  call.has_only_constant_changes = call.has_only_constant_changes && memory_.compute_change_digest() == expected_digest;
-  call.initializer = {guard, expected_digest};
-  running_call.has_called_host = false;
-  allocation_policy.uses_static_heap = true;
-  // The initializer may copy uninitialized stack bytes, as padding for example, which must not seem to be a new value.
-  fill_unused_stack(4U << 10U, 0);
-  call.initializer_begin_ticks = __rdtsc();
 }
 
-void ModuleState::end_initializer(bool has_succeeded) {
+void ModuleState::end_initializer() {
   const std::scoped_lock lock(std::adopt_lock, mutex_);
   --open_initializer_count_;
   select_loop_runner();
-  Call& call = *call_;
-  if (--call.initializer_depth > 0) {
+  if (--call_->initializer_depth > 0) {
     return;
   }
-  const ModuleCodeScope host_code(false);
   allocation_policy.uses_static_heap = false;
-  InitializerRun& run = call.initializer;
   // The counter can step back when the machine resumes from sleep.
-  run.duration_ticks = std::max<uint64_t>(__rdtsc(), call.initializer_begin_ticks) - call.initializer_begin_ticks;
-  call.has_only_constant_changes = call.has_only_constant_changes && has_succeeded && !running_call.has_called_host;
-  if (call.has_only_constant_changes) {
-    run.digest_after = memory_.compute_change_digest();
-    InitializerRecord& record = initializer_history_[{run.guard, run.digest_before}];
-    record.add_run(run);
-    call.has_only_constant_changes = !record.has_varied();
-    if (!record.has_varied() &&
-        record.get_repetition_ticks() >= get_repetition_limit_ticks(running_call.perturbation)) {
-      is_keeping_deferred_ = team_.is_loop_split();
-      if (!is_keeping_deferred_) {
-        keep_changes();
-      }
-    }
+  const uint64_t tick_count =
+      std::max<uint64_t>(__rdtsc(), call_->initializer_begin_ticks) - call_->initializer_begin_ticks;
+  if (tick_count >= kMinReportedInitializerTicks) {
+    discarded_initializer_ticks_ += tick_count;
   }
-  if (!call.has_only_constant_changes && run.duration_ticks >= kMinReportedInitializerTicks) {
-    discarded_initializer_ticks_ += run.duration_ticks;
-  }
-}
-
-void ModuleState::keep_changes() {
-  // A suspended call may have its own objects at the same addresses, so it continues from the old baseline.
-  for (Call* suspended_call : suspended_calls_) {
-    memory_.add_changed_baselines(suspended_call->suspended_changes);
-    suspended_call->has_only_constant_changes = false;
-  }
-  memory_.keep_changes();
-  call_->initializer.digest_after = 0;
-  call_->destructors.clear();
 }
 
 void ModuleState::add_destructor(const Destructor& destructor) {

@@ -4,23 +4,32 @@
 // Their baseline is their value after loading. When a call returns, the static locals and thread-local objects that it
 // constructed are destroyed, and the baseline is restored. While a call is suspended, its changes are set aside.
 //
-// So each call initializes the static locals that it uses. An initializer's result joins the baseline only once its
-// repetitions have taken about 10 ms, all with the same result, in a call whose only changes are such results.
-// The threads of a parallel loop run initializers one at a time. They would each have their own thread-local block, so
-// a module with one runs its loops on one thread. journal/module-state.md has the alternatives and the costs.
+// So each call initializes the static locals that it uses. No result is kept, since nothing can show that an
+// initializer neither depends on its task nor changes anything but its own variable. The threads of a parallel loop run
+// initializers one at a time. They would each have their own thread-local block, so a module with one runs its loops on
+// one thread. journal/module-state.md has the alternatives and the costs.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <set>
+#include <exception>
 #include <string>
 
-#include "worker/process/initializer_history.h"
 #include "worker/process/static_heap.h"
 #include "worker/process/thread_team.h"
 #include "worker/running_call.h"
 
 namespace neap {
+
+/// The state that library functions keep for the running call.
+struct LibraryState {
+  /// The running initializers of libraries' own variables, from the outermost one that the module has caused. They
+  /// count as host code, because nothing undoes their changes.
+  uint32_t initializer_depth = 0;
+  char* strtok_position = nullptr;
+};
+
+inline thread_local constinit LibraryState library_state;
 
 class ModuleState {
  public:
@@ -44,19 +53,17 @@ class ModuleState {
 
   // For the replacements of the C++ runtime's functions, while RunningCall::is_in_module is set.
   bool is_module_variable(void* address) const;
-  void begin_initializer(const void* guard);
-  void end_initializer(bool has_succeeded);
+  void begin_initializer();
+  void end_initializer();
   void add_destructor(const Destructor& destructor);
 
  private:
   struct Call {
     std::vector<Destructor> destructors;
     uint32_t initializer_depth = 0;
-    InitializerRun initializer;  ///< The outermost one that is running, or the last.
     uint64_t initializer_begin_ticks = 0;
-    /// Whether all changes so far are the results of initializers that seem independent of the task.
-    bool has_only_constant_changes = true;
-    TrackedMemory::PageImages suspended_changes;
+    const abi::Invocation* invocation = nullptr;  ///< Set while `exit_point` is valid.
+    std::array<void*, 5> exit_point{};            ///< The buffer of __builtin_setjmp.
   };
 
   ModuleState(std::string path, ThreadTeam& team);
@@ -64,7 +71,8 @@ class ModuleState {
   void load_and_track_module();
   void run_call(uint32_t microthread, const abi::Invocation& invocation);
   void select_loop_runner();
-  void keep_changes();
+  void run_module_code(Call& call, uint32_t microthread, const abi::Invocation& invocation);
+  [[noreturn]] static void handle_termination();
   void report_repeated_initializers(const abi::Invocation& invocation);
 
   static inline ModuleState* instance = nullptr;
@@ -75,18 +83,17 @@ class ModuleState {
   std::recursive_mutex mutex_;
   uint32_t open_initializer_count_ = 0;
   bool has_thread_local_block_ = false;
-  /// An initializer's result was not kept because other threads were running, so calls use one until a result is kept.
-  bool is_keeping_deferred_ = false;
   TrackedMemory memory_;
   StaticHeap static_heap_;
   const abi::Module* module_ = nullptr;
   abi::Module isolated_module_;
   Call* call_ = nullptr;
-  std::set<Call*> suspended_calls_;  ///< Those that have changes.
-  InitializerHistory initializer_history_;
+  std::terminate_handler default_terminate_handler_;
   uint64_t discarded_initializer_ticks_ = 0;
   uint64_t report_threshold_ticks_;
+  // Both change only when a call ends, so each worker makes progress.
   int64_t leaked_bytes_ = 0;
+  bool has_exhausted_mappings_ = false;
 };
 
 }  // namespace neap

@@ -30,6 +30,10 @@ uint8_t get_fill_byte(Perturbation perturbation) {
 /// Keeps the compiler from removing the allocation of `memory`, and writes to it.
 void mark_used(void* memory) { asm volatile("" : : "r"(memory) : "memory"); }
 
+[[gnu::noinline]] void fill_unused_stack(size_t size, uint8_t value) {
+  mark_used(std::memset(alloca(size), value, size));
+}
+
 bool allocate_filled_item(abi::Task* task, const ItemId* item, size_t size, abi::ItemView* view) {
   const bool has_succeeded = original_host->allocate_item(task, item, size, view);
   if (has_succeeded) {
@@ -47,10 +51,6 @@ bool access_item_and_restore_host(abi::Task* task, const abi::Access* access, ab
 }
 
 }  // namespace
-
-[[gnu::noinline]] void fill_unused_stack(size_t size, uint8_t value) {
-  mark_used(std::memset(alloca(size), value, size));
-}
 
 AllocationPolicy get_allocation_policy(Perturbation perturbation) {
   return {.fill_byte = get_fill_byte(perturbation), .shuffle_state = static_cast<uint32_t>(perturbation)};

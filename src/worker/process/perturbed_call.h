@@ -6,9 +6,6 @@
 
 namespace neap {
 
-/// Sets `size` bytes below the caller's stack frame to `value`.
-void fill_unused_stack(size_t size, uint8_t value);
-
 AllocationPolicy get_allocation_policy(Perturbation perturbation);
 
 /// Calls `microthread` with RunningCall::perturbation applied to its stack and to the items that it allocates.

@@ -1,5 +1,5 @@
 // The worker's replacements of the runtime functions by which compiled code initializes a variable once and registers
-// its destructor. They tell ModuleState about those of the module's variables.
+// its destructor. They tell ModuleState about those of the module's variables. strtok gets a position for each call.
 #include <cxxabi.h>
 #include <dlfcn.h>
 #include <pthread.h>
@@ -7,15 +7,12 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <atomic>
+#include <cstring>
 
 #include "worker/process/module_state.h"
 
 namespace neap {
 namespace {
-
-/// The running initializers of libraries' own variables, from the outermost one that the module has caused. They count
-/// as host code, because nothing undoes their changes.
-thread_local constinit uint32_t library_initializer_depth = 0;
 
 /// Returns the library's definition of `kReplacement`, whose symbol is `name`.
 template <auto kReplacement>
@@ -31,18 +28,18 @@ auto get_original_function(const char* name) {
 
 void begin_initializer(void* guard) {
   if (running_call.is_in_module && ModuleState::get_instance()->is_module_variable(guard)) {
-    ModuleState::get_instance()->begin_initializer(guard);
-  } else if (running_call.is_in_module || library_initializer_depth > 0) {
-    ++library_initializer_depth;
+    ModuleState::get_instance()->begin_initializer();
+  } else if (running_call.is_in_module || library_state.initializer_depth > 0) {
+    ++library_state.initializer_depth;
     running_call.is_in_module = false;
   }
 }
 
-void end_initializer(bool has_succeeded) {
-  if (library_initializer_depth > 0) {
-    running_call.is_in_module = --library_initializer_depth == 0;
+void end_initializer() {
+  if (library_state.initializer_depth > 0) {
+    running_call.is_in_module = --library_state.initializer_depth == 0;
   } else if (running_call.is_in_module) {
-    ModuleState::get_instance()->end_initializer(has_succeeded);
+    ModuleState::get_instance()->end_initializer();
   }
 }
 
@@ -66,7 +63,7 @@ int __cxa_guard_acquire(__guard* guard) {
   int must_initialize = 0;
   const absl::Cleanup end_unless_acquired = [&must_initialize] {
     if (must_initialize == 0) {
-      neap::end_initializer(false);
+      neap::end_initializer();
     }
   };
   must_initialize = neap::get_original_function<__cxa_guard_acquire>(__func__)(guard);
@@ -75,12 +72,12 @@ int __cxa_guard_acquire(__guard* guard) {
 
 void __cxa_guard_release(__guard* guard) noexcept {
   neap::get_original_function<__cxa_guard_release>(__func__)(guard);
-  neap::end_initializer(true);
+  neap::end_initializer();
 }
 
 void __cxa_guard_abort(__guard* guard) noexcept {
   neap::get_original_function<__cxa_guard_abort>(__func__)(guard);
-  neap::end_initializer(false);
+  neap::end_initializer();
 }
 
 int __cxa_atexit(void (*function)(void*), void* object, void* /*library*/) noexcept {
@@ -100,9 +97,12 @@ extern "C" int pthread_once(pthread_once_t* control, void (*initialize)()) {
     return original_function(control, initialize);
   }
   neap::begin_initializer(control);
-  int status = -1;
-  const absl::Cleanup end = [&status] { neap::end_initializer(status == 0); };
-  status = original_function(control, initialize);
-  return status;
+  const absl::Cleanup end = neap::end_initializer;
+  return original_function(control, initialize);
+}
+
+extern "C" char* strtok(char* text, const char* delimiters) noexcept {
+  char*& position = neap::library_state.strtok_position;
+  return text != nullptr || position != nullptr ? ::strtok_r(text, delimiters, &position) : nullptr;
 }
 // NOLINTEND

@@ -66,6 +66,7 @@ void ThreadTeam::mark_running(uint8_t priority) {
 void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   const ModuleCodeScope host_code(false);
   Lock lock(mutex_);
+  is_loop_running_ = true;
   loop_ = loop;
   poll_count_ = 0;
   loop_.min_range_length = std::max(loop.min_range_length, 1U);
@@ -87,7 +88,7 @@ void ThreadTeam::run_loop(const abi::ParallelLoop& loop) {
   }
   mark_running(priority_);
   allocation_policy.allocated_bytes += allocation_policy_.allocated_bytes;
-  is_loop_split_ = false;
+  is_loop_running_ = false;
 }
 
 void ThreadTeam::run_helper() {
@@ -107,6 +108,7 @@ void ThreadTeam::run_helper() {
     record_elapsed_ticks();
     --helper_wake_count_;
     std::fesetenv(&floating_point_state_);
+    errno = 0;
     allocation_policy = allocation_policy_;
     allocation_policy.allocated_bytes = 0;
     run_ranges(helper, steal_range(), lock);
@@ -275,7 +277,6 @@ void ThreadTeam::wake_threads(int thread_count) {
     request_wake(find_thread(Thread::State::kIdle));
     change_running_count(1);
     ++helper_wake_count_;
-    is_loop_split_ = true;
   }
 }
 

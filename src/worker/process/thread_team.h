@@ -43,8 +43,7 @@ class ThreadTeam final : public LoopRunner {
   void mark_sleeping() { cores_.set_use(index_, {}); }
 
   void run_loop(const abi::ParallelLoop& loop) override;
-  /// Returns whether a helper has been woken for the running loop.
-  bool is_loop_split() const { return is_loop_split_; }
+  bool is_loop_running() const { return is_loop_running_; }
   /// Returns those of the loops since the last call.
   LoopStatistics take_statistics() { return std::exchange(statistics_, {}); }
 
@@ -102,7 +101,7 @@ class ThreadTeam final : public LoopRunner {
   void (*initialize_thread_)();
   CpuSelector cpus_{cores_.get_core_count()};
   uint8_t priority_ = 0;
-  std::atomic<bool> is_loop_split_ = false;
+  std::atomic<bool> is_loop_running_ = false;
   std::atomic<uint32_t> started_helper_count_ = 0;
 
   SpinningMutex mutex_;

@@ -3,9 +3,10 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
-#include "base/hash.h"
+#include "base/assert.h"
 #include "base/system_call.h"
 #include "worker/process/address_range.h"
 
@@ -15,6 +16,9 @@ namespace {
 constexpr size_t kPageBytes = 4096;
 /// Closing and opening a page costs about as much as this many comparisons.
 constexpr size_t kMaxUnchangedComparisonCount = 128;
+/// Each adds two mappings. The default of vm.max_map_count is 65,530.
+constexpr size_t kMaxIsolatedRangeCount = 16'000;
+constexpr std::array<std::byte, kPageBytes> kZeroPage{};
 
 std::byte* get_page_start(std::byte* address) { return address - reinterpret_cast<uintptr_t>(address) % kPageBytes; }
 
@@ -23,8 +27,12 @@ int set_protection(std::span<std::byte> range, int protection) {
   return ::mprotect(start, range.data() + range.size() - start, protection);
 }
 
-bool is_changed(const std::byte* page, const std::vector<std::byte>& baseline) {
-  return std::memcmp(page, baseline.data(), baseline.size()) != 0;
+std::span<const std::byte> get_contents(const std::vector<std::byte>& baseline) {
+  return baseline.empty() ? kZeroPage : std::span<const std::byte>(baseline);
+}
+
+bool is_changed(const std::byte* page, std::span<const std::byte> contents) {
+  return std::memcmp(page, contents.data(), contents.size()) != 0;
 }
 
 }  // namespace
@@ -41,17 +49,43 @@ std::span<std::byte> TrackedMemory::find_region(const void* address) const {
   return region != protected_regions_.end() ? *region : std::span<std::byte>();
 }
 
+/// Returns whole pages that include `range` and reach the nearest open page of `region`, or `range` if there is none.
+std::span<std::byte> TrackedMemory::extend_to_open_page(std::span<std::byte> range, std::span<std::byte> region) const {
+  std::byte* end = range.data() + range.size();
+  std::span<std::byte> extended;
+  const auto next = baselines_.lower_bound(range.data());
+  if (next != baselines_.end() && contains_address(region, next->first)) {
+    extended = {range.data(), std::max(end, next->first)};
+  }
+  if (next != baselines_.begin() && contains_address(region, std::prev(next)->first)) {
+    const std::span downward(get_page_start(std::prev(next)->first) + kPageBytes, end);
+    extended = extended.empty() || downward.size() < extended.size() ? downward : extended;
+  }
+  return extended.empty() ? range : extended;
+}
+
+bool TrackedMemory::has_exhausted_mappings() const { return isolated_range_count_ >= kMaxIsolatedRangeCount; }
+
 bool TrackedMemory::open_pages(std::span<std::byte> range) {
   const std::span<std::byte> region = find_region(range.data());
-  if (region.empty() || set_protection(range, PROT_READ | PROT_WRITE) != 0) {
+  if (region.empty()) {
     return false;
   }
-  for (std::byte* page = get_page_start(range.data()); has_baseline_ && page < range.data() + range.size();
-       page += kPageBytes) {
-    std::byte* begin = std::max(page, region.data());
-    baselines_.try_emplace(begin, begin, std::min(page + kPageBytes, region.data() + region.size()));
+  range = {get_page_start(range.data()), get_page_start(&range.back()) + kPageBytes};
+  if (const auto extended = extend_to_open_page(range, region); has_exhausted_mappings()) {
+    range = extended;
+  } else if (extended.size() != range.size()) {
+    ++isolated_range_count_;
   }
-  return true;
+  // The copy comes first, since the other threads of a parallel loop can write as soon as a page is writable.
+  for (std::byte* page = range.data(); page < range.data() + range.size(); page += kPageBytes) {
+    const std::span bytes(std::max(page, region.data()), std::min(page + kPageBytes, region.data() + region.size()));
+    const auto [baseline, is_new] = baselines_.try_emplace(bytes.data());
+    if (is_new && has_baseline_ && (bytes.size() < kPageBytes || is_changed(page, kZeroPage))) {
+      baseline->second.assign(bytes.begin(), bytes.end());
+    }
+  }
+  return set_protection(range, PROT_READ | PROT_WRITE) == 0;
 }
 
 void TrackedMemory::close_pages() {
@@ -62,7 +96,7 @@ void TrackedMemory::close_pages() {
   unchanged_comparison_count_ = 0;
 }
 
-void TrackedMemory::keep_changes() {
+void TrackedMemory::set_baseline() {
   close_pages();
   for (auto& [page, baseline] : baselines_) {
     std::memcpy(baseline.data(), page, baseline.size());
@@ -72,8 +106,8 @@ void TrackedMemory::keep_changes() {
 
 void TrackedMemory::restore_open_pages() {
   for (const auto& [page, baseline] : baselines_) {
-    if (is_changed(page, baseline)) {
-      std::memcpy(page, baseline.data(), baseline.size());
+    if (const auto contents = get_contents(baseline); is_changed(page, contents)) {
+      std::ranges::copy(contents, page);
     } else {
       ++unchanged_comparison_count_;
     }
@@ -84,38 +118,20 @@ void TrackedMemory::restore_open_pages() {
   }
 }
 
-uint64_t TrackedMemory::compute_change_digest() const {
-  uint64_t digest = 0;
-  for (const auto& [page, baseline] : baselines_) {
-    if (is_changed(page, baseline)) {
-      digest = extend_checksum(digest + reinterpret_cast<uintptr_t>(page), {page, baseline.size()});
-    }
-  }
-  return digest;
-}
-
 TrackedMemory::PageImages TrackedMemory::copy_changed_pages() const {
   PageImages images;
-  add_changed_baselines(images);
-  for (auto& [page, image] : images) {
-    std::memcpy(image.data(), page, image.size());
+  for (const auto& [page, baseline] : baselines_) {
+    if (const auto contents = get_contents(baseline); is_changed(page, contents)) {
+      images.try_emplace(page, page, page + contents.size());
+    }
   }
   return images;
 }
 
-void TrackedMemory::add_changed_baselines(PageImages& images) const {
-  for (const auto& [page, baseline] : baselines_) {
-    if (is_changed(page, baseline)) {
-      images.try_emplace(page, baseline);
-    }
-  }
-}
-
 void TrackedMemory::write_pages(const PageImages& images) {
   for (const auto& [page, image] : images) {
-    if (!baselines_.contains(page)) {
-      open_pages({page, image.size()});
-    }
+    const bool is_page_open = baselines_.contains(page) || open_pages({page, image.size()});
+    NEAP_ASSERT(is_page_open);
     std::memcpy(page, image.data(), image.size());
   }
 }

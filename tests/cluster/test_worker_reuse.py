@@ -1,0 +1,27 @@
+"""Each call gives the result that it would give in a new worker."""
+
+import pytest
+
+from test_race_check import run_local
+
+
+@pytest.mark.parametrize(
+    "case, task_count, suspends, worker_count",
+    [
+        ("initializer_with_side_effect", 300, 0, 1),
+        ("call_once_with_local_variable", 300, 0, 1),
+        ("initializer_from_argument", 300, 0, 1),
+        ("library_state", 3000, 1, 1),
+        ("sparse_pages", 2, 0, 1),
+        ("sparse_pages", 1, 1, 1),
+        ("shared_pages", 1, 0, 3),
+        ("noexcept_read", 20000, 1, 2),
+        ("noexcept_read_in_initializer", 20000, 1, 2),
+        ("write_through_read", 1, 0, 1),
+        ("write_through_read", 1, 1, 1),
+    ],
+)
+def test_call_is_independent_of_other_calls(case, task_count, suspends, worker_count):
+    result = run_local("worker_reuse", [case, task_count, suspends], "--workers", worker_count)
+    assert result.stdout.decode() == str(task_count)
+    assert "terminate called" not in result.stderr
