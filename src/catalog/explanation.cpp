@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "membership/view_editing.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -61,6 +62,7 @@ std::string explain_shard(const View& view, ShardId shard) {
 
 catalog::Explanation build_explanation(const View& view, const catalog::ProgramStatus& status,
                                        const std::set<ShardId>& participants,
+                                       const std::set<ShardId>& empty_participants,
                                        const std::map<ShardId, std::vector<std::string>>& details,
                                        bool is_outcome_pending) {
   std::vector<std::string> lines{describe_phase(status, participants.size(), is_outcome_pending)};
@@ -75,10 +77,17 @@ catalog::Explanation build_explanation(const View& view, const catalog::ProgramS
     return describe_site(view, config == view.shards.end() ? kNoSite : config->second.primary.site);
   };
   for (const ShardId shard : participants) {
-    if (!details.contains(shard)) {
-      const std::string reason = explain_shard(view, shard);
-      lines.push_back(reason.empty() ? fmt::format("shard {} on {} does not answer", shard, describe_primary(shard))
-                                     : reason);
+    if (details.contains(shard)) {
+      continue;
+    }
+    if (std::string reason = explain_shard(view, shard); reason.empty()) {
+      lines.push_back(fmt::format("shard {} on {} does not answer", shard, describe_primary(shard)));
+    } else if (empty_participants.contains(shard) && view.shards.contains(shard) &&
+               is_shard_suspect(view, view.shards.at(shard))) {
+      lines.push_back(
+          fmt::format("shard {} is unavailable, but the program has no state in it, and will go on without it", shard));
+    } else {
+      lines.push_back(std::move(reason));
     }
   }
   for (const auto& [shard, shard_lines] : details) {

@@ -16,8 +16,10 @@ std::string describe_site(const View& view, SiteId site);
 std::string explain_shard(const View& view, ShardId shard);
 
 /// Returns what a program waits for. `details` has the answers of those `participants` that answered a probe in time.
+/// `empty_participants` are known to hold none of its state.
 catalog::Explanation build_explanation(const View& view, const catalog::ProgramStatus& status,
                                        const std::set<ShardId>& participants,
+                                       const std::set<ShardId>& empty_participants,
                                        const std::map<ShardId, std::vector<std::string>>& details,
                                        bool is_outcome_pending);
 

@@ -416,8 +416,8 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
     request->responder(get_status_with_log());
   } else {
     catalog::Explanation explanation =
-        build_explanation(context_.membership.get_view(), get_status(), record_.participants, request->details,
-                          record_.pending_outcome || is_closing());
+        build_explanation(context_.membership.get_view(), get_status(), record_.participants,
+                          checkpointer_.list_empty_shards(), request->details, record_.pending_outcome || is_closing());
     if (const std::string rollback = checkpointer_.describe_rollback(); !rollback.empty()) {
       explanation.lines.front() = rollback;
     } else if (record_.stop && !is_closing()) {

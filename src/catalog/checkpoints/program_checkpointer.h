@@ -50,6 +50,10 @@ class ProgramCheckpointer {
   }
   /// Returns what a rollback waits for, or an empty string.
   std::string describe_rollback() const;
+  std::set<ShardId> list_empty_shards() const {
+    const auto shards = std::views::keys(empty_shards_);
+    return {shards.begin(), shards.end()};
+  }
 
   // The life cycle, in order.
   /// The entry frame was sent.

@@ -1,0 +1,32 @@
+#include "checkpoint_fixture.h"
+
+namespace neap {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+TEST(Explanation, NamesOnlyTheDeadSitesThatHoldStateOfTheProgram) {
+  for (const bool has_state : {false, true}) {
+    CheckpointFixture fixture(CheckpointFixture::make_options(40));
+    fixture.submit_chains({.chain_count = 20, .duration = 2s, .input_count = 0, .last_chain_duration = 200s});
+    fixture.run_for(30s);
+    const auto shards = fixture.list_used_shards(has_state);
+    const auto shard = std::ranges::find_if(shards, [&](ShardId id) {
+      return fixture.find_replicas(id) != fixture.find_replicas(get_catalog_shard(fixture.program));
+    });
+    ASSERT_NE(shard, shards.end());
+    fixture.cut_power(fixture.find_replicas(*shard));
+    const std::string prefix = fmt::format("shard {} ", *shard);
+    std::vector<std::string> lines;
+    do {
+      lines = explain_program(fixture.client, fixture.program);
+    } while (testing::Value(lines, Contains(testing::AnyOf(HasSubstr(prefix + "on "), HasSubstr(prefix + "is on ")))));
+    EXPECT_THAT(lines, Contains(HasSubstr(prefix + (has_state ? "waits for the return" : "is unavailable, but"))));
+    EXPECT_THAT(lines, Not(Contains(HasSubstr(prefix + (has_state ? "is unavailable, but" : "waits for the return")))));
+  }
+}
+
+}  // namespace
+}  // namespace neap
