@@ -24,6 +24,7 @@ void put_item(const ClientOptions& options, const std::string& name, const std::
   if (options.is_json) {
     print_json(describe_item(name));
   }
+  flush_confirmation("item '" + name + "' is saved");
 }
 
 void print_item(const ClientOptions& options, const std::string& name) {
@@ -45,6 +46,7 @@ void delete_item(const ClientOptions& options, const std::string& name) {
   } else if (!did_exist) {
     print_message("there was no item named '" + name + "'");
   }
+  flush_confirmation("item '" + name + "' is deleted");
 }
 
 void list_items(const ClientOptions& options) {

@@ -83,13 +83,47 @@ ExitCode wait_and_print_output(Client& client, const ClientOptions& options, con
   return report_outcome(program);
 }
 
+void throw_if_interrupted() {
+  if (is_interrupted()) {
+    throw CommandError(ExitCode::kInterrupted, "interrupted; the program was not started");
+  }
+}
+
+/// An interrupt can also end the producer of an input, whose pipe then looks complete.
+std::string submit_unless_interrupted(Client& client, Submission submission) {
+  for (SubmissionInput& input : submission.inputs) {
+    input.produce_value = [produce_value = std::move(input.produce_value)] {
+      throw_if_interrupted();
+      return produce_value();
+    };
+  }
+  return client.submit_program(submission, [] {
+    throw_if_interrupted();
+    return WorkDeclaration();
+  });
+}
+
 }  // namespace
 
 ExitCode run_program(const ClientOptions& options, const Submission& submission,
                      const std::optional<LocalOptions>& local) {
   Client client = local ? Client::start_local(*local) : Client::connect(options.connection);
   catch_interrupt(SIGINT);
-  return wait_and_print_output(client, options, client.submit_program(submission));
+  const std::string program_id = submit_unless_interrupted(client, submission);
+  if (local) {
+    return wait_and_print_output(client, options, program_id);
+  }
+  try {
+    if (is_interrupted()) {
+      client.cancel_program(program_id);
+    }
+    const ExitCode exit_code = wait_and_print_output(client, options, program_id);
+    flush_confirmation(fmt::format("program {} has run", program_id));
+    return exit_code;
+  } catch (const ClientError& error) {
+    throw CommandError(ExitCode::kOutcomeUnknown,
+                       fmt::format("program {} was started, but {}", program_id, error.what()));
+  }
 }
 
 void submit_program(const ClientOptions& options, const Submission& submission) {
@@ -99,6 +133,7 @@ void submit_program(const ClientOptions& options, const Submission& submission) 
   } else {
     std::cout << program_id << '\n';
   }
+  flush_confirmation(fmt::format("program {} was started", program_id));
 }
 
 ExitCode wait_for_program(const ClientOptions& options, const std::string& program_id) {
@@ -123,6 +158,7 @@ void cancel_program(const ClientOptions& options, const std::string& program_id)
   if (options.is_json) {
     print_json(describe_program(program));
   }
+  flush_confirmation(fmt::format("program {} is cancelled", program_id));
 }
 
 void remove_program(const ClientOptions& options, const std::string& program_id) {
@@ -130,6 +166,7 @@ void remove_program(const ClientOptions& options, const std::string& program_id)
   if (options.is_json) {
     print_json({{"id", program_id}});
   }
+  flush_confirmation(fmt::format("program {} is removed", program_id));
 }
 
 void explain_program(const ClientOptions& options, const std::string& program_id) {

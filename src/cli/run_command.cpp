@@ -1,8 +1,11 @@
 #include "cli/run_command.h"
 
+#include <fcntl.h>
 #include <neap/client.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <iostream>
 
 #include "cli/command_line.h"
@@ -27,10 +30,21 @@ ExitCode get_exit_code(const std::exception& error) {
   return ExitCode::kFailure;
 }
 
+/// Keeps other files from getting the number of a closed standard stream, whose use still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) {
+      ::open("/", O_PATH);
+    }
+  }
+}
+
 }  // namespace
 
 ExitCode run_command(const std::vector<std::string>& arguments) {
-  // A synchronized std::cin reports a read error as the end of the input, so `put` would store a truncated value.
+  reserve_standard_descriptors();
+  // A broken pipe must not end a command between its effect and the report or cancellation of that effect.
+  std::signal(SIGPIPE, SIG_IGN);
   std::ios::sync_with_stdio(false);
   try {
     const ExitCode exit_code = dispatch_command_line(arguments);

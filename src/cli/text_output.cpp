@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <iostream>
 
+#include "cli/exit_code.h"
+
 namespace neap::cli {
 namespace {
 
@@ -82,6 +84,12 @@ std::string format_time(int64_t unix_ms) {
 }
 
 void print_message(std::string_view message) { std::cerr << fmt::format("neap: {}\n", escape_text(message)); }
+
+void flush_confirmation(std::string_view effect) {
+  if (!std::cout.flush()) {
+    throw CommandError(ExitCode::kOutcomeUnknown, fmt::format("cannot write to stdout, but {}", effect));
+  }
+}
 
 void ProgressLine::set_text(std::string_view text) {
   if (text != text_ && isatty(STDERR_FILENO) != 0) {

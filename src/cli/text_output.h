@@ -25,6 +25,9 @@ std::string format_time(int64_t unix_ms);
 
 /// Writes "neap: " and the escaped `message` as one line to stderr.
 void print_message(std::string_view message);
+/// Flushes stdout after a command has changed the cluster. On failure, throws a CommandError that states `effect`, and
+/// whose exit code does not mean that nothing has changed.
+void flush_confirmation(std::string_view effect);
 
 /// One line of stderr that is redrawn in place, and erased on destruction. It is shown only on a terminal.
 class ProgressLine {

@@ -1,7 +1,9 @@
 #include "client/library/item_streams.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <unistd.h>
+#include <ext/stdio_sync_filebuf.h>
 
 #include <fstream>
 
@@ -12,10 +14,29 @@ namespace {
 
 using Code = ClientError::Code;
 
+/// A stream that is synchronized with stdio, as std::cin is by default, reports a read error as its end.
+bool has_stdio_error(const std::istream& input) {
+  auto* buffer = dynamic_cast<__gnu_cxx::stdio_sync_filebuf<char>*>(input.rdbuf());
+  return buffer != nullptr && std::ferror(buffer->file()) != 0;
+}
+
+/// Makes `stream` report failures only through its state, until the result is destroyed.
+auto suspend_exceptions(std::ios& stream) {
+  const std::ios::iostate mask = stream.exceptions();
+  stream.exceptions(std::ios::goodbit);
+  return absl::MakeCleanup([&stream, mask] {
+    try {
+      stream.exceptions(mask);
+    } catch (const std::ios::failure&) {
+      // The mask is set all the same.
+    }
+  });
+}
+
 Buffer read_part(std::istream& input, size_t max_byte_count, std::string_view name) {
   Buffer part = Buffer::allocate(max_byte_count);
   input.read(reinterpret_cast<char*>(part.get_mutable_data()), static_cast<std::streamsize>(part.size()));
-  if (input.bad() || (input.fail() && !input.eof())) {
+  if (input.bad() || (input.fail() && !input.eof()) || has_stdio_error(input)) {
     throw ClientError(Code::kInvalid, fmt::format("cannot read the value of item '{}'", name));
   }
   const auto byte_count = static_cast<size_t>(input.gcount());
@@ -27,14 +48,16 @@ Buffer read_part(std::istream& input, size_t max_byte_count, std::string_view na
 std::fstream open_temporary_file() {
   std::error_code ignored;
   std::string path = std::filesystem::temp_directory_path(ignored) / "neap-item-XXXXXX";
-  const int descriptor = ::mkstemp(path.data());
-  if (descriptor < 0) {
+  std::fstream file;
+  if (const int descriptor = ::mkstemp(path.data()); descriptor >= 0) {
+    ::close(descriptor);
+    file.open(path, std::ios::in | std::ios::out | std::ios::binary);
+    ::unlink(path.c_str());
+  }
+  if (!file.is_open()) {
     throw ClientError(Code::kInvalid,
                       fmt::format("cannot create temporary file {}: {}", path, std::generic_category().message(errno)));
   }
-  std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
-  ::unlink(path.c_str());
-  ::close(descriptor);
   return file;
 }
 
@@ -77,11 +100,18 @@ class StreamSink final : public ValueSink {
 }  // namespace
 
 void put_item_from_stream(RequestChannel& channel, std::string_view name, std::istream& input, const Uid& upload_id) {
+  if (input.fail()) {
+    throw ClientError(Code::kInvalid, fmt::format("cannot read the value of item '{}': failbit is set", name));
+  }
+  const auto restore_exceptions = suspend_exceptions(input);
+  // A repeated call must not store what a failed one has left of the stream.
+  const absl::Cleanup mark_consumed = [&input] { input.setstate(std::ios::failbit); };
   put_item(
       channel, name, [&](size_t max_byte_count) { return read_part(input, max_byte_count, name); }, upload_id);
 }
 
 void get_item_into_stream(RequestChannel& channel, std::string_view name, std::ostream& output) {
+  const auto restore_exceptions = suspend_exceptions(output);
   StreamSink sink(name, output);
   get_item(channel, name, sink);
   sink.finish_value();

@@ -1,4 +1,6 @@
 // The public library, on its single-machine runtime.
+#include <ext/stdio_sync_filebuf.h>
+
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -52,6 +54,27 @@ TEST_F(LocalClientTest, FailedStreamsAreErrorsAndChangeNothing) {
   std::ofstream unopened_output("");
   EXPECT_THAT([&] { client.get_item("name", unopened_output); }, throws_client_error(Code::kInvalid, "cannot write"));
   EXPECT_EQ(client.get_item("name"), "value");
+}
+
+TEST_F(LocalClientTest, ReadErrorOfAStdioStreamChangesNothing) {
+  client.put_item("name", "value");
+  const std::unique_ptr<FILE, decltype(&std::fclose)> directory(std::fopen("/", "r"), std::fclose);
+  __gnu_cxx::stdio_sync_filebuf<char> buffer(directory.get());
+  std::istream input(&buffer);
+  EXPECT_THAT([&] { client.put_item("name", input); }, throws_client_error(Code::kInvalid, "cannot read"));
+  EXPECT_EQ(client.get_item("name"), "value");
+}
+
+TEST_F(LocalClientTest, StreamIsConsumedOnlyOnceAndKeepsItsExceptionMask) {
+  std::istringstream input("value");
+  input.exceptions(std::ios::failbit);
+  client.put_item("name", input);
+  EXPECT_EQ(input.exceptions(), std::ios::failbit);
+  EXPECT_THAT([&] { client.put_item("name", input); }, throws_client_error(Code::kInvalid, "failbit"));
+  EXPECT_EQ(client.get_item("name"), "value");
+  std::ofstream full_output("/dev/full");
+  full_output.exceptions(std::ios::badbit);
+  EXPECT_THAT([&] { client.get_item("name", full_output); }, throws_client_error(Code::kInvalid, "cannot write"));
 }
 
 TEST_F(LocalClientTest, RefusesInvalidArguments) {
