@@ -237,8 +237,15 @@ struct OutputPage {
   std::string next_cursor;  ///< Empty on the last page.
 };
 
+/// The relocated programs in the view of a shard; see client/shard_listing.h.
+struct Relocations {
+  uint64_t view_number = 0;
+  std::map<ProgramUid, uint64_t> counts;
+};
+
 struct ProgramList {
   std::vector<ProgramStatus> programs;
+  Relocations relocations;
 };
 
 enum class EventKind : uint8_t {
@@ -282,6 +289,7 @@ struct History {
   int64_t unix_ms = 0;  ///< Now, by the clock of the samples.
   std::vector<Event> events;
   std::vector<OpenProgram> open_programs;
+  Relocations relocations;
   AppendedField<std::map<ProgramUid, UnitDeclaration>> unit_declarations;
 };
 

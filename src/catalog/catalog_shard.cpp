@@ -31,6 +31,16 @@ std::optional<std::string> describe_served_value(const catalog::Request& request
   return get == nullptr ? std::nullopt : std::optional("the output of program " + format_uid(get->program));
 }
 
+catalog::Relocations list_relocations(const View& view) {
+  catalog::Relocations relocations{view.number};
+  for (const auto& [program, home] : *view.program_homes) {
+    if (home.relocation_count > 0) {
+      relocations.counts[program] = home.relocation_count;
+    }
+  }
+  return relocations;
+}
+
 template <class T>
 concept CheckpointReport = std::same_as<T, CutReport> || std::same_as<T, PartReport> || std::same_as<T, InputsReport> ||
                            std::same_as<T, PartLoadReport>;
@@ -289,9 +299,15 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::PutInput& put) { responder(put_input(put)); },
                         [&](catalog::GetModule& get) { responder(read_module(get.program)); },
                         [&](catalog::ListPrograms& /*list*/) {
-                          catalog::ProgramList list;
+                          const View& view = context_.membership.get_view();
+                          catalog::ProgramList list{.relocations = list_relocations(view)};
                           for (const auto& [program, coordinator] : programs_) {
                             list.programs.push_back(coordinator.get_status());
+                          }
+                          for (const auto& [program, home] : *view.program_homes) {
+                            if (home.shard == context_.shard.get_id() && is_record_absent(program)) {
+                              list.programs.push_back({.program = program, .phase = catalog::ProgramPhase::kRunning});
+                            }
                           }
                           responder(std::move(list));
                         },
@@ -319,7 +335,9 @@ catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {
       open_programs.push_back(coordinator.get_status());
     }
   }
-  return history_.get_history(since_unix_ms, std::move(open_programs));
+  catalog::History history = history_.get_history(since_unix_ms, std::move(open_programs));
+  history.relocations = list_relocations(context_.membership.get_view());
+  return history;
 }
 
 catalog::Reply CatalogShard::record_failure(catalog::ReportFailure request) {

@@ -72,6 +72,7 @@ struct Ping {
 struct Call {
   CallId id = 0;
   Request request;
+  std::optional<Uid> cluster_id;  ///< A site of another cluster refuses the call.
 };
 
 struct Release {
@@ -84,6 +85,7 @@ struct Pong {
   int64_t unix_time_ms = 0;
   std::vector<Address> member_addresses;
   std::map<CallId, std::string> stall_reasons;
+  std::optional<Uid> cluster_id;  ///< Empty if the site has never joined one.
 };
 
 /// A site, and the catalog shards of which it is the primary: see primary_routes.h.

@@ -48,6 +48,7 @@ ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOpt
     : loop_(loop),
       network_(network),
       is_discovery_enabled_(options.is_discovery_enabled),
+      cluster_id_(options.cluster_id),
       selector_(loop, network, options.seed_addresses),
       routes_(loop, network),
       tick_timer_(loop),
@@ -93,6 +94,15 @@ void ClientSession::handle_message(const Address& sender, const Message& message
 }
 
 void ClientSession::handle_pong(const Address& sender, const client_protocol::Pong& pong) {
+  cluster_id_ = cluster_id_ ? cluster_id_ : pong.cluster_id;
+  if (pong.cluster_id && pong.cluster_id != cluster_id_) {
+    routes_.avoid_site(sender);
+    requeue_open_calls(sender, true);
+    selector_.handle_disconnect(sender, DisconnectReason::kReset,
+                                "it belongs to another cluster, " + format_uid(*pong.cluster_id));
+    selector_.reconnect_while_idle();
+    return;
+  }
   const Address previous_site = selector_.get_selected_address();
   selector_.handle_pong(sender, pong);
   if (is_discovery_enabled_) {
@@ -132,6 +142,10 @@ void ClientSession::handle_answer(const Address& sender, client_protocol::Answer
     } else if (error->code == Code::kInvalid) {
       error->code = Code::kOutcomeUnknown;  // Another copy may arrive after the program has ended.
     }
+  }
+  if (error != nullptr && call.unrefused_copy_count > 1 && error->code == Code::kNotFound &&
+      is_catalog_request_of<catalog::CancelProgram>(call.request)) {
+    error->code = Code::kOutcomeUnknown;  // Another copy may have cancelled the program before its removal.
   }
   finish_call(answer.id, std::move(answer.reply));
   send_queued_calls();
@@ -216,7 +230,7 @@ void ClientSession::send_queued_calls() {
     if (!is_sendable(call) || !assign_write_id(call)) {
       continue;
     }
-    Message message = encode_client_message(client_protocol::Call{id, call.request});
+    Message message = encode_client_message(client_protocol::Call{id, call.request, cluster_id_});
     queued_calls_.erase(id);
     call.open_bytes = message.get_byte_count();
     open_bytes_ += call.open_bytes;

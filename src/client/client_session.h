@@ -19,6 +19,8 @@ struct SessionOptions {
   std::vector<Address> seed_addresses;  ///< Not empty.
   /// Whether the session may call members that are not among the seeds.
   bool is_discovery_enabled = true;
+  /// The session ignores the sites of any other cluster. By default, it is the cluster that answers first.
+  std::optional<Uid> cluster_id;
 };
 
 class ClientSession {
@@ -72,6 +74,7 @@ class ClientSession {
   EventLoop& loop_;
   Network& network_;
   bool is_discovery_enabled_;
+  std::optional<Uid> cluster_id_;
   SiteSelector selector_;
   PrimaryRoutes routes_;
   Timer tick_timer_;

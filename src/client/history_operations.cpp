@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "client/program_operations.h"
+#include "client/shard_listing.h"
 
 namespace neap {
 namespace {
+
+/// A shard that is cut off answers from its old view every time.
+constexpr int kMaxRoundCount = 3;
 
 ProgramInfo describe_program(const catalog::History& part, const catalog::ProgramStatus& status) {
   ProgramInfo program = make_program_info(status);
@@ -34,23 +38,40 @@ void add_shard_history(const catalog::History& part, ClusterHistory& history) {
   }
 }
 
-}  // namespace
-
-ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms) {
-  std::vector<ReplyFuture> parts;
+/// Omits the shards that are unavailable.
+std::map<ShardId, catalog::History> read_shard_histories(RequestChannel& channel, int64_t since_unix_ms) {
+  std::map<ShardId, ReplyFuture> replies;
   for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-    parts.push_back(channel.start_request(catalog::GetHistory{shard, since_unix_ms}));
+    replies[shard] = channel.start_request(catalog::GetHistory{shard, since_unix_ms});
   }
-  ClusterHistory history;
-  for (ReplyFuture& part : parts) {
+  std::map<ShardId, catalog::History> parts;
+  for (auto& [shard, reply] : replies) {
     try {
-      add_shard_history(await_result<catalog::History>(std::move(part)), history);
+      parts.emplace(shard, await_result<catalog::History>(std::move(reply)));
     } catch (const ClientError& error) {
       if (error.get_code() != ClientError::Code::kUnavailable || !channel.has_reached_site()) {
         throw;
       }
-      history.is_complete = false;
     }
+  }
+  return parts;
+}
+
+}  // namespace
+
+ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms) {
+  std::map<ShardId, catalog::History> parts = read_shard_histories(channel, since_unix_ms);
+  bool is_complete = false;
+  for (int round_count = 1; parts.size() == kCatalogShardCount; ++round_count) {
+    is_complete = !erase_outdated_replies(parts);
+    if (is_complete || round_count == kMaxRoundCount) {
+      break;
+    }
+    parts = read_shard_histories(channel, since_unix_ms);
+  }
+  ClusterHistory history{.is_complete = is_complete};
+  for (const auto& [shard, part] : parts) {
+    add_shard_history(part, history);
   }
   std::ranges::stable_sort(history.events, {}, &ClusterEvent::unix_ms);
   return history;

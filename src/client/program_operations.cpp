@@ -7,6 +7,7 @@
 #include <future>
 #include <set>
 
+#include "client/shard_listing.h"
 #include "memory/input_packing.h"
 #include "worker/inspection/module_inspection.h"
 
@@ -182,7 +183,10 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
   try {
     channel.run_request<catalog::ProgramStatus>(start);
   } catch (const ClientError& error) {
-    throw ClientError(error.get_code(), fmt::format("starting program {}: {}", format_uid(program), error.what()));
+    // The request may have been repeated after the program had run, and its record was removed or lost.
+    const bool is_record_gone = error.get_code() == Code::kNotFound || error.get_code() == Code::kLost;
+    throw ClientError(is_record_gone ? Code::kOutcomeUnknown : error.get_code(),
+                      fmt::format("starting program {}: {}", format_uid(program), error.what()));
   }
 }
 
@@ -261,14 +265,25 @@ void remove_program(RequestChannel& channel, const ProgramUid& program) {
 }
 
 std::vector<ProgramInfo> list_programs(RequestChannel& channel) {
-  std::vector<ReplyFuture> lists;
-  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-    lists.push_back(channel.start_request(catalog::ListPrograms{shard}));
-  }
+  const TimePoint start_time = channel.get_time();
+  std::map<ShardId, catalog::ProgramList> lists;
+  do {
+    if (channel.get_time() - start_time > channel.get_default_timeout()) {
+      throw ClientError(Code::kUnavailable, "timed out: some catalog shards have not learned of a relocated program");
+    }
+    std::map<ShardId, ReplyFuture> replies;
+    for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+      if (!lists.contains(shard)) {
+        replies[shard] = channel.start_request(catalog::ListPrograms{shard});
+      }
+    }
+    for (auto& [shard, reply] : replies) {
+      lists[shard] = await_result<catalog::ProgramList>(std::move(reply));
+    }
+  } while (erase_outdated_replies(lists));
   std::vector<ProgramInfo> programs;
-  for (ReplyFuture& list : lists) {
-    std::ranges::transform(await_result<catalog::ProgramList>(std::move(list)).programs, std::back_inserter(programs),
-                           make_program_info);
+  for (const auto& [shard, list] : lists) {
+    std::ranges::transform(list.programs, std::back_inserter(programs), make_program_info);
   }
   std::ranges::sort(programs, {}, [](const ProgramInfo& info) { return std::tie(info.submit_unix_ms, info.id); });
   return programs;

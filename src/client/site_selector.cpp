@@ -62,13 +62,17 @@ std::optional<std::string> SiteSelector::find_rejection() const {
   }
   const auto seeds = std::span(candidates_).first(seed_count_);
   const auto rejecting_seed = std::ranges::find_if(seeds, &Candidate::has_rejected);
-  // A key that has worked is not wrong because some other cluster now listens on one of the addresses.
-  if (rejecting_seed == seeds.end() || (has_reached_site_ && !std::ranges::all_of(seeds, &Candidate::has_rejected))) {
+  // A key that has worked is not wrong because some other cluster now listens on a few of the addresses.
+  const auto rejection_count = std::ranges::count_if(candidates_, &Candidate::has_rejected);
+  if (rejecting_seed == seeds.end() || (has_reached_site_ && (!std::ranges::all_of(seeds, &Candidate::has_rejected) ||
+                                                              2 * rejection_count <= std::ssize(candidates_)))) {
     return std::nullopt;
   }
-  const bool is_any_undecided =
-      std::ranges::any_of(candidates_, [](const Candidate& candidate) { return candidate.failure.empty(); });
-  if (is_any_undecided && silent_tick_count_ < kRejectionTickCount) {
+  // Any other failure may be from an earlier outage.
+  const bool is_any_undecided = std::ranges::any_of(candidates_, [this](const Candidate& candidate) {
+    return has_reached_site_ ? !candidate.has_rejected : candidate.failure.empty();
+  });
+  if (is_any_undecided && silent_tick_count_ < kRejectionTickCount + candidates_.size() - seed_count_) {
     return std::nullopt;
   }
   return fmt::format("site {} rejected the connection: {}", rejecting_seed->address, rejecting_seed->failure);

@@ -38,16 +38,24 @@ std::optional<client_protocol::Error> validate_request_size(const client_protoco
 /// Site ids are random, so the active sites that follow `seed` are a random sample, and a stable one.
 std::vector<Address> sample_members(const View& view, uint64_t seed) {
   std::vector<Address> addresses;
-  auto site = view.sites.lower_bound(seed);
-  for (size_t step = 0; step < view.sites.size() && addresses.size() < kMemberSampleCount; ++step, ++site) {
-    if (site == view.sites.end()) {
-      site = view.sites.begin();
-    }
-    if (site->second.state == SiteState::kActive) {
-      addresses.push_back(site->second.address);
+  // The always-on sites outlast a drain. They come last, since a client forgets the members that it added first.
+  for (const bool is_always_on : {false, true}) {
+    const size_t max_count = addresses.size() + kMemberSampleCount;
+    auto site = view.sites.lower_bound(seed);
+    for (size_t step = 0; step < view.sites.size() && addresses.size() < max_count; ++step, ++site) {
+      if (site == view.sites.end()) {
+        site = view.sites.begin();
+      }
+      if (site->second.state == SiteState::kActive && site->second.is_always_on == is_always_on) {
+        addresses.push_back(site->second.address);
+      }
     }
   }
   return addresses;
+}
+
+std::optional<Uid> find_cluster_id(const View& view) {
+  return view.number > 0 ? std::optional(view.cluster_id) : std::nullopt;
 }
 
 Reply convert_reply(catalog::Reply reply) {
@@ -110,7 +118,8 @@ void ClientService::handle_ping(const Address& client, const client_protocol::Pi
   client_protocol::Pong pong{
       .readiness = Readiness::kDegraded,
       .unix_time_ms = platform_.loop.get_unix_time_ms(),
-      .member_addresses = sample_members(status_service_.get_known_view(), ping.member_sample_seed)};
+      .member_addresses = sample_members(status_service_.get_known_view(), ping.member_sample_seed),
+      .cluster_id = find_cluster_id(status_service_.get_known_view())};
   if (!life_cycle_.is_member()) {
     pong.readiness = Readiness::kNotAdmitted;
     pong.reason = describe_join();
@@ -141,6 +150,11 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
   }
   if (std::holds_alternative<catalog::Request>(call.request) && !life_cycle_.is_member()) {
     send_to_client(client, client_protocol::Refusal{id, describe_join()});
+    return;
+  }
+  if (const auto cluster_id = find_cluster_id(status_service_.get_known_view());
+      cluster_id && call.cluster_id && cluster_id != call.cluster_id) {
+    send_to_client(client, client_protocol::Refusal{id, "belongs to another cluster"});
     return;
   }
   platform_.reach_fault_point("site.call_accepted");

@@ -204,7 +204,8 @@ void Client::request_leave(std::string_view address) {
   if (implementation_->is_local) {
     throw ClientError(Code::kInvalid, "the local runtime has no site that can leave");
   }
-  const std::vector<SiteStatus> sites = get_status().sites;
+  const ClusterStatus status = get_status();
+  const std::vector<SiteStatus>& sites = status.sites;
   const auto site = std::ranges::find(sites, address, &SiteStatus::address);
   if (site == sites.end()) {
     throw ClientError(Code::kNotFound, fmt::format("no site advertises the address {}", address));
@@ -213,7 +214,9 @@ void Client::request_leave(std::string_view address) {
     return;
   }
   SessionThread direct_channel(implementation_->create_network,
-                               {.seed_addresses = {site->address}, .is_discovery_enabled = false},
+                               {.seed_addresses = {site->address},
+                                .is_discovery_enabled = false,
+                                .cluster_id = status.view_number > 0 ? parse_uid(status.cluster_id) : std::nullopt},
                                implementation_->channel.get_default_timeout());
   await_success(direct_channel.start_request(client_protocol::LeaveCluster{site->address}));
 }

@@ -211,5 +211,20 @@ TEST_F(SessionTest, LeaveRequestMustNameItsSite) {
   EXPECT_TRUE(first.has_begun_leave);
 }
 
+TEST_F(SessionTest, SubmissionWhoseRecordIsGoneAtItsStartHasAnUnknownOutcome) {
+  for (const auto code : {catalog::Failure::Code::kNotFound, catalog::Failure::Code::kLost}) {
+    first.reply = catalog::Done{};
+    const auto remove_record = [&] {
+      first.reply = catalog::Failure{code, "no such program"};
+      return WorkDeclaration();
+    };
+    EXPECT_THAT(
+        [&] {
+          submit_program(client, {1, 2}, Buffer::copy_from("module"), {}, remove_record);
+        },
+        throws_client_error(Code::kOutcomeUnknown, format_uid({1, 2})));
+  }
+}
+
 }  // namespace
 }  // namespace neap
