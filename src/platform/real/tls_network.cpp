@@ -8,6 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <sys/resource.h>
 
 #include <deque>
 
@@ -22,6 +23,13 @@ namespace {
 constexpr int kExcessIdleTimeoutDivisor = 6;
 constexpr Duration kMinWarningInterval = std::chrono::seconds(1);
 constexpr Duration kHandshakeQueuePollInterval = std::chrono::milliseconds(5);
+
+/// Peers that have not proved the key get at most half of the process's descriptors.
+size_t get_max_unauthenticated_count(const NetworkOptions& options) {
+  rlimit limit{.rlim_cur = RLIM_INFINITY};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(options.max_unauthenticated_count, limit.rlim_cur / 2);
+}
 
 class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
  public:
@@ -115,7 +123,7 @@ class TlsNetwork final : public NetworkHandlers, private ConnectionObserver {
 
   void accept_connection(TcpSocket socket, const Address& origin) {
     unauthenticated_connections_.emplace_back(create_connection(origin))->start_inbound(std::move(socket));
-    if (unauthenticated_connections_.size() > context_.options.max_unauthenticated_count) {
+    if (unauthenticated_connections_.size() > get_max_unauthenticated_count(context_.options)) {
       unauthenticated_connections_.front()->fail_connection(
           {DisconnectReason::kUnreachable, "too many handshakes are incomplete"});
     }
