@@ -51,11 +51,8 @@ OverlayRouter::OverlayRouter(Platform& platform, const ProcessId& process, const
     : platform_(platform), process_(process), view_(view), transport_(transport), handlers_(std::move(handlers)) {}
 
 OverlayRouter::Peer& OverlayRouter::get_peer(const ProcessId& process) {
-  Peer& peer = peers_.try_emplace(process.site, platform_.loop).first->second;
-  if (peer.streams.process != process) {
-    peer.streams = {process};
-    peer.timeout_timer.cancel();
-  }
+  Peer& peer = peers_.try_emplace(std::pair(process.site, process.incarnation), platform_.loop).first->second;
+  peer.streams.process = process;
   return peer;
 }
 
@@ -140,6 +137,10 @@ void OverlayRouter::handle_timeout(Peer& peer) {
   }
   Streams& streams = peer.streams;
   const SiteId receiver = streams.process.site;
+  if (view_.sites.contains(receiver) && !view_.has_process(streams.process)) {
+    streams.unacknowledged.clear();  // A later process has replaced their receiver.
+    return;
+  }
   const bool is_adjacent = find_next_hop(receiver) == receiver;
   if (++streams.timeout_count == kAcknowledgementTimeouts.size() || is_adjacent || has_dial_budget()) {
     if (!is_adjacent && has_dial_budget()) {
@@ -224,7 +225,7 @@ void OverlayRouter::receive_packet(Packet packet, bool is_direct) {
 void OverlayRouter::handle_view() {
   // A process that returns to the view should find its streams, so the entries of former members are kept for a while.
   if (peers_.size() > view_.sites.size() + kMaxFormerMemberCount) {
-    absl::erase_if(peers_, [this](const auto& entry) { return !view_.sites.contains(entry.first); });
+    absl::erase_if(peers_, [this](const auto& entry) { return !view_.has_process(entry.second.streams.process); });
   }
   if (hop_candidates_.size() > view_.sites.size() + kMaxFormerMemberCount) {
     absl::erase_if(hop_candidates_, [this](SiteId site) { return !view_.sites.contains(site); });

@@ -83,7 +83,6 @@ class OverlayRouter {
     Timer timeout_timer;
   };
 
-  /// Restarts the streams if they are those of another process of the site.
   Peer& get_peer(const ProcessId& process);
   SiteId find_next_hop(SiteId receiver);
   Message encode_packet(Peer& peer, std::optional<OverlayContent> content);
@@ -100,7 +99,8 @@ class OverlayRouter {
   const View& view_;
   SiteTransport& transport_;
   Handlers handlers_;
-  absl::node_hash_map<SiteId, Peer> peers_;
+  /// By site and incarnation: around a restart, the view and arriving packets can name different processes of a site.
+  absl::node_hash_map<std::pair<SiteId, uint64_t>, Peer> peers_;
   absl::btree_set<SiteId> hop_candidates_;
   TimePoint dial_budget_refill_time_ = TimePoint::min();      ///< When all reserved dials will have been earned back.
   std::vector<std::pair<ProcessId, Message>> early_packets_;  ///< With their previous hops.
