@@ -1,6 +1,7 @@
 #include "membership/failure_detector.h"
 
 #include "base/codec.h"
+#include "base/injected_defect.h"
 
 namespace neap {
 namespace {
@@ -44,7 +45,8 @@ FailureDetector::FailureDetector(EventLoop& loop, SiteId site, const View& view,
                                  Handlers handlers)
     : loop_(loop), site_(site), view_(view), messenger_(messenger), handlers_(std::move(handlers)), tick_timer_(loop) {
   messenger.get_network().set_message_handler(Port::kBusyNotice, [this](const Address&, const Message& message) {
-    if (const auto process = decode<ProcessId>(message); view_.has_process(process)) {
+    if (const auto process = decode<ProcessId>(message);
+        view_.has_process(process) && !NEAP_HAS_DEFECT("ignored_busy_notice")) {
       busy_ticks_[process] = kBusyNoticeTicks;
     }
   });

@@ -71,9 +71,10 @@ PendingSend RoutingMessenger::await_send_capacity(SiteId receiver, Priority prio
                                                : limiter_.await_capacity(receiver, priority, std::move(send));
 }
 
-size_t RoutingMessenger::get_queued_bytes(SiteId receiver, Priority priority) const {
+SendLimiter::NetworkQueue RoutingMessenger::read_send_queue(SiteId receiver, Priority priority) const {
   const auto route = relayed_routes_.find(receiver);
-  return transport_.get_queued_bytes(route != relayed_routes_.end() ? route->second.relay : receiver, priority);
+  const SiteId first_hop = route != relayed_routes_.end() ? route->second.relay : receiver;
+  return {first_hop, transport_.get_queued_bytes(first_hop, priority)};
 }
 
 void RoutingMessenger::send_on_path(SiteId receiver, Service service, Priority priority, Message message) {

@@ -77,7 +77,7 @@ class RoutingMessenger final : public Messenger {
   };
 
   void send_on_path(SiteId receiver, Service service, Priority priority, Message message);
-  size_t get_queued_bytes(SiteId receiver, Priority priority) const;
+  SendLimiter::NetworkQueue read_send_queue(SiteId receiver, Priority priority) const;
   DirectPathUse& get_direct_path_use(SiteId peer);
   void record_direct_send(SiteId peer);
   bool is_directly_confirmed(SiteId peer) const;
@@ -103,7 +103,7 @@ class RoutingMessenger final : public Messenger {
   std::function<void(SiteId site)> on_refused_;
   LocalMessenger loopback_;
   OverlayRouter overlay_;
-  SendLimiter limiter_{platform_, std::bind_front(&RoutingMessenger::get_queued_bytes, this)};
+  SendLimiter limiter_{platform_, std::bind_front(&RoutingMessenger::read_send_queue, this)};
   std::vector<InterruptionHandler> interruption_handlers_;
 
   std::map<SiteId, RelayedRoute> relayed_routes_;

@@ -1,5 +1,7 @@
 #include "membership/send_limiter.h"
 
+#include "base/injected_defect.h"
+
 namespace neap {
 namespace {
 
@@ -9,18 +11,43 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(2);
 }  // namespace
 
 bool SendLimiter::has_capacity(SiteId receiver, Priority priority) const {
-  return !pending_sends_.contains({receiver, priority}) && is_below_limit({receiver, priority});
+  if (NEAP_HAS_DEFECT("unlimited_send_queue")) {
+    return true;
+  }
+  return !pending_sends_.contains({receiver, priority}) &&
+         read_queue_(receiver, priority).byte_count < platform_.limits->max_queued_bytes;
 }
 
 PendingSend SendLimiter::await_capacity(SiteId receiver, Priority priority, Callback send) {
   auto pending_send = std::make_shared<Callback>(std::move(send));
-  pending_sends_[{receiver, priority}].emplace_back(pending_send);
+  Queue& queue = pending_sends_[{receiver, priority}];
+  if (queue.sends.empty()) {
+    queue.network = read_queue_(receiver, priority);
+    queue.preceding_bytes = queue.network.byte_count;
+  }
+  queue.sends.emplace_back(pending_send);
   schedule_poll();
   return pending_send;
 }
 
-bool SendLimiter::is_below_limit(const QueueId& queue) const {
-  return get_queued_bytes_(queue.first, queue.second) < platform_.limits->max_queued_bytes;
+void SendLimiter::admit_sends(const QueueId& id, Queue& queue) {
+  const NetworkQueue previous = std::exchange(queue.network, read_queue_(id.first, id.second));
+  const size_t queued_bytes = queue.network.byte_count;
+  if (previous.first_hop != queue.network.first_hop) {
+    queue.preceding_bytes = queued_bytes;
+  } else if (queued_bytes < previous.byte_count) {
+    queue.preceding_bytes -= std::min(queue.preceding_bytes, previous.byte_count - queued_bytes);
+  }
+  const size_t limit_bytes = platform_.limits->max_queued_bytes + (queue.preceding_bytes == 0 ? queued_bytes : 0);
+  while (!queue.sends.empty() && (queue.sends.front().expired() || queue.network.byte_count < limit_bytes)) {
+    const PendingSend send = queue.sends.front().lock();
+    queue.sends.pop_front();
+    if (send) {
+      std::exchange(*send, nullptr)();
+      queue.network = read_queue_(id.first, id.second);
+      queue.preceding_bytes = queue.network.byte_count;
+    }
+  }
 }
 
 void SendLimiter::schedule_poll() {
@@ -31,15 +58,8 @@ void SendLimiter::schedule_poll() {
 
 void SendLimiter::run_pending_sends() {
   for (auto entry = pending_sends_.begin(); entry != pending_sends_.end();) {
-    auto& [queue, sends] = *entry;
-    while (!sends.empty() && (sends.front().expired() || is_below_limit(queue))) {
-      const PendingSend send = sends.front().lock();
-      sends.pop_front();
-      if (send) {
-        std::exchange(*send, nullptr)();
-      }
-    }
-    entry = sends.empty() ? pending_sends_.erase(entry) : std::next(entry);
+    admit_sends(entry->first, entry->second);
+    entry = entry->second.sends.empty() ? pending_sends_.erase(entry) : std::next(entry);
   }
   schedule_poll();
 }

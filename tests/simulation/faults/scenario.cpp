@@ -1,5 +1,6 @@
 #include "faults/scenario.h"
 
+#include "faults/bulk_work_check.h"
 #include "faults/check_failure.h"
 #include "faults/fault_injector.h"
 #include "faults/faulty_site.h"
@@ -23,7 +24,7 @@ constexpr Duration kObservationPeriod = 10s;
 
 SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecorder& recorder,
                                              TaskValueObserver& observer, FaultySite& faulty_site,
-                                             FaultInjector* injector) {
+                                             FaultInjector* injector, bool has_bulk_work) {
   SimulatedClusterOptions options{.seed = random.draw_bits(),
                                   .site_count = random.draw_value<size_t>({2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 13})};
   if (random.draw_chance(0.005)) {
@@ -87,6 +88,9 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
+  if (has_bulk_work) {
+    draw_bulk_work_options(random, options);
+  }
   return options;
 }
 
@@ -122,12 +126,13 @@ class Scenario {
  public:
   Scenario(uint64_t seed, const ModuleLibrary& modules)
       : random_(seed),
+        has_bulk_work_(seed >= kFirstBulkWorkSeed),
         transfer_random_(derive_uid({}, seed).low),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
         faulty_site_(~seed),
-        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_)),
+        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
@@ -180,6 +185,10 @@ class Scenario {
     }
     check_history();
     faulty_site_.check_attribution(monitor_.get_newest_view());
+    if (has_bulk_work_ && is_progress_promised_) {
+      demand_stability();
+      check_slow_failover(cluster_, random_);
+    }
     report_.trace_hash = simulator_.get_trace_hash();
     report_.reached_counts = simulator_.get_fault_point_counts();
     report_.counters["scenario.simulated_ms"] = simulator_.get_time().time_since_epoch() / 1ms;
@@ -353,6 +362,7 @@ class Scenario {
 
   ScenarioReport report_;
   RandomSource random_;
+  bool has_bulk_work_;
   RandomSource transfer_random_;
   bool is_progress_promised_;
   bool is_injecting_ = false;

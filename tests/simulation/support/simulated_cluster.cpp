@@ -52,6 +52,7 @@ void SimulatedCluster::restart_site(size_t index) {
     slot.platform = &slot.host->emplace_object<Platform>(
         Platform{inner.loop, network, inner.storage, inner.logger, inner.fault_point_handler, inner.get_memory_usage,
                  inner.is_under_memory_pressure, inner.limits, inner.trade_offs});
+    slot.platform->charge_records = inner.charge_records;
   }
   MembershipOptions membership{.seed_addresses = get_addresses(), .worker_count = options_.executor.worker_count};
   membership.seed_addresses.resize(std::min(slots_.size(), kMaxSeedCount));

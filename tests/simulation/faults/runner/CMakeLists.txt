@@ -8,6 +8,8 @@ target_link_libraries(simulate_faults PRIVATE fault_runner)
 foreach(first_seed RANGE 0 2000 250)
   add_test(NAME FaultSimulation.SeedsFrom${first_seed} COMMAND simulate_faults --first-seed ${first_seed} --seed-count 250)
 endforeach()
+set(first_bulk_work_seed 1000000000)  # See ../bulk_work_check.h.
+add_test(NAME FaultSimulation.BulkWorkSeeds COMMAND simulate_faults --first-seed ${first_bulk_work_seed} --seed-count 250)
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
@@ -28,10 +30,11 @@ target_compile_definitions(simulate_defects PRIVATE NEAP_WITH_DEFECTS)
 target_link_libraries(simulate_defects PRIVATE fault_runner)
 
 # Adds a test that passes if `check` (a name, or the start of an assertion) fails in some seed while `defect` is injected.
+# Further arguments are passed to simulate_defects.
 function(add_defect_test defect check)
   add_test(NAME InjectedDefect.${defect}
            COMMAND simulate_defects --seed-count 4000 --max-failures 4000 --repeat-interval 0 --cpu-limit 3
-                   --stop-at "failed: ${check}")
+                   --stop-at "failed: ${check}" ${ARGN})
   set_tests_properties(InjectedDefect.${defect} PROPERTIES ENVIRONMENT NEAP_INJECTED_DEFECT=${defect}
                        PASS_REGULAR_EXPRESSION "failed: ${check}")
 endfunction()
@@ -56,6 +59,8 @@ add_defect_test(forgotten_outcome progress)
 add_defect_test(leaked_attempt no_leak)
 add_defect_test(ignored_checksums program_result)
 add_defect_test(unrecorded_channel program_result)
+add_defect_test(unlimited_send_queue send_queue --first-seed ${first_bulk_work_seed})
+add_defect_test(ignored_busy_notice healthy_site --first-seed ${first_bulk_work_seed})
 
 add_test(NAME InjectedDefect.SwitchesAreNotInTheProduct
          COMMAND grep --count --no-filename NEAP_INJECTED_DEFECT $<TARGET_FILE:simulate_defects> $<TARGET_FILE:neap>
