@@ -1,4 +1,5 @@
 // The neap-flood command.
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
@@ -91,13 +92,50 @@ std::unique_ptr<flood::Backend> make_backend(const BackendOptions& options) {
       !options.is_local);
 }
 
-/// A `run --detach` with an invalid option is a failed attempt too.
-void record_usage_error(const BackendOptions& backend, const std::string& usage_error) {
+/// Takes from an invalid command line what identifies its forecasts, because CLI11 may have assigned none of it. Any
+/// option may lack its value. Returns whether it has --detach.
+bool parse_invalid_command(int argc, char** argv, bool is_collect, BackendOptions& backend) {
+  CLI::App app;
+  app.set_help_flag();
+  app.allow_extras();
+  const CLI::Option* detach = app.add_flag("--detach");
+  for (const char* name : {"--connect", "--key-file", "--timeout", "--output-dir", "--max-age-hours"}) {
+    app.add_option(name)->expected(0, 1)->take_all();
+  }
+  app.parse(argc, argv);
+  const auto get_value = [&](const char* name) { return app[name]->empty() ? "" : app[name]->results().back(); };
+  backend.connection.addresses = app["--connect"]->results();
+  std::erase(backend.connection.addresses, "");
+  backend.connection.key_file = get_value("--key-file");
+  command_options.output_directory = get_value("--output-dir");
+  std::vector<std::string>& arguments = command_options.arguments = app.remaining();
+  if (const auto subcommand = std::ranges::find(arguments, is_collect ? "collect" : "run");
+      subcommand != arguments.end()) {
+    arguments.erase(subcommand);
+  }
+  if (double timeout_s = 0; absl::SimpleAtod(get_value("--timeout"), &timeout_s)) {
+    backend.timeout_s = timeout_s > 0 && timeout_s <= 1e9 ? timeout_s : backend.timeout_s;
+  } else if (!is_collect) {
+    arguments.push_back(get_value("--timeout"));
+  }
+  // The values of other options remain too.
+  std::erase_if(arguments, [&](const std::string& argument) {
+    std::error_code ignored_error;
+    return argument.starts_with('-') ||
+           !(is_collect || argument.ends_with(".toml") || std::filesystem::is_regular_file(argument, ignored_error));
+  });
+  return !detach->empty();
+}
+
+/// A `run` or `collect` with an invalid option has failed too, so no earlier forecast may pass for its result.
+void record_usage_error(int argc, char** argv, bool is_collect, const std::string& usage_error) {
   try {
-    // The value of an unknown option is parsed as a scenario.
-    std::erase_if(command_options.arguments,
-                  [](const std::string& path) { return !std::filesystem::is_regular_file(path); });
-    flood::record_invalid_command(command_options, connect_client(backend), usage_error);
+    BackendOptions backend;
+    const bool is_detached = parse_invalid_command(argc, argv, is_collect, backend);
+    flood::withdraw_forecasts(command_options, is_collect, true);
+    if (is_detached && !is_collect) {
+      flood::record_invalid_command(command_options, connect_client(backend), usage_error);
+    }
   } catch (const std::exception& error) {
     flood::print_text(stderr,
                       fmt::format("neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what()));
@@ -156,14 +194,15 @@ int run_command(int argc, char** argv) {
     std::ostringstream help_text;
     const int exit_code = app.exit(error, help_text);
     flood::print_text(stdout, help_text.view());
-    if (exit_code != EXIT_SUCCESS && !detach->empty()) {
-      record_usage_error(backend, error.what());
+    if (exit_code != EXIT_SUCCESS && (run || collect)) {
+      record_usage_error(argc, argv, collect.parsed(), error.what());
     }
     return exit_code;
   }
 
   install_signal_handlers();
   try {
+    flood::withdraw_forecasts(command_options, collect.parsed(), false);
     if (remove) {
       return flood::remove_forecasts(command_options, connect_client(backend));
     }
@@ -174,6 +213,7 @@ int run_command(int argc, char** argv) {
                            : flood::detach_forecasts(command_options, connect_client(backend), get_module_path());
   } catch (const std::exception& error) {
     flood::print_text(stderr, fmt::format("neap-flood: {}\n", error.what()));
+    flood::withdraw_forecasts(command_options, collect.parsed(), true);
     return EXIT_FAILURE;
   }
 }

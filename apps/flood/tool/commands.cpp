@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "tool/attempt_record.h"
 #include "tool/batch.h"
@@ -106,10 +107,20 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
 /// Records `attempt` for each of the command's scenarios, also if the command as a whole is invalid.
 void write_attempt_records(const CommandOptions& options, neap::Client& client, const AttemptRecord& attempt) {
   constexpr size_t kConcurrentWriteCount = 32;
+  const auto write_record = [&](const std::string& name) {
+    try {
+      write_attempt_record(client, name, attempt);
+    } catch (const neap::ClientError& error) {
+      // A name that no item can have fails only its own scenario.
+      if (error.get_code() != neap::ClientError::Code::kInvalid) {
+        throw;
+      }
+    }
+  };
   std::deque<std::future<void>> writes;
   for (const std::string& path : options.arguments) {
     if (const std::string name = fs::path(path).stem(); is_scenario_name(name)) {
-      writes.push_back(std::async(std::launch::async, write_attempt_record, std::ref(client), name, attempt));
+      writes.push_back(std::async(std::launch::async, write_record, name));
     }
     if (writes.size() == kConcurrentWriteCount) {
       writes.front().get();
@@ -135,6 +146,7 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   });
   print_warnings(batch, scenario.name, scenario.warnings);
   write_result_files(output.get_staging_path(), scenario, run.result);
+  output.record_collection(selected.name, program.id);
   output.publish_files();
   if (options.removes_programs) {
     discard_program(client, program.id);
@@ -150,7 +162,45 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   return report;
 }
 
+void withdraw_forecast(const fs::path& path) try {
+  if (fs::exists(path / kSummaryFileName)) {
+    const OutputDirectory output(path);
+  }
+} catch (const std::exception& error) {
+  print_text(stderr, fmt::format("neap-flood: warning: cannot withdraw an earlier forecast: {}\n", error.what()));
+}
+
+/// Applies to the subdirectories that `collect` wrote, and not to copies of them under other names.
+void withdraw_collected_forecasts(const CommandOptions& options, const auto& is_outdated) {
+  std::error_code ignored_error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(options.output_directory, ignored_error)) {
+    if (OutputDirectory::has_collection(entry.path(), entry.path().filename(), "") && is_outdated(entry.path())) {
+      withdraw_forecast(entry.path());
+    }
+  }
+}
+
 }  // namespace
+
+void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has_failed) {
+  if (options.output_directory.empty()) {
+    return;
+  }
+  for (const std::string& argument : options.arguments) {
+    const std::string name = is_collect ? argument : fs::path(argument).stem().string();
+    if (is_scenario_name(name) || options.arguments.size() == 1) {
+      withdraw_forecast(get_output_path(options, name));
+    }
+  }
+  if (is_collect && options.arguments.empty()) {
+    withdraw_collected_forecasts(options, [&](const fs::path& path) {
+      std::error_code error;
+      const fs::file_time_type write_time = fs::last_write_time(path / kSummaryFileName, error);
+      return has_failed || (!error && absl::FromChrono(fs::file_time_type::clock::now() - write_time) >
+                                          absl::Hours(options.max_age_hours));
+    });
+  }
+}
 
 int run_forecasts(const CommandOptions& options, Backend& backend) {
   struct Job {
@@ -207,6 +257,7 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const f
     return Json{{"program_id", program_id}, {"warnings", scenario.warnings}};
   };
   const auto record_failure = [&](BatchJob& job) {
+    job.prepare = [&, name = job.name] { read_attempt_record(client, name); };  // It throws for an invalid name.
     job.on_failure = [&, name = job.name](const std::string& error) {
       update_attempt_record(client, name, {.start_time = attempt.start_time, .error = error});
       client.report_failure(std::string(kDetachedPrefix) + name, error);
@@ -227,7 +278,25 @@ void record_invalid_command(const CommandOptions& options, neap::Client client, 
 }
 
 int collect_forecasts(const CommandOptions& options, neap::Client client) {
-  const std::vector<SelectedForecast> forecasts = select_forecasts(client, options.arguments, options.max_age_hours);
+  std::vector<SelectedForecast> forecasts = select_forecasts(client, options.arguments, options.max_age_hours);
+  if (options.arguments.empty()) {
+    // A repeated `collect --remove` keeps the forecasts that it has already written.
+    std::set<std::string> current_names;
+    for (const SelectedForecast& forecast : forecasts) {
+      if (forecast.is_removed && OutputDirectory::has_collection(get_output_path(options, forecast.name), forecast.name,
+                                                                 forecast.program_id)) {
+        current_names.insert(forecast.name);
+      }
+    }
+    std::erase_if(forecasts, [&](const SelectedForecast& forecast) { return current_names.contains(forecast.name); });
+    withdraw_collected_forecasts(options,
+                                 [&](const fs::path& path) { return !current_names.contains(path.filename()); });
+  }
+  if (forecasts.empty()) {
+    print_text(stderr,
+               "neap-flood: the cluster has no detached forecast; submit some with `neap-flood run --detach`\n");
+    return EXIT_FAILURE;
+  }
   Batch batch(forecasts.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const SelectedForecast& forecast : forecasts) {

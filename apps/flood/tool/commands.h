@@ -23,6 +23,10 @@ struct CommandOptions {
   std::atomic<bool> is_interrupted = false;
 };
 
+/// Moves the earlier forecasts that the command replaces to ".previous". Call it before anything that may fail, and
+/// again if the command as a whole `has_failed`: until then, a `collect` without arguments keeps the recent ones.
+void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has_failed);
+
 /// An interrupt cancels the unfinished forecasts.
 int run_forecasts(const CommandOptions& options, Backend& backend);
 

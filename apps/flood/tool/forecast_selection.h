@@ -11,12 +11,12 @@ namespace flood {
 struct SelectedForecast {
   std::string name;
   std::string program_id;
-  std::string error;  ///< If not empty, why the name has no forecast that may be published.
+  std::string error;        ///< If not empty, why the name has no forecast that may be published.
+  bool is_removed = false;  ///< The latest attempt is recent, but its program has been removed. `error` says so.
 };
 
 /// An argument is a program id, or a name, which selects its latest attempt unless that failed or is older than
-/// `max_age_hours`. Without arguments, it selects each name whose latest forecast has not been removed, and throws if
-/// there is none.
+/// `max_age_hours`. Without arguments, it selects every name.
 std::vector<SelectedForecast> select_forecasts(neap::Client& client, const std::vector<std::string>& arguments,
                                                double max_age_hours);
 

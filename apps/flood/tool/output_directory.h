@@ -2,19 +2,17 @@
 #pragma once
 
 #include <filesystem>
-#include <string_view>
+
+#include "tool/forecast_files.h"
 
 namespace flood {
-
-/// Its presence marks a complete forecast.
-inline constexpr std::string_view kSummaryFileName = "summary.json";
 
 class OutputDirectory {
  public:
   /// Creates and locks the directory, and moves an earlier forecast's files to its subdirectory ".previous". Other
   /// files are left alone. Throws if another run holds the lock.
   explicit OutputDirectory(std::filesystem::path path);
-  /// Deletes staged files that were not published, which may have filled the disk.
+  /// Deletes the files of a forecast that was not published completely, which may have filled the disk.
   ~OutputDirectory();
 
   /// Returns the subdirectory in which to write the new files.
@@ -22,6 +20,10 @@ class OutputDirectory {
 
   /// Syncs the staged files, moves them into the directory with the summary last, and deletes the earlier forecast.
   void publish_files() const;
+  /// Records that the staged forecast is the result of `program_id`, and was collected as `name`.
+  void record_collection(const std::string& name, const std::string& program_id) const;
+  /// Returns whether the forecast in `path` has such a record. An empty `program_id` matches any.
+  static bool has_collection(const std::filesystem::path& path, const std::string& name, const std::string& program_id);
   /// Starts writing the current contents of a staged file to disk, so that publish_files has less to wait for.
   static void start_writeback(const std::filesystem::path& path) { Descriptor(path).start_writeback(); }
 
@@ -41,6 +43,9 @@ class OutputDirectory {
     std::filesystem::path path_;
     int number_;
   };
+
+  void discard_staged_forecast() const;
+  void withdraw_forecast() const;
 
   std::filesystem::path path_;
   Descriptor directory_;

@@ -126,6 +126,12 @@ std::vector<std::string> list_quality_warnings(const Scenario& scenario, const F
 
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario,
                         const ForecastResult& result) {
+  if (const double volume_error = get_volume_error(result); volume_error != 0) {
+    throw_error(
+        "the result is wrong: volume_error is {:.3g}, but must be 0; run the forecast again, on a cluster with "
+        "--verify",
+        volume_error);
+  }
   const std::vector<std::string> names = list_layer_file_names(scenario.forecast);
   std::vector<LayerFile> layer_files;
   layer_files.reserve(names.size());

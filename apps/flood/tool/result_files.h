@@ -16,7 +16,7 @@ double get_volume_error(const ForecastResult& result);
 /// Returns the reasons to doubt the result: `scenario.warnings`, followed by those that the result itself gives.
 std::vector<std::string> list_quality_warnings(const Scenario& scenario, const ForecastResult& result);
 
-/// Writes the rasters, the CSV files, the report and summary.json (docs/flood.md).
+/// Writes the rasters, the CSV files, the report and summary.json (docs/flood.md). Throws if volume is not conserved.
 void write_result_files(const std::filesystem::path& directory, const Scenario& scenario, const ForecastResult& result);
 
 }  // namespace flood

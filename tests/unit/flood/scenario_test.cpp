@@ -6,6 +6,7 @@
 #include "tool/layer_files.h"
 #include "tool/output_directory.h"
 #include "tool/raster_file.h"
+#include "tool/result_files.h"
 
 namespace flood {
 namespace {
@@ -131,7 +132,7 @@ using OutputDirectoryTest = FileTest;
 
 TEST_F(OutputDirectoryTest, HasNoSummaryUntilPublishedAndKeepsOtherFiles) {
   for (const char* name : {"summary.json", "depth_p75.tif", "depth_survey.tif"}) {
-    write_file(name, "old");
+    write_file(name, R"({"rasters": ["depth_p75.tif"]})");
   }
   {
     const OutputDirectory interrupted(get_path(""));
@@ -142,14 +143,27 @@ TEST_F(OutputDirectoryTest, HasNoSummaryUntilPublishedAndKeepsOtherFiles) {
   EXPECT_TRUE(exists(get_path(".previous/summary.json")));
 
   const OutputDirectory output(get_path(""));
-  write_file(".partial/summary.json", "new");
-  write_file(".partial/depth_max.tif", "new");
+  std::vector<std::string> expected_names = list_common_file_names();
+  expected_names.emplace_back("summary.json");
+  for (const std::string& name : expected_names) {
+    write_file(".partial/" + name, R"({"rasters": []})");
+  }
+  expected_names.emplace_back("depth_survey.tif");
   output.publish_files();
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(get_path(""))) {
     names.push_back(entry.path().filename());
   }
-  EXPECT_THAT(names, testing::UnorderedElementsAre("summary.json", "depth_max.tif", "depth_survey.tif"));
+  EXPECT_THAT(names, testing::UnorderedElementsAreArray(expected_names));
+}
+
+TEST_F(OutputDirectoryTest, ResultThatLosesVolumeIsNotWritten) {
+  ForecastResult result;
+  MemberTotals& member = result.members.emplace_back();
+  member.rain_volume = 1000;
+  member.stored_volume = 999;
+  expect_error([&] { write_result_files(get_path(""), Scenario(), result); }, "volume_error is 0.001");
+  EXPECT_TRUE(is_empty(get_path("")));
 }
 
 }  // namespace

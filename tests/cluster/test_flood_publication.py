@@ -1,0 +1,159 @@
+"""An output directory never presents an old or mixed forecast as the current one, and keeps the user's files."""
+
+import itertools
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from commands import NEAP_FLOOD, run_command, wait_until
+from test_flood import SEQUENTIAL, format_generated_terrain, list_run_arguments, run_forecasts, write_scenario
+from test_flood_cycle import write_period_scenario
+from test_flood_results import collect_forecasts, detach_forecasts, list_published_names
+
+
+def write_tiny_scenario(directory, name="river", **settings):
+    return write_scenario(directory, name, terrain=format_generated_terrain(16, 16), members=1, **settings)
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.glob("*") if path.is_file()}
+
+
+def test_only_the_files_of_the_earlier_forecast_are_deleted(tmp_path):
+    output = tmp_path / "output"
+    run_forecasts([write_tiny_scenario(tmp_path)], output, *SEQUENTIAL)
+    names = ["depth_p90-2027-01-08.tif", "depth_p90.20270108.tif", "depth_p75.tif", "gauges.nc", "gauges.csv"]
+    for name in names:
+        (output / name).write_text("user")
+    scenario = write_tiny_scenario(tmp_path, percentiles=[50], gauge="[{name = 'a', point = [10, 10]}]")
+    run_forecasts([scenario], output, *SEQUENTIAL)
+    files = read_files(output)
+    assert {name for name in files if files[name] == b"user"} == {*names[:-1], "gauges.csv.~1~"}
+    assert "depth_p90.tif" not in files
+    (output / "summary.json").unlink()
+    run_forecasts([scenario], output, *SEQUENTIAL)
+    assert read_files(output) == files
+
+
+def test_night_can_be_repeated_with_any_save_time(tmp_path):
+    for hour, save_time_s in [(0, 3600), (1, 1200), (1, 2400), (1, 3600), (1, 3600), (2, 3600)]:
+        start = {"initial_state": Path("output")} if hour else {}
+        scenario = write_period_scenario(tmp_path, "night", hour, 1, save_state_at=save_time_s, **start)
+        run_forecasts([scenario], tmp_path / "output", *SEQUENTIAL)
+    assert len(list(tmp_path.glob("output/state_*"))) == 2
+
+
+def test_kill_at_any_rename_mixes_no_forecasts(tmp_path):
+    settings = {"percentiles": [50], "warning_depths_m": [0.1]}
+    run_forecasts([write_tiny_scenario(tmp_path, **settings)], tmp_path / "first", *SEQUENTIAL)
+    scenario = write_tiny_scenario(tmp_path, rain_rows="0,900", **settings | {"percentiles": [75]})
+    for number in itertools.count(1):
+        output = shutil.copytree(tmp_path / "first", tmp_path / str(number))
+        strace = ("strace", "-f", "-e", "trace=/rename", "-e", f"inject=/rename:signal=KILL:when={number}")
+        # strace counts each thread's calls. The first kill is within the withdrawal, and the second follows it.
+        for _ in range(2):
+            result = run_command(*strace, *list_run_arguments([scenario], output, *SEQUENTIAL), expected_exit_code=None)
+            if result.returncode == 0:
+                break
+            assert result.returncode == -9, result.stderr
+            run_command(*list_run_arguments([tmp_path / "absent.toml"], output, *SEQUENTIAL), expected_exit_code=1)
+            assert (read_files(output), read_files(output / ".previous")) == ({}, read_files(tmp_path / "first"))
+        if result.returncode == 0:
+            break
+    assert number > len(read_files(output))
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "run hills.toml river.toml --key-file absent",
+        "run hills.toml river.toml copy/hills.toml --sequential",
+        "run hills.toml river.toml --sequential --deadline sunrise",
+        "run hills.toml --sequential --jobs river.toml",
+        "run hills.toml river.toml --sequential --deadline",
+        "collect hills river --key-file absent",
+        "collect hills river --max-age-hours",
+    ],
+)
+def test_command_that_fails_as_a_whole_withdraws_its_forecasts(tmp_path, arguments):
+    scenarios = [write_tiny_scenario(tmp_path, name) for name in ("coast", "hills", "river")]
+    run_forecasts(scenarios, tmp_path / "output", *SEQUENTIAL)
+    result = run_command(
+        NEAP_FLOOD, *arguments.split(), "--output-dir", "output", cwd=tmp_path, expected_exit_code=None
+    )
+    assert result.returncode > 0 and list_published_names(tmp_path / "output") == ["coast"]
+    assert (tmp_path / "output" / "river" / ".previous" / "summary.json").exists()
+
+
+def test_collect_keeps_a_removed_forecast_only_while_it_is_current(tmp_path, cluster):
+    hills, river = (write_tiny_scenario(tmp_path, name) for name in ("hills", "river"))
+    output = tmp_path / "output"
+    detach_forecasts(cluster, river)
+    collect_forecasts(cluster, output, "--remove")
+    shutil.copytree(output / "river", output / "copy")
+    detach_forecasts(cluster, hills)
+    collect_forecasts(cluster, output, "--remove")
+    assert list_published_names(output) == ["copy", "hills", "river"]
+
+    detach_forecasts(cluster, river)
+    collect_forecasts(cluster, tmp_path / "elsewhere", "river", "--remove")
+    assert "has been removed" in collect_forecasts(cluster, output, expected_exit_code=1).stderr
+    assert list_published_names(output) == ["copy", "hills"]
+    assert "hours old" in collect_forecasts(cluster, output, "--max-age-hours", 1e-9, expected_exit_code=1).stderr
+    assert list_published_names(output) == ["copy"]
+
+    detach_forecasts(cluster, hills, river)
+    collect_forecasts(cluster, output)
+    run_command(NEAP_FLOOD, "collect", "--output-dir", output, "--key-file", tmp_path / "absent", expected_exit_code=1)
+    assert list_published_names(output) == ["copy"]
+
+
+def test_option_without_a_value_is_a_failed_attempt(tmp_path, cluster):
+    hills, river = (write_tiny_scenario(tmp_path, name) for name in ("hills", "river"))
+    for arguments in [
+        (river, "--detach", "--deadline"),
+        (river, "--deadline", "--detach"),
+        ("--detach", "--deadline", river, hills),
+        ("--detach", "--timeout", river),
+    ]:
+        detach_forecasts(cluster, river)
+        assert cluster.run_command(NEAP_FLOOD, "run", *arguments, expected_exit_code=None).returncode > 0
+        assert "failed: " in collect_forecasts(cluster, tmp_path / "output", "river", expected_exit_code=1).stderr
+
+
+def test_name_that_is_too_long_fails_only_its_own_scenario(tmp_path, cluster):
+    scenarios = [write_tiny_scenario(tmp_path, name) for name in ("n" * 245, "river")]
+    cluster.run_command(NEAP_FLOOD, "run", "--detach", *scenarios, expected_exit_code=1)
+    collect_forecasts(cluster, tmp_path / "output")
+    assert list_published_names(tmp_path / "output") == ["river"]
+
+
+def test_program_id_is_collected_while_other_shards_are_unavailable(tmp_path, start_cluster):
+    cluster = start_cluster(5)
+    cluster.wait_until_replicated()
+    program_ids = detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, f"river-{index}") for index in range(12)))
+    collect_forecasts(cluster, tmp_path / "all")
+    # Some two sites hold both replicas of a shard.
+    for indexes in itertools.combinations(range(5), 2):
+        for index in indexes:
+            cluster.signal_site(index, signal.SIGSTOP)
+        for index in indexes:
+            cluster.kill_site(index)
+        if cluster.run_neap("programs", "--timeout", 4, expected_exit_code=None).returncode != 0:
+            break
+        cluster.restart_stopped_sites()
+        cluster.wait_until_replicated()
+
+    def find_available_program():
+        for program_id in program_ids:
+            if (
+                cluster.run_neap("result", program_id, "--json", "--timeout", 2, expected_exit_code=None).returncode
+                == 0
+            ):
+                return program_id
+        return None
+
+    collect_forecasts(cluster, tmp_path / "single", wait_until(find_available_program, "a result is available"))
+    assert (tmp_path / "single" / "summary.json").exists()
