@@ -14,7 +14,7 @@ bool is_site_assigned(const ShardConfig& config, SiteId site) {
 Replica::Replica(SiteContext& site, ShardId shard, StateMachineFactory& factory)
     : factory_(factory),
       context_(site, shard),
-      store_(site.platform.storage, shard, [this] { handle_disk_synced(); }),
+      store_(site.platform.storage, *site.platform.limits, shard, [this] { handle_disk_synced(); }),
       recovery_(context_, store_) {}
 
 void Replica::handle_view_change(const ViewChange& change) {

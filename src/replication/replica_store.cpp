@@ -51,14 +51,35 @@ void apply_change(VersionedRecords& records, Change change, uint64_t generation,
 }
 
 void ReplicaStore::load_stores(Storage& storage, const std::function<ReplicaStore&(ShardId shard)>& get_store) {
+  static_assert(kPositionTag < kRecordTag);
+  std::optional<ShardId> complete_shard;
+  // For each shard whose position has not been read, the entries whose tags precede kPositionTag.
+  std::map<ShardId, std::vector<std::pair<std::string, Message>>> partial_copies;
   storage.scan_prefix(kDiskPrefix, [&](std::string_view key, const Message& value) {
     key.remove_prefix(kDiskPrefix.size());
-    get_store(parse_key_number<ShardId>(key)).load_record(key.substr(sizeof(ShardId)), value);
+    const auto shard = parse_key_number<ShardId>(key);
+    key.remove_prefix(sizeof(ShardId));
+    if (key.starts_with(kPositionTag)) {
+      complete_shard = shard;
+      for (const auto& [early_key, early_value] : partial_copies[shard]) {
+        get_store(shard).load_record(early_key, early_value);
+      }
+      partial_copies.erase(shard);
+    }
+    if (shard == complete_shard) {
+      get_store(shard).load_record(key, value);
+    } else if (auto& early_entries = partial_copies[shard]; !key.starts_with(kRecordTag)) {
+      early_entries.emplace_back(key, value);
+    }
   });
+  for (const auto& [shard, early_entries] : partial_copies) {
+    storage.write_batch({{Mutation::Kind::kErasePrefix, make_key(kDiskPrefix, shard)}}, [] {});
+  }
 }
 
-ReplicaStore::ReplicaStore(Storage& storage, ShardId shard, Callback on_synced)
+ReplicaStore::ReplicaStore(Storage& storage, const SiteLimits& limits, ShardId shard, Callback on_synced)
     : storage_(storage),
+      transaction_bytes_(limits.min_large_shard_bytes / 4),
       key_prefix_(make_key(kDiskPrefix, shard)),
       on_synced_(std::make_shared<Callback>(std::move(on_synced))) {}
 
@@ -151,7 +172,7 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
   }
   NEAP_ASSERT(!is_complete_at(position) || has_placeholders());
   ++generation_;
-  position_ = position;
+  const bool is_first_copy = !std::exchange(position_, position);
   if (is_durable_) {
     std::vector<Mutation> mutations;
     mutations.reserve(changes.size() + 1);
@@ -160,7 +181,7 @@ void ReplicaStore::apply_batch(std::vector<Change> changes, const LogPosition& p
                               ? make_record_mutation(mutation.key, {version, mutation.value})
                               : Mutation{mutation.kind, key_prefix_ + kRecordTag + mutation.key});
     }
-    write_with_position(std::move(mutations));
+    write_with_position(std::move(mutations), is_first_copy);
   }
   const auto displace_record = [this](VersionedRecords::value_type& entry) {
     Record& record = entry.second;
@@ -244,9 +265,10 @@ void ReplicaStore::close(const ProcessId& process) {
           {Mutation::Kind::kPut, make_key(key_prefix_ + kDisplacedTag, record.version), encode(record)});
     }
   }
+  const bool is_first_disk_copy = !is_durable_ && closed_by_.empty();
   closed_by_.push_back(process);
   mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kClosedTag, encode(closed_by_)});
-  write_with_position(std::move(mutations));
+  write_with_position(std::move(mutations), is_first_disk_copy);
 }
 
 bool ReplicaStore::is_closed_by(const ProcessId& process) const {
@@ -265,7 +287,24 @@ Mutation ReplicaStore::make_record_mutation(std::string_view key, const Record& 
   return {Mutation::Kind::kPut, (key_prefix_ + kRecordTag).append(key), encode(record)};
 }
 
-void ReplicaStore::write_with_position(std::vector<Mutation> mutations) {
+std::vector<Mutation> ReplicaStore::write_leading_mutations(std::vector<Mutation> mutations) {
+  std::vector<Mutation> transaction;
+  size_t byte_count = 0;
+  for (Mutation& mutation : mutations) {
+    if (byte_count > transaction_bytes_) {
+      storage_.write_batch(std::exchange(transaction, {}), [] {});
+      byte_count = 0;
+    }
+    byte_count += mutation.key.size() + mutation.value.get_byte_count();
+    transaction.push_back(std::move(mutation));
+  }
+  return transaction;
+}
+
+void ReplicaStore::write_with_position(std::vector<Mutation> mutations, bool is_first_disk_copy) {
+  if (is_first_disk_copy) {
+    mutations = write_leading_mutations(std::move(mutations));
+  }
   mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kPositionTag, encode(position_)});
   write_mutations(std::move(mutations));
 }

@@ -2,6 +2,8 @@
 //
 // The copy is always the state after some batch: a batch or a snapshot replaces it in one step, in memory and in one
 // disk transaction. A durable copy is written through. A recomputable one reaches the disk only when it is closed.
+// A transaction is held in memory, so a large copy that replaces none is written in several, with its position last.
+// Records without a position are erased at the next start.
 //
 // A copy is *incomplete* while the values of some records are missing. It may lack only *shared* records: those that
 // the primary's partner, the other site with a complete copy, is known to hold. The two can differ by unsaved batches,
@@ -19,6 +21,7 @@
 #include <memory>
 
 #include "base/key_map.h"
+#include "platform/site_limits.h"
 #include "replication/protocol.h"
 #include "replication/shard.h"
 
@@ -45,7 +48,7 @@ class ReplicaStore {
   static void load_stores(Storage& storage, const std::function<ReplicaStore&(ShardId shard)>& get_store);
 
   /// `on_synced` runs whenever get_synced_count() has grown.
-  ReplicaStore(Storage& storage, ShardId shard, Callback on_synced);
+  ReplicaStore(Storage& storage, const SiteLimits& limits, ShardId shard, Callback on_synced);
 
   /// Selects whether changes are written through to the disk.
   void set_durable(bool is_durable) { is_durable_ = is_durable; }
@@ -110,9 +113,12 @@ class ReplicaStore {
   void decrement_loan_count(const LoanId& loan);
   Mutation make_record_mutation(std::string_view key, const Record& record) const;
   void write_mutations(std::vector<Mutation> mutations);
-  void write_with_position(std::vector<Mutation> mutations);
+  /// Writes full transactions from the start of `mutations`, and returns the rest, which has at least the last one.
+  std::vector<Mutation> write_leading_mutations(std::vector<Mutation> mutations);
+  void write_with_position(std::vector<Mutation> mutations, bool is_first_disk_copy);
 
   Storage& storage_;
+  size_t transaction_bytes_;
   std::string key_prefix_;
   /// Shared with pending writes, which may outlive the store.
   std::shared_ptr<Callback> on_synced_;

@@ -1,4 +1,5 @@
 // Shards with many bytes or many records.
+#include "replication/record_key.h"
 #include "shard_fixture.h"
 
 namespace neap {
@@ -35,6 +36,21 @@ TEST_F(BulkWorkTest, CatchUpsOfManyShardsShareOneLimitOfTheSendQueue) {
   for (const Site& site : cluster.get_sites()) {
     EXPECT_LT(site.host->get_traffic().max_queued_bytes, kDefaultSiteLimits.max_queued_bytes + kValueBytes + kMebibyte);
   }
+}
+
+TEST_F(BulkWorkTest, CopyThatLacksItsLastTransactionIsErasedAtTheNextStart) {
+  select_shard(ShardKind::kDurable);
+  const WriteId write = save_records(20, kMebibyte);
+  cluster.crash_site(*primary);
+  cluster.crash_site(*backup);
+  auto& records = backup->host->get_disk().records;
+  const std::string prefix = replication::make_key("replica/", shard);
+  ASSERT_EQ(records.erase(prefix + 'p'), 1);
+  records[prefix + "rstale"] = records.at(prefix + "rdata/0");
+  cluster.start_site(*backup);
+  EXPECT_TRUE(cluster.wait_until([&] { return !records.contains(prefix + "rstale"); }, 1s));
+  cluster.start_site(*primary);
+  expect_state(write);
 }
 
 TEST_F(BulkWorkTest, LongRestorationDoesNotDeposeTheNewPrimary) {
