@@ -18,7 +18,8 @@ function(_neap_add_objects target level)
   add_library(${target} OBJECT EXCLUDE_FROM_ALL ${objects_SOURCES})
   target_link_libraries(${target} PRIVATE Neap::sdk)
   target_compile_options(${target} PRIVATE ${objects_OPTIONS} "SHELL:${options_${level}}"
-    "SHELL:-fno-lto -fno-sanitize=all -fvisibility=hidden -ffunction-sections -fdata-sections")
+    "SHELL:-fno-lto -fno-sanitize=all -fvisibility=hidden -ffunction-sections -fdata-sections"
+    "SHELL:-fno-openmp -fno-openmp-simd")
   _neap_add_math_options(${target})
   set_target_properties(${target} PROPERTIES POSITION_INDEPENDENT_CODE ON INTERPROCEDURAL_OPTIMIZATION OFF)
   if(NOT level STREQUAL "v1")
@@ -38,6 +39,12 @@ function(neap_add_module target)
     _neap_add_objects(neap_sdk_dispatch v1 SOURCES ${support_directory}/dispatch.cpp)
   endif()
 
+  # The objects of this library are the preprocessed sources.
+  set(preprocessed ${target}_preprocessed)
+  _neap_add_objects(${preprocessed} v4 SOURCES ${module_SOURCES} OPTIONS ${module_OPTIONS} -E)
+  target_include_directories(${preprocessed} PRIVATE $<TARGET_PROPERTY:${target}_v4,INCLUDE_DIRECTORIES>)
+  target_compile_definitions(${preprocessed} PRIVATE $<TARGET_PROPERTY:${target}_v4,COMPILE_DEFINITIONS>)
+
   add_library(${target} MODULE $<TARGET_OBJECTS:neap_sdk_dispatch>)
   foreach(level IN ITEMS v1 v3 v4)
     set(variant ${target}_${level})
@@ -55,9 +62,10 @@ function(neap_add_module target)
     set(output ${CMAKE_CURRENT_BINARY_DIR}/${variant}.o)
     add_custom_command(OUTPUT ${output}
       COMMAND ${CMAKE_COMMAND} -DLEVEL=${level} "-DINPUTS=${inputs}" -DOUTPUT=${output}
-              -P ${support_directory}/link_variant.cmake
+              "-DPREPROCESSED_SOURCES=$<TARGET_OBJECTS:${preprocessed}>" -P ${support_directory}/link_variant.cmake
       DEPENDS ${variant} neap_sdk_variant ${inputs} ${support_directory}/link_variant.cmake
-              ${support_directory}/variant.ld
+              ${support_directory}/check_instructions.cmake ${support_directory}/variant.ld
+              ${preprocessed} $<TARGET_OBJECTS:${preprocessed}>
       VERBATIM)
     target_sources(${target} PRIVATE ${output})
   endforeach()
@@ -70,6 +78,9 @@ function(neap_add_module target)
     target_link_libraries(${target} PRIVATE -lasan -lubsan)
   endif()
   target_link_libraries(${target} PRIVATE -lstdc++ -lc -lgcc_s -lgcc)
+  # Static libraries join only in the final link.
+  add_custom_command(TARGET ${target} POST_BUILD
+    COMMAND ${CMAKE_COMMAND} -DBINARY=$<TARGET_FILE:${target}> -P ${support_directory}/check_instructions.cmake VERBATIM)
   set_target_properties(${target} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX INTERPROCEDURAL_OPTIMIZATION OFF)
   if(module_OUTPUT_NAME)
     set_target_properties(${target} PROPERTIES OUTPUT_NAME ${module_OUTPUT_NAME})

@@ -14,6 +14,7 @@ set_target_properties(neap_sdk PROPERTIES EXPORT_NAME sdk NEAP_SUPPORT_DIRECTORY
                                           NEAP_MATH_DIRECTORY ${math_directory})
 
 if(PROJECT_IS_TOP_LEVEL)
+  add_library(neap_sdk_fma OBJECT EXCLUDE_FROM_ALL fma.cpp) # Gives clang-tidy a compile command.
   set(package_directory lib/cmake/Neap)
   # Programs written for an earlier 0.x release build with this one.
   write_basic_package_version_file(NeapConfigVersion.cmake COMPATIBILITY SameMajorVersion)
@@ -23,7 +24,7 @@ if(PROJECT_IS_TOP_LEVEL)
   install(FILES ${PROJECT_SOURCE_DIR}/cmake/NeapConfig.cmake ${PROJECT_SOURCE_DIR}/cmake/NeapMath.cmake
                 ${PROJECT_SOURCE_DIR}/cmake/NeapModule.cmake ${CMAKE_CURRENT_BINARY_DIR}/NeapConfigVersion.cmake
           DESTINATION ${package_directory})
-  install(FILES dispatch.cpp exports.map link_variant.cmake variant.cpp variant.ld ${math_directory}/math.o
-                ${math_directory}/opaque_math.h DESTINATION ${package_directory}/support)
+  install(FILES check_instructions.cmake dispatch.cpp exports.map link_variant.cmake variant.cpp variant.ld
+                ${math_directory}/math.o ${math_directory}/opaque_math.h DESTINATION ${package_directory}/support)
   install(FILES /usr/share/doc/musl/copyright DESTINATION ${package_directory}/support RENAME math.copyright)
 endif()

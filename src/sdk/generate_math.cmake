@@ -16,7 +16,20 @@ execute_process(COMMAND ld.bfd -r --unique=.text* --strip-debug --wrap=__stack_c
                         ${NEAP_MUSL_ARCHIVE} -o ${partial_object} COMMAND_ERROR_IS_FATAL ANY)
 execute_process(COMMAND objcopy --redefine-sym __wrap___stack_chk_fail=__stack_chk_fail ${global_options}
                         ${partial_object} COMMAND_ERROR_IS_FATAL ANY)
-file(COPY_FILE ${partial_object} ${math_directory}/math.o ONLY_IF_DIFFERENT)
+
+set(fma_source ${CMAKE_CURRENT_LIST_DIR}/fma.cpp)
+set(fma_object ${CMAKE_CURRENT_BINARY_DIR}/fma.partial)
+set(merged_object ${CMAKE_CURRENT_BINARY_DIR}/math.merged)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${fma_source})
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -march=x86-64 -fPIC -ffunction-sections -c ${fma_source}
+                        -o ${fma_object} COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND objcopy --redefine-sym fma=neap_musl_fma --redefine-sym fmaf=neap_musl_fmaf ${partial_object}
+                COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND ld.bfd -r --unique=.text* ${partial_object} ${fma_object} -o ${merged_object}
+                COMMAND_ERROR_IS_FATAL ANY)
+execute_process(COMMAND objcopy --redefine-sym neap_fma=fma --redefine-sym neap_fmaf=fmaf ${global_options}
+                        ${merged_object} COMMAND_ERROR_IS_FATAL ANY)
+file(COPY_FILE ${merged_object} ${math_directory}/math.o ONLY_IF_DIFFERENT)
 
 # <cmath> and <complex> call __builtin_expf and the like, to which -fno-builtin-expf does not apply.
 # Clang does not accept the type of a builtin, and the header is also seen by clang-tidy.

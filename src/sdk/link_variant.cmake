@@ -1,24 +1,31 @@
-# cmake -DLEVEL=<v1|v3|v4> -DINPUTS=<objects> -DOUTPUT=<object> -P link_variant.cmake
+# cmake -DLEVEL=<v1|v3|v4> -DINPUTS=<objects> -DPREPROCESSED_SOURCES=<files> -DOUTPUT=<object> -P link_variant.cmake
 #
 # Links the objects of one variant into one, whose only global symbol is neap_get_variant_<LEVEL>.
 execute_process(COMMAND ld.bfd -r --force-group-allocation -T ${CMAKE_CURRENT_LIST_DIR}/variant.ld ${INPUTS}
                         -o ${OUTPUT}.partial COMMAND_ERROR_IS_FATAL ANY)
+set(BINARY ${OUTPUT}.partial)
+include(${CMAKE_CURRENT_LIST_DIR}/check_instructions.cmake)
 
 # GCC 12.2 vectorizes alternating additions and subtractions of products, as in complex multiplication, with fused
 # instructions despite -ffp-contract=off. They round differently, and AVX-512 code cannot be compiled without them.
 set(symbol neap_get_variant_${LEVEL})
-execute_process(COMMAND objdump --disassemble --no-show-raw-insn ${OUTPUT}.partial OUTPUT_VARIABLE disassembly
-                COMMAND_ERROR_IS_FATAL ANY)
 if(disassembly MATCHES "\t(vfmaddsub|vfmsubadd)")
   message(STATUS "Omitting ${OUTPUT} from its module: it contains ${CMAKE_MATCH_1}. CPUs will use a lower variant.")
   set(symbol neap_omitted_variant_${LEVEL})
 endif()
 
-# The sandbox cannot trap these instructions, whose results depend on the time or on the CPU model.
-set(machine_state "rdtscp?|rdrand|rdseed|rdpid|rdpmc|rdpru|cpuid|xgetbv|lsl|sgdt|sidt")
-set(approximations "v?rcp[ps]s|v?rsqrt[ps]s|vrcp14..|vrsqrt14..|fsin|fcos|fsincos|fptan|fpatan|f2xm1|fyl2x|fyl2xp1")
-if(disassembly MATCHES "\t(${machine_state}|${approximations})[ \n]")
-  message(FATAL_ERROR "The module contains ${CMAKE_MATCH_1}, whose result differs between runs or between machines.")
+# These pragmas and attributes override the arithmetic options, so results could depend on the vector width.
+if(PREPROCESSED_SOURCES AND NOT LEVEL STREQUAL "v1")
+  set(gcc_pattern "(GCC optimize|optimize_* *\\()[^)]*\"[^)]*(fast|-math|fp-contract|signed-zeros)")
+  set(clang_pattern "^ *#pragma +(clang +(loop .*(vectorize|interleave)|fp )|STDC +FP_CONTRACT +(ON|DEFAULT)|float_control)")
+  execute_process(COMMAND grep -a -E -h -o -m 1 -e ${gcc_pattern} -e ${clang_pattern} ${PREPROCESSED_SOURCES}
+                  OUTPUT_VARIABLE override OUTPUT_STRIP_TRAILING_WHITESPACE RESULT_VARIABLE status)
+  if(status EQUAL 0)
+    message(STATUS "Omitting ${OUTPUT} from its module: its source has '${override}'. CPUs will use the x86-64 variant.")
+    set(symbol neap_omitted_variant_${LEVEL})
+  elseif(NOT status EQUAL 1)
+    message(FATAL_ERROR "Cannot search ${PREPROCESSED_SOURCES}: ${status}")
+  endif()
 endif()
 
 # These builtins execute cpuid in libgcc, which is linked later.

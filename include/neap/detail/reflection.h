@@ -37,6 +37,8 @@ constexpr auto apply_to_fields(T& value, Function&& function) {
   constexpr size_t kFieldCount = count_fields<std::remove_const_t<T>>();
   static_assert(kFieldCount <= kMaxFieldCount, "a serialized struct has at most 20 fields: group some in a struct");
   if constexpr (kFieldCount == 0) {
+    static_assert(std::is_empty_v<T>,
+                  "neap: a field of a serialized struct cannot be a reference, and must be initializable from {}");
     return function();
   }
   NEAP_APPLY_FIELDS(1, a)

@@ -3,7 +3,7 @@ target_compile_definitions(sdk_test PRIVATE NEAP_MODULE_DIRECTORY="${NEAP_MODULE
                                             NEAP_VARIANT_DIRECTORY="${PROJECT_BINARY_DIR}/tests/modules/sdk")
 set_target_properties(sdk_test PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(sdk_test fibonacci histogram stencil sdk_arithmetic sdk_complex_product sdk_features
-                 sdk_unequal_variants sdk_variants)
+                 sdk_fast_math_sum sdk_fused_products sdk_openmp_sum sdk_unequal_variants sdk_variants)
 
 foreach(method IN ITEMS find_package add_subdirectory)
   add_test(NAME SdkExternalProject.${method}
@@ -34,6 +34,7 @@ add_compile_error_test(missing_slot_count "context.create_frame<take_tokens>()" 
 add_compile_error_test(update_of_read "context.update<take_read>(item)" "first parameter of an update")
 add_compile_error_test(real_sum "context.accumulate(real_item, 0, 1.0)" "RealSum")
 add_compile_error_test(handle_in_output "context.emit_value(0, WithHandle())" "cannot be in output")
+add_compile_error_test(reference_field "context.emit_value(0, WithReference{1, 2})" "cannot be a reference")
 add_compile_error_test(handle_in_text "context.print(item)" "only strings and numbers")
 add_compile_error_test(handle_in_named_item "context.get_named_item<neap::Item<int>>({})" "no padding or handles")
 add_compile_error_test(padding_in_named_item "context.get_named_item<Padded>({})" "no padding or handles")

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "../../modules/sdk/fused_products.h"
 #include "mock_host.h"
 
 namespace neap::test {
@@ -62,6 +63,21 @@ TEST_P(SdkModuleLevel, ComplexProductsAreNotFused) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, SdkModuleLevel, testing::Values(1, 2, 3, 4), testing::PrintToStringParamName());
+
+using SdkArithmeticLevel = SdkModuleLevel;
+
+TEST_P(SdkArithmeticLevel, FusedProductsEqualThoseOfTheSystemLibrary) {
+  EXPECT_EQ(run_module("sdk_fused_products"),
+            std::to_string(digest_fused_products<float>()) + " " + std::to_string(digest_fused_products<double>()));
+}
+
+TEST_P(SdkArithmeticLevel, SumsThatMayBeReorderedEqualTheBaseline) {
+  for (const char* name : {"sdk_openmp_sum", "sdk_fast_math_sum"}) {
+    EXPECT_EQ(run_module(name), run_module(name, 1)) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, SdkArithmeticLevel, testing::Values(1, 3, 4), testing::PrintToStringParamName());
 
 TEST(SdkModule, ExportsOneSymbol) {
   EXPECT_EQ(run_tool("nm --dynamic --defined-only --just-symbols", get_module_path("sdk_arithmetic")),

@@ -17,5 +17,13 @@ foreach(name IN ITEMS arithmetic complex_product variants)
 endforeach()
 neap_add_module(sdk_unequal_variants SOURCES ${sources}/variants.cpp DEFINITIONS UNEQUAL_VARIANTS)
 
+add_library(clock_library STATIC EXCLUDE_FROM_ALL ${sources}/timestamp_counter.cpp)
+set_target_properties(clock_library PROPERTIES POSITION_INDEPENDENT_CODE ON)
+target_link_libraries(clock_library PRIVATE Neap::sdk)
+file(TOUCH ${PROJECT_BINARY_DIR}/empty.cpp)
+neap_add_module(with_clock_library SOURCES ${PROJECT_BINARY_DIR}/empty.cpp)
+set_target_properties(with_clock_library PROPERTIES EXCLUDE_FROM_ALL ON)
+target_link_libraries(with_clock_library PRIVATE clock_library)
+
 add_executable(native_math ${sources}/native_math.cpp)
 neap_use_reproducible_math(native_math)
