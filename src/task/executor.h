@@ -51,6 +51,8 @@ class Executor {
   virtual void interrupt_task(TaskId /*task*/) {}
   /// Returns a phrase that follows the microthread's name. `task` is not suspended.
   virtual std::string explain_task(TaskId /*task*/) const { return "is running"; }
+  /// Whether a task of the open `program` waits for a new worker to load the module.
+  virtual bool is_loading_module(const ProgramUid& /*program*/) const { return false; }
   /// Whether a task may be fused. The result of such a task does not list its calls.
   virtual bool can_fuse_tasks() const { return true; }
   /// Whether equal inputs must give equal results in `program`, which is open and has had a result.

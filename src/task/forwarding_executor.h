@@ -26,6 +26,7 @@ class ForwardingExecutor : public Executor {
   void interrupt_task(TaskId task) override { executor_.interrupt_task(task); }
   std::string explain_task(TaskId task) const override { return executor_.explain_task(task); }
   bool is_auditable(const ProgramUid& program) const override { return executor_.is_auditable(program); }
+  bool is_loading_module(const ProgramUid& program) const override { return executor_.is_loading_module(program); }
   bool can_fuse_tasks() const override { return executor_.can_fuse_tasks(); }
   uint64_t compute_checksum(std::span<Buffer* const> outputs) const override {
     return executor_.compute_checksum(outputs);

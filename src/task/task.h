@@ -89,9 +89,7 @@ struct OutputBlock {
 /// items. Only worker processes apply it.
 enum class Perturbation : uint8_t {
   kNone,
-  /// Also keeps each static local that the task initializes for the worker's later tasks, so it suits only workers
-  /// whose every result is compared with another worker's.
-  kZerosAndKeptStatics,
+  kZerosAndKeptStatics,  ///< Only fills with zeros: no static local is kept.
   kLargeNumbers,
   kNans,
 };

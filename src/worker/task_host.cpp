@@ -24,12 +24,16 @@ class TaskHost {
         task_(task),
         request_snapshot_(request_snapshot),
         budget_(budget),
-        items_(task.items, budget, are_bodies_private) {
+        items_(isolate_snapshots(task.items), budget, are_bodies_private) {
     items_.set_output_blocks(task.output_blocks);
   }
 
   void access_item(const abi::Access* access, abi::ItemView* view) {
-    *view = record_view(items_.access_item(*access, request_snapshot_));
+    *view = record_view(items_.access_item(*access, [this](const abi::Access& request) {
+      ItemSnapshot snapshot = request_snapshot_(request);
+      isolate_snapshot(snapshot);
+      return snapshot;
+    }));
   }
 
   void create_item(ItemKind kind, ItemId* item) {
@@ -138,6 +142,24 @@ class TaskHost {
   }
 
  private:
+  /// A write access copies the body anyway.
+  void isolate_snapshot(ItemSnapshot& snapshot) {
+    if (!is_write(snapshot.access.mode) && snapshot.body.size() < kMinArenaBufferBytes) {
+      Buffer& copy = body_copies_[{snapshot.body.data(), snapshot.body.size()}];
+      if (copy.empty()) {
+        copy = isolate_input(snapshot.body);
+      }
+      snapshot.body = copy;
+    }
+  }
+
+  std::vector<ItemSnapshot> isolate_snapshots(std::vector<ItemSnapshot> snapshots) {
+    for (ItemSnapshot& snapshot : snapshots) {
+      isolate_snapshot(snapshot);
+    }
+    return snapshots;
+  }
+
   abi::ItemView record_view(const abi::ItemView& view) {
     hashes_.add_body({static_cast<const std::byte*>(view.data), view.size});
     return view;
@@ -169,6 +191,8 @@ class TaskHost {
   const Task& task_;
   TaskItems::RequestFunction request_snapshot_;
   EffectBudget& budget_;
+  /// By the address and size of the original, which outlives the call and may be shared by many snapshots.
+  absl::flat_hash_map<std::pair<const std::byte*, size_t>, Buffer> body_copies_;
   TaskItems items_;
   absl::flat_hash_set<ItemId> resolved_items_;
   uint64_t created_count_ = 0;

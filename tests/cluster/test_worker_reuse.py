@@ -2,6 +2,7 @@
 
 import pytest
 
+from commands import get_module_path
 from test_race_check import run_local
 
 
@@ -25,3 +26,9 @@ def test_call_is_independent_of_other_calls(case, task_count, suspends, worker_c
     result = run_local("worker_reuse", [case, task_count, suspends], "--workers", worker_count)
     assert result.stdout.decode() == str(task_count)
     assert "terminate called" not in result.stderr
+
+
+def test_suspended_tasks_that_exceed_the_memory_cap_together_succeed(start_cluster):
+    cluster = start_cluster(2, "--workers", 0)
+    start_cluster(1, "--worker-memory", "128M", join=cluster)
+    assert cluster.run_neap("run", get_module_path("worker_reuse"), "--", "scratch_memory", 16).stdout == b"16"

@@ -48,6 +48,8 @@ struct Program {
   RunTimeEstimator estimator;
   /// By microthread: the largest body that its last task wrote to a private item for which it had declared no write.
   absl::flat_hash_map<uint32_t, size_t> undeclared_body_sizes;
+  /// Falls when the tasks of one worker, whose suspended ones keep their memory, exceed the cap together.
+  size_t max_tasks_per_worker = SIZE_MAX;
   std::deque<Run> waiting_runs;
   std::vector<Worker*> workers;
   /// Lasts as long as a worker or a block uses it.
@@ -73,7 +75,10 @@ struct Worker : std::enable_shared_from_this<Worker> {
         gate(gate_index),
         core_table_index(table_index) {}
 
+  size_t count_tasks() const { return runs.size() + suspended_task_count; }
+
   Program& program;
+  bool is_for_one_task = program.max_tasks_per_worker == 1;  ///< Since its start.
   std::shared_ptr<BodyArena> body_arena;
   WorkerConnection connection;
   GateIndex gate;

@@ -30,6 +30,9 @@ class RunTimeEstimator {
   /// Returns the share of kWorkerCapacityNs that a task takes: all of it if the task is long or unmeasured, and
   /// otherwise its estimated run time, but at most half, so that one task can wait behind another.
   uint32_t get_weight_ns(uint32_t microthread, size_t call_count = 1, uint64_t long_task_ns = kLongTaskNs) const {
+    if (!is_queueing_enabled_) {
+      return kWorkerCapacityNs;
+    }
     const auto estimate = estimates_ns_.find(microthread);
     if (estimate == estimates_ns_.end() || estimate->second >= long_task_ns) {
       return kWorkerCapacityNs;
@@ -48,11 +51,15 @@ class RunTimeEstimator {
     return has_long_microthread ? microthreads : 0;
   }
 
+  /// Makes each later run fill its worker.
+  void disable_queueing() { is_queueing_enabled_ = false; }
+
  private:
   /// A page fault or a cold cache stretches a tiny task up to this long, which must not wake all workers.
   static constexpr uint64_t kMaxNoiseNs = 1'000'000;
 
   absl::flat_hash_map<uint32_t, uint64_t> estimates_ns_;
+  bool is_queueing_enabled_ = true;
 };
 
 }  // namespace neap

@@ -79,7 +79,14 @@ void WorkerMonitor::reduce_memory() {
   std::ranges::transform(workers_.get_workers(), std::back_inserter(workers),
                          [](const auto& worker) { return worker.get(); });
   std::ranges::sort(workers, std::greater(), &Worker::memory_bytes);
-  if (workers[0]->memory_bytes > options_.memory_cap_bytes) {
+  const bool is_largest_over_cap = workers[0]->memory_bytes > options_.memory_cap_bytes;
+  if (is_largest_over_cap && workers[0]->count_tasks() > 1 && !workers[0]->is_for_one_task) {
+    Program& program = workers[0]->program;
+    program.max_tasks_per_worker =
+        std::max<size_t>(std::min(program.max_tasks_per_worker, workers[0]->count_tasks()) / 2, 1);
+    program.estimator.disable_queueing();
+    dispatcher_.remove_worker(*workers[0]);
+  } else if (is_largest_over_cap) {
     collector_.fail_worker(*workers[0],
                            {.is_external = true,
                             .description = fmt::format("exceeded the memory cap of {} MiB (--worker-memory)",

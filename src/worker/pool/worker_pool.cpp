@@ -74,6 +74,12 @@ class WorkerPool final : public Executor {
     return programs_.at(program).abi_version >= abi::kFirstVersionWithZeroPadding;
   }
 
+  bool is_loading_module(const ProgramUid& program) const override {
+    return std::ranges::any_of(programs_.at(program).workers, [](const pool::Worker* worker) {
+      return !worker->has_loaded_module && !worker->runs.empty();
+    });
+  }
+
   void submit_task(Task task) override {
     auto state = std::make_shared<pool::TaskState>();
     state->program = &programs_.at(task.get_worker_group());

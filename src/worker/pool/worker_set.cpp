@@ -37,7 +37,7 @@ Worker* WorkerSet::acquire_idle_worker(Program& program) {
   const auto best = std::ranges::min_element(program.workers, {}, [](const Worker* worker) {
     return std::pair(!worker->runs.empty(), worker->suspended_task_count);
   });
-  if (best != program.workers.end() && (*best)->runs.empty()) {
+  if (best != program.workers.end() && (*best)->runs.empty() && (*best)->count_tasks() < program.max_tasks_per_worker) {
     return *best;
   }
   const auto is_idle = [](const auto& worker) { return worker->runs.empty(); };

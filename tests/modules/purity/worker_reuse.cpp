@@ -97,17 +97,23 @@ uint64_t read_in_initializer_without_exceptions(const CaseTask& task) {
   return kValue;
 }
 
-void write_through_read(neap::Context& context, neap::Read<int> value, std::optional<neap::Item<int>> undeclared_item) {
-  if (++*hide_pointer(const_cast<int*>(value.data())) != 1) {
-    throw std::runtime_error("value has the write of another call");
+uint64_t read_with_scratch_memory(const CaseTask& task) {
+  std::vector<uint8_t> scratch(80U << 20U, 1);
+  hide_pointer(scratch.data());
+  for (int index = 0; index < 4; ++index) {
+    static_cast<void>(task.context.read(task.items[4 * task.index + index]));
   }
+  return scratch.back();
+}
+
+int add_through_read(neap::Context& context, neap::Read<int> value,
+                     std::optional<neap::Item<uint64_t>> undeclared_item) {
+  const int old_value = (*hide_pointer(const_cast<int*>(value.data())))++;
   if (undeclared_item) {
     static_cast<void>(context.read(*undeclared_item));
   }
+  return old_value;
 }
-
-/// As write_through_read(), but a fused task would hide an exception by running its frames again.
-int add_through_read(neap::Read<int> value) { return (*hide_pointer(const_cast<int*>(value.data())))++; }
 
 void print_unless_zero(neap::Context& context, int value) {
   if (value != 0) {
@@ -117,9 +123,9 @@ void print_unless_zero(neap::Context& context, int value) {
 
 uint64_t start_writers_through_reads(const CaseTask& task) {
   const neap::Item<int> item = task.context.create_item<int>(1);
-  for (int count = 0; count < 5000; ++count) {
-    task.context.spawn<add_through_read>(task.context.create_frame<print_unless_zero>(), item);
-    task.context.spawn<write_through_read>(item, task.undeclared_item);
+  for (int count = 0; count < 20'000; ++count) {
+    task.context.spawn<add_through_read>(task.context.create_frame<print_unless_zero>(), item,
+                                         task.undeclared_item ? std::optional(task.items[count]) : std::nullopt);
   }
   return 1;
 }
@@ -133,6 +139,7 @@ const CaseTable kCases = {
     {"shared_pages", start_writers_of_shared_pages},
     {"noexcept_read", read_without_exceptions},
     {"noexcept_read_in_initializer", read_in_initializer_without_exceptions},
+    {"scratch_memory", read_with_scratch_memory},
     {"write_through_read", start_writers_through_reads},
 };
 
