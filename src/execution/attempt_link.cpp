@@ -84,9 +84,17 @@ Urgency AttemptLink::get_urgency() const {
 
 void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
   AttemptEnvelope envelope{id_, std::nullopt, std::move(message)};
-  if (state_.peers.insert(receiver).second) {
+  const bool is_new_peer = state_.peers.insert(receiver).second;
+  // The names come with the entry task's commit, which may itself need other shards.
+  const bool has_names = !state_.info.microthread_names.empty();
+  if ((has_names && peers_without_names_.erase(receiver) > 0) || is_new_peer) {
     envelope.info = state_.info;
     envelope.site_filter = state_.site_filter;
+  }
+  if (!has_names) {
+    peers_without_names_.insert(receiver);
+  }
+  if (is_new_peer) {
     if (get_last_cut().number > 0) {
       *envelope.checkpoint_context = *state_.checkpoint_context;
     }
@@ -103,7 +111,9 @@ void AttemptLink::count_received(const AttemptEnvelope& envelope) {
   if (envelope.info && state_.info.microthread_names.empty()) {
     state_.info = *envelope.info;
     state_.site_filter = envelope.site_filter;
-    state_.checkpoint_context->successors = envelope.checkpoint_context->value_or(CheckpointContext()).successors;
+    if (const std::optional<CheckpointContext>& context = *envelope.checkpoint_context) {
+      state_.checkpoint_context->successors = context->successors;
+    }
     is_state_changed_ = true;
   }
   ++counts_.received_count;

@@ -125,7 +125,8 @@ class AttemptLink {
   Inspector inspector_;
   State state_;
   Counts counts_;
-  LogTail unreported_log_;  ///< Not replicated.
+  std::set<ShardId> peers_without_names_;  ///< Their AttemptInfo had no microthread names. Not replicated.
+  LogTail unreported_log_;                 ///< Not replicated.
   bool is_state_changed_ = false;
   bool are_counts_changed_ = false;
   uint64_t uncollected_message_count_ = 0;

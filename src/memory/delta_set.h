@@ -14,7 +14,7 @@ namespace neap {
 /// to the same result: accumulations commute, and of two range writes the deeper one wins.
 class DeltaSet {
  public:
-  /// With this many range writes, the set and its item's depth marks still fit in one channel message.
+  /// With this many range writes, the set still fits in one channel message.
   static constexpr size_t kMaxRangeCount = size_t{2} << 20U;
 
   /// The caller has checked `delta` against the depth marks, so it supersedes the range writes already here.

@@ -83,7 +83,7 @@ struct Item {
   std::unique_ptr<PartialCopy> partial_copy;  ///< While the body is missing.
   uint32_t requested_permissions = 0;         ///< One bit for each permission with a request under way.
   uint32_t shared_pin_count = 0;              ///< Of the pins on ItemState::shared_permission.
-  uint32_t observer_count = 0;                ///< See ObservedVersions.
+  uint32_t observer_count = 0;                ///< Transactions that keep it from being evicted or reclaimed.
   uint32_t idle_count_at_use = 0;
   bool is_write_pinned = false;
   bool is_freed = false;

@@ -92,6 +92,12 @@ struct PermissionRelease {
   bool subscribes = false;  ///< Asks for a copy if the item is read next. The receiver may forget this.
 };
 
+/// Directly precedes a large PermissionRelease, which then has no marks.
+struct ReleasedMarks {
+  ItemId item;
+  DepthMarks marks;
+};
+
 /// After a shard reset: from the owner of a named item to its directory, which becomes the owner.
 struct SalvagedItem {
   ItemId item;
@@ -103,6 +109,6 @@ struct SalvagedItem {
 struct SalvageEnd {};
 
 using ItemMessage = std::variant<OwnerMessage, OwnerNotice, FreeNotice, PermissionGrant, OwnershipTransfer, Revocation,
-                                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest>;
+                                 PermissionRelease, SalvagedItem, SalvageEnd, RelayRequest, ReleasedMarks>;
 
 }  // namespace neap

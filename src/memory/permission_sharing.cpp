@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/injected_defect.h"
 #include "membership/large_pool.h"
+#include "memory/release_messages.h"
 
 namespace neap {
 namespace {
@@ -195,7 +196,9 @@ void PermissionSharing::serve_holder(Item& item) {
   release.subscribes =
       permission != Permission::kRead && !is_large_copy(state, Permission::kRead) && rounds_.should_subscribe(item.id);
   rounds_.record_dropped_copy(item);
-  context_.host.send_item_message(state.grantor, std::move(release));
+  for (ItemMessage& message : split_release(std::move(release))) {
+    context_.host.send_item_message(state.grantor, std::move(message));
+  }
   state.is_revoked = false;
   for (Item::Wait& wait : item.waits) {
     wait.needs_next_copy = false;
@@ -203,6 +206,19 @@ void PermissionSharing::serve_holder(Item& item) {
   entries_.clear_value(item);
   ++context_.services.counters.invalidation_count;
   context_.services.platform.reach_fault_point("permission.released");
+}
+
+void PermissionSharing::merge_marks(Item& item, DepthMarks& released_marks) {
+  context_.erase_ended_marks(released_marks);
+  item.state.marks.merge_mode(released_marks, item.state.shared_permission.value_or(Permission::kRead));
+  entries_.mark_changed(item, ItemTable::kState);
+}
+
+void PermissionSharing::handle_message(ShardId /*sender*/, ReleasedMarks& released) {
+  Item* item = entries_.find_item(released.item);
+  NEAP_ASSERT(item != nullptr);
+  merge_marks(*item, released.marks);
+  context_.services.platform.reach_fault_point("release.marks_received");
 }
 
 void PermissionSharing::handle_message(ShardId sender, PermissionRelease& release) {
@@ -223,8 +239,7 @@ void PermissionSharing::handle_message(ShardId sender, PermissionRelease& releas
     rounds_.add_subscriber(item->id, sender);
   }
   const Permission permission = state.shared_permission.value_or(Permission::kRead);
-  context_.erase_ended_marks(release.marks);
-  state.marks.merge_mode(release.marks, permission);
+  merge_marks(*item, release.marks);
   bool is_value_undefined = false;
   if (const auto race = item->deltas.merge_set(release.deltas, permission)) {
     context_.host.handle_race(item->id, *race);

@@ -29,9 +29,11 @@ class PermissionSharing {
   void handle_message(ShardId sender, PermissionGrant& grant);
   void handle_message(ShardId sender, Revocation& revocation);
   void handle_message(ShardId sender, PermissionRelease& release);
+  void handle_message(ShardId sender, ReleasedMarks& released);
 
  private:
   void relay_permission(Item& item, Permission permission);
+  void merge_marks(Item& item, DepthMarks& released_marks);
 
   const ItemSpaceContext& context_;
   ItemEntries& entries_;

@@ -69,6 +69,10 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
   std::ranges::sort(snapshots, {}, [](const ItemSnapshot& snapshot) {
     return std::tuple(is_named_read(snapshot.access), is_write(snapshot.access.mode), snapshot.access);
   });
+  SnapshotBodies bodies;
+  for (ItemSnapshot& snapshot : snapshots) {
+    bodies.omit_repeated_body(snapshot);
+  }
   return snapshots;
 }
 
@@ -80,6 +84,7 @@ Transaction::~Transaction() {
   if (awaited_item_ != nullptr) {
     get_space(awaited_item_->id).remove_waiter(*awaited_item_, *this);
   }
+  release_prefetched_items();
 }
 
 ItemSpace& Transaction::get_space(const ItemId& id) const {
@@ -163,16 +168,31 @@ Transaction::Status Transaction::start_phase(Phase phase) {
   // The pins come last and in id order, so this phase waits only for items above all the pins that it has taken.
   std::ranges::sort(steps_, {}, [this](const Step& step) { return std::pair(needs_pin(step), step.access); });
   const Status status = advance();
-  for (size_t step = next_step_ + 1; status == Status::kWaiting && step < steps_.size(); ++step) {
-    const abi::Access& access = steps_[step].access;
+  if (status == Status::kWaiting) {
+    prefetch_items();
+  }
+  return status;
+}
+
+void Transaction::prefetch_items() {
+  for (const auto& [access, is_from_history] : std::span(steps_).subspan(next_step_ + 1)) {
     ItemSpace& space = get_space(access.item);
-    if (Item& item = space.get_item(access.item);
-        pins_.find_pin(access.item) == nullptr &&
+    Item& item = space.get_item(access.item);
+    if (access.item.kind == ItemKind::kElement) {
+      ++item.observer_count;
+      prefetched_items_.push_back(&item);
+    }
+    if (pins_.find_pin(access.item) == nullptr &&
         !space.try_permission(item, get_permission(access), get_range(access))) {
       space.request_permission(item, get_permission(access));
     }
   }
-  return status;
+}
+
+void Transaction::release_prefetched_items() {
+  for (Item* item : std::exchange(prefetched_items_, {})) {
+    memory_.private_items.remove_observer(*item);
+  }
 }
 
 bool Transaction::try_all_steps() {
@@ -193,6 +213,7 @@ Transaction::Status Transaction::advance() {
       return status;
     }
   }
+  release_prefetched_items();
   if (phase_ == Phase::kCommit) {
     pins_.release_pins();
     return apply_result();
@@ -315,6 +336,9 @@ std::vector<ItemSnapshot> Transaction::take_snapshots() {
       start_pin_timer(read_timer_, std::max(kMinPinTimeout, 2 * history_.max_run_time),
                       &Transaction::handle_read_timeout);
     }
+  }
+  for (ItemSnapshot& snapshot : snapshots_) {
+    snapshot_bodies_.omit_repeated_body(snapshot);
   }
   return std::exchange(snapshots_, {});
 }

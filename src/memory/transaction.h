@@ -8,6 +8,7 @@
 
 #include "memory/observed_versions.h"
 #include "memory/pin_set.h"
+#include "task/snapshot_bodies.h"
 
 namespace neap {
 
@@ -58,7 +59,8 @@ class Transaction : private ItemWaiter {
 
   Status acquire_declared(std::span<const abi::Access> accesses);
   Status acquire_undeclared(const abi::Access& access);
-  /// Returns the values that the last acquisition found, with which the task now starts or resumes.
+  /// Returns the values that the last acquisition found, with which the task now starts or resumes. They omit
+  /// repeated bodies; see SnapshotBodies.
   std::vector<ItemSnapshot> take_snapshots();
 
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
@@ -97,6 +99,9 @@ class Transaction : private ItemWaiter {
   bool needs_pin(const Step& step) const;
   ItemSpace& get_space(const ItemId& id) const;
   Status start_phase(Phase phase);
+  /// Requests the items of the steps after the awaited one, and observes them, so that absent ones are not sent back.
+  void prefetch_items();
+  void release_prefetched_items();
   bool try_all_steps();
   Status advance();
   /// Returns whether the permission of the next step is usable, and pinned if need be. If not, starts to wait for it.
@@ -149,7 +154,9 @@ class Transaction : private ItemWaiter {
   std::optional<TimePoint> task_start_time_;
   std::vector<abi::Access> declared_named_reads_;
   absl::flat_hash_set<ItemId> required_ids_;  ///< Of the kAwait accesses.
+  std::vector<Item*> prefetched_items_;       ///< Of the later steps of this phase.
   std::vector<ItemSnapshot> snapshots_;
+  SnapshotBodies snapshot_bodies_;
   absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.
   std::vector<std::pair<ItemId, Uid>> offered_versions_;
   const TaskResult* result_ = nullptr;

@@ -86,6 +86,12 @@ void RetryingExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {
   schedule_poll();
   if (Retry* retry = find_retry(task)) {
     retry->pending_request.reset();
+    const Duration transfer_time = kTransferTimePerByte * static_cast<int64_t>(snapshot.body.size());
+    retry->transfer_time += transfer_time;
+    retry->round_delay += retry->runs.empty() ? Duration() : transfer_time;
+    for (Run& run : std::views::values(retry->runs)) {
+      run.timeout += transfer_time;
+    }
     retry->description.inputs.requested_items.push_back(std::move(snapshot));
     answer_requests(*retry);
   } else {

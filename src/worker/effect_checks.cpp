@@ -1,5 +1,6 @@
 #include "worker/effect_checks.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -174,9 +175,13 @@ void check_fusion_report(const Task& task, const TaskResult& result) {
   const FusionReport& report = result.fusion;
   check_limit("sibling count", report.sibling_count, task.fusion.siblings.size());
   check_limit("fused call count", report.call_count, std::max(task.fusion.max_call_count, 1U));
+  absl::flat_hash_set<ItemId> changed_ids;
+  for (size_t index = 0; !report.reads.empty() && index < result.deltas.size(); ++index) {
+    changed_ids.insert(result.deltas[index].item);
+  }
   const auto is_valid_read = [&](const FusedRead& read) {
     return read.item_index < task.fusion.items.size() && read.begin <= read.end &&
-           std::ranges::count(result.deltas, task.fusion.items[read.item_index].access.item, &ItemDelta::item) == 0;
+           !changed_ids.contains(task.fusion.items[read.item_index].access.item);
   };
   const auto is_valid_delta = [](const ItemDelta& delta) { return is_fusible_access({delta.item, delta.mode}); };
   if (result.is_fused() != task.is_fused() || !std::ranges::all_of(report.reads, is_valid_read) ||

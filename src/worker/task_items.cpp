@@ -148,7 +148,11 @@ abi::ItemView TaskItems::access_item(const abi::Access& access, RequestFunction 
     record_write(item, AccessMode::kWrite);
   }
   if (reinterpret_cast<uintptr_t>(snapshot.body.data()) % kViewAlignment != 0) {
-    snapshot.body = Buffer::copy_from(snapshot.body.as_span());
+    Buffer& copy = aligned_copies_[{snapshot.body.data(), snapshot.body.size()}];
+    if (copy.empty()) {
+      copy = Buffer::copy_from(snapshot.body.as_span());
+    }
+    snapshot.body = copy;
   }
   return snapshot.exists ? make_view(snapshot) : abi::ItemView{};
 }

@@ -64,6 +64,8 @@ class TaskItems {
   bool has_requested_named_item_ = false;
   std::vector<Item> items_;
   absl::flat_hash_map<ItemId, size_t> item_indexes_;
+  /// By the address and size of a misaligned body, which many snapshots may share.
+  absl::flat_hash_map<std::pair<const std::byte*, size_t>, Buffer> aligned_copies_;
   absl::flat_hash_set<Uid> created_collections_;
 };
 

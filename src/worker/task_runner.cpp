@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "task/frame_bundle.h"
+#include "task/snapshot_bodies.h"
 #include "task/task_checksums.h"
 #include "worker/fiber.h"
 #include "worker/task_host.h"
@@ -21,10 +22,27 @@ TaskResult make_damaged_result(const abi::Module& module, const Task& task) {
   return result;
 }
 
+bool verify_large_inputs(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes) {
+  return are_inputs_intact(task, InputSize::kLarge, hashes) && are_answers_intact(answers, InputSize::kLarge, hashes);
+}
+
+/// Returns the state for the task's further answers.
+SnapshotBodies restore_bodies(Task& task, std::span<AccessAnswer> answers) {
+  SnapshotBodies bodies;
+  for (ItemSnapshot& snapshot : task.items) {
+    bodies.restore_body(snapshot);
+  }
+  for (AccessAnswer& answer : answers) {
+    bodies.restore_body(answer.snapshot);
+  }
+  return bodies;
+}
+
 }  // namespace
 
-bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes) {
-  return are_inputs_intact(task, InputSize::kLarge, hashes) && are_answers_intact(answers, InputSize::kLarge, hashes);
+bool are_large_inputs_intact(Task task, std::vector<AccessAnswer> answers) {
+  restore_bodies(task, answers);
+  return verify_large_inputs(task, answers, {});
 }
 
 struct TaskRunner::Execution {
@@ -64,6 +82,7 @@ struct TaskRunner::Execution {
 
   Task task;
   std::vector<AccessAnswer> answers;
+  SnapshotBodies bodies = restore_bodies(task, answers);
   size_t used_answer_count = 0;
   std::optional<size_t> verified_answer_count;
   abi::Access pending_request;
@@ -78,15 +97,18 @@ TaskRunner::TaskRunner(const abi::Module& module, CallTimer measure_call, Suspen
 TaskRunner::~TaskRunner() = default;
 
 RunOutcome TaskRunner::start_task(Task task, std::vector<AccessAnswer> answers) {
-  if (!are_inputs_intact(task, InputSize::kSmall) || !are_answers_intact(answers, InputSize::kSmall)) {
-    return make_damaged_result(module_, task);
+  auto execution = std::make_unique<Execution>(std::move(task), std::move(answers));
+  if (!are_inputs_intact(execution->task, InputSize::kSmall) ||
+      !are_answers_intact(execution->answers, InputSize::kSmall)) {
+    return make_damaged_result(module_, execution->task);
   }
-  return run_execution(std::make_unique<Execution>(std::move(task), std::move(answers)));
+  return run_execution(std::move(execution));
 }
 
 RunOutcome TaskRunner::resume_task(TaskId task, ItemSnapshot snapshot) {
   std::unique_ptr<Execution> execution = take_suspended_execution(task);
   NEAP_ASSERT(execution != nullptr);
+  execution->bodies.restore_body(snapshot);
   if (!is_snapshot_intact(snapshot, InputSize::kSmall)) {
     return make_damaged_result(module_, execution->task);
   }
@@ -121,7 +143,7 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
   running_call.perturbation = execution->task.perturbation;
   execution->fiber->resume();
   if (execution->fiber->is_finished()) {
-    if (!are_large_inputs_intact(execution->task, execution->answers, execution->hashes) ||
+    if (!verify_large_inputs(execution->task, execution->answers, execution->hashes) ||
         !are_fused_reads_intact(execution->task.fusion, execution->result->fusion.reads)) {
       return make_damaged_result(module_, execution->task);
     }

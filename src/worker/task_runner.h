@@ -29,7 +29,8 @@ struct AccessAnswer {
   ItemSnapshot snapshot;
 };
 
-bool are_large_inputs_intact(const Task& task, std::span<const AccessAnswer> answers, const ChunkHashes& hashes = {});
+/// The snapshots may omit repeated bodies; see SnapshotBodies.
+bool are_large_inputs_intact(Task task, std::vector<AccessAnswer> answers);
 
 using RunOutcome = std::variant<TaskResult, AccessRequest>;
 

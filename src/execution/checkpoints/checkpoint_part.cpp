@@ -61,6 +61,7 @@ class ShardTranslator {
   static void translate_value(FreeNotice& /*notice*/) {}
   static void translate_value(Revocation& /*revocation*/) {}
   static void translate_value(PermissionRelease& /*release*/) {}
+  static void translate_value(ReleasedMarks& /*released*/) {}
   static void translate_value(SalvagedItem& /*item*/) {}
   static void translate_value(SalvageEnd& /*end*/) {}
   static void translate_value(SlotToken& /*token*/) {}

@@ -1,5 +1,7 @@
 #include "execution/frames/fusion_planner.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace neap {
 namespace {
 
@@ -66,9 +68,10 @@ void FusionPlanner::record_read(const ItemId& item) {
 std::vector<Frame*> FusionPlanner::plan_task(const Frame& leader, size_t worker_count, ReadyQueue& queue,
                                              Transaction& transaction, Task& task) {
   FusionPlan plan{fusible_microthreads_, max_call_ns_, max_call_count_};
+  absl::flat_hash_set<ItemId> offered_ids;
   const auto add_item = [&](const ItemId& item, size_t max_bytes) {
-    return std::ranges::count(plan.items, item, [](const ItemSnapshot& read) { return read.access.item; }) > 0 ||
-           transaction.offer_read(item, max_bytes, plan.items);
+    return offered_ids.contains(item) ||
+           (transaction.offer_read(item, max_bytes, plan.items) && offered_ids.insert(item).second);
   };
   size_t remaining_body_bytes = SIZE_MAX;
   const auto add_reads = [&](const Frame& frame) {

@@ -1,5 +1,7 @@
 #include "worker/pool/report_collector.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <bit>
 #include <ranges>
 
@@ -40,13 +42,16 @@ void attach_block_writes(TaskResult& result, std::span<const BlockWrite> block_w
 }
 
 size_t find_undeclared_body_size(const TaskResult& result, const Task& task) {
+  absl::flat_hash_set<ItemId> declared_ids;
+  for (const ItemSnapshot& item : task.items) {
+    if (is_write(item.access.mode)) {
+      declared_ids.insert(item.access.item);
+    }
+  }
   size_t max_size = 0;
   for (const ItemWrite& write : result.writes) {
-    const auto is_declaration = [&](const ItemSnapshot& item) {
-      return item.access.item == write.item && is_write(item.access.mode);
-    };
     if (write.body && write.body->size() > max_size && !is_shared_item(write.item) &&
-        std::ranges::none_of(task.items, is_declaration)) {
+        !declared_ids.contains(write.item)) {
       max_size = write.body->size();
     }
   }

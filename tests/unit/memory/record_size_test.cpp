@@ -1,4 +1,5 @@
 // No sequence of accesses may make a record larger than replication accepts.
+#include "memory/release_messages.h"
 #include "recording_shard.h"
 
 namespace neap {
@@ -34,6 +35,24 @@ TEST(RecordSize, ScatteredReadsLeaveBoundedMarksThatStillDetectARace) {
   EXPECT_LT(encode(marks).get_byte_count(), size_t{60} << 20U);
   EXPECT_TRUE(marks.find_race(1, {{}, AccessMode::kWriteRange, 0, 1}, {.depth = 9, .frame_tag = 5}));
   EXPECT_FALSE(marks.find_race(1, {{}, AccessMode::kWrite}, {.depth = 10, .frame_tag = 5}));
+}
+
+TEST(RecordSize, ReleaseOfTheMostRangeWritesFitsItsMessages) {
+  constexpr uint32_t kRangeBytes = abi::kMaxItemBytes / DeltaSet::kMaxRangeCount;
+  const Buffer data = Buffer::copy_from(std::string(kRangeBytes, 'x'));
+  PermissionRelease release;
+  for (uint32_t offset = 0; offset < abi::kMaxItemBytes; offset += kRangeBytes) {
+    const Accessor accessor{.depth = 1 + offset / kRangeBytes % 2};
+    release.deltas.add_delta({.offset = offset, .data = data}, accessor);
+    release.marks.record_access(1, {{}, AccessMode::kWriteRange, offset, offset + kRangeBytes}, accessor);
+  }
+  size_t total_bytes = 0;
+  for (const ItemMessage& message : split_release(std::move(release))) {
+    const size_t byte_count = encode(message).get_byte_count();
+    EXPECT_LT(byte_count, kMaxRecordBytes);
+    total_bytes += byte_count;
+  }
+  EXPECT_GT(total_bytes, kMaxRecordBytes);
 }
 
 }  // namespace
