@@ -200,9 +200,13 @@ struct RecoveryPlan {
   std::vector<std::string> excluded_addresses = {};  ///< These sites can never rejoin with their data directories.
   bool replaces_voters = false;
   uint32_t single_copy_shard_count = 0;  ///< Durable shards that continue from one replica.
-  // Durable shards with no replica left. If there is any, all unfinished programs fail.
+  // Durable shards with no replica left. If there is any, unfinished programs with no checkpoint fail.
   uint32_t lost_catalog_shard_count = 0;
   uint32_t lost_work_shard_count = 0;
+  /// Durable shards whose remaining copies cannot be shown to be current. They may lack confirmed writes.
+  uint32_t unverified_shard_count = 0;
+  /// When the earliest of their sites last received a view as a replica, or 0 if that is unknown.
+  int64_t unverified_since_unix_ms = 0;
 
   bool operator==(const RecoveryPlan&) const = default;
   bool is_empty() const { return *this == RecoveryPlan{}; }
@@ -281,8 +285,9 @@ class NEAP_CLIENT_API Client {
   void readmit_site(std::string_view address);
   /// Changes nothing. The plan is empty if the cluster waits for no absent site.
   RecoveryPlan plan_recovery();
-  /// Executes a result of plan_recovery(), which is irreversible. Throws kInvalid if another plan is needed by now.
-  void recover_cluster(const RecoveryPlan& confirmed_plan);
+  /// Executes a result of plan_recovery(), which is irreversible. Throws kInvalid if another plan is needed by now,
+  /// or if it has unverified shards and `accepts_stale_data` is false.
+  void recover_cluster(const RecoveryPlan& confirmed_plan, bool accepts_stale_data = false);
 
  private:
   class Implementation;

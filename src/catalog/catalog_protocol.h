@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -90,6 +91,7 @@ struct StartProgram {  // -> ProgramStatus
   ProgramUid program;
   uint64_t declared_total_units = 0;  ///< 0 means none.
   std::vector<float> declared_round_counts;
+  std::set<ShardId> input_shards;  ///< The catalog shards with the module or an input. If empty, any may have one.
 };
 
 struct GetProgram {  // -> ProgramStatus

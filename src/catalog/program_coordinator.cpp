@@ -92,6 +92,7 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request) {
     record_.status.phase = ProgramPhase::kRunning;
     record_.status.attempt_number = 1;
     context_.history.declare_units(request, record_.spec.module_digest);
+    checkpointer_.set_input_shards(request.input_shards);
     save_record();
     send_entry_frame();
   }

@@ -10,6 +10,8 @@ namespace {
 
 using checkpoint::BlockReply;
 
+constexpr Duration kHandoverQueryInterval = std::chrono::milliseconds(500);
+
 class ObjectLoader final : public checkpoint::ObjectDownload {
  public:
   ObjectLoader(checkpoint::SiteContext& context, const Uid& program, const StoredObject& object,
@@ -91,6 +93,31 @@ void CheckpointStore::release_removed_programs() {
   }
 }
 
+void CheckpointStore::send_retention_query(const Uid& program) {
+  const View& view = context_.membership.get_view();
+  if (const auto home = view.shards.find(get_home_shard(view, program)); home != view.shards.end()) {
+    context_.send_payload(home->second.primary.site, program, checkpoint::RetentionQuery{view.number});
+  }
+}
+
+bool CheckpointStore::poll_handover() {
+  const TimePoint now = context_.platform.loop.get_time();
+  handover_deadline_ = handover_deadline_.value_or(now + kMaxHandoverTime);
+  const bool is_query_due = now >= handover_query_time_;
+  bool is_complete = true;
+  for (const auto& [program, files] : programs_) {
+    const std::optional<ProgramHome> home = find_program_home(context_.membership.get_view(), program);
+    if (home && home->is_running && !handed_over_programs_.contains(program)) {
+      is_complete = false;
+      if (is_query_due) {
+        handover_query_time_ = now + kHandoverQueryInterval;
+        send_retention_query(program);
+      }
+    }
+  }
+  return is_complete || now >= *handover_deadline_;
+}
+
 void CheckpointStore::schedule_retention_queries() {
   if (retention_timer_.is_pending()) {
     return;
@@ -98,11 +125,9 @@ void CheckpointStore::schedule_retention_queries() {
   retention_timer_.start(CheckpointIntervals(*context_.platform.limits).retention_query_interval, [this] {
     release_removed_programs();
     std::erase_if(programs_, [](const auto& entry) { return entry.second.is_unused(); });
-    const View& view = context_.membership.get_view();
+    std::erase_if(handed_over_programs_, [this](const Uid& program) { return !programs_.contains(program); });
     for (const auto& [program, files] : programs_) {
-      if (const auto home = view.shards.find(get_home_shard(view, program)); home != view.shards.end()) {
-        context_.send_payload(home->second.primary.site, program, checkpoint::RetentionQuery{view.number});
-      }
+      send_retention_query(program);
       schedule_retention_queries();
     }
   });
@@ -113,36 +138,42 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
   if (const auto* reply = std::get_if<BlockReply>(&envelope.payload)) {
     context_.block_window.handle_reply({sender, program, reply->block});
   }
-  std::visit(
-      Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
-                 [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
-                 [&](const checkpoint::BlockProbe& probe) {
-                   if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
-                     context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block},
-                                           Priority::kBackground);
-                   }
-                 },
-                 [&](const checkpoint::BlockNotQueued& notice) {
-                   context_.block_window.handle_unqueued_block({sender, program, notice.block});
-                 },
-                 [&](const checkpoint::RetentionQuery& query) {
-                   if (query.view_number <= context_.membership.get_view().number) {
-                     retention_handler_(sender, program);
-                   }
-                 },
-                 [&](const checkpoint::RetentionReply& reply) { open_program(program).remove_unretained_files(reply); },
-                 [&](const checkpoint::ManifestQuery& /*query*/) {
-                   context_.send_payload(sender, program, open_program(program).find_newest_manifest());
-                 },
-                 [&](const auto& /*reply*/) {
-                   // A transfer ends only from a timer, so this removes none.
-                   for (const auto& [id, transfer] : context_.transfers) {
-                     if (transfer->get_program() == program) {
-                       transfer->handle_payload(sender, envelope.payload);
-                     }
-                   }
-                 }},
-      envelope.payload);
+  std::visit(Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
+                        [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
+                        [&](const checkpoint::BlockProbe& probe) {
+                          if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
+                            context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block},
+                                                  Priority::kBackground);
+                          }
+                        },
+                        [&](const checkpoint::BlockNotQueued& notice) {
+                          context_.block_window.handle_unqueued_block({sender, program, notice.block});
+                        },
+                        [&](const checkpoint::RetentionQuery& query) {
+                          if (query.view_number <= context_.membership.get_view().number) {
+                            retention_handler_(sender, program);
+                          }
+                        },
+                        [&](const checkpoint::RetentionReply& reply) {
+                          open_program(program).remove_unretained_files(reply);
+                          if (reply.permits_leave) {
+                            handed_over_programs_.insert(program);
+                          } else {
+                            handed_over_programs_.erase(program);
+                          }
+                        },
+                        [&](const checkpoint::ManifestQuery& /*query*/) {
+                          context_.send_payload(sender, program, open_program(program).find_newest_manifest());
+                        },
+                        [&](const auto& /*reply*/) {
+                          // A transfer ends only from a timer, so this removes none.
+                          for (const auto& [id, transfer] : context_.transfers) {
+                            if (transfer->get_program() == program) {
+                              transfer->handle_payload(sender, envelope.payload);
+                            }
+                          }
+                        }},
+             envelope.payload);
 }
 
 void CheckpointStore::receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request) {

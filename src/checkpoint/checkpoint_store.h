@@ -41,6 +41,11 @@ class CheckpointStore {
     context_.send_payload(holder, program, std::move(reply));
   }
 
+  /// A leaving site that has nothing else to hand over polls this. Returns whether no checkpoint depends on its files,
+  /// or kMaxHandoverTime has passed.
+  bool poll_handover();
+  static constexpr Duration kMaxHandoverTime = std::chrono::minutes(2);
+
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
   /// together delay a move by at most kMaxMoveDelay.
   bool may_delay_move(ShardId shard);
@@ -54,6 +59,7 @@ class CheckpointStore {
   void handle_envelope(SiteId sender, const checkpoint::Envelope& envelope);
   void receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request);
   void serve_block(SiteId requester, const Uid& program, const BlockId& block);
+  void send_retention_query(const Uid& program);
   void schedule_retention_queries();
   void release_removed_programs();
 
@@ -64,6 +70,9 @@ class CheckpointStore {
   std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
   std::set<Uid> relocated_programs_;
   std::map<ShardId, TimePoint> move_due_times_;
+  std::set<Uid> handed_over_programs_;
+  std::optional<TimePoint> handover_deadline_;
+  TimePoint handover_query_time_ = TimePoint::min();
   Timer retention_timer_{context_.platform.loop};
 };
 

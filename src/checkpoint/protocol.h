@@ -67,6 +67,7 @@ struct RetentionQuery {
 struct RetentionReply {
   uint64_t min_open_number = UINT64_MAX;
   std::set<BlockId> roots;
+  bool permits_leave = true;  ///< The holder is leaving, and each of `roots` is also on an active site.
 };
 
 struct ManifestQuery {};

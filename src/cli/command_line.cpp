@@ -34,6 +34,7 @@ struct Invocation {
   Submission submission;
   bool is_local = false;
   bool shows_all_sites = false;
+  bool accepts_stale_data = false;
   uint32_t history_hour_count = 24;
   LocalOptions local;
   std::string operand;  ///< An item name, a program id or a site address.
@@ -331,9 +332,13 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
       .add_option("--hours", invocation.history_hour_count, "How far to go back")
       ->check(CLI::Range(1, 100'000))
       ->capture_default_str();
-  add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
-    recover_cluster(client, invocation.operand);
-  }).add_option("--confirm", invocation.operand, "Execute the plan with this code; without it, only print the plan");
+  CLI::App& recover = add_client_command(app, client, "recover", "Continue without sites that will never return", [&] {
+    recover_cluster(client, invocation.operand, invocation.accepts_stale_data);
+  });
+  recover.add_option("--confirm", invocation.operand,
+                     "Execute the plan with this code; without it, only print the plan");
+  recover.add_flag("--accept-stale-data", invocation.accepts_stale_data,
+                   "Continue from copies that may lack confirmed writes");
   CLI::App& leave = add_client_command(app, client, "leave", "Ask a site to leave gracefully",
                                        [&] { request_leave(client, invocation.operand); });
   CLI::App& readmit = add_client_command(app, client, "readmit", "Let a quarantined site run tasks again",

@@ -1,5 +1,6 @@
 #include "cli/recover_command.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "base/shard_id.h"
@@ -22,9 +23,18 @@ void print_plan(const RecoveryPlan& plan) {
         "that those sites are stopped, and not merely unreachable.\n");
   }
   if (plan.single_copy_shard_count > 0) {
+    fmt::print("{} durable shards continue from one copy.{}\n", plan.single_copy_shard_count,
+               plan.unverified_shard_count == 0 ? " Those copies are current, and lose nothing." : "");
+  }
+  if (plan.unverified_shard_count > 0) {
     fmt::print(
-        "{} durable shards continue from one copy. They lose nothing, unless that disk was restored from a backup.\n",
-        plan.single_copy_shard_count);
+        "POSSIBLY STALE: {} durable shards. The excluded sites may have confirmed writes that the remaining copies "
+        "lack, {}. "
+        "Overwritten and deleted items would return with old values, and newer items and programs would not exist.\n",
+        plan.unverified_shard_count,
+        plan.unverified_since_unix_ms == 0
+            ? "since an unknown time"
+            : fmt::format("since {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(plan.unverified_since_unix_ms / 1000)));
   }
   if (plan.lost_catalog_shard_count > 0) {
     fmt::print("LOST: {} of the {} catalog shards, with all their named items, programs and results.\n",
@@ -35,20 +45,23 @@ void print_plan(const RecoveryPlan& plan) {
                plan.lost_work_shard_count);
   }
   if (plan.lost_catalog_shard_count + plan.lost_work_shard_count > 0) {
-    fmt::print("LOST: every unfinished program, and possibly the named items that were being written.\n");
+    fmt::print(
+        "LOST: every unfinished program with no checkpoint, and possibly the named items that were being written.\n");
   }
 }
 
 }  // namespace
 
-void recover_cluster(const ClientOptions& options, const std::string& confirmation_code) {
+void recover_cluster(const ClientOptions& options, const std::string& confirmation_code, bool accepts_stale_data) {
   Client client = Client::connect(options.connection);
   const RecoveryPlan plan = client.plan_recovery();
   Json result{{"excluded_addresses", plan.excluded_addresses},
               {"replaces_voters", plan.replaces_voters},
               {"single_copy_shard_count", plan.single_copy_shard_count},
               {"lost_catalog_shard_count", plan.lost_catalog_shard_count},
-              {"lost_work_shard_count", plan.lost_work_shard_count}};
+              {"lost_work_shard_count", plan.lost_work_shard_count},
+              {"unverified_shard_count", plan.unverified_shard_count},
+              {"unverified_since_unix_ms", plan.unverified_since_unix_ms}};
   const std::string expected_code = format_uid(hash_text(result.dump())).substr(0, 8);
   const bool is_confirmed = !confirmation_code.empty();
   if (is_confirmed && !plan.is_empty()) {
@@ -58,7 +71,7 @@ void recover_cluster(const ClientOptions& options, const std::string& confirmati
                                      "run `neap recover` again",
                                      confirmation_code));
     }
-    client.recover_cluster(plan);
+    client.recover_cluster(plan, accepts_stale_data);
   }
   if (options.is_json) {
     result["confirmation_code"] = expected_code;
@@ -73,7 +86,8 @@ void recover_cluster(const ClientOptions& options, const std::string& confirmati
   if (is_confirmed) {
     fmt::print("The recovery is applied.\n");
   } else {
-    fmt::print("Nothing was changed. To proceed, run: neap recover --confirm {}\n", expected_code);
+    fmt::print("Nothing was changed. To proceed, run: neap recover --confirm {}{}\n", expected_code,
+               plan.unverified_shard_count > 0 ? " --accept-stale-data" : "");
   }
 }
 

@@ -76,6 +76,14 @@ bool upload_parted_input(RequestChannel& channel, const ProgramUid& program, con
   return await_optional_result<catalog::Done>(finish_upload).has_value();
 }
 
+std::set<ShardId> list_input_shards(const ProgramUid& program, const std::vector<SubmissionInput>& inputs) {
+  std::set<ShardId> shards{make_input_item_id(program, "").directory_shard};
+  for (const SubmissionInput& input : inputs) {
+    shards.insert(make_input_item_id(program, input.key).directory_shard);
+  }
+  return shards;
+}
+
 void upload_inputs(RequestChannel& channel, const ProgramUid& program, const Buffer& module_code,
                    const std::vector<SubmissionInput>& inputs) {
   UploadPipeline pipeline(channel);
@@ -175,7 +183,7 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
       throw ClientError(Code::kInvalid, fmt::format("round_counts has {} elements, but the limit is {}",
                                                     work.round_counts.size(), WorkDeclaration::kMaxPartCount));
     }
-    start = {program, work.total_units, std::move(work.round_counts)};
+    start = {program, work.total_units, std::move(work.round_counts), list_input_shards(program, submission.inputs)};
   } catch (...) {
     discard_submission(channel, program);
     throw;

@@ -88,7 +88,7 @@ class MembershipService::Components final : public Membership {
   void synchronize_view(Callback on_current) override { sender_.synchronize_view(std::move(on_current)); }
 
   const View& get_last_known_view() const { return view_; }
-  Messenger& get_messenger() { return messenger_; }
+  RoutingMessenger& get_messenger() { return messenger_; }
   SiteDeparture& get_departure() { return departure_; }
 
   void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
@@ -103,6 +103,7 @@ class MembershipService::Components final : public Membership {
   }
 
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
+  std::vector<ViewReceipt> list_view_receipts() const { return replica_.list_view_receipts(); }
   bool is_excluded() const { return view_.recovery.excluded_sites.contains(get_local_process().site); }
   const std::string& get_conflict() const { return conflict_guard_.get_conflict(); }
 
@@ -121,6 +122,9 @@ class MembershipService::Components final : public Membership {
     if (departure_.is_departing()) {
       if (departure_.lacks_quorum()) {
         return fmt::format("the leave waits for {}", describe_voters(replica_));
+      }
+      if (departure_.awaits_checkpoint_handover()) {
+        return "the leave waits for other sites to copy its checkpoint files";
       }
       return fmt::format("the leave waits for {} shard replicas to move{}", departure_.count_replicas(),
                          departure_.lacks_successors() ? ", which needs two other active sites" : "");
@@ -345,7 +349,7 @@ void initialize_cluster(Storage& storage, const Uid& cluster_id, Callback on_syn
     view.shards[view.next_shard_id++] = {.kind = ShardKind::kCatalog, .primary = process};
   }
   const RaftState raft{.log = {.committed = {.index = view.number}, .committed_voters = view.voters}};
-  write_site_record(storage, process.site, raft, view, std::move(on_synced));
+  write_site_record(storage, process.site, raft, view, {}, std::move(on_synced));
 }
 
 MembershipService::MembershipService(Platform& platform, MembershipOptions options) {
@@ -359,6 +363,10 @@ Membership& MembershipService::get_membership() { return *components_; }
 
 Messenger& MembershipService::get_messenger() { return components_->get_messenger(); }
 
+std::set<SiteId> MembershipService::list_relayed_peers() const {
+  return components_->get_messenger().list_relayed_peers();
+}
+
 bool MembershipService::is_member() const {
   return components_->get_view().has_process(components_->get_local_process());
 }
@@ -369,6 +377,10 @@ void MembershipService::begin_leave(Callback on_left) { components_->get_departu
 
 bool MembershipService::is_leave_blocked() const { return components_->get_departure().is_leave_blocked(); }
 
+bool MembershipService::awaits_checkpoint_handover() const {
+  return components_->get_departure().awaits_checkpoint_handover();
+}
+
 void MembershipService::announce_offline() { components_->get_departure().announce_offline(); }
 
 void MembershipService::exit_as_offline(Callback on_finished) {
@@ -376,6 +388,8 @@ void MembershipService::exit_as_offline(Callback on_finished) {
 }
 
 View MembershipService::build_last_logged_view() const { return components_->build_last_logged_view(); }
+
+std::vector<ViewReceipt> MembershipService::list_view_receipts() const { return components_->list_view_receipts(); }
 
 void MembershipService::execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
   components_->execute_recovery(order, view_without_quorum);

@@ -17,6 +17,7 @@
 #include "membership/messenger.h"
 #include "membership/recovery_order.h"
 #include "membership/site_failure.h"
+#include "membership/view_receipt.h"
 #include "platform/platform.h"
 
 namespace neap {
@@ -45,6 +46,7 @@ class MembershipService {
 
   Membership& get_membership();
   Messenger& get_messenger();
+  std::set<SiteId> list_relayed_peers() const;
 
   /// Returns whether the local view holds this incarnation.
   bool is_member() const;
@@ -59,6 +61,9 @@ class MembershipService {
   /// one of them waits for an absent site, or the voters have not answered for several seconds. Poll it: it can change
   /// without a new view.
   bool is_leave_blocked() const;
+  /// Returns whether the view keeps this site only because it may hold checkpoint files. The caller then ends the leave
+  /// like a blocked one.
+  bool awaits_checkpoint_handover() const;
 
   /// Asks the voters to list this site as kOffline, so that its replicas are awaited. It precedes their saving, which
   /// can outlast the voters.
@@ -76,6 +81,7 @@ class MembershipService {
 
   /// For a recovery: get_last_known_view() after the entries of the local log that are not known to be committed.
   View build_last_logged_view() const;
+  std::vector<ViewReceipt> list_view_receipts() const;
   /// Proposes `order` if this site is the leader. With `view_without_quorum`, for which the order was planned, this
   /// site replaces the voters instead. Does nothing if the view has advanced since.
   void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum);

@@ -31,4 +31,9 @@ inline ShardId get_home_shard(const View& view, const Uid& program) {
   return follow_relocation(view, program, get_catalog_shard(program));
 }
 
+/// While this holds, a leaving site may have the last copy of a checkpoint, so it stays until it announces kOffline.
+inline bool has_checkpointed_program(const View& view) {
+  return std::ranges::any_of(*view.program_homes, [](const auto& entry) { return entry.second.is_running; });
+}
+
 }  // namespace neap

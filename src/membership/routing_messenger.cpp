@@ -161,6 +161,14 @@ void RoutingMessenger::probe_all_paths(SiteId peer) {
   probe_relay(peer, 0);
 }
 
+std::set<SiteId> RoutingMessenger::list_relayed_peers() const {
+  std::set<SiteId> peers;
+  for (const auto& [peer, route] : relayed_routes_) {
+    peers.insert(peer);
+  }
+  return peers;
+}
+
 void RoutingMessenger::handle_probe_reply(const Origin& origin) {
   remember_neighbor(origin);
   const SiteId peer = origin.process.site;

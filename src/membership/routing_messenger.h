@@ -48,6 +48,7 @@ class RoutingMessenger final : public Messenger {
   /// Like probe_peer(), but also tries a relay at once.
   void probe_all_paths(SiteId peer);
   void handle_probe_reply(const Origin& origin);
+  std::set<SiteId> list_relayed_peers() const;
   /// Learns from the path of a message that is neither a Probe nor a ProbeReply.
   void observe_origin(const Origin& origin);
   bool is_overloaded() const { return platform_.network.is_overloaded(); }

@@ -1,5 +1,6 @@
 #include "membership/site_departure.h"
 
+#include "membership/program_homes.h"
 #include "membership/voter_selection.h"
 
 namespace neap {
@@ -68,12 +69,21 @@ bool SiteDeparture::is_leave_blocked() const {
   return is_departing() && (lacks_quorum() || is_successor_overdue || awaits_absent_replica());
 }
 
+bool SiteDeparture::awaits_checkpoint_handover() const {
+  const ProcessId& process = replica_.get_process();
+  return view_.has_process(process) && view_.sites.at(process.site).state == SiteState::kLeaving &&
+         has_checkpointed_program(view_) && count_replicas() == 0 &&
+         (!view_.is_voter(process.site) || plan_voter_change(view_) == VoterChange{});
+}
+
 bool SiteDeparture::lacks_quorum() const {
   const bool are_voters_running = has_running_majority(kMaxUnansweredChecks * kQuorumCheckInterval);
   return unanswered_check_count_ >= (are_voters_running ? kMaxLeaderlessChecks : kMaxUnansweredChecks);
 }
 
-bool SiteDeparture::lacks_successors() const { return count_successors() < 2 && count_replicas() > 0; }
+bool SiteDeparture::lacks_successors() const {
+  return count_successors() < 2 && (count_replicas() > 0 || awaits_checkpoint_handover());
+}
 
 size_t SiteDeparture::count_successors() const {
   return static_cast<size_t>(std::ranges::count_if(view_.sites, [this](const auto& entry) {

@@ -18,17 +18,18 @@ class SiteDeparture {
   SiteDeparture(Platform& platform, ViewReplica& replica, RequestSender& sender, RoutingMessenger& messenger,
                 const FailureDetector& detector);
 
-  /// See MembershipService for these four.
+  /// See MembershipService for these five.
   void begin_leave(Callback on_left);
   void announce_offline();
   void exit_as_offline(Callback on_finished);
   bool is_leave_blocked() const;
+  bool awaits_checkpoint_handover() const;
 
   bool is_departing() const { return on_finished_ != nullptr; }
   /// Returns whether a majority of the voters has not answered for several seconds of the departure, or has had no
   /// leader for minutes.
   bool lacks_quorum() const;
-  /// Returns whether this site holds a replica while fewer than two sites are active.
+  /// Returns whether this site holds a replica or checkpoint files while fewer than two sites are active.
   bool lacks_successors() const;
   /// Returns whether a replica of a previous incarnation cannot resume, and so cannot move, until its partner returns.
   bool awaits_absent_replica() const;

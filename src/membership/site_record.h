@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "membership/raft_node.h"
+#include "membership/view_receipt.h"
 #include "platform/storage.h"
 
 namespace neap {
@@ -15,6 +16,10 @@ struct SiteRecord {
 };
 
 std::optional<SiteRecord> read_site_record(Storage& storage);
-void write_site_record(Storage& storage, SiteId site, const RaftState& raft, const View& view, Callback on_synced);
+void write_site_record(Storage& storage, SiteId site, const RaftState& raft, const View& view,
+                       const ViewReceipt& receipt, Callback on_synced);
+
+/// Returns an empty receipt if none is stored.
+ViewReceipt read_view_receipt(Storage& storage);
 
 }  // namespace neap

@@ -241,16 +241,17 @@ void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, boo
       replica_sites.insert(lender.site);
     }
   }
+  const bool releases_leavers = !has_checkpointed_program(draft);
   std::erase_if(draft.sites, [&](const auto& entry) {
     const auto& [site, info] = entry;
-    const bool has_ended = info.state == SiteState::kLeaving || info.state == SiteState::kOffline || info.is_replaced ||
-                           expired_sites.contains(site);
+    const bool has_ended = (releases_leavers && info.state == SiteState::kLeaving) ||
+                           info.state == SiteState::kOffline || info.is_replaced || expired_sites.contains(site);
     // After a restart, a sole voter awaits every site that may have become the second voter, so it releases none.
     const bool is_awaited = draft.voters.size() == 1 && !info.is_replaced;
     return has_ended && !is_awaited && !replica_sites.contains(site) && !draft.is_voter(site) && site != draft.leader;
   });
   for (auto& [site, info] : draft.sites) {
-    if (are_voters_final && info.state == SiteState::kLeaving && !replica_sites.contains(site) &&
+    if (releases_leavers && are_voters_final && info.state == SiteState::kLeaving && !replica_sites.contains(site) &&
         (draft.is_voter(site) || draft.voters.size() == 1)) {
       set_state(draft, info, SiteState::kOffline);
     }

@@ -148,7 +148,7 @@ void ViewReplica::persist_state(Callback on_synced) {
   NEAP_ASSERT(view_.number == raft_.get_state().log.committed.index);
   persist_timer_.cancel();
   unsynced_writes_.emplace_back();
-  write_site_record(platform_.storage, process_.site, raft_.get_state(), view_,
+  write_site_record(platform_.storage, process_.site, raft_.get_state(), view_, receipt_,
                     [this, on_synced = std::move(on_synced)]() mutable {
                       for (auto& [receiver, message] : unsynced_writes_.front()) {
                         handlers_.send_message(receiver, std::move(message));
@@ -185,6 +185,9 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
     // The cluster id must precede on the disk whatever the other layers write as members.
     output.must_persist = true;
     platform_.reach_fault_point("membership.admitted");
+  }
+  if (advance && was_admitted_) {
+    receipt_ = {process_.incarnation, platform_.loop.get_unix_time_ms()};
   }
   if (output.must_persist) {
     persist_state([this] { platform_.reach_fault_point("membership.state_synced"); });

@@ -39,6 +39,9 @@ class ViewReplica {
   /// Returns whether any view so far has held this incarnation.
   bool was_admitted() const { return was_admitted_; }
 
+  /// Returns the receipt that was stored when this process started, and the newest.
+  std::vector<ViewReceipt> list_view_receipts() const { return {initial_receipt_, receipt_}; }
+
   /// A call that changes the node must be followed by process_raft_output().
   RaftNode& get_raft() { return raft_; }
   const RaftNode& get_raft() const { return raft_; }
@@ -73,6 +76,8 @@ class ViewReplica {
   ProcessId process_;
   View view_;
   RaftNode raft_;
+  ViewReceipt initial_receipt_ = read_view_receipt(platform_.storage);
+  ViewReceipt receipt_ = initial_receipt_;
   bool is_id_synced_ = true;
   std::optional<RaftClosure> closure_;  ///< Of this process.
   bool was_admitted_ = false;

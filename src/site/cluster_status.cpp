@@ -101,9 +101,39 @@ void set_failure_times(const SiteReports& reports, std::vector<SiteStatus>& site
   }
 }
 
+bool has_stalled_disk(SiteId site, const SiteReports& reports) {
+  return reports.contains(site) && reports.at(site).is_disk_stalled;
+}
+
+/// Returns whether a voter can reach a majority without `dead_site`, directly or through one relay. All live sites of
+/// `view` are in `reports`.
+bool is_majority_connected(const View& view, const SiteReports& reports, SiteId dead_site) {
+  const auto has_link = [&](SiteId first, SiteId second) {
+    return first != dead_site && second != dead_site && view.is_site_live(first) && view.is_site_live(second) &&
+           !reports.at(first).relayed_peers.contains(second) && !reports.at(second).relayed_peers.contains(first);
+  };
+  return std::ranges::any_of(view.voters, [&](SiteId leader) {
+    const auto is_reachable = [&](SiteId voter) {
+      return std::ranges::any_of(std::views::keys(reports),
+                                 [&](SiteId relay) { return has_link(leader, relay) && has_link(relay, voter); });
+    };
+    return std::ranges::count_if(view.voters, is_reachable) > std::ssize(view.voters) / 2;
+  });
+}
+
+bool does_quorum_survive_any_death(const View& view, const SiteReports& reports) {
+  const auto has_relay = [&](SiteId voter) {
+    return reports.contains(voter) && !reports.at(voter).relayed_peers.empty();
+  };
+  return has_spare_voter(view) && (std::ranges::none_of(view.voters, has_relay) ||
+                                   std::ranges::all_of(std::views::keys(reports), [&](SiteId site) {
+                                     return is_majority_connected(view, reports, site);
+                                   }));
+}
+
 View suspect_silent_processes(View view, const SiteReports& reports) {
   for (auto& [id, site] : view.sites) {
-    if (!has_process_reported(site.process, reports)) {
+    if (!has_process_reported(site.process, reports) || has_stalled_disk(id, reports)) {
       site.state = SiteState::kSuspect;
     }
   }
@@ -121,7 +151,10 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
   for (const auto& [shard, config] : view.shards) {
     const ShardHealth health = get_shard_health(view, config);
     status.under_replicated_shard_count += health.is_under_replicated ? 1 : 0;
-    if (health.is_unavailable || (health.is_under_replicated && !can_replace_replicas)) {
+    const bool awaits_disk =
+        config.kind != ShardKind::kRecomputable && (has_stalled_disk(config.primary.site, evidence.reports) ||
+                                                    has_stalled_disk(config.backup.site, evidence.reports));
+    if (health.is_unavailable || awaits_disk || (health.is_under_replicated && !can_replace_replicas)) {
       ++status.unavailable_shard_count;
       awaited_sites.insert(health.awaited_sites.begin(), health.awaited_sites.end());
     }
@@ -129,12 +162,13 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
   // The catalog shards exist even if this site has no view that lists them.
   status.shard_count = std::max<uint32_t>(view.shards.size(), kCatalogShardCount);
   // No shard can fail over once the quorum is gone, so all are at risk if one more death would end it.
-  if (!evidence.has_quorum || !has_spare_voter(view)) {
+  if (!evidence.has_quorum || !does_quorum_survive_any_death(view, evidence.reports)) {
     status.under_replicated_shard_count = status.shard_count;
   }
   std::set<Address> awaited_addresses;
   for (const SiteId site : awaited_sites) {
-    if (view.sites.contains(site) && !evidence.reports.contains(site)) {
+    if (view.sites.contains(site) && (!evidence.reports.contains(site) || has_stalled_disk(site, evidence.reports)) &&
+        !view.recovery.excluded_sites.contains(site)) {
       awaited_addresses.insert(view.sites.at(site).address);
     }
   }

@@ -39,16 +39,46 @@ void select_sites(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   std::ranges::sort(plan.excluded_addresses);
 }
 
+/// Returns the configured replicas of `shard` whose sites answered and have a copy.
+std::vector<ProcessId> list_remaining_replicas(const RecoverySurvey& survey, ShardId shard) {
+  std::vector replicas{survey.view.shards.at(shard).primary, survey.view.shards.at(shard).backup};
+  std::erase_if(replicas, [&](const ProcessId& replica) {
+    return !survey.copies.contains(replica.site) || !survey.copies.at(replica.site).contains(shard);
+  });
+  return replicas;
+}
+
+/// A copy is current if no later view can have replaced its process, and either that process still runs or the other
+/// replica's disk remains for a comparison.
+void count_unverified_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
+  const View& view = survey.view;
+  const auto is_absent = [&](SiteId site) { return !survey.copies.contains(site); };
+  const bool may_later_views_exist =
+      !survey.has_quorum && std::ranges::count_if(view.voters, is_absent) > std::ssize(view.voters) / 2;
+  std::set<int64_t> times_unix_ms;
+  for (const auto& [shard, config] : view.shards) {
+    const std::vector<ProcessId> replicas = list_remaining_replicas(survey, shard);
+    const bool may_disk_be_old =
+        config.epoch > 0 && replicas.size() == 1 && !survey.running_processes.contains(replicas.front());
+    if (config.kind == ShardKind::kRecomputable || recovery.order.lost_shards.contains(shard) ||
+        !(may_later_views_exist || may_disk_be_old)) {
+      continue;
+    }
+    ++recovery.plan.unverified_shard_count;
+    for (const ProcessId& replica : replicas) {
+      times_unix_ms.insert(survey.last_view_unix_ms.contains(replica) ? survey.last_view_unix_ms.at(replica) : 0);
+    }
+  }
+  recovery.plan.unverified_since_unix_ms = times_unix_ms.empty() ? 0 : *times_unix_ms.begin();
+}
+
 void classify_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   auto& [plan, order] = recovery;
   for (const auto& [shard, config] : survey.view.shards) {
     if (config.kind == ShardKind::kRecomputable || config.epoch == 0) {
       continue;
     }
-    int copy_count = 0;
-    for (const SiteId site : {config.primary.site, config.backup.site}) {
-      copy_count += survey.copies.contains(site) && survey.copies.at(site).contains(shard) ? 1 : 0;
-    }
+    const size_t copy_count = list_remaining_replicas(survey, shard).size();
     if (copy_count == 1) {
       ++plan.single_copy_shard_count;
     } else if (copy_count == 0) {
@@ -73,6 +103,7 @@ PlannedRecovery plan_recovery(const RecoverySurvey& survey) {
   PlannedRecovery recovery{{.replaces_voters = !survey.has_quorum}, {.view_number = survey.view.number}};
   select_sites(survey, recovery);
   classify_shards(survey, recovery);
+  count_unverified_shards(survey, recovery);
   return recovery.order.excluded_sites.empty() && recovery.order.lost_shards.empty() ? PlannedRecovery{} : recovery;
 }
 

@@ -13,6 +13,8 @@ struct RecoverySurvey {
   View view;  ///< The newest that any site knows, even if it is not known to be committed.
   bool has_quorum = false;
   std::map<SiteId, CopyEpochs> copies;  ///< Has an entry for each site that answered.
+  std::set<ProcessId> running_processes;
+  std::map<ProcessId, int64_t> last_view_unix_ms;  ///< See ViewReceipt.
 
   bool is_cluster_available() const;
 };

@@ -66,7 +66,7 @@ client_protocol::Reply RecoveryService::finish_survey() try {
 
 void RecoveryService::handle_message(const ProcessId& sender, const Message& message) {
   const auto handle_query = [&](const Query& query) {
-    Response response{query.survey_id};
+    Response response{.survey_id = query.survey_id, .view_receipts = membership_.list_view_receipts()};
     for (const ReplicaStatus& replica : replicas_.list_replicas()) {
       if (replica.position) {
         response.copies[replica.shard] = replica.position->epoch;
@@ -80,6 +80,10 @@ void RecoveryService::handle_message(const ProcessId& sender, const Message& mes
   const auto handle_response = [&](const Response& response) {
     if (response.survey_id == survey_id_) {
       survey_.copies[sender.site] = response.copies;
+      survey_.running_processes.insert(sender);
+      for (const auto& [incarnation, unix_ms] : response.view_receipts) {
+        survey_.last_view_unix_ms[{sender.site, incarnation}] = unix_ms;
+      }
       if (response.newer_view && get_position(*response.newer_view) > get_position(survey_.view)) {
         survey_.view = *response.newer_view;
       }

@@ -24,6 +24,8 @@ struct SiteReport {
   uint64_t full_successor_count = 0;  ///< The full sites for which the leave of this site waits.
   std::map<std::string, uint64_t> trace_totals;
   std::vector<SiteFailure> unsaved_failures;  ///< See FailureReporter.
+  std::set<SiteId> relayed_peers;             ///< The sites to which this one has no direct link.
+  bool is_disk_stalled = false;
 };
 
 using SiteReports = std::map<SiteId, SiteReport>;

@@ -47,6 +47,7 @@ void Site::begin_leave() {
   phase_ = Phase::kHandingOver;
   platform_.logger.info("leaving the cluster");
   platform_.reach_fault_point("site.leave_begun");
+  on_leave_();
   engine_->stop_workers();
   client_service_.announce_leave();
   leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });
@@ -65,7 +66,10 @@ void Site::close_replicas() {
   replica_manager_.close([this] {
     platform_.reach_fault_point("site.replicas_closed");
     if (phase_ == Phase::kClosing) {
-      membership_service_.exit_as_offline([this] { finish_leave("saved all replicas; exiting as an offline member"); });
+      membership_service_.exit_as_offline([this] {
+        const bool is_removed = get_view().number > 0 && !is_member();
+        finish_leave(is_removed ? "left the cluster" : "saved all replicas; exiting as an offline member");
+      });
     }
   });
 }
@@ -77,11 +81,20 @@ SiteReport Site::get_report() {
           platform_.get_memory_usage(),
           full_successors_.size(),
           platform_.trace.list_totals(),
-          failure_reporter_.list_unsaved_failures()};
+          failure_reporter_.list_unsaved_failures(),
+          membership_service_.list_relayed_peers(),
+          is_disk_stalled_};
+}
+
+void Site::set_disk_stalled(bool is_stalled) {
+  if (!std::exchange(is_disk_stalled_, is_stalled) && is_stalled) {
+    platform_.logger.warn("the disk has stalled, so the durable shards of this site acknowledge no write");
+  }
 }
 
 void Site::poll_leave() {
-  if (membership_service_.is_leave_blocked()) {
+  if (membership_service_.is_leave_blocked() ||
+      (membership_service_.awaits_checkpoint_handover() && checkpoint_store_.poll_handover())) {
     close_replicas();
   } else {
     leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });

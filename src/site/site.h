@@ -1,7 +1,7 @@
 // The layers of one site, assembled on a Platform. The daemon and the simulator both run this class.
 //
 // A leave stops the workers and marks the site as leaving. It ends in one of two ways:
-// - The replicas and the vote have moved to other sites, and the view no longer needs this one.
+// - The replicas, the vote and the last copies of checkpoint files have moved, and the view no longer needs this one.
 // - There is no successor or no quorum. The replicas are closed to disk, and the site stays an offline member.
 #pragma once
 
@@ -23,6 +23,8 @@ class Site final : public SiteLifeCycle {
   bool is_leaving() const override { return phase_ != Phase::kRunning; }
   std::string describe_wait() const override;
   void begin_leave() override;
+  /// `on_leave` runs when a leave begins, for whatever reason.
+  void set_leave_handler(Callback on_leave) { on_leave_ = std::move(on_leave); }
   ReadmissionService* get_readmission_service() override { return &readmission_service_; }
   RecoveryService* get_recovery_service() override { return &recovery_service_; }
   /// Returns whether a recovery has excluded this site. `on_exit` then runs without a leave.
@@ -36,6 +38,7 @@ class Site final : public SiteLifeCycle {
   /// Unlike get_view(), it is not empty before this process is admitted.
   const View& get_last_known_view() const { return membership_service_.get_last_known_view(); }
   SiteReport get_report();
+  void set_disk_stalled(bool is_stalled);
   const ReplicaManager& get_replica_manager() const { return replica_manager_; }
   size_t get_open_call_count() const { return client_service_.get_open_call_count(); }
 
@@ -50,6 +53,7 @@ class Site final : public SiteLifeCycle {
 
   Platform& platform_;
   Callback on_exit_;
+  Callback on_leave_ = [] {};
   MembershipService membership_service_;
   CheckpointStore checkpoint_store_;
   std::unique_ptr<Engine> engine_;
@@ -60,6 +64,7 @@ class Site final : public SiteLifeCycle {
   ReadmissionService readmission_service_{membership_service_.get_membership()};
   ClientService client_service_;
   Phase phase_ = Phase::kRunning;
+  bool is_disk_stalled_ = false;
   std::vector<Address> full_successors_;  ///< Refreshed while a leave is slow.
   Timer leave_timer_;
   Timer wait_log_timer_;

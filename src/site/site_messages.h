@@ -33,6 +33,7 @@ struct Response {
   uint64_t survey_id = 0;
   CopyEpochs copies;
   std::optional<View> newer_view;
+  std::vector<ViewReceipt> view_receipts;
 };
 
 struct Execution {

@@ -38,7 +38,13 @@ def recover_cluster(cluster):
     plan = cluster.run_json("recover")
     assert plan["needs_confirmation"]
     assert "nothing was changed" in cluster.run_neap("recover", "--confirm", "0", expected_exit_code=1).stderr
-    text = cluster.run_neap("recover", "--confirm", plan["confirmation_code"]).stdout.decode()
+    arguments = ["recover", "--confirm", plan["confirmation_code"]]
+    if plan["unverified_shard_count"] > 0:
+        assert "nothing was changed" in cluster.run_neap(*arguments, expected_exit_code=1).stderr
+        arguments.append("--accept-stale-data")
+    text = cluster.run_neap(*arguments).stdout.decode()
+    assert ("POSSIBLY STALE" in text) == (plan["unverified_shard_count"] > 0)
+    assert plan["unverified_shard_count"] == 0 or "lose nothing" not in text
     assert all(address in text for address in plan["excluded_addresses"])
     assert ("LOST" in text) == (plan["lost_catalog_shard_count"] + plan["lost_work_shard_count"] > 0)
     return plan
@@ -173,6 +179,7 @@ def test_recovery_replaces_the_voters_and_continues_from_one_disk(start_cluster)
     plan = recover_cluster(cluster)
     assert plan["excluded_addresses"] == cluster.addresses[:1]
     assert plan["replaces_voters"] and plan["single_copy_shard_count"] > 0
+    assert plan["unverified_shard_count"] == plan["single_copy_shard_count"]
     verify_items(cluster, b"saved")
     load.finish_and_verify()
 

@@ -14,6 +14,7 @@ from continuous_load import ContinuousLoad
 from ports import reserve_address
 
 # Makes the wall clock the modification time of a file. libfaketime would also shift monotonic timers.
+# It also stalls the disk while STALL_FILE exists.
 CLOCK_SOURCE = b"""
 #include <stdlib.h>
 #include <sys/stat.h>
@@ -28,6 +29,11 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   *time = file.st_mtim;
   return 0;
 }
+
+int fdatasync(int descriptor) {
+  while (access(getenv("STALL_FILE"), F_OK) == 0) usleep(10000);
+  return syscall(SYS_fdatasync, descriptor);
+}
 """
 
 
@@ -37,6 +43,7 @@ class Desktop:
         self.data_directory = directory / f"data-{index}"
         self.control_socket = directory / f"control-{index}"
         self.log_path = directory / f"log-{index}"
+        self.stall_path = directory / f"stall-{index}"
         self._directory = directory
         self.process = None
 
@@ -44,6 +51,7 @@ class Desktop:
         environment = {
             "LD_PRELOAD": str(self._directory / "clock.so"),
             "CLOCK_FILE": str(self._directory / "clock"),
+            "STALL_FILE": str(self.stall_path),
             "TZ": "Europe/Berlin",
         }
         options = ["--listen", self.address, "--data-dir", self.data_directory, "--control-socket", self.control_socket]
@@ -176,6 +184,29 @@ def test_desktops_without_successors_stay_up_with_no_workers(start_cluster, offi
     servers = start_cluster(3, "--join", ",".join(addresses), "--key-file", key_file)
     wait_until(lambda: not any(desktop.list_child_pids() for desktop in office.desktops), "the desktops leave")
     assert servers.get_item("gauge") == b"3.2 m"
+
+
+def test_resume_ends_a_leave_that_waits_for_a_stalled_disk(office):
+    key_file = office.directory / "key"
+    leaver, successor, _ = office.desktops
+    run_command(NEAP, "init", "--data-dir", leaver.data_directory, "--key-file", key_file)
+    office.write_config([desktop.address for desktop in office.desktops], key_file)
+    office.set_clock("2027-01-05 20:00")
+    for desktop in office.desktops:
+        desktop.start_site()
+    office.wait_for_workers([1, 1, 1])
+
+    successor.stall_path.touch()
+    office.run_neap("leave", leaver.address)
+    assert leaver.send_request("resume") == "the site runs frames now\n"
+    start_message = f"site {leaver.address} started with 1 workers"
+    wait_until(lambda: leaver.list_messages().count(start_message) == 2, "the leaver restarts with its worker")
+    wait_until(
+        lambda: json.loads(office.run_neap("status", "--json"))["awaited_addresses"] == [successor.address],
+        "status names the site with the stalled disk",
+    )
+    successor.stall_path.unlink()
+    office.wait_for_workers([1, 1, 1])
 
 
 def test_invalid_options_are_refused_at_once(tmp_path):

@@ -51,10 +51,23 @@ void ProgramCheckpointer::schedule_tick() {
       round_->make_urgent();
     }
     recheck_delayed_move();
-    if (!round_ && is_attempt_running() && host_.is_attempt_open()) {
+    advance_handover();
+    if (!round_ && !handover_transfer_ && is_attempt_running() && host_.is_attempt_open()) {
       start_due_round();
     }
   });
+}
+
+void ProgramCheckpointer::set_input_shards(const std::set<ShardId>& shards) {
+  if (!is_enabled_ || shards.empty()) {
+    return;
+  }
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+    if (!shards.contains(shard)) {
+      state_.archived_shards.insert(shard);
+    }
+  }
+  save_state();
 }
 
 void ProgramCheckpointer::begin_attempt(const ElementDirectory& directory) {
@@ -83,6 +96,7 @@ bool ProgramCheckpointer::update_home(bool is_needed) {
 bool ProgramCheckpointer::close_home() {
   is_closing_ = true;
   tick_timer_.cancel();
+  handover_transfer_.reset();
   return update_home(false);
 }
 
@@ -178,6 +192,11 @@ void ProgramCheckpointer::confirm_round() {
   // The state of a shard that has failed the program may lack the token or frame that caused the failure.
   if (round_->get_parts().empty() || !host_.is_attempt_open()) {
     end_round();
+  } else if (std::ranges::any_of(round_->get_parts(), [this](const auto& part) {
+               return part.second.count_live_holders(services_.get_view()) == 0;
+             })) {
+    schedule_.record_failure();
+    end_round();
   } else {
     store_manifest();
   }
@@ -240,7 +259,8 @@ void ProgramCheckpointer::end_round() {
 }
 
 checkpoint::RetentionReply ProgramCheckpointer::list_retained_objects(SiteId holder) const {
-  checkpoint::RetentionReply reply{state_.last_cut_number + (round_ ? 0 : 1)};
+  checkpoint::RetentionReply reply{.min_open_number = state_.last_cut_number + (round_ || handover_transfer_ ? 0 : 1),
+                                   .permits_leave = permits_leave(holder)};
   const auto retain_object = [&](const StoredObject& object) {
     if (std::ranges::count(object.holders, holder) > 0) {
       reply.roots.insert(object.root);

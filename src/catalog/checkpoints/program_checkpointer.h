@@ -56,6 +56,8 @@ class ProgramCheckpointer {
   }
 
   // The life cycle, in order.
+  /// See StartProgram::input_shards.
+  void set_input_shards(const std::set<ShardId>& shards);
   /// The entry frame was sent.
   void begin_attempt(const ElementDirectory& directory);
   void handle_attempt_report(ShardId sender, const AttemptReport& report);
@@ -105,6 +107,13 @@ class ProgramCheckpointer {
   void end_round();
   void recheck_delayed_move();
 
+  // checkpoint_handover.cpp
+  bool permits_leave(SiteId holder) const;
+  void advance_handover();
+  /// An empty `replaced_root` stands for the manifest.
+  void store_handover_object(const Message& contents, std::optional<BlockId> replaced_root);
+  void finish_handover(const std::optional<StoredObject>& copy, std::optional<BlockId> replaced_root);
+
   // program_rollback.cpp
   /// Returns the shards whose absence stalls the program.
   std::set<ShardId> list_required_shards() const;
@@ -125,6 +134,9 @@ class ProgramCheckpointer {
   std::shared_ptr<CheckpointRound> round_;
   bool is_round_finished_ = false;
   CheckpointStore::Handle manifest_upload_;
+  CheckpointStore::Handle handover_transfer_;
+  TimePoint handover_retry_time_ = TimePoint::min();
+  bool has_outdated_manifest_ = false;  ///< It names earlier holders of an object.
   /// The participants that are known to have no state, and their counts. Their loss needs no rollback.
   std::map<ShardId, ShardCounts> empty_shards_;
   /// When other participants ran out of frames, if that was after the last cut.

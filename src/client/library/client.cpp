@@ -192,7 +192,13 @@ ClusterStatus Client::get_status() { return implementation_->channel.get_status(
 
 RecoveryPlan Client::plan_recovery() { return neap::plan_recovery(implementation_->channel); }
 
-void Client::recover_cluster(const RecoveryPlan& confirmed_plan) {
+void Client::recover_cluster(const RecoveryPlan& confirmed_plan, bool accepts_stale_data) {
+  if (confirmed_plan.unverified_shard_count > 0 && !accepts_stale_data) {
+    throw ClientError(ClientError::Code::kInvalid,
+                      fmt::format("{} durable shards may be stale, so nothing was changed: start an excluded site, or "
+                                  "accept that with --accept-stale-data (accepts_stale_data in the library)",
+                                  confirmed_plan.unverified_shard_count));
+  }
   neap::recover_cluster(implementation_->channel, confirmed_plan);
 }
 

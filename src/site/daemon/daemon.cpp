@@ -5,6 +5,7 @@
 
 #include "daemon/core_count.h"
 #include "daemon/counter_file.h"
+#include "daemon/disk_monitor.h"
 #include "daemon/disk_space_guard.h"
 #include "daemon/logger.h"
 #include "daemon/memory_size.h"
@@ -172,6 +173,10 @@ SiteExit run_site(const DaemonOptions& options) {
     }
     site.begin_leave();
   };
+  if (options.on_leave) {
+    site.set_leave_handler(options.on_leave);
+  }
+  DiskMonitor disk_monitor(loop, *storage, std::bind_front(&Site::set_disk_stalled, &site));
   std::optional<CounterFile> counter_file;
   if (!options.counter_file.empty()) {
     counter_file.emplace(loop, options.counter_file, std::chrono::milliseconds(options.counter_interval_ms), site,

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -35,6 +36,8 @@ struct DaemonOptions {
 
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).
   uint32_t counter_interval_ms = 100;
+
+  std::function<void()> on_leave;  ///< If set, it runs when a leave begins.
 };
 
 enum class SiteExit : uint8_t {

@@ -22,6 +22,12 @@ namespace {
 constexpr int kClockCheckIntervalMs = 1000;
 constexpr int kStillMemberExitCode = 10;
 constexpr int kConflictExitCode = 11;
+/// The child sends it when its leave begins.
+constexpr int kLeaveSignal = SIGUSR1;
+/// A leave that keeps the site from working for this long is interrupted: the child saves its replicas and exits.
+constexpr std::chrono::seconds kResumeTimeout(10);
+/// The same for a stop, a minute before TimeoutStopSec of packaging/neap.service would kill the child.
+constexpr std::chrono::seconds kStopTimeout(240);
 
 enum class Mode : uint8_t { kAway, kStorageOnly, kWorking };
 
@@ -30,7 +36,7 @@ int open_signal_descriptor() {
   std::signal(SIGCHLD, SIG_DFL);
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) {
+  for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD, kLeaveSignal}) {
     ::sigaddset(&signals, signal_number);
   }
   ::sigprocmask(SIG_BLOCK, &signals, nullptr);
@@ -74,6 +80,7 @@ class Supervisor {
         logger_.info(describe_state());
         ::kill(child_pid_, SIGTERM);
       }
+      interrupt_overdue_leave();
       suspend_inhibitor_.set_locks(mode_ == Mode::kWorking && !is_child_leaving_, mode_ != Mode::kAway);
       std::array<pollfd, 3> descriptors{{{signals_.get_number(), POLLIN},
                                          suspend_inhibitor_.get_poll_entry(),
@@ -103,6 +110,27 @@ class Supervisor {
       return Mode::kWorking;
     }
     return may_be_member_ ? Mode::kStorageOnly : Mode::kAway;
+  }
+
+  void interrupt_overdue_leave() {
+    const auto now = std::chrono::steady_clock::now();
+    if (!is_child_leaving_ || select_mode() != Mode::kWorking) {
+      resume_deadline_ = now + kResumeTimeout;
+    }
+    if (!is_stopping_) {
+      stop_deadline_ = now + kStopTimeout;
+    }
+    if (is_child_leaving_ && now >= std::min(resume_deadline_, stop_deadline_)) {
+      ::kill(child_pid_, SIGINT);
+    }
+  }
+
+  void handle_child_leave() {
+    if (!std::exchange(is_child_leaving_, true) && mode_ == Mode::kWorking) {
+      begin_pause();  // A client asked the site to leave.
+      logger_.info(describe_state());
+      save_state();
+    }
   }
 
   std::string describe_state() const {
@@ -158,6 +186,7 @@ class Supervisor {
 
   int run_site_process() try {
     DaemonOptions options = site_;
+    options.on_leave = [] { ::kill(::getppid(), kLeaveSignal); };
     if (mode_ == Mode::kStorageOnly) {
       logger_.info("staying up with no workers, because the cluster may need this site's replicas or vote");
       options.worker_count = 0;
@@ -172,7 +201,11 @@ class Supervisor {
 
   void handle_signals() {
     for (signalfd_siginfo signal{}; ::read(signals_.get_number(), &signal, sizeof signal) > 0;) {
-      if (signal.ssi_signo != SIGCHLD) {
+      if (signal.ssi_signo == kLeaveSignal) {
+        if (mode_ != Mode::kAway && std::cmp_equal(signal.ssi_pid, child_pid_)) {
+          handle_child_leave();
+        }
+      } else if (signal.ssi_signo != SIGCHLD) {
         is_stopping_ = true;
         if (is_child_leaving_) {
           ::kill(child_pid_, static_cast<int>(signal.ssi_signo));
@@ -194,10 +227,8 @@ class Supervisor {
     if (WEXITSTATUS(status) != EXIT_SUCCESS && WEXITSTATUS(status) != kStillMemberExitCode) {
       throw std::runtime_error(fmt::format("the site process failed with exit code {}", WEXITSTATUS(status)));
     }
-    if (!std::exchange(is_child_leaving_, false) && mode_ == Mode::kWorking) {
-      begin_pause();  // A client asked the site to leave.
-      logger_.info(describe_state());
-    }
+    handle_child_leave();
+    is_child_leaving_ = false;
     mode_ = Mode::kAway;
     may_be_member_ = WEXITSTATUS(status) == kStillMemberExitCode;
     save_state();
@@ -217,6 +248,8 @@ class Supervisor {
   pid_t child_pid_ = 0;
   bool is_child_leaving_ = false;
   bool is_stopping_ = false;
+  std::chrono::steady_clock::time_point resume_deadline_;
+  std::chrono::steady_clock::time_point stop_deadline_;
 };
 
 }  // namespace

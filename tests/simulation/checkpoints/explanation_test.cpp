@@ -14,7 +14,8 @@ TEST(Explanation, NamesOnlyTheDeadSitesThatHoldStateOfTheProgram) {
     fixture.run_for(30s);
     const auto shards = fixture.list_used_shards(has_state);
     const auto shard = std::ranges::find_if(shards, [&](ShardId id) {
-      return fixture.find_replicas(id) != fixture.find_replicas(get_catalog_shard(fixture.program));
+      const auto& configs = fixture.get_view().shards;
+      return !configs.at(id).has_holder(configs.at(get_catalog_shard(fixture.program)).primary.site);
     });
     ASSERT_NE(shard, shards.end());
     fixture.cut_power(fixture.find_replicas(*shard));

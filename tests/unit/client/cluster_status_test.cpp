@@ -43,6 +43,20 @@ TEST_F(ClusterStatusTest, QuorumWithNoSpareVoterPutsAllShardsAtRisk) {
   EXPECT_EQ(get_status().under_replicated_shard_count, kCatalogShardCount);
 }
 
+TEST_F(ClusterStatusTest, OnlyRelayBetweenTwoVotersPutsAllShardsAtRisk) {
+  evidence.reports[1].relayed_peers = {2};
+  EXPECT_EQ(get_status().under_replicated_shard_count, 0);
+  evidence.reports[1].relayed_peers = {2, 4, 5};
+  EXPECT_EQ(get_status().under_replicated_shard_count, kCatalogShardCount);
+}
+
+TEST_F(ClusterStatusTest, StalledDiskMakesItsDurableShardsUnavailable) {
+  evidence.reports[5].is_disk_stalled = true;
+  EXPECT_EQ(get_status().under_replicated_shard_count, kCatalogShardCount);
+  EXPECT_EQ(get_status().unavailable_shard_count, kCatalogShardCount);
+  EXPECT_THAT(get_status().awaited_addresses, ElementsAre("host5:1"));
+}
+
 TEST_F(ClusterStatusTest, RestartedSiteIsJoiningAndNoLongerAwaited) {
   evidence.reports.erase(4);
   evidence.reports[5].process.incarnation = 2;

@@ -20,6 +20,7 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<replication::LoanId>("LoanId");
   types.add_decoded_type<replication::StoredLoan>("StoredLoan");
   types.add_decoded_type<SiteRecord>("SiteRecord");
+  types.add_decoded_type<ViewReceipt>("ViewReceipt");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_decoded_type<LoggedTask>("LoggedTask");

@@ -1,0 +1,18 @@
+# Graceful leaves remove the last copies of a checkpoint
+
+Also `last-input-copy-leaves-before-recover`. **Found by** the independent tests of histories and of the operator's tools at 7f9a980. A power
+cut after a drain restarted a program from its beginning. After the loss of a catalog shard, one leave made a recovery fail the program.
+
+**Cause.** A leave waited only for replicas and votes. Nothing could store the inputs of an unavailable shard again.
+
+**Fix.** While any program has a checkpoint, the leader releases a leaver only when it announces that it is offline. It does so once each
+program's coordinator has confirmed that its objects are on an active site. The coordinator loads and stores again each object whose holders
+are all leaving, and each input of an unavailable shard that lacks copies. A round with a part on no live site is not committed.
+
+Copying all files of each leaver was rejected, since checkpoint traffic already congests drains. So a part can have one copy until the
+next checkpoint, which is then due after 10 s.
+
+**Cost.** Such a leave takes one more view and one query. It ends after two minutes without a confirmation, or if fewer than two sites are active.
+
+**Tests.** At 7f9a980, `CheckpointHandover.PowerCutAfterAllHoldersHaveLeftResumesFromTheCheckpoint` fails on 6 of 6 seeds, and
+`InputsOfALostShardOutliveTheirLastHolder` on 5.
