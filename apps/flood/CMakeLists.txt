@@ -1,6 +1,7 @@
 # model/ is the numerical model, module/ runs it as a Neap program, and tool/ has the files and the sequential driver.
 find_package(CLI11 REQUIRED)
 find_package(GDAL REQUIRED)
+find_package(ICU REQUIRED uc)
 find_package(nlohmann_json REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5)
@@ -30,7 +31,7 @@ target_link_libraries(flood_options INTERFACE neap_warnings)
 
 add_library(flood_tool STATIC ${model_sources} ${tool_sources})
 target_link_libraries(flood_tool PUBLIC flood_options Neap::client fmt::fmt absl::time
-                      PRIVATE Neap::sdk GDAL::GDAL absl::strings nlohmann_json::nlohmann_json
+                      PRIVATE Neap::sdk GDAL::GDAL ICU::uc absl::strings nlohmann_json::nlohmann_json
                               PkgConfig::hdf5 PkgConfig::seccomp PkgConfig::tiff_output tomlplusplus::tomlplusplus
                               Threads::Threads)
 

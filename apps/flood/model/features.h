@@ -11,11 +11,22 @@ namespace flood {
 
 enum class Axis : uint32_t { kX, kY };
 
+/// Stages have consecutive boundary indexes, and there are at most 64.
+constexpr uint64_t get_stage_flag(size_t boundary_index) { return uint64_t{1} << boundary_index % 64; }
+
+/// A face is a wall while any of these stages is above `level_m`, because their water continues beyond it.
+struct StageClosure {
+  uint64_t stage_flags = 0;
+  double level_m = 0;
+};
+
 /// The west or north face of `cell`, if exactly one of its two cells is outside the domain.
 struct Outlet {
   Cell cell;
   Axis axis = Axis::kX;
   float bed_rise = 0;  ///< In quanta. The water surface is parallel to it, which gives normal depth.
+  StageClosure closure;
+  double open_bed_rise = 0;  ///< With a closure, `bed_rise` is 0, and this replaces it while the stages are lower.
 };
 
 struct BoundaryCell {

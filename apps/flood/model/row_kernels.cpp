@@ -217,14 +217,15 @@ template <bool kHasRoughness>
 }
 
 void prepare_row(RowBuffer& row, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
-                 float peak_rain) {
+                 float peak_rain, float rounding_offset) {
   static_assert(kOutsideBed == -kWallBed);
   constexpr auto kScale = static_cast<float>(kQuantaPerMetre);
   for (ptrdiff_t i = columns.begin; i < columns.end; i += kLaneCount, bed_m += kLaneCount) {
     const Floats level_m = load(bed_m);
     store(row.bed_rise_x + i, (level_m - load(bed_m - 1)) * kScale);
     store(row.bed_rise_y + i, (level_m - load(bed_m - bed_stride)) * kScale);
-    const Integers rain = (truncate(load(rain_weights + i) * (2 * peak_rain)) + 1) >> 1;
+    const Integers rain =
+        (truncate(load(rain_weights + i) * (256 * peak_rain)) + static_cast<int32_t>(256 * rounding_offset)) >> 8;
     store(row.rain + i, max_positive(level_m, -level_m) == kWallBed ? Integers{} + kNoCell : rain);
     store(rain_weights + i, Floats{});
     store(row.peak_depth + i, Words{});

@@ -119,7 +119,7 @@ struct RowKernels {
   /// Sets the bed rises and clears the peak depths. `bed_m` is that of the first column, in rows of `bed_stride`. The
   /// rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.
   void (*prepare_row)(RowBuffer&, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
-                      float peak_rain);
+                      float peak_rain, float rounding_offset);
   /// Sets the bank factors of `row` from the depths of the three rows. `bed_m` is as for prepare_row.
   void (*set_bank_factors)(const RowBuffer& north, RowBuffer& row, const RowBuffer& south, Interval columns,
                            const float* bed_m, ptrdiff_t bed_stride);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/random.h"
 #include "model/strip_pass.h"
 
 namespace flood {
@@ -20,6 +21,17 @@ Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, in
   const double quanta =
       boundary.is_stage ? (level_m - cell.bed_m) * kQuantaPerMetre : static_cast<double>(depth + inflow);
   return saturate_depth(quanta);
+}
+
+bool is_closed_by_stage(const RoundPlan& plan, const Outlet& outlet) {
+  for (size_t index = 0; outlet.closure.stage_flags != 0 && index < plan.boundaries.size(); ++index) {
+    const BoundaryPlan& boundary = plan.boundaries[index];
+    if (boundary.is_stage && (outlet.closure.stage_flags & get_stage_flag(index)) != 0 &&
+        std::max(boundary.start_level_m, boundary.end_level_m) > outlet.closure.level_m) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// `features` are sorted by row and column.
@@ -72,6 +84,7 @@ void StripPass::set_rain_weights(int row) {
 void StripPass::subtract_losses_from_rain(int row) {
   const Interval columns = get_row(row).active_columns;
   const auto length_s = static_cast<float>(round_.plan.window.get_length_s());
+  const auto rounding_offset = static_cast<float>(compute_rounding_offset(round_.plan.window.start_s));
   remaining_losses_.resize(buffers_.size() * kRowCapacity);
   const float* __restrict rates = &round_.input.loss_rates[bed_box_.get_offset(columns.begin, row)];
   int32_t* __restrict rain = &get_row(row).buffer->rain[get_index(columns.begin)];
@@ -81,7 +94,7 @@ void StripPass::subtract_losses_from_rain(int row) {
   };
   const uint64_t gross_rain_volume = sum_own_rain();
   for (int index = 0; index < columns.get_length(); ++index) {
-    const int32_t loss = (static_cast<int32_t>(2 * length_s * rates[index]) + 1) / 2;
+    const auto loss = static_cast<int32_t>(length_s * rates[index] + rounding_offset);
     const int32_t lost_rain = std::min(std::max(rain[index], 0), loss);
     rain[index] -= lost_rain;
     remaining[index] = loss - lost_rain;
@@ -111,7 +124,12 @@ void StripPass::load_terrain(int row) {
   const size_t offset = bed_box_.get_offset(columns.begin, row);
   set_rain_weights(row);
   round_.kernels.prepare_row(buffer, get_indexes(columns), &input.bed_m[offset], bed_box_.columns.get_length(),
-                             rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1);
+                             rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1,
+                             static_cast<float>(compute_rounding_offset(plan.window.start_s)));
+  if (plan.window.start_s == 0) {  // Steps record only the depths at their ends.
+    std::copy_n(&buffer.depth[get_index(columns.begin)], columns.get_length(),
+                &buffer.peak_depth[get_index(columns.begin)]);
+  }
   if (plan.peak_rain > 0) {
     result_.report.rain_volume += round_.kernels.sum_rain(buffer, get_indexes(entry.changed_columns));
   }
@@ -145,10 +163,21 @@ void StripPass::set_bank_factors(int row) {
   buffer.bank_factor[get_index(columns.begin - 1)] = 1;  // Beyond the west edge.
   // No bank hides a part of an outlet, so its slope cancels the factor of its friction.
   for (const Outlet& outlet : get_row(row).outlets) {
+    const bool is_above_stage = outlet.closure.stage_flags != 0 && !is_closed_by_stage(round_.plan, outlet);
+    const float bed_rise = is_above_stage ? static_cast<float>(outlet.open_bed_rise) : outlet.bed_rise;
     if (const int index = get_index(outlet.cell.column); outlet.axis == Axis::kX) {
-      buffer.bed_rise_x[index] = outlet.bed_rise * (buffer.bank_factor[index - 1] * buffer.bank_factor[index]);
+      buffer.bed_rise_x[index] = bed_rise * (buffer.bank_factor[index - 1] * buffer.bank_factor[index]);
     } else {
-      buffer.bed_rise_y[index] = outlet.bed_rise * (north.bank_factor[index] * buffer.bank_factor[index]);
+      buffer.bed_rise_y[index] = bed_rise * (north.bank_factor[index] * buffer.bank_factor[index]);
+    }
+  }
+}
+
+void StripPass::stop_closed_outlets(int row) {
+  RowBuffer& buffer = *get_row(row).buffer;
+  for (const Outlet& outlet : get_row(row).outlets) {
+    if (is_closed_by_stage(round_.plan, outlet)) {
+      (outlet.axis == Axis::kX ? buffer.discharge_x : buffer.discharge_y)[get_index(outlet.cell.column)] = 0;
     }
   }
 }
@@ -200,7 +229,7 @@ void StripPass::sample_probes(int completed_step_count, const Row& row) {
     Depth depth = buffer.depth[index];
     if (probe.quantity == GaugeQuantity::kPeakRise) {
       round_.old_state.copy_row(Plane::kPeakDepth, probe.cell.get_box().columns, probe.cell.row, &depth);
-      depth = std::max(depth, buffer.peak_depth[index]);
+      depth = completed_step_count == 0 ? depth : std::max(depth, buffer.peak_depth[index]);
     }
     sums[completed_step_count] += depth > kDryDepth ? depth : 0;
   }

@@ -215,6 +215,7 @@ void StripPass::store_row(int row) {
   if (!remaining_losses_.empty()) {
     subtract_losses_from_depths(row);
   }
+  stop_closed_outlets(row);
   subtract_sent_cells(row);
   result_.update_counts.owned += columns.get_length() * step_count_;
   StateWriter& state = round_.new_state;

@@ -106,6 +106,8 @@ class StripPass {
   /// Requires the rows on both sides, before any step has changed their depths.
   void set_bank_factors(int row);
   void set_rain_weights(int row);
+  /// Without this, the momentum at an outlet that a stage has closed would keep water leaving.
+  void stop_closed_outlets(int row);
   /// A round's losses come from its rain first, and the rest from the depth above kDryDepth after its last step. A
   /// thinner film stays, because whether its cell is computed depends on the tiling.
   void subtract_losses_from_rain(int row);

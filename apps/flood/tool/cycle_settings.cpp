@@ -3,6 +3,7 @@
 #include "model/boundary.h"
 #include "tool/location.h"
 #include "tool/raster_file.h"
+#include "tool/stage_water.h"
 #include "tool/state_file.h"
 
 namespace flood {
@@ -120,6 +121,48 @@ PackedFlow pack_still_water(const Scenario& scenario, std::span<const float> dep
   return parts;
 }
 
+/// Returns the parts of `runs` that are also in `others`.
+std::vector<WaterRun> intersect_runs(std::span<const WaterRun> runs, std::span<const WaterRun> others) {
+  std::vector<WaterRun> parts;
+  for (const WaterRun& run : runs) {
+    for (const WaterRun& other : select_runs(others, {run.row, run.row + 1})) {
+      if (const Interval columns = intersect(run.columns, other.columns); !columns.is_empty()) {
+        parts.push_back({run.row, columns, run.boundary_index});
+      }
+    }
+  }
+  return parts;
+}
+
+/// Returns the permanent water that `flow` fills to at least half of its depth at the stage's lowest level.
+std::vector<WaterRun> select_submerged_runs(const Scenario& scenario, const PackedFlow& flow) {
+  const Forecast& forecast = scenario.forecast;
+  std::vector<double> levels_m;
+  std::ranges::transform(forecast.boundaries, std::back_inserter(levels_m), [&](const Boundary& boundary) {
+    return find_level_range_m(boundary, forecast.duration_s).first;
+  });
+  const Box raster = forecast.grid.get_raster_box();
+  std::vector<WaterRun> parts;
+  for (int row = 0; row < raster.rows.end && !forecast.permanent_water.empty(); row += kFlowPartSize) {
+    const Flow band = unpack_flow(flow, intersect(raster, {raster.columns, {row, row + kFlowPartSize}}));
+    for (const WaterRun& run : select_runs(forecast.permanent_water, band.box.rows)) {
+      for (int column = run.columns.begin; column < run.columns.end; ++column) {
+        if (2 * convert_to_metres(band.words[band.box.get_offset(column, run.row)]) <
+            levels_m[run.boundary_index] - scenario.terrain.get_bed_m({column, run.row})) {
+          continue;
+        }
+        if (column == run.columns.begin || parts.empty() || parts.back().row != run.row ||
+            parts.back().columns.end != column) {
+          parts.push_back({run.row, {column, column}, run.boundary_index});
+        }
+        ++parts.back().columns.end;
+      }
+    }
+  }
+  return parts;
+}
+
+/// Land that starts dry, or that an earlier forecast has flooded, is not permanent water however high a stage stays.
 void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
   const bool has_level_raster = reader.get_table().contains("initial_water_level");
   if (reader.get_table().contains("initial_state")) {
@@ -128,8 +171,13 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
     }
     const Timestamp& start = get_start_time(reader, "initial_state", scenario);
     const std::filesystem::path path = reader.get_path("initial_state");
-    scenario.initial_flows =
+    SavedState state =
         read_state_file(is_directory(path) ? path / get_state_file_name(start, 0) : path, start, scenario.terrain);
+    scenario.initial_flows = std::move(state.members);
+    if (state.permanent_water) {
+      scenario.forecast.permanent_water = intersect_runs(scenario.forecast.permanent_water, *state.permanent_water);
+      return;
+    }
   } else if (has_level_raster || scenario.stage_water.size() > 1) {
     const std::vector<float> depths_m =
         has_level_raster ? read_initial_depths_m(reader, scenario) : std::vector<float>();
@@ -138,6 +186,9 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
     }
   } else {
     scenario.features.initial_water = scenario.stage_water.front();
+  }
+  for (const PackedFlow& flow : scenario.initial_flows) {
+    scenario.forecast.permanent_water = select_submerged_runs(scenario, flow);
   }
 }
 

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <unicode/uchar.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
 #include <numeric>
@@ -15,7 +17,7 @@ std::string quote_csv_text(const std::string& text) {
   if (text.empty()) {
     return text;
   }
-  const bool starts_with_letter = absl::ascii_isalpha(text[0]) || !absl::ascii_isascii(text[0]);
+  const bool starts_with_letter = u_isalpha(icu::UnicodeString::fromUTF8(text).char32At(0)) != 0;
   return fmt::format("\"{}{}\"", starts_with_letter ? "" : "'", absl::StrReplaceAll(text, {{"\"", "\"\""}}));
 }
 

@@ -274,9 +274,11 @@ std::vector<Outlet> Outline::list_outlets() const {
   for (const OutlineFace& face : faces_) {
     const bool is_x_face = face.normal.column != 0;
     const int sign = face.normal.column + face.normal.row;
-    const double drop_m = face.outlet_slope * (is_x_face ? terrain_.grid.cell_width_m : terrain_.grid.cell_height_m);
+    const double length_m = is_x_face ? terrain_.grid.cell_width_m : terrain_.grid.cell_height_m;
+    const auto compute_bed_rise = [&](double slope) { return -sign * (slope * length_m) * kQuantaPerMetre; };
     outlets.push_back({move_cell(face.cell, face.normal, sign > 0 ? 1 : 0), is_x_face ? Axis::kX : Axis::kY,
-                       static_cast<float>(-sign * drop_m * kQuantaPerMetre)});
+                       static_cast<float>(compute_bed_rise(face.outlet_slope)), face.closure,
+                       compute_bed_rise(face.open_slope)});
   }
   std::ranges::stable_sort(outlets, is_cell_before, &Outlet::cell);
   return outlets;

@@ -39,6 +39,8 @@ struct OutlineFace {
   size_t low_point_index = 0;  ///< Of the lowest face of its section.
   double terrain_slope = 0;    ///< Positive if the terrain falls towards the outside.
   double outlet_slope = 0;     ///< 0 makes the face a wall.
+  StageClosure closure;
+  double open_slope = 0;  ///< Replaces `outlet_slope` while the stages of `closure` are below its level.
 };
 
 class Outline {

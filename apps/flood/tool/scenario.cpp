@@ -184,11 +184,11 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
   read_rasters(reader, scenario);
   read_rain_inputs(reader, axis, scenario);
   read_boundaries(reader, axis, scenario);
-  read_gauges(reader, scenario);
   check_water_volume(path, scenario);
   scenario.start_time = axis.start;
   read_cycle_settings(reader, scenario);
   read_ensemble_settings(reader, scenario.forecast);
+  read_gauges(reader, scenario);
   scenario.tiling = make_tiling(scenario.forecast, tiling_options);
   return scenario;
 }

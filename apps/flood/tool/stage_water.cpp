@@ -1,6 +1,8 @@
 #include "tool/stage_water.h"
 
 #include <algorithm>
+#include <queue>
+#include <utility>
 
 #include "model/boundary.h"
 #include "tool/error.h"
@@ -109,6 +111,64 @@ std::vector<Cell> list_inland_directions(const Terrain& terrain, const Stage& st
   return directions;
 }
 
+/// Orders the indexes of faces or cells by the level at which a stage's water reaches them.
+using LevelQueue = std::priority_queue<std::pair<float, size_t>, std::vector<std::pair<float, size_t>>, std::greater<>>;
+
+/// Closes the face while the stage is above `level_m`.
+void close_face(OutlineFace& face, const Stage& stage, double level_m) {
+  if (face.outlet_slope > 0) {
+    face.open_slope = std::exchange(face.outlet_slope, 0);
+    face.closure.level_m = level_m;
+  }
+  if (face.open_slope > 0) {
+    face.closure = {face.closure.stage_flags | get_stage_flag(stage.boundary_index),
+                    std::min(face.closure.level_m, level_m)};
+  }
+}
+
+/// Where the terrain rises beyond the outline, as at the head of an estuary, a tide does not run off.
+void close_rising_faces(const Terrain& terrain, StageLevel highest, Outline& outline) {
+  const Box raster = terrain.grid.get_raster_box();
+  std::vector<float> spill_levels_m(terrain.bed_m.size(), kWallBed);
+  std::vector<Cell> submerged;
+  LevelQueue shore;
+  float level_m = kOutsideBed;
+  const auto visit_cell = [&](Cell cell) {
+    const float bed_m = sample_bed_m(terrain, cell);
+    if (!is_domain_bed(bed_m) || bed_m >= highest.level_m) {
+      return;
+    }
+    if (const size_t offset = raster.get_offset(cell.column, cell.row); spill_levels_m[offset] == kWallBed) {
+      spill_levels_m[offset] = std::max(level_m, bed_m);
+      if (bed_m > level_m) {
+        shore.emplace(bed_m, offset);
+      } else {
+        submerged.push_back(cell);
+      }
+    }
+  };
+  std::ranges::for_each(highest.stage->cells, visit_cell);
+  while (!shore.empty()) {
+    level_m = shore.top().first;
+    const auto offset = static_cast<int>(shore.top().second);
+    shore.pop();
+    submerged.push_back({offset % terrain.grid.column_count, offset / terrain.grid.column_count});
+    while (!submerged.empty()) {
+      const Cell cell = submerged.back();
+      submerged.pop_back();
+      for (const Cell direction : kDirections) {
+        visit_cell(move_cell(cell, direction));
+      }
+    }
+  }
+  for (OutlineFace& face : outline.get_faces()) {
+    const float spill_level_m = spill_levels_m[raster.get_offset(face.cell.column, face.cell.row)];
+    if (face.terrain_slope <= -kMinTerrainSlope && spill_level_m != kWallBed) {
+      close_face(face, *highest.stage, spill_level_m);
+    }
+  }
+}
+
 /// Closes the outline from the stage up to the shore at `level.level_m`.
 void close_sides(StageLevel level, std::span<const Cell> inland_directions, Outline& outline) {
   const std::span<OutlineFace> faces = outline.get_faces();
@@ -119,23 +179,23 @@ void close_sides(StageLevel level, std::span<const Cell> inland_directions, Outl
     return is_inland(index) && std::ranges::count_if(nearby, is_inland) > 1;
   };
   std::vector<bool> is_visited(faces.size());
-  std::vector<size_t> pending;
-  const auto visit_faces = [&](Cell cell, int distance) {
+  LevelQueue pending;
+  const auto visit_faces = [&](Cell cell, int distance, float spill_level_m) {
     for (const size_t index : outline.find_faces(cell, distance)) {
       if (!is_visited[index] && faces[index].bed_m < level.level_m && !is_on_inland_edge(index)) {
-        pending.push_back(index);
+        pending.emplace(std::max(spill_level_m, faces[index].bed_m), index);
       }
       is_visited[index] = true;
     }
   };
   for (const Cell cell : level.stage->cells) {
-    visit_faces(cell, kMaxEdgeDistance);
+    visit_faces(cell, kMaxEdgeDistance, kOutsideBed);
   }
   while (!pending.empty()) {
-    OutlineFace& face = faces[pending.back()];
-    pending.pop_back();
-    face.outlet_slope = 0;
-    visit_faces(face.cell, 2);
+    const auto [spill_level_m, index] = pending.top();
+    pending.pop();
+    close_face(faces[index], *level.stage, spill_level_m);
+    visit_faces(faces[index].cell, 2, spill_level_m);
   }
 }
 
@@ -204,6 +264,15 @@ void add_initial_water(std::span<const Stage> stages, Outline& outline, Scenario
 
 }  // namespace
 
+std::pair<double, double> find_level_range_m(const Boundary& stage, double duration_s) {
+  std::vector<BoundarySample> samples;
+  for (const std::vector<BoundarySample>& series : stage.series) {
+    std::ranges::copy(clip_series(series, 0, duration_s), std::back_inserter(samples));
+  }
+  const auto [lowest, highest] = std::ranges::minmax(samples, {}, &BoundarySample::value);
+  return {lowest.value, highest.value};
+}
+
 void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario) {
   if (stages.empty()) {
     return;
@@ -214,21 +283,11 @@ void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline
   std::vector<StageLevel> max_levels;
   for (const Stage& stage : stages) {
     const Boundary& boundary = forecast.boundaries[stage.boundary_index];
-    std::vector<BoundarySample> samples;
-    for (const std::vector<BoundarySample>& series : boundary.series) {
-      std::ranges::copy(clip_series(series, 0, forecast.duration_s), std::back_inserter(samples));
-    }
-    const auto [lowest, highest] = std::ranges::minmax(samples, {}, &BoundarySample::value);
-    min_levels.push_back({&stage, lowest.value});
-    max_levels.push_back({&stage, highest.value});
+    const auto [lowest_m, highest_m] = find_level_range_m(boundary, forecast.duration_s);
+    min_levels.push_back({&stage, lowest_m});
+    max_levels.push_back({&stage, highest_m});
     close_sides(max_levels.back(), list_inland_directions(terrain, stage, boundary.box), outline);
-  }
-  // Where the terrain rises beyond the outline, as at the head of an estuary, a tide does not run off.
-  const WaterBody high_water = fill_to_highest_level(terrain, max_levels);
-  for (OutlineFace& face : outline.get_faces()) {
-    if (face.terrain_slope <= -kMinTerrainSlope && high_water.contains(face.cell)) {
-      face.outlet_slope = 0;
-    }
+    close_rising_faces(terrain, max_levels.back(), outline);
   }
   forecast.permanent_water = fill_to_lowest_level(terrain, min_levels).list_sorted_runs();
   if (starts_at_rest) {

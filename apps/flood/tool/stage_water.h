@@ -12,8 +12,12 @@ struct Stage {
   std::string source;  ///< The file and line of its table.
 };
 
+/// Returns the lowest and the highest level of any series within the forecast.
+std::pair<double, double> find_level_range_m(const Boundary& stage, double duration_s);
+
 /// Sets the scenario's permanent water, and its stage water if it `starts_at_rest`, and closes the faces beyond which a
-/// stage's water continues. Throws if the initial water would drain through an open face or a lower stage.
+/// stage's water continues, while it reaches them. Throws if the initial water would drain through an open face or a
+/// lower stage.
 void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario);
 
 }  // namespace flood

@@ -1,5 +1,5 @@
-// After kFormatTag, the file has a section with its Header and one with each member's PackedFlow. A section is a
-// SectionHeader and an encoded value.
+// After kFormatTag, the file has a section with its Header, one with each member's PackedFlow, and one with the
+// permanent water. A section is a SectionHeader and an encoded value.
 #include "tool/state_file.h"
 
 #include <neap/value.h>
@@ -14,7 +14,8 @@
 namespace flood {
 namespace {
 
-constexpr std::string_view kFormatTag = "flood state 1\n";
+constexpr std::string_view kFormatTag = "flood state 2\n";
+constexpr std::string_view kFormat1Tag = "flood state 1\n";
 
 struct SectionHeader {
   uint64_t byte_count = 0;
@@ -49,10 +50,14 @@ class SectionReader {
       throw_error("{}", error.message());
     }
     file_.open(path, std::ios::binary);
-    if (remaining_byte_count_ < kFormatTag.size() || read_bytes(kFormatTag.size()) != kFormatTag) {
+    const std::string tag = read_bytes(std::min(remaining_byte_count_, kFormatTag.size()));
+    is_format_1_ = tag == kFormat1Tag;
+    if (tag != kFormatTag && !is_format_1_) {
       throw_error("it is not a state that this version of neap-flood can read");
     }
   }
+
+  [[nodiscard]] bool is_format_1() const { return is_format_1_; }
 
   template <typename Value>
   Value read_section() {
@@ -77,6 +82,7 @@ class SectionReader {
     return bytes;
   }
 
+  bool is_format_1_ = false;
   std::ifstream file_;
   uint64_t remaining_byte_count_ = 0;
 };
@@ -115,14 +121,14 @@ void write_state_file(const std::filesystem::path& directory, const Scenario& sc
   for (const PackedFlow& parts : members) {
     write_section(file, repack_flow(parts, scenario.forecast.grid.get_model_box()));
   }
+  write_section(file, scenario.forecast.permanent_water);
   file.close();
   if (!file) {
     throw_error("cannot write {}: {}", path.string(), std::strerror(errno));
   }
 }
 
-std::vector<PackedFlow> read_state_file(const std::filesystem::path& path, const Timestamp& time,
-                                        const Terrain& terrain) try {
+SavedState read_state_file(const std::filesystem::path& path, const Timestamp& time, const Terrain& terrain) try {
   SectionReader reader(path);
   const auto header = reader.read_section<Header>();
   if (header.time != format_timestamp(time)) {
@@ -138,7 +144,8 @@ std::vector<PackedFlow> read_state_file(const std::filesystem::path& path, const
   while (members.size() < header.member_count) {
     members.push_back(reader.read_section<PackedFlow>());
   }
-  return members;
+  return {std::move(members),
+          reader.is_format_1() ? std::nullopt : std::optional(reader.read_section<std::vector<WaterRun>>())};
 } catch (const std::exception& error) {
   throw_error("initial_state {}: {}", path.string(), error.what());
 }

@@ -16,8 +16,12 @@ uint64_t compute_terrain_checksum(const Terrain& terrain);
 void write_state_file(const std::filesystem::path& directory, const Scenario& scenario,
                       std::span<const PackedFlow> members);
 
-/// Returns each member's flow. Throws if the file is damaged, or is not of `time` and `terrain`.
-std::vector<PackedFlow> read_state_file(const std::filesystem::path& path, const Timestamp& time,
-                                        const Terrain& terrain);
+struct SavedState {
+  std::vector<PackedFlow> members;
+  std::optional<std::vector<WaterRun>> permanent_water;  ///< Format 1 does not store it.
+};
+
+/// Throws if the file is damaged, or is not of `time` and `terrain`.
+SavedState read_state_file(const std::filesystem::path& path, const Timestamp& time, const Terrain& terrain);
 
 }  // namespace flood
