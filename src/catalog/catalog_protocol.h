@@ -247,7 +247,7 @@ struct Relocations {
 
 struct ProgramList {
   std::vector<ProgramStatus> programs;
-  Relocations relocations;
+  AppendedField<Relocations> relocations;
 };
 
 enum class EventKind : uint8_t {
@@ -291,8 +291,8 @@ struct History {
   int64_t unix_ms = 0;  ///< Now, by the clock of the samples.
   std::vector<Event> events;
   std::vector<OpenProgram> open_programs;
-  Relocations relocations;
   AppendedField<std::map<ProgramUid, UnitDeclaration>> unit_declarations;
+  AppendedField<Relocations> relocations;
 };
 
 using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,

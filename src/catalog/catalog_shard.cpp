@@ -300,7 +300,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::GetModule& get) { responder(read_module(get.program)); },
                         [&](catalog::ListPrograms& /*list*/) {
                           const View& view = context_.membership.get_view();
-                          catalog::ProgramList list{.relocations = list_relocations(view)};
+                          catalog::ProgramList list{.relocations = AppendedField(list_relocations(view))};
                           for (const auto& [program, coordinator] : programs_) {
                             list.programs.push_back(coordinator.get_status());
                           }
@@ -336,7 +336,7 @@ catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {
     }
   }
   catalog::History history = history_.get_history(since_unix_ms, std::move(open_programs));
-  history.relocations = list_relocations(context_.membership.get_view());
+  *history.relocations = list_relocations(context_.membership.get_view());
   return history;
 }
 

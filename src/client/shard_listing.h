@@ -15,11 +15,11 @@ template <class Reply>
 bool erase_outdated_replies(std::map<ShardId, Reply>& replies) {
   catalog::Relocations newest;
   for (const auto& [shard, reply] : replies) {
-    if (reply.relocations.view_number >= newest.view_number) {
-      newest = reply.relocations;
+    if (reply.relocations->view_number >= newest.view_number) {
+      newest = *reply.relocations;
     }
   }
-  return std::erase_if(replies, [&](const auto& entry) { return entry.second.relocations.counts != newest.counts; }) >
+  return std::erase_if(replies, [&](const auto& entry) { return entry.second.relocations->counts != newest.counts; }) >
          0;
 }
 
