@@ -6,9 +6,10 @@ SIGTERM 50 and 100 ms later. Two newcomers were admitted, and the cluster then h
 **Cause.** A leaver closed its replicas at the first poll, after 50 ms, at which fewer than two sites were active. It then exited
 although the leader was adding a newcomer as a voter: it stayed for a change of the voters only if one of them was suspect.
 
-**Fix.** While one site is active, a leaver waits 3 s for a second successor. A released voter stays until no change of the voters is
+**Fix.** While one site is active, a leaver waits 2.5 s for a second successor. A released voter stays until no change of the voters is
 logged or due. The first leaver also [gives up its vote](bug-last-two-leavers-cannot-restart.md).
 
-**Cost.** The leave of the last site but one takes 3 s longer. A site that joins after that leave still waits for the leaver's return.
+**Cost.** The leave of the last site but one takes 2.5 s longer; a wait of 3 s failed a `Suspension` test.
+A site that joins after that leave still waits for the leaver's return.
 
 **Test.** `GracefulStop.TwoOfThreeVotersLeaveWhileSuccessorsJoin` delays the joins by 0 to 2.1 s in 120 steps. It fails at 7f9a980.

@@ -14,4 +14,6 @@ current, and may be all that is left.
 
 **Cost.** After a power cut in which one disk is lost, current copies are unverified too, because they cannot be told from restored ones.
 
+The scripts that first showed these bugs now stop at the refusal, before they read any item.
+
 **Tests.** `StaleRecovery`, and `recover_cluster` in `tests/cluster/test_recovery.py`. They use fields that 7f9a980 lacks.

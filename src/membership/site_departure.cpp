@@ -12,7 +12,7 @@ constexpr uint32_t kMaxUnansweredChecks = 6;
 /// While the voters run. It leaves three of the five minutes of packaging/neap.service to save the replicas.
 constexpr uint32_t kMaxLeaderlessChecks = 120;
 /// Sites that were started together with the leave join within this time.
-constexpr Duration kSuccessorTimeout = std::chrono::seconds(3);
+constexpr Duration kSuccessorTimeout = std::chrono::milliseconds(2500);
 /// A replica that can resume alone has done so after this many checks.
 constexpr uint32_t kResumeCheckCount = 2;
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
