@@ -1,5 +1,7 @@
 #include "tool/boundary_tables.h"
 
+#include <set>
+
 #include "tool/inflow_channel.h"
 #include "tool/location.h"
 #include "tool/series_file.h"
@@ -98,15 +100,17 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
   return cells;
 }
 
-void close_edges(const TomlReader& reader, Terrain& terrain) {
+/// Returns the names of the closed edges.
+std::set<std::string> close_edges(const TomlReader& reader, Terrain& terrain) {
   const toml::node* names = reader.get_table().get("closed_edges");
   if (names == nullptr) {
-    return;
+    return {};
   }
   const std::string syntax = fmt::format("an array of {}", kEdgeSyntax);
   if (!names->is_array()) {
     reader.reject_value("closed_edges", syntax);
   }
+  std::set<std::string> closed_names;
   for (const toml::node& element : *names->as_array()) {
     const std::string name = element.value_or("");
     const std::optional<Box> box = find_edge(terrain, name, 1);
@@ -114,6 +118,38 @@ void close_edges(const TomlReader& reader, Terrain& terrain) {
       reader.reject_value("closed_edges", syntax);
     }
     terrain.wall_boxes.push_back(*box);
+    closed_names.insert(name);
+  }
+  return closed_names;
+}
+
+/// Closes the faces that only NODATA separates from one of the closed edges `names`.
+void close_faces_behind_nodata(const Terrain& terrain, const std::set<std::string>& names, Outline& outline) {
+  const std::span<OutlineFace> faces = outline.get_faces();
+  const auto is_in_raster = [&](Cell cell) { return measure_distance(cell, terrain.grid.get_raster_box()) == 0; };
+  const auto is_facing_edge = [&](const OutlineFace& face) {
+    Cell cell = move_cell(face.cell, face.normal);
+    while (is_in_raster(cell) && !is_domain_bed(terrain.get_bed_m(cell))) {
+      cell = move_cell(cell, face.normal);
+    }
+    return !is_in_raster(cell);
+  };
+  for (const std::string& name : names) {
+    const Cell normal = get_edge_normal(terrain, name);
+    for (OutlineFace& face : faces) {
+      if (names.size() == kEdgeNames.size() || (face.normal == normal && is_facing_edge(face))) {
+        face.outlet_slope = 0;
+      }
+    }
+    // The steps of a wedge face along the edge. The first and the last cell belong to the adjacent edges too.
+    const std::vector<Cell> cells = list_edge_cells(terrain, name);
+    for (size_t cell_index = 1; cell_index + 1 < cells.size(); ++cell_index) {
+      for (const size_t index : outline.find_faces(cells[cell_index], 0)) {
+        if (faces[index].normal != move_cell({}, normal, -1)) {
+          faces[index].outlet_slope = 0;
+        }
+      }
+    }
   }
 }
 
@@ -128,15 +164,17 @@ bool accepts_voids(const TomlReader& reader) {
 }  // namespace
 
 void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenario) {
-  close_edges(reader, scenario.terrain);
+  const std::set<std::string> closed_edges = close_edges(reader, scenario.terrain);
   if (!accepts_voids(reader)) {
     check_voids(scenario.terrain, *reader.get_table().source().path, scenario.warnings);
   }
   Outline outline(scenario.terrain);
+  close_faces_behind_nodata(scenario.terrain, closed_edges, outline);
   const std::vector<Boundary>& boundaries = scenario.forecast.boundaries;
   const std::vector<const toml::table*> inflow_tables = reader.list_tables("inflow", kMaxBoundaryCount);
-  for (const toml::table* table : inflow_tables) {
-    add_boundary(*table, false, axis, outline, scenario);
+  std::vector<Cell> lowest_cells(inflow_tables.size());
+  for (size_t index = 0; index < inflow_tables.size(); ++index) {
+    lowest_cells[index] = add_boundary(*inflow_tables[index], false, axis, outline, scenario).front();
   }
   std::vector<Stage> stages;
   for (const toml::table* table : reader.list_tables("stage", kMaxBoundaryCount)) {
@@ -145,7 +183,14 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
         {index, add_boundary(*table, true, axis, outline, scenario), TomlReader::describe_source(table->source())});
   }
   for (size_t index = 0; index < inflow_tables.size(); ++index) {
-    close_upstream_faces(boundaries[index], boundaries, outline);
+    // An inflow on the outline is itself the upstream end.
+    const bool is_on_outline = std::ranges::any_of(kDirections, [&](Cell direction) {
+      return !is_domain_bed(sample_bed_m(scenario.terrain, move_cell(lowest_cells[index], direction)));
+    });
+    const RiverEnds ends = is_on_outline ? RiverEnds{}
+                                         : find_river_ends(scenario.terrain, lowest_cells[index], stages, outline,
+                                                           TomlReader::describe_source(inflow_tables[index]->source()));
+    close_upstream_faces(boundaries[index], boundaries, ends, outline);
   }
   add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);
   for (size_t index = 0; index < inflow_tables.size(); ++index) {

@@ -13,6 +13,8 @@ namespace {
 
 /// A depression of a cross-section is a channel if both of its banks are this high.
 constexpr float kMinBankHeightM = 2 * kBedNoiseM;
+/// A higher ridge between two channels may be a levee.
+constexpr float kMaxBarHeightM = 1;
 /// A river does not reach terrain that is higher above its bed.
 constexpr float kMaxFloodHeightM = 5;
 /// In cells.
@@ -34,7 +36,8 @@ std::vector<float> compute_spill_levels_m(std::span<const float> bed_m, const au
   return levels_m;
 }
 
-/// Returns the level at which the river wets each cell of `path`. Channels with one bed level are arms of the river.
+/// Returns the level at which the river wets each cell of `path`. Channels with one bed level are arms of the river
+/// if only a bar separates them.
 std::vector<float> compute_wetting_levels_m(const Terrain& terrain, std::span<const Cell> path,
                                             std::span<const float> bed_m, const std::string& source) {
   const std::vector<float> bank_levels_m =
@@ -42,13 +45,21 @@ std::vector<float> compute_wetting_levels_m(const Terrain& terrain, std::span<co
   const auto get_bank_height_m = [&](size_t index) { return bank_levels_m[index] - bed_m[index]; };
   const size_t lowest = std::ranges::min_element(bed_m) - bed_m.begin();
   const bool is_lowest_in_channel = get_bank_height_m(lowest) >= kMinBankHeightM;
+  const std::vector<float> crests_m = compute_spill_levels_m(bed_m, [&](size_t index) { return index == lowest; });
+  const auto is_level_channel = [&](size_t index) {
+    return get_bank_height_m(index) >= kMinBankHeightM && bed_m[index] < bed_m[lowest] + kBedNoiseM;
+  };
   std::vector<float> levels_m = compute_spill_levels_m(bed_m, [&](size_t index) {
-    return index == lowest || (is_lowest_in_channel && get_bank_height_m(index) >= kMinBankHeightM &&
-                               bed_m[index] < bed_m[lowest] + kBedNoiseM);
+    return index == lowest ||
+           (is_lowest_in_channel && is_level_channel(index) && crests_m[index] <= bed_m[lowest] + kMaxBarHeightM);
   });
   for (size_t index = 0; index < path.size(); ++index) {
-    if (levels_m[index] >= bed_m[index] + kMinBankHeightM && bed_m[index] < bed_m[lowest] + kMaxFloodHeightM &&
-        get_bank_height_m(index) > std::max(get_bank_height_m(lowest), kMinBankHeightM)) {
+    const bool is_other_channel = levels_m[index] >= bed_m[index] + kMinBankHeightM &&
+                                  bed_m[index] < bed_m[lowest] + kMaxFloodHeightM &&
+                                  get_bank_height_m(index) > kMinBankHeightM;
+    if (is_other_channel && (get_bank_height_m(index) > get_bank_height_m(lowest) || is_level_channel(index) ||
+                             (is_closed_depression(terrain, path[lowest], bed_m[index] + kMinBankHeightM) &&
+                              !is_closed_depression(terrain, path[index], bed_m[index] + kMinBankHeightM)))) {
       throw_error(
           "{}: the inflow crosses a channel at {}, but its lowest cell is beyond that channel's bank, at {}; draw its "
           "line across one channel only",
@@ -94,7 +105,8 @@ std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Ce
   return cells;
 }
 
-void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, Outline& outline) {
+void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, const RiverEnds& ends,
+                          Outline& outline) {
   const std::span<OutlineFace> faces = outline.get_faces();
   struct Exit {
     double bed_m = 0;
@@ -123,6 +135,12 @@ void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boun
                                   exit.distance > measure_distance(face.cell, inflow.box);
                          });
   }
+  for (const size_t index : ends.upstream) {
+    is_upstream[index] = true;
+  }
+  const auto is_in_lowest_end = [](const OutlineFace& face, const std::vector<size_t>& side) {
+    return !side.empty() && face.low_point_index == side.front();
+  };
   const auto is_adjacent = [&](const OutlineFace& face) {
     return measure_distance(face.cell, inflow.box) <= kAdjacentDistance;
   };
@@ -132,7 +150,10 @@ void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boun
            measure_distance(face.cell, inflow.box) > 4 * kAdjacentDistance;
   });
   for (OutlineFace& face : faces) {
-    if (!is_falling_clearly(face) && (is_upstream[face.low_point_index] || (has_distant_outlet && is_adjacent(face)))) {
+    // The bed falls towards an upstream end that has a pool.
+    if (is_in_lowest_end(face, ends.upstream) ||
+        (!is_in_lowest_end(face, ends.downstream) && !is_falling_clearly(face) &&
+         (is_upstream[face.low_point_index] || (has_distant_outlet && is_adjacent(face))))) {
       face.outlet_slope = 0;
     }
   }

@@ -1,7 +1,7 @@
 // Where an inflow's water enters, and what keeps it from leaving upstream.
 #pragma once
 
-#include "tool/outline.h"
+#include "tool/river_course.h"
 
 namespace flood {
 
@@ -12,7 +12,8 @@ std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Ce
                                       Boundary& inflow);
 
 /// Closes the low points of the outline through which the river of `inflow` enters. `boundaries` has all stages.
-void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, Outline& outline);
+void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, const RiverEnds& ends,
+                          Outline& outline);
 
 /// Returns an open face beside the inflow that its water can reach, or null.
 const OutlineFace* find_adjacent_outlet(const Boundary& inflow, Outline& outline);

@@ -4,11 +4,15 @@
 #include <set>
 
 #include "model/units.h"
+#include "tool/outline.h"
 
 namespace flood {
 namespace {
 
 constexpr size_t kMaxVertexCount = 1000;
+/// An outline is part of an edge while it recedes by at most kMaxEdgeOffset cells, plus one in every kMinWedgeLength.
+constexpr int kMaxEdgeOffset = 2;
+constexpr int kMinWedgeLength = 4;
 
 /// In cells from the raster's first corner.
 struct Vertex {
@@ -94,12 +98,11 @@ Location locate_vertices(const TomlReader& reader, const Terrain& terrain) {
 }
 
 Location locate_edge(const TomlReader& reader, const Terrain& terrain) {
-  const std::optional<Box> box = find_edge(terrain, *reader.get_string("edge"));
-  if (!box) {
+  const std::string name = reader.get_string("edge").value_or("");
+  if (!find_edge(terrain, name)) {
     reader.reject_value("edge", kEdgeSyntax);
   }
-  return {
-      trace_path(std::array{Cell{box->columns.begin, box->rows.begin}, Cell{box->columns.end - 1, box->rows.end - 1}})};
+  return {list_edge_cells(terrain, name)};
 }
 
 }  // namespace
@@ -140,6 +143,50 @@ std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int 
   across.begin = is_first ? -distance : across.end - 1 + distance;
   across.end = across.begin + 1;
   return box;
+}
+
+Cell get_edge_normal(const Terrain& terrain, std::string_view name) {
+  const Box inner = find_edge(terrain, name).value_or(Box{});
+  const Box outer = find_edge(terrain, name, 1).value_or(Box{});
+  return {outer.columns.begin - inner.columns.begin, outer.rows.begin - inner.rows.begin};
+}
+
+std::vector<Cell> list_edge_cells(const Terrain& terrain, std::string_view name) {
+  const auto [columns, rows] = find_edge(terrain, name).value_or(Box{});
+  const Cell normal = get_edge_normal(terrain, name);
+  const int max_offset = normal.row != 0 ? terrain.grid.row_count : terrain.grid.column_count;
+  std::vector<Cell> cells =
+      trace_path(std::array{Cell{columns.begin, rows.begin}, Cell{columns.end - 1, rows.end - 1}});
+  std::vector<int> offsets(cells.size());
+  for (size_t index = 0; index < cells.size(); ++index) {
+    for (; offsets[index] < max_offset && !is_domain_bed(terrain.get_bed_m(cells[index])); ++offsets[index]) {
+      cells[index] = move_cell(cells[index], normal, -1);
+    }
+  }
+  const int min_offset = std::ranges::min(offsets);
+  std::vector<bool> is_on_edge(cells.size());
+  for (const bool is_forward : {true, false}) {
+    // In fractions of a cell. It is negative where the outline has turned away from the edge.
+    int limit = -1;
+    for (size_t step = 0; step < cells.size(); ++step) {
+      const size_t index = is_forward ? step : cells.size() - 1 - step;
+      const int offset = offsets[index];
+      const int next_limit = kMinWedgeLength * (offset + kMaxEdgeOffset);
+      if (offset < max_offset && (offset == min_offset || kMinWedgeLength * offset <= limit)) {
+        is_on_edge[index] = true;
+        limit = offset == min_offset ? next_limit : std::min(limit + 1, next_limit);
+      } else {
+        limit = -1;
+      }
+    }
+  }
+  std::vector<Cell> edge_cells;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (is_on_edge[index]) {
+      edge_cells.push_back(cells[index]);
+    }
+  }
+  return edge_cells;
 }
 
 }  // namespace flood

@@ -25,6 +25,11 @@ std::string describe_cell(const Terrain& terrain, Cell cell);
 
 /// Returns the raster's outermost cells on the side `name`, such as "west", or the cells `distance` beyond them.
 std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance = 0);
+/// Returns the domain's outermost cells along the valid edge `name`. They follow the terrain behind a NODATA border, or
+/// behind the narrow wedge that a reprojection leaves.
+std::vector<Cell> list_edge_cells(const Terrain& terrain, std::string_view name);
+/// Returns the direction that leaves the raster through the valid edge `name`.
+Cell get_edge_normal(const Terrain& terrain, std::string_view name);
 inline constexpr std::array<std::string_view, 4> kEdgeNames = {"west", "east", "north", "south"};
 inline constexpr std::string_view kEdgeSyntax = R"("west", "east", "north" or "south")";
 

@@ -16,6 +16,9 @@ namespace {
 constexpr int kMaxGapWidth = 4;
 constexpr int kMinChannelLength = 6;
 constexpr int kMaxWidening = 2;
+/// A shorter gap around which water can flow may be a notch of a ragged outline.
+constexpr size_t kMinSeamLength = 24;
+constexpr int kMaxBankDistance = 36;
 
 constexpr float kMinDamHeightM = 2 * kBedNoiseM;
 /// A higher dam counts as this high.
@@ -109,6 +112,10 @@ class Surroundings {
     return false;
   }
 
+  [[nodiscard]] bool are_connected(Cell first, Cell second) const {
+    return compute_spill_levels_m(first)[get_offset(second)] != kWallBed;
+  }
+
  private:
   [[nodiscard]] size_t get_offset(Cell cell) const { return box_.get_offset(cell.column, cell.row); }
   [[nodiscard]] float get_bed_m(Cell cell) const { return bed_m_[get_offset(cell)]; }
@@ -161,6 +168,99 @@ bool is_obstructing_channel(const Terrain& terrain, std::span<const Cell> void_c
   return false;
 }
 
+/// A row or column of a narrow void, between two cells of the domain.
+struct Crossing {
+  std::vector<Cell> cells;
+  Cell direction;
+  std::array<Cell, 2> ends;
+  float level_m = 0;  ///< Of the higher end.
+};
+
+/// Returns the crossings from the lowest to the highest.
+std::vector<Crossing> list_crossings(const Terrain& terrain, std::span<const Cell> void_cells, Cell direction) {
+  const auto is_in_domain = [&](Cell cell) { return is_domain_bed(sample_bed_m(terrain, cell)); };
+  std::vector<Crossing> crossings;
+  for (Cell cell : void_cells) {
+    const Cell start = move_cell(cell, direction, -1);
+    if (!is_in_domain(start)) {
+      continue;
+    }
+    std::vector<Cell> cells;
+    for (; cells.size() < kMaxGapWidth && !is_in_domain(cell); cell = move_cell(cell, direction)) {
+      cells.push_back(cell);
+    }
+    if (is_in_domain(cell)) {
+      crossings.push_back(
+          {cells, direction, {start, cell}, std::max(terrain.get_bed_m(start), terrain.get_bed_m(cell))});
+    }
+  }
+  std::ranges::stable_sort(crossings, {}, &Crossing::level_m);
+  return crossings;
+}
+
+/// Returns whether the terrain rises on both sides of both ends of `crossing`.
+bool is_between_banks(const Terrain& terrain, const Crossing& crossing) {
+  const auto has_bank = [&](Cell end, int sign) {
+    for (int distance = 1; distance <= kMaxBankDistance; ++distance) {
+      const float bed_m =
+          sample_bed_m(terrain, move_cell(end, {crossing.direction.row, crossing.direction.column}, sign * distance));
+      if (is_domain_bed(bed_m) &&
+          (bed_m >= crossing.level_m + kMinDamHeightM || bed_m < terrain.get_bed_m(end) - kBedNoiseM)) {
+        return bed_m > crossing.level_m;
+      }
+    }
+    return false;
+  };
+  return std::ranges::all_of(crossing.ends, [&](Cell end) { return has_bank(end, -1) && has_bank(end, 1); });
+}
+
+/// Returns whether the void extends along `crossing` to both banks, so that no water passes beside it.
+bool spans_channel(const Terrain& terrain, const Crossing& crossing) {
+  return std::ranges::all_of(std::array{-1, 1}, [&](int sign) {
+    const Cell tangent{sign * crossing.direction.row, sign * crossing.direction.column};
+    for (int distance = 1; distance <= kMaxBankDistance; ++distance) {
+      if (std::ranges::any_of(crossing.ends, [&](Cell end) {
+            return sample_bed_m(terrain, move_cell(end, tangent, distance)) >= crossing.level_m + kMinDamHeightM;
+          })) {
+        return true;
+      }
+      if (std::ranges::all_of(crossing.cells, [&](Cell cell) {
+            return is_domain_bed(sample_bed_m(terrain, move_cell(cell, tangent, distance)));
+          })) {
+        return false;
+      }
+    }
+    return false;
+  });
+}
+
+/// Returns a cell at which a narrow void would drain or dam the flow. Each crossing is tested separately, because a
+/// long void also touches ponds, other channels and other voids.
+std::optional<Cell> find_interrupted_flow(const Terrain& terrain, std::span<const Cell> void_cells) {
+  const bool is_open = terrain.get_bed_m(void_cells.front()) == kOutsideBed;
+  if (void_cells.size() < kMinChannelLength) {
+    return std::nullopt;
+  }
+  for (const Cell direction : {Cell{0, 1}, Cell{1, 0}}) {
+    const std::vector<Crossing> crossings = list_crossings(terrain, void_cells, direction);
+    for (const Crossing& crossing : crossings) {
+      if (is_between_banks(terrain, crossing) && (is_open || spans_channel(terrain, crossing)) &&
+          is_obstructing_channel(terrain, crossing.cells)) {
+        return crossing.cells.front();
+      }
+    }
+    if (!is_open || crossings.size() < kMinChannelLength) {
+      continue;
+    }
+    if (const auto [first, second] = crossings.front().ends;
+        crossings.size() >= kMinSeamLength ||
+        !Surroundings(terrain, void_cells, 0, kMaxBankDistance).are_connected(first, second)) {
+      return crossings.front().cells.front();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void check_voids(const Terrain& terrain, const std::string& source, std::vector<std::string>& warnings) {
@@ -186,13 +286,17 @@ void check_voids(const Terrain& terrain, const std::string& source, std::vector<
     for (size_t index = 0; index < cells.size();) {
       visit_cells(dilate(cells[index++].get_box(), 1), add_void_cell);
     }
-    if (!cells.empty() && is_obstructing_channel(terrain, cells)) {
-      throw_error(
-          "{}: a void of {} NODATA cells at {} obstructs a channel of the terrain; give it elevations, or set "
-          "accept_voids = true if no water crosses it",
-          source, cells.size(), describe_cell(terrain, first));
+    if (cells.empty()) {
+      return;
     }
-    if (!cells.empty() && terrain.get_bed_m(first) == kWallBed) {
+    if (const std::optional<Cell> location =
+            is_obstructing_channel(terrain, cells) ? first : find_interrupted_flow(terrain, cells)) {
+      throw_error(
+          "{}: a void of {} NODATA cells at {} obstructs a channel or divides the terrain; give it elevations, or set "
+          "accept_voids = true if no water crosses it",
+          source, cells.size(), describe_cell(terrain, *location));
+    }
+    if (terrain.get_bed_m(first) == kWallBed) {
       enclosed_voids.push_back(first);
     }
   });

@@ -8,8 +8,9 @@
 
 namespace flood {
 
-/// Throws if a void obstructs a channel. It is not interpolated, because a gap in a levee has the same surroundings.
-/// Other enclosed voids add one warning. `source` starts the messages.
+/// Throws if a void obstructs a channel, or is a long gap that would drain the terrain beside it. It is not
+/// interpolated, because a gap in a levee has the same surroundings. Other enclosed voids add one warning. `source`
+/// starts the messages.
 void check_voids(const Terrain& terrain, const std::string& source, std::vector<std::string>& warnings);
 
 }  // namespace flood

@@ -1,0 +1,24 @@
+// Where the channel of an inflow leads, and in which direction its river runs.
+#pragma once
+
+#include "tool/outline.h"
+#include "tool/stage_water.h"
+
+namespace flood {
+
+/// Each end is the OutlineFace::low_point_index of a section. The lowest of a side is first.
+struct RiverEnds {
+  std::vector<size_t> upstream;
+  std::vector<size_t> downstream;
+};
+
+/// Returns no ends unless `inflow_cell` lies between banks, and its channel has an open face or a stage on both sides
+/// of it. Throws if the terrain does not determine which side is upstream. `source` starts the message.
+RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages, Outline& outline,
+                          const std::string& source);
+
+/// Returns whether water at `level_m` in `cell` is confined to the cell's vicinity, as in a pit and unlike in a
+/// channel.
+bool is_closed_depression(const Terrain& terrain, Cell cell, float level_m);
+
+}  // namespace flood

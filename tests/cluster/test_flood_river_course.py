@@ -1,0 +1,121 @@
+"""An inflow arrives downstream, or its scenario is refused with a location, on seeded random beds and seams."""
+
+import csv
+import json
+
+import numpy
+import pytest
+
+from commands import run_command
+from test_flood import SEQUENTIAL, list_run_arguments
+
+DISCHARGE = pytest.approx(20, rel=0.02)
+CHANNEL = slice(20, 24)
+
+
+def make_plain(slope=0.0002):
+    """Returns a plain of 10 m cells that falls to the south, with a channel that is 3 m deep."""
+    elevations = numpy.repeat(50 - 10 * slope * numpy.arange(90)[:, None], 44, axis=1)
+    elevations[:, CHANNEL] -= 3
+    return elevations
+
+
+def make_leveed_plain():
+    elevations = make_plain(0.001)
+    elevations[:, [19, 24]] += 1.5
+    return elevations
+
+
+def run_terrain(directory, elevations, settings):
+    row_count, column_count = elevations.shape
+    header = f"ncols {column_count}\nnrows {row_count}\nxllcorner 0\nyllcorner 0\ncellsize 10\nNODATA_value -9999"
+    numpy.savetxt(
+        directory / "terrain.asc", numpy.nan_to_num(elevations, nan=-9999), "%.4f", header=header, comments=""
+    )
+    (directory / "series.csv").write_text("time_s,discharge_m3_per_s,rain_mm_per_h\n0,20,10\n12000,20,10\n")
+    scenario = directory / "river.toml"
+    scenario.write_text(f"terrain = 'terrain.asc'\nduration_s = 12000\n{settings}")
+    result = run_command(*list_run_arguments([scenario], directory / "output", *SEQUENTIAL), expected_exit_code=None)
+    return json.loads(result.stdout)["forecasts"][0].get("error")
+
+
+def read_last_row(path):
+    return list(csv.DictReader(path.read_text(encoding="utf-8-sig").splitlines()))[-1]
+
+
+def run_river(directory, elevations, inflow_row=None, settings=""):
+    """Returns the final discharge in the channel's southern reach, or the error."""
+    location = "edge = 'north'" if inflow_row is None else f"line = {[[x, 895 - 10 * inflow_row] for x in (185, 255)]}"
+    settings += f"\ninflow = [{{{location}, file = 'series.csv'}}]"
+    settings += "\ngauge = [{name = 'section', line = [[250, 100], [190, 100]]}]"
+    error = run_terrain(directory, elevations, settings)
+    return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
+    random = numpy.random.RandomState(seed)
+    elevations = make_plain()
+    undulations = numpy.convolve(random.normal(size=97), numpy.ones(8), "valid")
+    elevations[:, CHANNEL] += 0.2 * undulations[:, None] / undulations.std()
+    elevations += random.normal(0, 0.02, elevations.shape)
+    assert run_river(tmp_path, elevations, random.randint(1, 70)) == DISCHARGE
+
+
+def test_inflow_in_the_middle_of_a_level_channel_needs_a_closed_edge(tmp_path):
+    error = str(run_river(tmp_path, make_plain(0), 45))
+    assert "which end is upstream" in error and "(row 1, column 21)" in error
+    assert run_river(tmp_path, make_plain(0), 45, "closed_edges = ['north']") == DISCHARGE
+
+
+@pytest.mark.parametrize("wedge_slope", [0.02, 0.05, 0.15])
+def test_edge_inflow_follows_the_terrain_behind_a_nodata_wedge(tmp_path, wedge_slope):
+    elevations = make_leveed_plain()
+    rows, columns = numpy.indices(elevations.shape)
+    elevations[rows < wedge_slope * (columns - 5)] = numpy.nan
+    assert run_river(tmp_path, elevations) == DISCHARGE
+
+
+@pytest.mark.parametrize("cells, depth_m", [(numpy.s_[:, 6], 2.9), (numpy.s_[:, 6], 3.1), (numpy.s_[:5, 4:9], 7)])
+def test_edge_inflow_across_a_ditch_or_a_pit_is_refused(tmp_path, cells, depth_m):
+    elevations = make_leveed_plain()
+    elevations[cells] -= depth_m
+    assert "the inflow crosses a channel at" in str(run_river(tmp_path, elevations))
+    assert run_river(tmp_path, elevations, 0) == DISCHARGE
+
+
+def test_shallow_ditch_and_low_bar_are_accepted(tmp_path):
+    elevations = make_leveed_plain()
+    elevations[:, 6] -= 1
+    elevations[:10, 21] += 0.8
+    assert run_river(tmp_path, elevations) == DISCHARGE
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_seam_across_a_river_is_refused_with_its_location(tmp_path, seed):
+    random = numpy.random.RandomState(seed)
+    elevations = make_plain(0.001) + random.normal(0, 0.03, (90, 44))
+    row, column = random.randint(15, 70), random.randint(4, 12)
+    elevations[row - 2 : row + 5, column : column + 3] -= 4
+    columns = [slice(None), slice(0, 36), slice(2, 42)][seed % 3]
+    elevations[row : row + random.randint(1, 4), columns] = numpy.nan
+    error = str(run_river(tmp_path, elevations, 0))
+    assert "obstructs a channel" in error and f"(row {row + 1}, " in error
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_ragged_outline_is_no_seam(tmp_path, seed):
+    random = numpy.random.RandomState(seed)
+    elevations = make_plain(0.001) + random.normal(0, 0.03, (90, 44))
+    elevations[numpy.arange(44) < random.randint(0, 4, (90, 1))] = numpy.nan
+    assert run_river(tmp_path, elevations, 0) == DISCHARGE
+
+
+@pytest.mark.parametrize("wedge_slope", [0, 0.1])
+@pytest.mark.parametrize("edges", [["south", "west", "east", "north"], ["south"], ["north", "west", "east"]])
+def test_closed_edge_applies_behind_a_nodata_border(tmp_path, edges, wedge_slope):
+    rows, columns = numpy.indices((30, 30))
+    elevations = numpy.where(rows >= 29 - wedge_slope * columns, numpy.nan, 50 - 0.05 * rows)
+    assert run_terrain(tmp_path, elevations, f"rainfall = 'series.csv'\nclosed_edges = {edges}") is None
+    outflow = float(list(read_last_row(tmp_path / "output/outflow.csv").values())[-1])
+    assert (outflow == 0) == ("south" in edges)
