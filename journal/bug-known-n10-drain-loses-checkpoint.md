@@ -16,3 +16,6 @@ next checkpoint, which is then due after 10 s.
 
 **Tests.** At 7f9a980, `CheckpointHandover.PowerCutAfterAllHoldersHaveLeftResumesFromTheCheckpoint` fails on 6 of 6 seeds, and
 `InputsOfALostShardOutliveTheirLastHolder` on 5.
+
+**Open.** With this fix, one of five trials on real processes still ended with "a recovery lost all copies of some inputs". The cause is unknown.
+In the simulator, the same error follows if the coordinator's site is lost after it has stored the first checkpoint and before it has saved that fact.
