@@ -1,5 +1,6 @@
 #include "driver/site_launcher.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <asio/io_context.hpp>
@@ -7,6 +8,7 @@
 
 #include "cli/files.h"
 #include "cli/json_output.h"
+#include "daemon/stop_signals.h"
 #include "driver/timing.h"
 #include "platform/real/cluster_key.h"
 #include "platform/real/tcp_socket.h"
@@ -127,6 +129,9 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
   }
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
   const std::filesystem::path log_path = directory_.get_path() / (name + ".log");
+  // The site inherits the mask, so a SIGTERM that arrives while its program is being loaded is a leave too.
+  mask_stop_signals(SIG_BLOCK);
+  const absl::Cleanup unblock_signals = [] { mask_stop_signals(SIG_UNBLOCK); };
   return std::make_unique<ChildProcess>(std::move(arguments), log_path, log_path, get_site_cores(options_, site));
 }
 

@@ -10,10 +10,11 @@
 namespace neap::cli {
 
 void run_site_command(const DaemonOptions& site, const SupervisorOptions& supervisor, const HttpOptions& http) try {
+  // They stay pending until they have a handler, and the threads of the HTTP service never receive them.
+  mask_stop_signals(SIG_BLOCK);
   const auto run_with_http = [&http](const DaemonOptions& options) {
     std::shared_ptr<void> http_service;
     if (!http.listen_address.empty()) {
-      mask_stop_signals(SIG_BLOCK);
       http_service = start_http_service(http, options.listen_address, options.key_file);
     }
     return run_site(options);

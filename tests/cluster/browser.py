@@ -11,6 +11,8 @@ from ports import HOST
 PHONE_WIDTH_PX = 360
 BROWSER_FLAGS = [
     "--headless",
+    # Over TCP, the driver's connection to the browser has a fixed timeout, which a loaded machine exceeds.
+    "--remote-debugging-pipe",
     "--disable-gpu",
     "--disable-quic",
     "--no-first-run",

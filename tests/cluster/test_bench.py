@@ -182,6 +182,23 @@ def test_night_compares_every_output_with_the_cached_reference(tmp_path):
     assert report["sizes"]["useful_cell_update_count"] == sum(int(entry[2]) for entry in entries)
 
 
+def test_site_that_must_leave_before_its_program_is_loaded_exits_0(tmp_path):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin" / "neap-flood").symlink_to(NEAP_FLOOD)
+    launcher = tmp_path / "bin" / "neap"
+    launcher.write_text(
+        f"#!{sys.executable}\n"
+        "import os, signal, sys\n"
+        "if sys.argv[1] == 'site' and sys.argv[2].endswith('site-1'):\n"
+        "    signal.raise_signal(signal.SIGTERM)\n"
+        f"os.execv('{NEAP}', sys.argv)\n"
+    )
+    launcher.chmod(0o755)
+    result = run_command(NEAP, "bench", *SMALL_MEMBER, "--installation", tmp_path, expected_exit_code=1)
+    # The schedule has no leave, so the driver reports the exit.
+    assert "site 1 ended with exit code 0" in result.stderr
+
+
 def test_eighth_uses_references_that_were_computed_in_parts(tmp_path):
     def compute_part(index):
         path = tmp_path / f"part-{index}"
