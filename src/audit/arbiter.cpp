@@ -25,24 +25,27 @@ Duration compute_reply_timeout(const RepeatableTask& task) {
 
 }  // namespace
 
-void Arbiter::open_dispute(SiteId origin, AuditRequest request, uint64_t local_digest) {
-  DigestsBySite digests{{origin, {request.result_digest}},
+void Arbiter::open_dispute(const AuditRequest& request, uint64_t local_digest, Callback on_reported) {
+  DigestsBySite digests{{request.origin, {request.result_digest}},
                         {context_.membership.get_local_process().site, {local_digest}}};
-  dispute_ = Dispute{context_.platform.loop.generate_random(), origin, std::move(request), std::move(digests)};
+  dispute_ = Dispute{context_.platform.loop.generate_random(), request, std::move(digests)};
   const Duration verdict_timeout = 2 * compute_reply_timeout(dispute_->request.task);
   // The verdict must not overtake this report.
   context_.send_request(catalog::ReportAudit{.program = dispute_->request.attempt.program,
                                              .attempt_number = dispute_->request.attempt.number,
                                              .dispute_id = dispute_->id,
                                              .verdict_timeout_ns = verdict_timeout.count()},
-                        [this](const catalog::Reply& /*reply*/) { request_repetitions(); });
+                        [this, on_reported = std::move(on_reported)](const catalog::Reply& /*reply*/) mutable {
+                          on_reported();
+                          request_repetitions();
+                        });
   context_.platform.reach_fault_point("audit.disputed");
 }
 
 void Arbiter::request_repetitions() {
   Dispute& dispute = *dispute_;
-  dispute.awaited_sites = {context_.membership.get_local_process().site, dispute.origin,
-                           context_.sender.find_working_peer(dispute.origin)};
+  dispute.awaited_sites = {context_.membership.get_local_process().site, dispute.request.origin,
+                           context_.sender.find_working_peer(dispute.request.origin)};
   dispute.awaited_sites.erase(kNoSite);
   for (const SiteId site : dispute.awaited_sites) {
     context_.sender.send_message(site, RepeatRequest{dispute.id, dispute.request.task});
@@ -95,7 +98,7 @@ std::string Arbiter::describe_verdict(const Verdict& verdict) const {
         microthread);
   }
   return fmt::format("{} and {} disagree on a result of {}, and no third site could run it",
-                     describe_site(view, dispute_->origin),
+                     describe_site(view, dispute_->request.origin),
                      describe_site(view, context_.membership.get_local_process().site), microthread);
 }
 
@@ -118,9 +121,10 @@ void Arbiter::close_dispute() {
   context_.send_request(
       catalog::ReportAudit{request.attempt.program, request.attempt.number, dispute_->id, verdict.finding, description},
       [](const catalog::Reply& /*reply*/) {});
+  const AttemptId attempt = request.attempt;
   dispute_.reset();
   context_.platform.reach_fault_point("audit.judged");
-  on_idle_();
+  on_verdict_(attempt, verdict.finding);
 }
 
 }  // namespace neap

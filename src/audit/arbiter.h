@@ -23,18 +23,20 @@ struct AuditContext {
 
 class Arbiter {
  public:
-  Arbiter(const AuditContext& context, Callback on_idle) : context_(context), on_idle_(std::move(on_idle)) {}
+  using VerdictHandler = std::function<void(const AttemptId& attempt, catalog::AuditFinding finding)>;
+
+  Arbiter(const AuditContext& context, VerdictHandler on_verdict)
+      : context_(context), on_verdict_(std::move(on_verdict)) {}
 
   bool is_busy() const { return dispute_.has_value(); }
-  /// Requires !is_busy(). The inputs of `request` have no references.
-  void open_dispute(SiteId origin, AuditRequest request, uint64_t local_digest);
+  /// Requires !is_busy(). The inputs of `request` have no references. `on_reported` is called after step 1.
+  void open_dispute(const AuditRequest& request, uint64_t local_digest, Callback on_reported);
   void handle_request(SiteId sender, const RepeatRequest& request);
   void handle_reply(SiteId sender, const RepeatReply& reply);
 
  private:
   struct Dispute {
     uint64_t id = 0;
-    SiteId origin = kNoSite;
     AuditRequest request;
     DigestsBySite digests;
     std::set<SiteId> awaited_sites;
@@ -46,7 +48,7 @@ class Arbiter {
   std::string describe_verdict(const Verdict& verdict) const;
 
   const AuditContext& context_;
-  Callback on_idle_;
+  VerdictHandler on_verdict_;
   std::optional<Dispute> dispute_;
   Timer timeout_timer_{context_.platform.loop};
 };

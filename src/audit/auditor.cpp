@@ -9,6 +9,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxAuditCount = 256;
+/// A verdict against an attempt ends it, but a quarantine needs this many.
+constexpr ptrdiff_t kMaxVerdictCountPerAttempt = 3;
 constexpr size_t kMaxRetainedBytes = size_t{256} << 20U;
 constexpr size_t kMaxRetainedBytesUnderPressure = size_t{16} << 20U;
 /// Two generations of a lineage log.
@@ -22,6 +24,8 @@ constexpr double kMinReportedSlowdown = 1.08;
 /// One page fault or preemption can multiply a shorter run time.
 constexpr Duration kMinComparedTime = 1ms;
 
+bool needs_idle_worker(const AuditRequest& request) { return request.required_id != 0 && !request.is_urgent; }
+
 }  // namespace
 
 Auditor::Auditor(AuditContext context, Messenger& messenger, SlownessHandler on_slowness)
@@ -34,6 +38,8 @@ Auditor::Auditor(AuditContext context, Messenger& messenger, SlownessHandler on_
                                          : context_.sender.send_message(sender.site, RepeatReply{request.dispute_id});
                           },
                           [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); },
+                          [&](const AuditReply& reply) { context_.sender.handle_reply(sender.site, reply); },
+                          [&](const AuditCancellation& cancellation) { cancel_audit(cancellation.required_id); },
                           [&](const SlownessReport& report) { on_slowness(sender.site, report); }},
                decode<AuditMessage>(message));
   });
@@ -49,18 +55,58 @@ void Auditor::stop_audits() {
 }
 
 void Auditor::set_has_idle_worker(bool has_idle_worker) {
-  if (std::exchange(has_idle_worker_, has_idle_worker) && !has_idle_worker) {
+  if (std::exchange(has_idle_worker_, has_idle_worker) == has_idle_worker) {
+    return;
+  }
+  if (!has_idle_worker) {
     idle_end_time_ = context_.platform.loop.get_time();
+  } else if (std::ranges::any_of(audits_, [](const Audit& audit) { return needs_idle_worker(audit.request); })) {
+    poll_timer_.start({}, [this] { advance_audits(); });
   }
 }
 
-void Auditor::add_audit(SiteId origin, AuditRequest request) {
-  if (audits_.size() < kMaxAuditCount && request.result_digest != kNoDigest) {
-    const TimePoint now = context_.platform.loop.get_time();
-    const bool had_idle_worker = has_idle_worker_ || now - idle_end_time_ < Duration(request.task.run_time_ns);
-    audits_.push_back({origin, std::move(request), now + kInputTimeout, had_idle_worker});
-    advance_audits();
+void Auditor::add_audit(SiteId sender, AuditRequest request) {
+  const auto get_required_id = [](const Audit& audit) { return audit.request.required_id; };
+  const bool is_required = request.required_id != 0;
+  if (request.result_digest == kNoDigest) {
+    return;
   }
+  audits_.remove_if([&](const Audit& audit) { return is_required && get_required_id(audit) == request.required_id; });
+  const Duration timeout =
+      kInputTimeout + (is_required ? compute_repetition_timeout(request.task.run_time_ns) : Duration());
+  const TimePoint now = context_.platform.loop.get_time();
+  const bool had_idle_worker = has_idle_worker_ || now - idle_end_time_ < Duration(request.task.run_time_ns);
+  audits_.insert(is_required ? std::ranges::find(audits_, 0U, get_required_id) : audits_.end(),
+                 {sender, std::move(request), now + timeout, had_idle_worker});
+  if (audits_.size() > kMaxAuditCount) {
+    audits_.pop_back();
+  }
+  advance_audits();
+}
+
+void Auditor::cancel_audit(uint64_t required_id) {
+  audits_.remove_if([=](const Audit& audit) { return audit.request.required_id == required_id; });
+  context_.executor.abandon_repetition(required_id);
+}
+
+void Auditor::send_reply(const Audit& audit, bool is_compared) {
+  if (audit.request.required_id != 0) {
+    context_.sender.send_message(audit.sender, AuditReply{audit.request.required_id, is_compared});
+  }
+}
+
+void Auditor::handle_verdict(const AttemptId& attempt, catalog::AuditFinding finding) {
+  if (finding != catalog::AuditFinding::kConfirmed) {
+    discarded_attempts_.push_back(attempt);
+    if (discarded_attempts_.size() > kMaxAuditCount) {
+      discarded_attempts_.pop_front();
+    }
+  }
+  advance_audits();
+}
+
+bool Auditor::is_obsolete(const AttemptId& attempt) const {
+  return std::ranges::count(discarded_attempts_, attempt) >= kMaxVerdictCountPerAttempt;
 }
 
 std::optional<Buffer> Auditor::find_body(const AuditRequest& request, BodyId id) const {
@@ -104,22 +150,15 @@ void Auditor::advance_audits() {
   const TimePoint now = context_.platform.loop.get_time();
   std::erase_if(outputs_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   // Each audit takes its bodies as early as possible, since the next checkpoint erases them from the replica.
-  audits_.remove_if(
-      [&](Audit& audit) { return !is_working() || (!resolve_references(audit.request) && audit.expiry_time <= now); });
-  const auto ready =
-      is_running_ || arbiter_.is_busy()
-          ? audits_.end()
-          : std::ranges::find_if(audits_, [this](Audit& audit) { return resolve_references(audit.request); });
+  const auto is_ready = [this](Audit& audit) {
+    return resolve_references(audit.request) && (has_idle_worker_ || !needs_idle_worker(audit.request));
+  };
+  audits_.remove_if([&](Audit& audit) {
+    return !is_working() || is_obsolete(audit.request.attempt) || (!is_ready(audit) && audit.expiry_time <= now);
+  });
+  const auto ready = is_running_ || arbiter_.is_busy() ? audits_.end() : std::ranges::find_if(audits_, is_ready);
   if (ready != audits_.end()) {
-    is_running_ = true;
-    auto on_result = [this, audit = *ready](std::optional<uint64_t> digest, TaskResult result) mutable {
-      is_running_ = false;
-      if (digest) {
-        compare_result(std::move(audit), *digest, result);
-      }
-      advance_audits();
-    };
-    context_.executor.add_repetition({.task = ready->request.task, .on_result = std::move(on_result)});
+    start_audit(*ready);
     audits_.erase(ready);
   }
   const size_t max_bytes =
@@ -132,16 +171,34 @@ void Auditor::advance_audits() {
   }
 }
 
+void Auditor::start_audit(const Audit& audit) {
+  is_running_ = true;
+  Repetition repetition{.task = audit.request.task, .required_id = audit.request.required_id};
+  repetition.on_result = [this, audit](std::optional<uint64_t> digest, TaskResult result) {
+    is_running_ = false;
+    digest ? compare_result(audit, *digest, result) : send_reply(audit, /*is_compared=*/false);
+    advance_audits();
+  };
+  if (needs_idle_worker(audit.request)) {
+    repetition.on_preemption = [this, audit] {
+      is_running_ = false;
+      audits_.push_front(audit);
+      poll_timer_.start(kPollInterval, [this] { advance_audits(); });
+    };
+  }
+  context_.executor.add_repetition(std::move(repetition));
+}
+
 void Auditor::compare_run_times(const Audit& audit, const TaskResult& result) {
   const uint64_t origin_time_ns = audit.request.task.run_time_ns;
   const bool is_slow = Duration(origin_time_ns) >= kMinSlowdown * Duration(result.run_time_ns);
   if (!is_slow) {
-    slow_counts_.erase(audit.origin);
+    slow_counts_.erase(audit.sender);
   }
   if (Duration(origin_time_ns) >= kMinComparedTime &&
       Duration(origin_time_ns) >= kMinReportedSlowdown * Duration(result.run_time_ns)) {
-    context_.sender.send_message(audit.origin, SlownessReport{origin_time_ns, std::max<uint64_t>(result.run_time_ns, 1),
-                                                              is_slow ? ++slow_counts_[audit.origin] : 0,
+    context_.sender.send_message(audit.sender, SlownessReport{origin_time_ns, std::max<uint64_t>(result.run_time_ns, 1),
+                                                              is_slow ? ++slow_counts_[audit.sender] : 0,
                                                               audit.had_idle_worker && result.writes.empty()});
   }
 }
@@ -155,15 +212,16 @@ void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
         outputs_[id++] = {*output, context_.platform.loop.get_time() + kOutputLifetime};
       }
     }
-    compare_run_times(audit, result);
+    request.required_id != 0 ? send_reply(audit, /*is_compared=*/true) : compare_run_times(audit, result);
     context_.platform.reach_fault_point("audit.passed");
   } else if (compute_digest(request.task.inputs) == request.input_digest) {
     ++context_.counters.audited_task_count;
     ++context_.counters.audit_mismatch_count;
-    arbiter_.open_dispute(audit.origin, std::move(request), digest);
+    arbiter_.open_dispute(request, digest, [this, audit] { send_reply(audit, /*is_compared=*/true); });
   } else {
     context_.platform.logger.warn("an audit of program {} is void: this site has other inputs than the origin",
                                   format_uid(request.attempt.program));
+    send_reply(audit, /*is_compared=*/false);
   }
 }
 

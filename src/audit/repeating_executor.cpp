@@ -15,6 +15,7 @@ constexpr int kMaxSlowdown = 20;
 constexpr Duration kMinOverdueTime = 1s;
 constexpr int kOverdueSlowdown = 4;
 constexpr Duration kOverduePollInterval = 20ms;
+constexpr Duration kPreemptionPollInterval = 10ms;
 /// Longer than the gap between the audits of large items, since a new worker first has to fault in its memory.
 constexpr Duration kIdleGroupTimeout = 15s;
 constexpr size_t kMaxOpenGroupCount = 4;
@@ -67,8 +68,16 @@ void RepeatingExecutor::begin_next_run() {
   Duration delay{};
   if (run.repetition.perturbation) {
     close_worker_groups();
-  } else if (!host_.has_idle_worker()) {
+  } else if (run.repetition.required_id == 0 && !host_.has_idle_worker()) {
     delay = kDelayFactor * Duration(run.repetition.task.run_time_ns) / std::max(get_worker_count(), 1U);
+  }
+  if (run.repetition.is_awaited()) {
+    capacity_timer_.start(std::max(last_result_time_ + kMaxDelay - loop_.get_time(), kOverduePollInterval), [this] {
+      run_->ignores_capacity = true;
+      submit_if_ready();
+    });
+  } else if (run.repetition.on_preemption) {
+    capacity_timer_.start({}, [this] { poll_preemption(); });
   }
   run_timer_.start(std::min(delay, kMaxDelay), [this] {
     run_->is_due = true;
@@ -78,7 +87,7 @@ void RepeatingExecutor::begin_next_run() {
 }
 
 void RepeatingExecutor::submit_if_ready() {
-  if (!run_ || run_->is_submitted || run_->is_fetching_module || !has_capacity()) {
+  if (!run_ || run_->is_submitted || run_->is_fetching_module || (!run_->ignores_capacity && !has_capacity())) {
     return;
   }
   if (open_worker_group()) {
@@ -96,10 +105,25 @@ void RepeatingExecutor::submit_if_ready() {
 
 void RepeatingExecutor::poll_overdue_run() {
   run_->is_overdue = true;
-  if (!has_capacity() && host_.has_ready_frames()) {
+  if (run_->repetition.required_id == 0 && !has_capacity() && host_.has_ready_frames()) {
     abandon_run();
   } else {
     overdue_timer_.start(kOverduePollInterval, [this] { poll_overdue_run(); });
+  }
+}
+
+void RepeatingExecutor::poll_preemption() {
+  if (has_capacity() || (run_->is_submitted && !host_.has_ready_frames())) {
+    capacity_timer_.start(kPreemptionPollInterval, [this] { poll_preemption(); });
+    return;
+  }
+  run_->repetition.on_result = [handler = std::move(run_->repetition.on_preemption)](auto&&...) mutable { handler(); };
+  finish_run(std::nullopt);
+}
+
+void RepeatingExecutor::abandon_repetition(uint64_t required_id) {
+  if (run_ && run_->repetition.required_id == required_id) {
+    finish_run(std::nullopt);
   }
 }
 
@@ -182,6 +206,7 @@ void RepeatingExecutor::handle_access_request(TaskId task, const abi::Access& ac
 
 void RepeatingExecutor::handle_task_result(TaskResult result) {
   if (!is_current(result.id)) {
+    last_result_time_ = loop_.get_time();
     listener_->handle_task_result(std::move(result));
     return;
   }
@@ -198,6 +223,7 @@ void RepeatingExecutor::finish_run(std::optional<uint64_t> digest, TaskResult re
   Run run = *std::exchange(run_, std::nullopt);
   run_timer_.cancel();
   overdue_timer_.cancel();
+  capacity_timer_.cancel();
   if (run.is_submitted) {
     cancel_task(run.inputs.task.id);
     close_worker_groups();  // Only this stops a running task.

@@ -2,7 +2,8 @@
 //
 // A repetition starts when a worker is idle. On a site that is never idle, it starts after a delay in proportion to its
 // run time. It runs in a worker process of its own, so that no earlier task of the program has left anything in memory.
-// Nothing retries a repetition elsewhere, so one that is overdue gives up its worker to the site's own frames.
+// Nothing retries a repetition elsewhere, so one that is overdue gives up its worker to the site's own frames. One that
+// a program waits for takes the next free worker, or else runs beside the site's long tasks.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,11 @@ struct Repetition {
   /// If set, the run arbitrates a mismatch: it starts at once, and in a new process, which has other addresses.
   std::optional<Perturbation> perturbation;
   ResultHandler on_result;
+  uint64_t required_id = 0;
+  /// If set, the run gives up its worker as soon as a frame of the site needs it, and calls only this.
+  Callback on_preemption;
+
+  bool is_awaited() const { return (required_id != 0 && !on_preemption) || perturbation; }
 };
 
 /// The site, as its repetitions see it.
@@ -44,6 +50,8 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   void set_listener(ExecutorListener* listener) override;
   /// The result handler never runs inside this call.
   void add_repetition(Repetition repetition);
+  /// Ends the current run like a failed one, if it has `required_id`.
+  void abandon_repetition(uint64_t required_id);
   /// Drops all repetitions without calling their handlers.
   void cancel_repetitions();
 
@@ -52,6 +60,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
     Repetition repetition;
     TaskInputs inputs;
     bool is_due = false;
+    bool ignores_capacity = false;
     bool is_fetching_module = false;
     bool is_submitted = false;
     bool is_overdue = false;
@@ -68,6 +77,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   void begin_next_run();
   void submit_if_ready();
   void poll_overdue_run();
+  void poll_preemption();
   void abandon_run();
   void report_wasted_run(const std::string& reason);
   bool open_worker_group();
@@ -85,8 +95,10 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   std::optional<Run> run_;
   TaskId last_task_id_ = TaskId{1} << 62U;  ///< Above the ids of the site's own tasks.
   std::deque<ProgramUid> open_groups_;      ///< Oldest first.
+  TimePoint last_result_time_;              ///< Of the site's own tasks.
   Timer run_timer_{loop_};
   Timer overdue_timer_{loop_};
+  Timer capacity_timer_{loop_};
   Timer close_timer_{loop_};
 };
 

@@ -38,8 +38,10 @@ void TerminationDetector::start_probe(uint64_t probe_id) {
 }
 
 bool TerminationDetector::is_terminated() const {
-  // A single report is a consistent snapshot. A deadlock is probed all the same, for its description.
-  const bool is_alone = reports_.size() == 1 && reports_.begin()->second.frame_count == 0;
+  // A single report is a consistent snapshot. A deadlock is probed all the same, for its description, and so is a shard
+  // that names an outstanding audit, which the probe makes urgent.
+  const bool is_alone =
+      reports_.size() == 1 && reports_.begin()->second.frame_count == 0 && reports_.begin()->second.details.empty();
   return is_balanced() && (is_alone || (probe_id_ != 0 && answer_count_ == reports_.size()));
 }
 

@@ -16,15 +16,25 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
     : graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
-      runner(owner.context_.dispatcher, owner.link_, graph, lineage, owner.context_.shared_items,
-             [this, &owner] { owner.link_.schedule_report(is_passive(), graph.get_frame_count()); }),
+      required_audits(owner.context_.dispatcher.get_audit_sender(), owner.link_, owner.key_prefix_, records,
+                      [this] { schedule_report(); }),
+      runner(owner.context_.dispatcher, owner.link_, graph, lineage, required_audits, owner.context_.shared_items,
+             [this] { schedule_report(); }),
       batch_pacer(owner.link_.get_platform().loop, owner.context_.shard) {
   lineage.set_mode(owner.context_.policy.lineage_mode);
 }
 
 bool ShardAttempt::Execution::is_passive() {
   return graph.get_ready_queue().empty() && graph.get_ready_queue().get_frees().empty() &&
-         runner.get_run_count() == 0 && !graph.has_held_frames();
+         runner.get_run_count() == 0 && !graph.has_held_frames() &&
+         (graph.get_frame_count() > 0 || !required_audits.is_pending());
+}
+
+void ShardAttempt::Execution::schedule_report() {
+  if (graph.get_frame_count() == 0) {
+    required_audits.handle_empty_shard();
+  }
+  runner.get_link().schedule_report(is_passive(), graph.get_frame_count());
 }
 
 bool ShardAttempt::Execution::has_short_task_backlog() {
@@ -89,11 +99,17 @@ void ShardAttempt::inspect_state(AttemptReport& report) {
   FrameGraph& graph = execution_->graph;
   // A passive shard must send nothing more unless it receives something.
   graph.get_items().serve_scheduled_items();
+  if (report.probe_id != 0 && graph.get_frame_count() == 0) {
+    execution_->required_audits.expedite_audits();
+  }
   report.activity.is_passive = execution_->is_passive();
   report.frame_count = graph.get_frame_count();
   if (report.probe_id != 0) {
     execution_->runner.describe_runs(report.details);
     graph.describe_waiting_frames(report.details);
+  }
+  if (report.frame_count == 0) {
+    execution_->required_audits.describe_audits(report.details);
   }
 }
 
@@ -106,7 +122,7 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   recorder_.record_envelope(sender, envelope);
   link_.count_received(envelope);
   execution_->graph.handle_message(sender, std::move(envelope.message));
-  link_.schedule_report(execution_->is_passive(), execution_->graph.get_frame_count());
+  execution_->schedule_report();
 }
 
 Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
@@ -115,12 +131,13 @@ Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
                          execution_->batch_pacer.defer_batch())) {
     return {};
   }
-  auto& [graph, lineage, runner, batch_pacer] = *execution_;
+  auto& [graph, lineage, required_audits, runner, batch_pacer] = *execution_;
   const size_t first_index = mutations.size();
   recorder_.prepare_batch(lineage);
   link_.collect_changes(mutations);
   runner.record_batch();
   graph.collect_changes(mutations);
+  required_audits.collect_changes(mutations);
   lineage.set_mode(context_.policy.lineage_mode);
   lineage.collect_changes(
       mutations, first_index,

@@ -72,11 +72,13 @@ class ShardAttempt {
     Execution(ShardAttempt& owner, const RecordMap& records, std::span<const Message> sent_messages);
 
     bool is_passive();
+    void schedule_report();
     /// Returns whether there is a backlog of tasks so short that batches would take most of the site's time.
     bool has_short_task_backlog();
 
     FrameGraph graph;
     LineageLog lineage;
+    RequiredAudits required_audits;
     FrameRunner runner;
     BatchPacer batch_pacer;
   };

@@ -107,17 +107,16 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     NEAP_ASSERT(programs_.contains(task.get_worker_group()));
     const auto [entry, is_new] = tasks_.try_emplace(task.id, loop_, task.get_worker_group());
     NEAP_ASSERT(is_new);
+    entry->second.is_audit = task.is_audit;
     entry->second.input = std::move(task);
-    queued_tasks_.push_back(entry->first);
-    start_queued_tasks();
+    queue_task(entry->first);
   }
 
   void resume_task(TaskId task, ItemSnapshot snapshot) override {
     TaskState& state = tasks_.at(task);
     NEAP_ASSERT(std::holds_alternative<std::monostate>(state.input));
     state.input = std::move(snapshot);
-    queued_tasks_.push_back(task);
-    start_queued_tasks();
+    queue_task(task);
   }
 
   void cancel_task(TaskId task) override {
@@ -148,6 +147,7 @@ class TimerDrivenExecutor final : public InProcessExecutor {
     ProgramUid program;
     /// What the next run starts or resumes with; nothing while the task is suspended.
     std::variant<std::monostate, Task, ItemSnapshot> input;
+    bool is_audit = false;
     Timer run_timer;
   };
 
@@ -170,14 +170,26 @@ class TimerDrivenExecutor final : public InProcessExecutor {
                                  (1 + std::ssize(task.followers));
   }
 
-  void start_queued_tasks() {
-    for (; running_count_ < options_.worker_count && !queued_tasks_.empty(); ++running_count_) {
-      const TaskId task = queued_tasks_.front();
-      queued_tasks_.pop_front();
-      const auto* start = std::get_if<Task>(&tasks_.at(task).input);
-      const Duration duration = start != nullptr ? draw_task_duration(*start) : draw_duration();
-      tasks_.at(task).run_timer.start(duration, [this, task, duration] { finish_run(task, duration); });
+  void queue_task(TaskId task) {
+    if (tasks_.at(task).is_audit) {
+      start_run(task);
+    } else {
+      queued_tasks_.push_back(task);
+      start_queued_tasks();
     }
+  }
+
+  void start_queued_tasks() {
+    for (; running_count_ < options_.worker_count && !queued_tasks_.empty(); queued_tasks_.pop_front()) {
+      start_run(queued_tasks_.front());
+    }
+  }
+
+  void start_run(TaskId task) {
+    ++running_count_;
+    const auto* start = std::get_if<Task>(&tasks_.at(task).input);
+    const Duration duration = start != nullptr ? draw_task_duration(*start) : draw_duration();
+    tasks_.at(task).run_timer.start(duration, [this, task, duration] { finish_run(task, duration); });
   }
 
   RunOutcome run_task(TaskId task, Duration duration) {

@@ -130,8 +130,7 @@ def check_large_record(entries):
     losses = sorted(measure_losses(entries), key=lambda loss: -loss[1])
     counters = sum_counters(entries)
     wrong_results = [entry for entry in results if entry["actual"] != entry["expected"]]
-    # Until a site is quarantined, audits may miss its errors (docs/audits.md).
-    violations = [f"P2 or P3: {entry}" for entry in wrong_results if entry["kind"] != "audited_ring"]
+    violations = [f"P2 or P3: {entry}" for entry in wrong_results]
     violations += [f"P8: {name} lost {loss_s} s" for name, loss_s in losses if loss_s > LOSS_BOUND_S]
     violations += check_isolated_faults(entries)
     first_status = next(entry for entry in entries if entry["kind"] == "status")

@@ -7,7 +7,7 @@ namespace neap {
 
 void FrameRunner::set_result_site(TaskId task, SiteId site) {
   Speculator::Speculation* speculation = speculator_.find_speculation(task);
-  (speculation != nullptr ? speculation->is_remote : runs_.at(task).is_remote) = true;
+  (speculation != nullptr ? speculation->remote_site : runs_.at(task).remote_site) = site;
   link_.add_task_site(site);
 }
 
@@ -54,7 +54,7 @@ void FrameRunner::record_run_time(const Run& run) {
   }
   const Duration frame_time(result.run_time_ns / result.get_call_count());
   mean_run_time_ = (mean_run_time_.value_or(frame_time) * 7 + frame_time) / 8;
-  if (const uint32_t microthread = run.frame.header.spec.microthread; !run.is_remote) {
+  if (const uint32_t microthread = run.frame.header.spec.microthread; run.remote_site == kNoSite) {
     peak_run_times_.resize(std::max<size_t>(peak_run_times_.size(), microthread + 1));
     const Duration run_time(result.run_time_ns);
     peak_run_times_[microthread] = std::max(run_time, (peak_run_times_[microthread] * 15 + run_time) / 16);
@@ -94,13 +94,20 @@ void FrameRunner::log_lineage(Run& run) {
 }
 
 void FrameRunner::sample_for_audit(Run& run) {
-  // An audit would attribute another site's result to this one.
-  if (run.is_remote ||
-      !audit_sampler_.count_task(run.frame.header.spec.microthread, Duration(run.result.run_time_ns)) ||
-      !dispatcher_.get_executor().is_auditable(memory_.program)) {
+  const uint32_t microthread = run.frame.header.spec.microthread;
+  const bool is_local = run.remote_site == kNoSite;
+  const SiteId origin = is_local ? dispatcher_.get_audit_sender().get_local_site() : run.remote_site;
+  const bool is_sampled = is_local && audit_sampler_.count_task(microthread, Duration(run.result.run_time_ns));
+  const bool is_required = required_audits_.is_audit_required(origin, microthread, run.result);
+  if ((!is_sampled && !is_required) || !dispatcher_.get_executor().is_auditable(memory_.program)) {
     return;
   }
-  audit_sampler_.offer_task(copy_task_inputs(run), run.result);
+  const bool is_audited = is_required && required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
+  if (is_sampled && is_audited) {
+    audit_sampler_.reduce_debt(microthread, Duration(run.result.run_time_ns));
+  } else if (is_sampled) {
+    audit_sampler_.offer_task(copy_task_inputs(run), run.result);
+  }
 }
 
 TaskInputs FrameRunner::copy_task_inputs(const Run& run) const {

@@ -47,11 +47,13 @@ FrameRunner::Run::Run(FrameRunner& runner, Frame& ready_frame, TaskId task_id)
           frame.conflicts ? *frame.conflicts : ConflictHistory()) {}
 
 FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
-                         ItemSpace& shared_items, std::function<void()> on_frame_removed)
+                         RequiredAudits& required_audits, ItemSpace& shared_items,
+                         std::function<void()> on_frame_removed)
     : dispatcher_(dispatcher),
       link_(link),
       graph_(graph),
       lineage_(lineage),
+      required_audits_(required_audits),
       on_frame_removed_(std::move(on_frame_removed)),
       memory_{graph.get_items(), shared_items, link.get_id().program,
               link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names},
@@ -160,7 +162,7 @@ void FrameRunner::confirm_speculations() {
       continue;
     }
     run.stage = Stage::kRunning;
-    run.is_remote = speculation->is_remote;
+    run.remote_site = speculation->remote_site;
     if (speculation->result) {
       handle_task_result(*std::move(speculation->result));
     }

@@ -16,6 +16,7 @@
 #include "execution/frames/speculator.h"
 #include "execution/lineage/lineage_log.h"
 #include "execution/sampling/audit_sampler.h"
+#include "execution/sampling/required_audits.h"
 
 namespace neap {
 
@@ -28,7 +29,7 @@ class FrameRunner {
  public:
   /// `on_frame_removed` is called when a frame has committed or left the shard.
   FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, LineageLog& lineage,
-              ItemSpace& shared_items, std::function<void()> on_frame_removed);
+              RequiredAudits& required_audits, ItemSpace& shared_items, std::function<void()> on_frame_removed);
   FrameRunner(const FrameRunner&) = delete;
   FrameRunner& operator=(const FrameRunner&) = delete;
   ~FrameRunner();
@@ -107,7 +108,7 @@ class FrameRunner {
     bool has_fetched = false;
     bool has_requested_access = false;
     bool is_fused = false;
-    bool is_remote = false;
+    SiteId remote_site = kNoSite;   ///< Set if the result is from another site.
     bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
@@ -159,6 +160,7 @@ class FrameRunner {
   AttemptLink& link_;
   FrameGraph& graph_;
   LineageLog& lineage_;
+  RequiredAudits& required_audits_;
   std::function<void()> on_frame_removed_;
   ProgramMemory memory_;
   ProgramOpener opener_{dispatcher_, link_, memory_};

@@ -24,7 +24,7 @@ class Speculator {
   struct Speculation {
     Task task;
     std::optional<TaskResult> result = {};
-    bool is_remote = false;  ///< The result is from another site.
+    SiteId remote_site = kNoSite;  ///< Set if the result is from another site.
   };
 
   Speculator(TaskDispatcher& dispatcher, AttemptLink& link, FrameGraph& graph, const ProgramMemory& memory)

@@ -1,12 +1,14 @@
 // Audits: another site repeats a sample of each site's tasks, and compares the results. Over Service::kAudit.
 //
 //   AuditRequest                 From the *origin*, which ran the task, to the *auditor*, usually the shard's backup.
-//                                The task commits without waiting, and an equal result gets no answer.
+//                                The task commits without waiting.
+//   AuditReply                   Answers the request of a required audit (required_audits.h). A sample gets no answer.
+//   AuditCancellation            To the auditors of a required audit, once one of them has compared the results.
 //   RepeatRequest -> RepeatReply After a mismatch, from the auditor to itself, the origin and a third site.
 //   SlownessReport               To the origin, if a task took it much longer than the auditor.
 //
-// The auditor gives its verdict to the program's coordinator and to the view (audit/arbiter.h). All of this is soft
-// state: a lost AuditRequest costs one sample.
+// The auditor gives its verdict to the program's coordinator and to the view (audit/arbiter.h). Its state is soft: a
+// lost AuditRequest costs one sample, or is repeated.
 #pragma once
 
 #include <variant>
@@ -39,6 +41,19 @@ struct AuditRequest {
   uint64_t first_output_id = 0;  ///< Of a logged task, and otherwise 0.
   uint64_t input_digest = 0;
   uint64_t result_digest = 0;
+  SiteId origin = kNoSite;   ///< After a retry or a failover, it is not the sender.
+  uint64_t required_id = 0;  ///< 0 for a sample.
+  bool is_urgent = false;    ///< Otherwise a required audit uses only an idle worker.
+};
+
+struct AuditCancellation {
+  uint64_t required_id = 0;
+};
+
+struct AuditReply {
+  uint64_t required_id = 0;
+  /// The results were equal, or the coordinator has saved their dispute. Otherwise the auditor's run failed.
+  bool is_compared = false;
 };
 
 struct RepeatRequest {
@@ -60,10 +75,13 @@ struct SlownessReport {
   bool was_auditor_available = false;
 };
 
-using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport>;
+using AuditMessage =
+    std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport, AuditReply, AuditCancellation>;
 
 inline constexpr uint64_t kNoDigest = 0;
 
+/// Returns the RepeatableTask::inputs with which a repetition must give `result`.
+Message encode_audit_inputs(TaskInputs inputs, const TaskResult& result);
 uint64_t compute_digest(const Message& message);
 /// Covers every effect of `result`, and nothing that depends on timing. A value that was damaged after its task
 /// must not look like a wrong result: a large one counts by its checksums, and a small one gives kNoDigest.

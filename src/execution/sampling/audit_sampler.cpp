@@ -13,18 +13,6 @@ constexpr Duration kMinOfferInterval = 200us;
 constexpr Duration kMaxDebt = 2s;
 constexpr size_t kMaxAuditedOutputCount = 1024;
 
-/// Makes a fused task stop where it did, instead of at a time, and drops the inputs that it did not use.
-void fix_fusion_plan(FusionPlan& plan, const FusionReport& report) {
-  plan.max_call_ns = Duration(24h).count();
-  plan.max_call_count = report.call_count;
-  plan.siblings.resize(report.sibling_count);
-  for (uint32_t index = 0; index < plan.items.size(); ++index) {
-    if (std::ranges::count(report.reads, index, &FusedRead::item_index) == 0) {
-      plan.items[index].body = Buffer::copy_from("unread");
-    }
-  }
-}
-
 }  // namespace
 
 /// If an attempt is confined to one site, no other site finds its tasks overdue, so only audits show that it is slow.
@@ -50,8 +38,8 @@ bool AuditSampler::count_task(uint32_t microthread, Duration run_time) {
   return debt->second.time_since_offer >= kMinOfferInterval;
 }
 
-void AuditSampler::offer_task(TaskInputs inputs, TaskResult& result) {
-  Task& task = inputs.task;
+void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
+  const Task& task = inputs.task;
   Debt& debt = debts_.at(task.microthread);
   debt.time_since_offer = {};
   const SiteId backup = sender_.find_working_backup(task.shard);
@@ -60,10 +48,7 @@ void AuditSampler::offer_task(TaskInputs inputs, TaskResult& result) {
     debt = {};
     return;
   }
-  if (task.is_fused()) {
-    fix_fusion_plan(task.fusion, result.fusion);
-  }
-  const Message whole_inputs = encode(inputs);
+  const Message whole_inputs = encode_audit_inputs(inputs, result);
   Message sent_inputs = whole_inputs;
   if ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count())) {
     return;
@@ -76,10 +61,15 @@ void AuditSampler::offer_task(TaskInputs inputs, TaskResult& result) {
                              .body_key_prefix = lineage_.get_bodies().get_key_prefix(),
                              .first_output_id = outputs.empty() || auditor != backup ? 0 : outputs.front()->get_tag(),
                              .input_digest = compute_digest(whole_inputs),
-                             .result_digest = compute_result_digest(result)};
+                             .result_digest = compute_result_digest(result),
+                             .origin = sender_.get_local_site()};
   sender_.send_message(auditor, request);
-  debt.run_time -= std::max(Duration(result.run_time_ns), 1ns);
+  reduce_debt(task.microthread, Duration(result.run_time_ns));
   record_audit(request, outputs.size());
+}
+
+void AuditSampler::reduce_debt(uint32_t microthread, Duration run_time) {
+  debts_.at(microthread).run_time -= std::max(run_time, 1ns);
 }
 
 bool AuditSampler::insert_references(Message& inputs) const {

@@ -20,7 +20,9 @@ class AuditSampler {
   /// To be called for every task that succeeds. Returns whether to call offer_task() for it.
   bool count_task(uint32_t microthread, Duration run_time);
   /// Requests an audit if the inputs are cheap enough. `result` has been offered to the lineage, and has not committed.
-  void offer_task(TaskInputs inputs, TaskResult& result);
+  void offer_task(const TaskInputs& inputs, TaskResult& result);
+  /// Counts an audit that the task has had for another reason.
+  void reduce_debt(uint32_t microthread, Duration run_time);
 
  private:
   struct Debt {

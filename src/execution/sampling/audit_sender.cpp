@@ -58,6 +58,9 @@ void AuditSender::handle_view_change() {
   } else if (count == 0) {
     probation_timer_.cancel();
   }
+  for (AuditListener* listener : listeners_) {
+    listener->handle_view_change();
+  }
 }
 
 bool AuditSender::draw_task(Duration run_time) {
@@ -88,16 +91,35 @@ SiteId AuditSender::find_working_backup(ShardId shard) const {
 
 SiteId AuditSender::find_working_peer(SiteId excluded_site) const {
   // The successor in id order, so that each site serves few others and over one connection.
+  return find_next_working_site(get_local_site(), {get_local_site(), excluded_site});
+}
+
+SiteId AuditSender::find_next_working_site(SiteId previous_site, const std::set<SiteId>& excluded_sites) const {
   const View& view = membership_.get_view();
-  const SiteId local_site = membership_.get_local_process().site;
-  auto site = view.sites.upper_bound(local_site);
+  auto site = view.sites.upper_bound(previous_site);
   for (size_t step = 0; step < view.sites.size(); ++step, ++site) {
     site = site == view.sites.end() ? view.sites.begin() : site;
-    if (site->first != local_site && site->first != excluded_site && is_working_site(view, site->first)) {
+    if (!excluded_sites.contains(site->first) && is_working_site(view, site->first)) {
       return site->first;
     }
   }
   return kNoSite;
+}
+
+PendingSend AuditSender::queue_request(SiteId auditor, AuditRequest request) {
+  return messenger_.await_send_capacity(auditor, Priority::kBackground, [this, auditor, request = std::move(request)] {
+    send_message(auditor, request);
+  });
+}
+
+uint64_t AuditSender::allocate_audit_id() {
+  return derive_uid({get_local_site(), membership_.get_local_process().incarnation}, ++required_audit_count_).low | 1U;
+}
+
+void AuditSender::handle_reply(SiteId auditor, const AuditReply& reply) {
+  for (AuditListener* listener : listeners_) {
+    listener->handle_reply(auditor, reply);
+  }
 }
 
 bool AuditSender::spend_budget(size_t byte_count) {

@@ -96,7 +96,7 @@ bool RunDispatcher::needs_polling() const {
 void RunDispatcher::queue_run(std::shared_ptr<TaskState> task) {
   Program& program = *task->program;
   if (program.waiting_runs.empty()) {
-    waiting_programs_.push_back(&program);
+    waiting_programs_.insert(task->start.task.is_audit ? waiting_programs_.begin() : waiting_programs_.end(), &program);
   }
   if (const Task& next = task->start.task; !next.is_audit && next.program != last_program_) {
     contended_run_count_ =
@@ -232,9 +232,10 @@ bool RunDispatcher::dispatch_first_run(Program& program, Worker*& last_worker) {
 Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, Worker* last_worker) {
   const TaskState& task = *run.task;
   const bool may_wake_worker = has_free_core() || (has_long_run_on_each_core() && is_interrupting(run));
+  const bool is_audit = task.start.task.is_audit;
   if (suspending_worker != nullptr) {
     if (suspending_worker->runs.empty()) {
-      return may_wake_worker ? suspending_worker : nullptr;
+      return may_wake_worker || is_audit ? suspending_worker : nullptr;
     }
     const bool may_move = !task.is_cancelled && task.replay_time_ns + task.run_time_ns <= kMaxTotalReplayNs;
     if (!may_move || can_hold_run(*suspending_worker, run)) {
@@ -257,7 +258,8 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
   if (may_wake_worker && !(can_share && is_site_saturated && !may_hold_long_run(*least_loaded))) {
     return workers_.acquire_idle_worker(*task.program);
   }
-  return can_share ? least_loaded : add_successor(*task.program);
+  Worker* worker = can_share ? least_loaded : add_successor(*task.program);
+  return worker == nullptr && is_audit ? workers_.acquire_idle_worker(*task.program) : worker;
 }
 
 Worker* RunDispatcher::add_successor(Program& program) {
@@ -304,7 +306,8 @@ void RunDispatcher::set_weight(Worker& worker, uint64_t weight_ns) {
 
 void RunDispatcher::append_run(Worker& worker, Run run) {
   if (worker.runs.empty()) {
-    NEAP_ASSERT(worker.predecessor != nullptr || has_free_core() || has_long_run_on_each_core());
+    NEAP_ASSERT(worker.predecessor != nullptr || has_free_core() || has_long_run_on_each_core() ||
+                run.task->start.task.is_audit);
     worker.connection.set_preempting(worker.has_loaded_module && is_interrupting(run));
     if (worker.predecessor == nullptr) {
       newly_busy_workers_.push_back(&worker);

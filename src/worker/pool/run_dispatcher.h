@@ -7,7 +7,8 @@
 //
 // A task that waits in a worker saves a wake-up of the site, but goes before more urgent ones. So while programs
 // alternate, a task of kExclusiveTaskNs fills its worker.
-// While every core has a long task, one short task may run in a further worker, which preempts one of them.
+// While every core has a long task, one short task may run in a further worker, which preempts one of them. An audit
+// that finds no worker gets a further one too.
 //
 // A suspended task resumes in the worker that holds its stack. If that worker is full and the task has barely run, the
 // task is cancelled there and replayed in another, so that tasks which suspend early do not pile up in one worker.

@@ -44,7 +44,10 @@ TEST(Audit, RepeatsOnePercentOfTheTaskTimeWithoutSendingTiles) {
     EXPECT_NEAR(
         fixture.sum_counter(&EngineCounters::audit_run_time_ns) / fixture.sum_counter(&EngineCounters::run_time_ns),
         0.01, 0.003);
-    EXPECT_LT(fixture.sum_counter(&EngineCounters::audit_sent_bytes),
+    // Each of the four sites sends the inputs of a few required audits, however long the program is.
+    const double required_count = fixture.cluster.get_simulator().get_fault_point_count("audit.required");
+    EXPECT_LE(required_count, 4 * 4);
+    EXPECT_LT(fixture.sum_counter(&EngineCounters::audit_sent_bytes) - required_count * cell_count * sizeof(int64_t),
               2048 * fixture.sum_counter(&EngineCounters::audited_task_count));
     EXPECT_EQ(fixture.sum_counter(&EngineCounters::audit_mismatch_count), 0);
     EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("lineage.task_logged") > 0, cell_count > 64);

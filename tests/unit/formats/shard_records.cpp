@@ -9,6 +9,7 @@
 #include "execution/frames/anchor_placement.h"
 #include "execution/frames/element_ranges.h"
 #include "execution/frames/frame_table.h"
+#include "execution/sampling/required_audits.h"
 #include "membership/view_delta.h"
 #include "replication/protocol.h"
 #include "replication/value_parts.h"
@@ -65,6 +66,8 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<replication::PacketContents>("PacketContents");
   types.add_decoded_type<PartedValue>("PartedValue");
   types.add_decoded_type<ProgramCoordinator::Record>("ProgramRecord");
+  types.add_decoded_type<RequiredAudits::Record>("RequiredAudit");
+  types.add_decoded_type<TaskInputs>("RequiredAuditInputs");
   types.add_decoded_type<ShardMessage>("ShardMessage");
   types.add_decoded_type<SlotValue>("SlotValue");
   types.add_decoded_type<FrameTable::TokenGroup>("TokenGroup");

@@ -1,0 +1,251 @@
+#include "execution/sampling/required_audits.h"
+
+#include <fmt/core.h>
+
+#include "memory/record_key.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Follows the attempt's key prefix, and is followed by the audit's id.
+constexpr char kKeyByte = 'A';
+constexpr size_t kMaxInputBytes = size_t{160} << 20U;
+static_assert(kMaxInputBytes < kMaxRecordBytes);
+/// A task above either limit is expensive to audit.
+constexpr Duration kMaxCheapRunTime = 5ms;
+constexpr size_t kMaxCheapInputBytes = size_t{16} << 10U;
+constexpr uint64_t kSimilarTimeRatio = 8;
+constexpr size_t kMaxFailedSiteCount = 3;
+constexpr Duration kMinUrgencyAge = 30s;
+constexpr int kUrgencyAgeFactor = 100;
+constexpr Duration kMinRetryDelay = 200ms;
+constexpr Duration kTransferTimePerByte = 80ns;
+constexpr uint32_t kMaxBackoffShift = 6;
+
+/// Returns a bit for each kind of effect of `result` that carries bytes. The lowest bit stands for the task itself.
+uint32_t compute_effect_bits(const TaskResult& result) {
+  const auto has_value = [](const auto& effect) { return !effect.value.empty(); };
+  const auto has_body = [](const ItemWrite& write) { return write.body && !write.body->empty(); };
+  uint32_t bits = 0;
+  for (const bool has_effect :
+       {std::ranges::any_of(result.writes, has_body), std::ranges::any_of(result.tokens, has_value),
+        std::ranges::any_of(result.keyed_tokens, has_value), !result.deltas.empty(), !result.outputs.empty(),
+        !result.frames.empty(), true}) {
+    bits = bits << 1U | (has_effect ? 1U : 0U);
+  }
+  return bits;
+}
+
+bool is_expensive(const RepeatableTask& task) {
+  return Duration(task.run_time_ns) > kMaxCheapRunTime || task.inputs.get_byte_count() > kMaxCheapInputBytes;
+}
+
+/// Returns how long an auditor of the origin's speed needs, with a margin.
+Duration compute_reply_time(const RepeatableTask& task) {
+  return kMinRetryDelay + Duration(task.run_time_ns) +
+         kTransferTimePerByte * static_cast<int64_t>(task.inputs.get_byte_count());
+}
+
+}  // namespace
+
+RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const std::string& key_prefix,
+                               const RecordMap& records, std::function<void()> on_change)
+    : sender_(sender), link_(link), key_prefix_(key_prefix + kKeyByte), on_change_(std::move(on_change)) {
+  sender_.add_listener(*this);
+  for (const auto& [key, value] : select_records(records, key_prefix_)) {
+    const auto id = read_key_part<uint64_t>(key, key_prefix_.size());
+    auto record = decode<Record>(value);
+    if (record.result_digest == kNoDigest) {
+      mark_audited(record);
+      ended_ids_.push_back(id);
+      continue;
+    }
+    Audit& audit = insert_audit(id, std::move(record));
+    audit.is_collected = audit.is_restored = true;
+    schedule_urgent_request(id, {});
+    link_.get_platform().reach_fault_point("audit.restored");
+  }
+}
+
+RequiredAudits::~RequiredAudits() { sender_.remove_listener(*this); }
+
+bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const {
+  // An attempt with a filter is verified as a whole.
+  if (link_.get_platform().limits->audit_fraction == 0 || link_.get_site_filter().excludes_sites() ||
+      sender_.get_view().sites.size() < 2) {
+    return false;
+  }
+  const auto audited = audited_effects_.find({origin, microthread});
+  return audited == audited_effects_.end() || (compute_effect_bits(result) & ~audited->second) != 0;
+}
+
+bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result) {
+  Record record{origin,
+                inputs.task.microthread,
+                compute_effect_bits(result),
+                {link_.get_info().module_digest, encode_audit_inputs(inputs, result), result.run_time_ns}};
+  if (is_expensive(record.task) && result.run_time_ns < kSimilarTimeRatio * max_audited_times_ns_[origin]) {
+    audited_effects_[{origin, record.microthread}] |= record.effect_bits;
+    return false;
+  }
+  if (record.task.inputs.get_byte_count() > kMaxInputBytes) {
+    return false;
+  }
+  record.input_digest = compute_digest(record.task.inputs);
+  record.result_digest = compute_result_digest(result);
+  if (record.result_digest == kNoDigest) {
+    return false;
+  }
+  insert_audit(sender_.allocate_audit_id(), std::move(record));
+  link_.get_platform().reach_fault_point("audit.required");
+  return true;
+}
+
+void RequiredAudits::mark_audited(const Record& record) {
+  audited_effects_[{record.origin, record.microthread}] |= record.effect_bits;
+  if (uint64_t& max_time_ns = max_audited_times_ns_[record.origin]; is_expensive(record.task)) {
+    max_time_ns = std::max(max_time_ns, record.task.run_time_ns);
+  }
+}
+
+RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record record) {
+  mark_audited(record);
+  Audit& audit = audits_.try_emplace(id, link_.get_platform().loop, std::move(record)).first->second;
+  const RepeatableTask& task = audit.record.task;
+  audit.has_auditor = select_auditor(audit) != kNoSite;
+  if (task.inputs.get_byte_count() <= kMaxCheapInputBytes) {
+    send_request(id, /*is_urgent=*/false);
+  }
+  schedule_urgent_request(id, std::max(kMinUrgencyAge, kUrgencyAgeFactor * Duration(task.run_time_ns)));
+  return audit;
+}
+
+void RequiredAudits::handle_empty_shard() {
+  for (const uint64_t id : std::exchange(ended_ids_, {})) {
+    journal_.erase_record(make_record_key(key_prefix_, id));
+  }
+  for (auto& [id, audit] : audits_) {
+    if (!audit.is_expedited && !audit.requests.empty() && !std::exchange(audit.is_offer_repeated, true)) {
+      send_request(id, /*is_urgent=*/false);
+    }
+  }
+}
+
+void RequiredAudits::expedite_audits() {
+  for (auto& [id, audit] : audits_) {
+    if (!std::exchange(audit.is_expedited, true)) {
+      schedule_urgent_request(id, audit.requests.empty() ? Duration() : compute_reply_time(audit.record.task));
+    }
+  }
+}
+
+SiteId RequiredAudits::select_auditor(const Audit& audit) const {
+  std::set<SiteId> excluded_sites = audit.failed_sites;
+  excluded_sites.insert(audit.record.origin);
+  if (audit.last_auditor != kNoSite) {
+    return sender_.find_next_working_site(audit.last_auditor, excluded_sites);
+  }
+  const SiteId backup = sender_.find_working_backup(link_.get_shard().get_id());
+  return backup != kNoSite && backup != audit.record.origin
+             ? backup
+             : sender_.find_next_working_site(audit.record.origin, excluded_sites);
+}
+
+void RequiredAudits::send_request(uint64_t id, bool is_urgent) {
+  Audit& audit = audits_.at(id);
+  const Record& record = audit.record;
+  const SiteId auditor = select_auditor(audit);
+  if (auditor == kNoSite || (!is_urgent && audit.requests.contains(auditor))) {
+    return;
+  }
+  audit.last_auditor = auditor;
+  audit.requests[auditor] =
+      sender_.queue_request(auditor, {.task = record.task,
+                                      .attempt = link_.get_id(),
+                                      .microthread_name = link_.get_microthread_name(record.microthread),
+                                      .input_digest = record.input_digest,
+                                      .result_digest = record.result_digest,
+                                      .origin = record.origin,
+                                      .required_id = id,
+                                      .is_urgent = is_urgent});
+}
+
+void RequiredAudits::schedule_urgent_request(uint64_t id, Duration delay) {
+  Audit& audit = audits_.at(id);
+  audit.retry_timer.start(delay, [this, id, &audit] {
+    audit.is_expedited = true;
+    if (audit.has_auditor) {
+      send_request(id, /*is_urgent=*/true);
+      const uint32_t shift = std::min(audit.urgent_request_count++, kMaxBackoffShift);
+      schedule_urgent_request(id, compute_reply_time(audit.record.task) * (1U << shift));
+    }
+  });
+}
+
+void RequiredAudits::handle_reply(SiteId auditor, const AuditReply& reply) {
+  const auto entry = audits_.find(reply.required_id);
+  if (entry == audits_.end()) {
+    return;
+  }
+  auto& [id, audit] = *entry;
+  if (!reply.is_compared) {
+    audit.failed_sites.insert(auditor);
+  }
+  if (reply.is_compared || audit.failed_sites.size() == kMaxFailedSiteCount) {
+    for (const SiteId site : std::views::keys(audit.requests)) {
+      sender_.send_message(site, AuditCancellation{id});
+    }
+    if (audit.is_restored) {
+      audit.record.task.inputs = {};
+      audit.record.result_digest = kNoDigest;
+      journal_.put_record(make_record_key(key_prefix_, id), encode(audit.record));
+      ended_ids_.push_back(id);
+    } else if (audit.is_collected) {
+      journal_.erase_record(make_record_key(key_prefix_, id));
+    }
+    audits_.erase(entry);
+  } else {
+    audit.has_auditor = select_auditor(audit) != kNoSite;
+    send_request(id, audit.urgent_request_count > 0);
+  }
+  on_change_();
+}
+
+void RequiredAudits::handle_view_change() {
+  for (auto& [id, audit] : audits_) {
+    const bool had_auditor = std::exchange(audit.has_auditor, select_auditor(audit) != kNoSite);
+    if (audit.is_expedited && (!had_auditor || !is_working_site(sender_.get_view(), audit.last_auditor))) {
+      schedule_urgent_request(id, {});
+    }
+    if (had_auditor && !audit.has_auditor) {
+      on_change_();
+    }
+  }
+}
+
+bool RequiredAudits::is_pending() const {
+  return std::ranges::any_of(std::views::values(audits_),
+                             [](const Audit& audit) { return audit.has_auditor && audit.is_expedited; });
+}
+
+void RequiredAudits::describe_audits(std::vector<std::string>& lines) const {
+  for (const auto& [id, audit] : audits_) {
+    if (audit.has_auditor) {
+      lines.push_back(fmt::format("another site has yet to audit a result of {}",
+                                  link_.get_microthread_name(audit.record.microthread)));
+    }
+  }
+}
+
+void RequiredAudits::collect_changes(std::vector<Mutation>& mutations) {
+  journal_.collect_changes(mutations);
+  for (auto& [id, audit] : audits_) {
+    if (!std::exchange(audit.is_collected, true)) {
+      mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(audit.record)});
+    }
+  }
+}
+
+}  // namespace neap

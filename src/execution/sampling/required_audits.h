@@ -1,0 +1,92 @@
+// The audits without which an attempt does not end.
+//
+// A sample can miss a site that gets every task wrong. So for each site that computes for the attempt in this shard,
+// the first task of each microthread with each kind of effect is audited; an expensive one only if the site has not yet
+// had a task of similar run time audited. Its inputs and result digest are a record of
+// the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the
+// task's effects.
+//
+// At first an audit may use only idle workers, and one with large inputs is not even sent. It becomes urgent when it is
+// a hundred times as old as its task was long, or when the shard has no frames and is probed for termination. The shard
+// is then not passive until the audit has ended, and repeats it on further sites at growing intervals. An audit holds
+// up nothing while no other site runs tasks, and is given up once the task has failed on several auditors.
+#pragma once
+
+#include "execution/attempt_link.h"
+#include "execution/sampling/audit_sender.h"
+#include "program/record_journal.h"
+
+namespace neap {
+
+class RequiredAudits final : private AuditListener {
+ public:
+  struct Record {
+    SiteId origin = kNoSite;
+    uint32_t microthread = 0;
+    uint32_t effect_bits = 0;
+    RepeatableTask task;
+    uint64_t input_digest = 0;
+    uint64_t result_digest = 0;  ///< kNoDigest once the audit has ended.
+  };
+
+  /// `key_prefix` is that of the attempt. `on_change` is called when is_pending() may have become false.
+  RequiredAudits(AuditSender& sender, AttemptLink& link, const std::string& key_prefix, const RecordMap& records,
+                 std::function<void()> on_change);
+  RequiredAudits(const RequiredAudits&) = delete;
+  RequiredAudits& operator=(const RequiredAudits&) = delete;
+  ~RequiredAudits() override;
+
+  /// Returns whether to call add_audit() for `result`, which `origin` has computed.
+  bool is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const;
+  /// Returns false if the task need not be audited after all, or cannot be, so that a later one must.
+  bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
+
+  /// To be called when the shard has no frames left. Offers each audit with small inputs to a second site.
+  void handle_empty_shard();
+  /// To be called when the attempt is about to end.
+  void expedite_audits();
+  /// Returns whether an urgent audit waits for an auditor.
+  bool is_pending() const;
+  void describe_audits(std::vector<std::string>& lines) const;
+  void collect_changes(std::vector<Mutation>& mutations);
+
+ private:
+  struct Audit {
+    Audit(EventLoop& loop, Record audit_record) : record(std::move(audit_record)), retry_timer(loop) {}
+
+    Record record;
+    bool is_collected = false;
+    bool is_restored = false;
+    bool is_offer_repeated = false;
+    bool is_expedited = false;
+    bool has_auditor = false;  ///< Whether any site can run the task now.
+    SiteId last_auditor = kNoSite;
+    uint32_t urgent_request_count = 0;
+    std::map<SiteId, PendingSend> requests;
+    std::set<SiteId> failed_sites;
+    Timer retry_timer;
+  };
+
+  void handle_reply(SiteId auditor, const AuditReply& reply) override;
+  void handle_view_change() override;
+  void mark_audited(const Record& record);
+  Audit& insert_audit(uint64_t id, Record record);
+  SiteId select_auditor(const Audit& audit) const;
+  void send_request(uint64_t id, bool is_urgent);
+  void schedule_urgent_request(uint64_t id, Duration delay);
+
+  AuditSender& sender_;
+  AttemptLink& link_;
+  std::string key_prefix_;
+  std::function<void()> on_change_;
+  /// The bits of the kinds of effects that have had an audit, by origin and microthread.
+  std::map<std::pair<SiteId, uint32_t>, uint32_t> audited_effects_;
+  std::map<SiteId, uint64_t> max_audited_times_ns_;
+  std::map<uint64_t, Audit> audits_;
+  /// Restored audits that have ended. Their records stay while the shard has frames, or else frequent rollbacks would
+  /// cost an audit of every site each.
+  std::vector<uint64_t> ended_ids_;
+  RecordJournal journal_{link_.get_shard()};
+};
+
+}  // namespace neap

@@ -1,0 +1,53 @@
+#include "audit_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(RequiredAudit, ShortProgramsAreRightAlthoughOneSiteFalsifiesEveryResult) {
+  for (const Submission& submission : {AuditFixture::make_ring(2), AuditFixture::make_ring(6, 32'768),
+                                       Submission{NEAP_MODULE_DIRECTORY "/fibonacci.so", {"9"}}}) {
+    const std::string expected_output = AuditFixture::compute_expected_output(submission);
+    uint32_t restart_count = 0;
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      AuditFixture fixture(4, SiteLimits().audit_fraction, seed, 500us);
+      fixture.break_site(seed % 4);
+      for (int count = 0; count < 3; ++count) {
+        ASSERT_EQ(fixture.run_program({submission.module_path, submission.arguments}), expected_output) << seed;
+        restart_count += fixture.count_attempts() - 1;
+      }
+    }
+    EXPECT_GT(restart_count, 0);
+  }
+}
+
+TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
+  const Submission ring = AuditFixture::make_ring(3, 8192);
+  const std::string expected_output = AuditFixture::compute_expected_output(ring);
+  uint64_t restored_count = 0;
+  for (uint64_t seed = 0; seed < 48; ++seed) {
+    AuditFixture fixture(5, SiteLimits().audit_fraction, seed + 1, 20ms);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    // Only the entry task is wrong, so its audit is the only one that can tell.
+    std::optional<size_t> origin;
+    std::optional<size_t> auditor;
+    fixture.select_error = [&](size_t index, const Task& task) {
+      std::optional<size_t>& first_index = task.is_audit ? auditor : origin;
+      const bool is_first = !first_index;
+      first_index = first_index.value_or(index);
+      return is_first && !task.is_audit;
+    };
+    const ProgramUid program = fixture.client.submit_program(ring);
+    ASSERT_TRUE(simulator.run_until([&] { return auditor.has_value(); }, 1min));
+    simulator.run_for(seed / 4 * 1500us);
+    const size_t index = seed % 2 == 0 ? *origin : *auditor;
+    seed % 4 < 2 ? fixture.cluster.kill_site(index) : fixture.cluster.stop_site(index);
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << seed;
+    restored_count += simulator.get_fault_point_count("audit.restored");
+  }
+  EXPECT_GT(restored_count, 0);
+}
+
+}  // namespace
+}  // namespace neap
