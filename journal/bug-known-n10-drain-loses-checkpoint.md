@@ -20,3 +20,6 @@ next checkpoint, which is then due after 10 s.
 **Open.** With this fix, one of five trials on real processes still ended with "a recovery lost all copies of some inputs". The cause is unknown.
 In the simulator, the same error follows if the coordinator's site is lost after it has stored the first checkpoint and before it has saved that fact.
 With the losses at least 0.5 s after that checkpoint, 150 seeds of this scenario passed.
+
+**Open.** Large parts are copied one at a time through the coordinator's link. In `Drain.AStencilContinuesWhileBothReplicasOfLargeShardsLeave`,
+leavers wait over 15 s for that, and the leave ratio rose from 0.61 to 4.17, against a limit of 1.25. Direct, parallel copies are untried.
