@@ -16,6 +16,7 @@ constexpr Duration kMaxCommitGraceTime = 5s;
 constexpr uint32_t kMaxDoublingCount = 20;
 /// A deadlock lasts until a timeout, so a frame risks one only if pinning its history has failed this often.
 constexpr uint32_t kMinStaleCountForUnorderedWaits = 3;
+constexpr Duration kUnorderedWaitTimePerStaleRun = 2ms;
 
 Permission get_permission(const abi::Access& access) {
   if (is_delta(access.mode) && !is_shared_item(access.item)) {
@@ -117,8 +118,12 @@ Transaction::Status Transaction::acquire_declared(std::span<const abi::Access> a
     }
   }
   std::ranges::sort(declared_named_reads_);
+  // Two writers deadlock at their commits if each has a read pin on what the other writes. Reservations exclude that.
+  const bool reserves_all = history_.timeout_count > 0 && std::ranges::any_of(history_.accesses, [](const auto& entry) {
+                              return entry.first.kind == ItemKind::kNamed && is_write(entry.second.mode);
+                            });
   for (const auto& [id, access] : history_.accesses) {
-    steps_.push_back({.access = access, .is_from_history = true});
+    steps_.push_back({.access = reserves_all ? abi::Access{id, AccessMode::kWrite} : access, .is_from_history = true});
   }
   return start_phase(Phase::kDeclared);
 }
@@ -249,7 +254,10 @@ bool Transaction::try_step(Item& item) {
       history_.stale_count < (pins_.is_wait_ordered(item.id) ? 1 : kMinStaleCountForUnorderedWaits)) {
     pins_.release_pins();
   }
-  if (pins_.has_named_pin() || !pins_.is_wait_ordered(item.id)) {
+  if (phase_ == Phase::kUndeclared && !pins_.is_wait_ordered(item.id)) {
+    // Such a wait is often a deadlock that stalls other frames and clients, so its timeout grows only linearly.
+    wait_timer_.start(kUnorderedWaitTimePerStaleRun * history_.stale_count, [this] { pins_.release_pins(); });
+  } else if (pins_.has_named_pin() || !pins_.is_wait_ordered(item.id)) {
     start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);
   }
   wait.needs_next_copy = needs_new_pin && wait.permission == Permission::kRead && item.state.is_revoked;

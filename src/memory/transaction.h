@@ -39,6 +39,7 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
 ///
 /// Pins are taken in ascending order of id. A wait has a timeout if it breaks that order, which could deadlock, or if a
 /// named item is pinned, for which clients may wait. Contended pins are then released, and the frame's timeout doubles.
+/// An undeclared access out of order is the likeliest deadlock, so its timeout is short and grows only linearly.
 /// A running task keeps contended read pins for twice as long as its longest stale run.
 class Transaction : private ItemWaiter {
  public:
