@@ -11,3 +11,5 @@ schedule.
 That costs an allocation and a copy for each such value that a call uses.
 
 **Test.** The case `write_through_read` of `test_call_is_independent_of_other_calls` fails on 0.3.0.
+
+**Not fixed.** A task that declares a write, but changes the item through a read view, can see that change in its replay.

@@ -92,15 +92,29 @@ void RepeatingExecutor::submit_if_ready() {
   }
   if (open_worker_group()) {
     run_->is_submitted = true;
-    run_->start_time = loop_.get_time();
-    if (!run_->repetition.perturbation) {
-      overdue_timer_.start(kMinOverdueTime + kOverdueSlowdown * Duration(run_->repetition.task.run_time_ns),
-                           [this] { poll_overdue_run(); });
-    }
+    start_overdue_timer();
+    load_timer_.start(kOverduePollInterval, [this] { poll_module_load(); });
     submit_task(run_->inputs.task);
   } else {
     fetch_module();
   }
+}
+
+void RepeatingExecutor::start_overdue_timer() {
+  run_->start_time = loop_.get_time();
+  if (!run_->repetition.perturbation) {
+    overdue_timer_.start(kMinOverdueTime + kOverdueSlowdown * Duration(run_->repetition.task.run_time_ns),
+                         [this] { poll_overdue_run(); });
+  }
+}
+
+// The task's run time does not include the module's initializers, which may take any time.
+void RepeatingExecutor::poll_module_load() {
+  if (is_loading_module(run_->inputs.task.get_worker_group())) {
+    run_timer_.start(compute_repetition_timeout(run_->repetition.task.run_time_ns), [this] { abandon_run(); });
+    start_overdue_timer();
+  }
+  load_timer_.start(kOverduePollInterval, [this] { poll_module_load(); });
 }
 
 void RepeatingExecutor::poll_overdue_run() {
@@ -223,6 +237,7 @@ void RepeatingExecutor::finish_run(std::optional<uint64_t> digest, TaskResult re
   Run run = *std::exchange(run_, std::nullopt);
   run_timer_.cancel();
   overdue_timer_.cancel();
+  load_timer_.cancel();
   capacity_timer_.cancel();
   if (run.is_submitted) {
     cancel_task(run.inputs.task.id);

@@ -76,6 +76,8 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   bool is_current(TaskId task) const { return run_ && run_->inputs.task.id == task; }
   void begin_next_run();
   void submit_if_ready();
+  void start_overdue_timer();
+  void poll_module_load();
   void poll_overdue_run();
   void poll_preemption();
   void abandon_run();
@@ -98,6 +100,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   TimePoint last_result_time_;              ///< Of the site's own tasks.
   Timer run_timer_{loop_};
   Timer overdue_timer_{loop_};
+  Timer load_timer_{loop_};
   Timer capacity_timer_{loop_};
   Timer close_timer_{loop_};
 };
