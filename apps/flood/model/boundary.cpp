@@ -23,6 +23,20 @@ double compute_cube_root(double value) {
   return root;
 }
 
+/// A peak within a step applies at the end of that step, so that no warning depends on the times of the steps.
+std::vector<double> list_step_levels_m(std::span<const BoundarySample> samples, int step_count) {
+  const auto get_time_s = [&](double step) {
+    return std::lerp(samples.front().time_s, samples.back().time_s, step / step_count);
+  };
+  std::vector<double> levels_m = {samples.front().value};
+  for (int step = 0; step < step_count; ++step) {
+    const std::vector<BoundarySample> step_samples = clip_series(samples, get_time_s(step), get_time_s(step + 1));
+    const double max_level_m = std::ranges::max(step_samples, {}, &BoundarySample::value).value;
+    levels_m.push_back(max_level_m > step_samples.front().value ? max_level_m : step_samples.back().value);
+  }
+  return levels_m;
+}
+
 }  // namespace
 
 std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples, double start_s, double end_s) {
@@ -44,10 +58,12 @@ std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples,
 }
 
 BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
-                           double end_s) {
+                           double end_s, int step_count) {
   const std::vector<BoundarySample> samples = clip_series(boundary.get_series(member.index), start_s, end_s);
   if (boundary.is_stage) {
-    return {.is_stage = true, .start_level_m = samples.front().value, .end_level_m = samples.back().value};
+    BoundaryPlan plan{.is_stage = true, .levels_m = list_step_levels_m(samples, step_count)};
+    plan.max_level_m = std::ranges::max(plan.levels_m);
+    return plan;
   }
   double volume_m3 = 0;
   for (size_t index = 1; index < samples.size(); ++index) {

@@ -116,7 +116,8 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
     plan.grid_rain = std::move(rain_quanta);
   }
   for (const Boundary& boundary : forecast.boundaries) {
-    plan.boundaries.push_back(plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s));
+    plan.boundaries.push_back(
+        plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s, window.step_count));
   }
   for (const StormTrack& storm : member.storms) {
     if (plan.peak_rain > 0) {

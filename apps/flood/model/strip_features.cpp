@@ -15,11 +15,10 @@ Depth saturate_depth(double quanta) { return static_cast<Depth>(std::clamp(quant
 
 Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, int step, Depth depth) {
   const BoundaryPlan& boundary = plan.boundaries[cell.boundary_index];
-  const double level_m = std::lerp(boundary.start_level_m, boundary.end_level_m, (step + 1.0) / plan.window.step_count);
   const int64_t inflow =
       cell.rank < boundary.inflow_cell_count ? (boundary.cell_inflow + step) / plan.window.step_count : 0;
-  const double quanta =
-      boundary.is_stage ? (level_m - cell.bed_m) * kQuantaPerMetre : static_cast<double>(depth + inflow);
+  const double quanta = boundary.is_stage ? (boundary.levels_m[step + 1] - cell.bed_m) * kQuantaPerMetre
+                                          : static_cast<double>(depth + inflow);
   return saturate_depth(quanta);
 }
 
@@ -27,7 +26,7 @@ bool is_closed_by_stage(const RoundPlan& plan, const Outlet& outlet) {
   for (size_t index = 0; outlet.closure.stage_flags != 0 && index < plan.boundaries.size(); ++index) {
     const BoundaryPlan& boundary = plan.boundaries[index];
     if (boundary.is_stage && (outlet.closure.stage_flags & get_stage_flag(index)) != 0 &&
-        std::max(boundary.start_level_m, boundary.end_level_m) > outlet.closure.level_m) {
+        boundary.max_level_m > outlet.closure.level_m) {
       return true;
     }
   }
@@ -48,7 +47,7 @@ std::span<const Feature> select_features(std::span<const Feature> features, Inte
 void StripPass::load_initial_water(int row, Interval columns) {
   const Row& entry = get_row(row);
   for (const WaterRun& run : round_.select_initial_water({row, row + 1})) {
-    const double level_m = round_.plan.boundaries[run.boundary_index].start_level_m;
+    const double level_m = round_.plan.boundaries[run.boundary_index].levels_m.front();
     const Interval part = intersect(run.columns, columns);
     for (int column = part.begin; column < part.end; ++column) {
       const Depth depth =

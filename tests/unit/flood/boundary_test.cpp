@@ -84,5 +84,25 @@ TEST_F(BoundaryTest, TideFillsAndDrainsABasinAndAPeakBetweenSamplesRaisesAWarnin
   EXPECT_THAT(format_warnings_csv(scenario, warnings), testing::HasSubstr("\n\"'=quay, \"\"east\"\"\",0.9,1,"));
 }
 
+TEST_F(BoundaryTest, StageReachesAPeakWithinARoundOrAStep) {
+  write_raster("terrain.asc", 20, 3, [](int column) { return 0.2 * column; });
+  for (const double peak_time_s : {600.0, 607.3, 615.9}) {
+    SCOPED_TRACE(peak_time_s);
+    std::string levels = "time_s,level_m\n";
+    for (int index = -11; index <= 11; ++index) {
+      levels += fmt::format("{:.1f},{}\n", peak_time_s + 60 * index, std::max(1.0, 1.5 - 0.25 * std::abs(index)));
+    }
+    write_file("stage.csv", levels);
+    run_scenario(R"(
+        duration_s = 1200
+        warning_depths_m = []
+        closed_edges = ["north", "south", "east"]
+        stage = [{edge = "west", file = "stage.csv"}]
+        gauge = [{name = "quay", point = [5, 15], warning_depths_m = [1.499]}])");
+    EXPECT_NEAR(max_depths_m[0], 1.5, 1e-4);
+    EXPECT_THAT(list_flood_warnings(scenario, result), testing::SizeIs(1));
+  }
+}
+
 }  // namespace
 }  // namespace flood
