@@ -134,7 +134,9 @@ def test_tile_that_has_become_smaller_is_refused(tmp_path):
     assert "has 20 x 10 cells, but the mosaic declares 20 x 20" in run_terrain(tmp_path, "mosaic.vrt", 1)["error"]
 
 
-@pytest.mark.parametrize("driver, name", [("AAIGrid", "a.asc"), ("EHdr", "a.bil"), ("XYZ", "a.xyz")])
+@pytest.mark.parametrize(
+    "driver, name", [("AAIGrid", "a.asc"), ("EHdr", "a.bil"), ("XYZ", "a.xyz"), ("GTiff", "a.tif")]
+)
 def test_projection_file_declares_the_elevation_unit(tmp_path, driver, name):
     write_tile(tmp_path / name, system="", driver=driver)
     arcinfo = "Projection UTM\nZone 13\nDatum NAD83\nUnits METERS\nZunits {}\nParameters\n"
@@ -146,6 +148,30 @@ def test_projection_file_declares_the_elevation_unit(tmp_path, driver, name):
     ]:
         (tmp_path / "a.prj").write_text(text)
         assert read_elevations_m(tmp_path, name) == pytest.approx([expected_m], abs=1e-3)
+
+
+@pytest.mark.parametrize("driver, name, projection_name", [("GTiff", "a.tif", "a.prj"), ("GSAG", "A.GRD", "A.PRJ")])
+def test_projection_file_declares_the_cell_unit_alone_and_in_a_mosaic(tmp_path, driver, name, projection_name):
+    write_level_terrain(tmp_path / name, "", (2_000_000, 600_000), 100, driver)
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), [str(tmp_path / name)])
+    (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,0\n")
+    settings = "rainfall = 'rain.csv'\nvertical_unit = 'foot'"
+    wkt = parse_system("EPSG:2264").ExportToWkt(["FORMAT=WKT1_ESRI"])
+    for terrain in (name, "mosaic.vrt"):
+        (tmp_path / projection_name).write_text(wkt)
+        run_basin(tmp_path, settings, terrain)
+        summary = json.loads((tmp_path / "output" / "summary.json").read_text())
+        assert summary["cell_width_m"] == pytest.approx(30.48, abs=1e-3)
+        (tmp_path / projection_name).write_text(wkt[:100])
+        assert f"{projection_name} is not a projection" in run_basin(tmp_path, settings, terrain, 1)["error"]
+
+
+def test_mosaic_with_different_projection_files_is_refused(tmp_path):
+    tiles = [write_tile(tmp_path / f"{index}.tif", system="", west=500_000 + 200 * index) for index in range(2)]
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), tiles)
+    for index, system in enumerate(["EPSG:26913", "EPSG:26914"]):
+        (tmp_path / f"{index}.prj").write_text(parse_system(system).ExportToWkt(["FORMAT=WKT1_ESRI"]))
+    assert "but that of another source is" in run_terrain(tmp_path, "mosaic.vrt", 1)["error"]
 
 
 def test_vertical_system_of_depths_is_refused(tmp_path):

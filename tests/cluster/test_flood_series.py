@@ -28,6 +28,9 @@ def format_series(column, values):
         "time_s,timestamp,rain_mm_per_h\n0,2027-01-13T05:00Z,70\n3600,2027-01-13T06:00Z,10\n7200,2027-01-13T07:00Z,40",
         REMARKS + '0,10,"cleaned,\n""new"" funnel\n\n2 bolts"\n3600,40,\n',
         REMARKS + '0,10,"C:\\"\n3600,40,5" funnel\n',
+        'time_s,funnel,rim,rain_mm_per_h,wind\n0,5",6",10,3\n3600,5",6",40,3\n',
+        "time_s,rain_mm_per_h,wind,remark\n0,10.0,3.5,a\n3600,40.0,3.5\n7200,0.0,,b\n",
+        "time_s,rain_mm_per_h,total_mm\n0,10.0\n3600,40.0\n7200,0.0,50.0\n",
         REMARKS + "0,10.0,1,\n3600,40,1,\n",
         '"A title\n"remark\n(free text)",time_s,"Rain\n(mm/h)"\n"a\nb",0,10\n,3600, "40" \n',
         TIMESTAMPS + "2027-01-13 02:00-04:00,10\n2027-01-13 02:00-05:00,40\n",
@@ -44,6 +47,8 @@ def test_series_gives_the_same_rain(tmp_path, text):
     [
         (RAIN, REMARKS + "0,0.0,start\n3600,1,250,\n", ":3: the row has 4 fields, but the header has 3"),
         (RAIN, REMARKS + "0,12,5,\n3600,7,5,\n", ":2: the row has 4 fields, but the header has 3"),
+        (RAIN, REMARKS + "0,9.0,3.5\n1800,3.5\n3600,9.0,3.5\n", ":3: the row has 2 fields, but another row has 3"),
+        (RAIN, "time_s;rain_mm_per_h;a;b\n0;9;3,5;1\n1800;3,5;1\n3600;9;3,5;1\n", ":3: the row has 3 fields"),
         (RAIN, REMARKS + "0,0\n3600,1,250\n", ":3: the row has 3 fields, but another row has 2"),
         (RAIN, REMARKS + '0,10,"\n1800,90,"\n3600,10,\n', ":2: a quoted field includes the following rows"),
         (RAIN, REMARKS + '0,10,"a\nb"\n3600,,\n', ":4: rain_mm_per_h is missing"),

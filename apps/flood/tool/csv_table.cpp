@@ -44,6 +44,11 @@ std::string normalize_name(std::string_view name) {
   return normalized;
 }
 
+bool is_number(const std::string& field) {
+  double number = 0;
+  return absl::SimpleAtod(absl::StrReplaceAll(field, {{",", "."}}), &number);
+}
+
 /// Is true if the two fields would be one number without the comma between them.
 bool may_be_split_number(const std::string& first, const std::string& second) {
   static const std::regex kPattern(R"([-+]?(\d+,\d+([eE][-+]?\d+)?|\d{1,3},\d{3}\.\d*))");
@@ -114,6 +119,7 @@ CsvTable::CsvTable(const std::filesystem::path& path, std::span<const ColumnName
           path_, line_number);
     }
   }
+  check_omitted_fields();
 }
 
 std::optional<size_t> CsvTable::parse_header(std::string_view text, std::span<const ColumnNames> columns) {
@@ -181,6 +187,22 @@ void CsvTable::check_split_numbers() const {
   }
 }
 
+/// A value that is omitted together with its delimiter moves the number of the next column into its field.
+void CsvTable::check_omitted_fields() const {
+  std::vector<std::pair<size_t, size_t>> counts(rows_.size());
+  std::ranges::transform(rows_, counts.begin(),
+                         [](const Row& row) { return std::pair(row.trailing_number_count, row.field_count); });
+  const auto median = counts.begin() + std::ssize(counts) / 2;
+  std::ranges::nth_element(counts, median);
+  const auto [expected_number_count, expected_field_count] = *median;
+  for (const Row& row : rows_) {
+    if (row.trailing_number_count < expected_number_count && row.field_count < expected_field_count) {
+      throw_error("{}:{}: the row has {} fields, but another row has {}; keep the '{}' of each empty field", path_,
+                  row.line_number, row.field_count, expected_field_count, delimiter_);
+    }
+  }
+}
+
 void CsvTable::check_single_column(const ColumnNames& names) const {
   const auto is_match = [&](const std::string& field) {
     return std::ranges::count(names, normalize_name(field), normalize_name) > 0;
@@ -200,11 +222,11 @@ void CsvTable::parse_row(const CsvRecord& record, size_t line_number) {
                 line_number, fields.size(), header_.fields.size(), delimiter_);
   }
   Row& row = rows_.emplace_back(Row{.line_number = line_number, .field_count = record.field_count});
-  if (const size_t count = std::ranges::max(field_indexes_) + 2; delimiter_ == ',' && fields.size() >= count) {
-    const std::span leading_fields = std::span(fields).first(count);
-    double number = 0;
-    row.may_have_split_number = absl::SimpleAtod(leading_fields.back(), &number) &&
-                                std::ranges::adjacent_find(leading_fields, may_be_split_number) != leading_fields.end();
+  const auto trailing_fields = std::span(fields).subspan(std::min(std::ranges::max(field_indexes_) + 1, fields.size()));
+  row.trailing_number_count = std::ranges::find_if_not(trailing_fields, is_number) - trailing_fields.begin();
+  if (delimiter_ == ',' && row.trailing_number_count > 0) {
+    const std::span leading_fields = std::span(fields).first(std::ranges::max(field_indexes_) + 2);
+    row.may_have_split_number = std::ranges::adjacent_find(leading_fields, may_be_split_number) != leading_fields.end();
   }
   fields.resize(header_.fields.size());
   for (size_t column = 0; column < field_indexes_.size(); ++column) {

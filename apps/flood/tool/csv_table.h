@@ -20,8 +20,9 @@ class CsvTable {
 
   struct Row {
     size_t line_number = 0;
-    std::vector<std::string> fields;  ///< Of the requested columns, trimmed and not empty.
-    size_t field_count = 0;           ///< In the file.
+    std::vector<std::string> fields;   ///< Of the requested columns, trimmed and not empty.
+    size_t field_count = 0;            ///< In the file.
+    size_t trailing_number_count = 0;  ///< The consecutive numbers after the last requested column.
     bool may_have_split_number = false;
   };
 
@@ -46,6 +47,7 @@ class CsvTable {
   void check_quotes(const CsvRecord& record, std::string_view text, size_t line_number) const;
   void parse_row(const CsvRecord& record, size_t line_number);
   void check_split_numbers() const;
+  void check_omitted_fields() const;
 
   std::string path_;
   char delimiter_ = ',';

@@ -9,6 +9,7 @@
 #include "tool/file_integrity.h"
 #include "tool/gdal_support.h"
 #include "tool/netcdf_grid.h"
+#include "tool/projection_file.h"
 #include "tool/raster_unit.h"
 #include "tool/text_grid.h"
 
@@ -65,18 +66,6 @@ InputRaster open_netcdf_raster(const std::filesystem::path& path) {
   return raster;
 }
 
-/// GDAL's XYZ driver ignores a projection file.
-void read_xyz_projection(const std::filesystem::path& path, InputRaster& raster) {
-  CPLStringList lines(CSLLoad(path.c_str()));
-  OGRSpatialReference& system = raster.reference_system.emplace();
-  if (system.importFromESRI(lines.List()) != OGRERR_NONE) {
-    reject_projection_file(path);
-  }
-  system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
-  raster.georeference.projection_wkt = format_wkt(system);
-  raster.unit = combine_with_vertical_unit(raster.unit, &system);
-}
-
 }  // namespace
 
 InputRaster open_input_raster(const std::filesystem::path& path) {
@@ -91,11 +80,9 @@ InputRaster open_input_raster(const std::filesystem::path& path) {
     raster.georeference.nodata_value = nodata;
   }
   raster.unit = read_raster_unit(*dataset);
-  const std::filesystem::path projection_path = std::filesystem::path(path).replace_extension(".prj");
-  if (const OGRSpatialReference* system = dataset->GetSpatialRef()) {
-    raster.reference_system = *system;
-  } else if (std::string_view(dataset->GetDriverName()) == "XYZ" && exists(projection_path)) {
-    read_xyz_projection(projection_path, raster);
+  raster.reference_system = read_reference_system(*dataset);
+  if (raster.reference_system && dataset->GetSpatialRef() == nullptr) {
+    raster.georeference.projection_wkt = format_wkt(*raster.reference_system);
   }
   raster.read_values = [dataset, &band] {
     check_raster_files(*dataset);

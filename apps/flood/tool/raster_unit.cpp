@@ -9,6 +9,7 @@
 #include "tool/binary_file.h"
 #include "tool/error.h"
 #include "tool/gdal_support.h"
+#include "tool/projection_file.h"
 #include "tool/terrain_units.h"
 
 namespace flood {
@@ -28,9 +29,8 @@ std::string combine_units(const std::string& first, const std::string& second) {
 /// GDAL ignores the entry Zunits of an ArcInfo projection file.
 std::string read_arcinfo_unit(GDALDataset& dataset) {
   CPLStringList paths(dataset.GetFileList());
-  if (const auto path = std::filesystem::path(dataset.GetDescription()).replace_extension(".prj");
-      std::string_view(dataset.GetDriverName()) == "XYZ" && exists(path)) {
-    paths.AddString(path.c_str());
+  if (const auto path = find_unread_projection_file(dataset)) {
+    paths.AddString(path->c_str());
   }
   for (int index = 0; index < paths.size(); ++index) {
     if (const std::string name = absl::AsciiStrToLower(paths[index]);
@@ -80,7 +80,8 @@ std::string read_unit_recursively(GDALDataset& dataset, std::set<std::filesystem
   } else if (unit.empty() || !rescales_sources(dataset)) {
     unit = combine_units(unit, read_source_unit(dataset, visited_paths));
   }
-  return combine_with_vertical_unit(unit, dataset.GetSpatialRef());
+  const std::optional<OGRSpatialReference> system = read_reference_system(dataset);
+  return combine_with_vertical_unit(unit, system ? &*system : nullptr);
 }
 
 }  // namespace
