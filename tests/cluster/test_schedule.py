@@ -47,12 +47,12 @@ class Desktop:
         self._directory = directory
         self.process = None
 
-    def start_site(self):
+    def start_site(self, time_zone="Europe/Berlin"):
         environment = {
             "LD_PRELOAD": str(self._directory / "clock.so"),
             "CLOCK_FILE": str(self._directory / "clock"),
             "STALL_FILE": str(self.stall_path),
-            "TZ": "Europe/Berlin",
+            "TZ": time_zone,
         }
         options = ["--listen", self.address, "--data-dir", self.data_directory, "--control-socket", self.control_socket]
         with self.log_path.open("a") as log:

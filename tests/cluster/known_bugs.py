@@ -1,0 +1,27 @@
+"""Expected failures for the open bugs in the README's known issues."""
+
+import time
+
+import pytest
+
+
+class KnownBugError(Exception):
+    """Raised only by verify_promise(), so that a failed setup is not an expected failure."""
+
+
+def mark_known_bug(slug):
+    """Marks a test that must raise KnownBugError. Remove the mark with the fix of the bug."""
+    return pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"journal/bug-{slug}.md")
+
+
+def verify_promise(is_kept, message):
+    if not is_kept:
+        raise KnownBugError(message)
+
+
+def poll_condition(predicate, timeout_s):
+    """Returns whether `predicate` became true within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := predicate()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return bool(value)

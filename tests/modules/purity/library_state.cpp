@@ -1,0 +1,49 @@
+// Cases whose results depend on state that a worker does not reset. See case_program.h for the arguments.
+#include <cstring>
+#include <iostream>
+#include <numeric>
+
+#include "case_program.h"
+
+namespace {
+
+uint64_t exchange_precision(const CaseTask& /*task*/) { return static_cast<uint64_t>(std::cout.precision(2)); }
+
+uint64_t sum_table_after_printing(const CaseTask& task) {
+  [[maybe_unused]] static const bool kWasSynchronized = std::ios::sync_with_stdio(false);
+  static const std::vector<uint32_t> kTable(4000, 1);
+  std::cout << "the index of this task is " << task.index << '\n' << std::flush;
+  return std::accumulate(kTable.begin(), kTable.end(), uint64_t{0});
+}
+
+struct Sample {
+  std::optional<uint64_t> value;
+  uint64_t counts[2];  // NOLINT(modernize-avoid-c-arrays)
+};
+
+void verify_unused_storage(neap::Read<Sample> sample) {
+  uint64_t word = 0;
+  std::memcpy(&word, sample.data(), sizeof(word));
+  if (word != 0) {
+    throw std::runtime_error("the storage of the empty optional is not zero");
+  }
+}
+
+uint64_t store_empty_optional(const CaseTask& task) {
+  const auto item = task.context.create_item<Sample>(1);
+  Sample* const sample = task.context.write(item).data();
+  sample->value = 1;
+  hide_pointer(sample)->value.reset();
+  task.context.spawn<verify_unused_storage>(item);
+  return 1;
+}
+
+const CaseTable kCases = {
+    {"precision", exchange_precision},
+    {"static_table", sum_table_after_printing},
+    {"empty_optional", store_empty_optional},
+};
+
+}  // namespace
+
+void neap_main(neap::Context& context, const neap::Arguments& arguments) { start_case<kCases>(context, arguments); }
