@@ -183,7 +183,8 @@ def test_loss_raster_is_read_in_its_unit(tmp_path):
     write_tile(tmp_path / "terrain.tif")
     (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,10\n")
     settings = "rainfall = 'rain.csv'\ninfiltration_mm_per_h = 'loss.tif'"
-    write_tile(tmp_path / "loss.tif", "mm/day")
-    assert run_basin(tmp_path, settings)["max_depth_m"] == pytest.approx(0.02 - 0.1 / 12, abs=1e-4)
+    for unit, system in [("mm/day", "EPSG:26913"), ("mm/day", "EPSG:26913+5703"), ("mm per day", "EPSG:26913")]:
+        write_tile(tmp_path / "loss.tif", unit, system)
+        assert run_basin(tmp_path, settings)["max_depth_m"] == pytest.approx(0.02 - 0.1 / 12, abs=1e-4)
     write_tile(tmp_path / "loss.tif", "percent")
     assert "the unit is percent" in run_basin(tmp_path, settings, exit_code=1)["error"]

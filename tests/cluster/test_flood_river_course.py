@@ -119,3 +119,33 @@ def test_closed_edge_applies_behind_a_nodata_border(tmp_path, edges, wedge_slope
     assert run_terrain(tmp_path, elevations, f"rainfall = 'series.csv'\nclosed_edges = {edges}") is None
     outflow = float(list(read_last_row(tmp_path / "output/outflow.csv").values())[-1])
     assert (outflow == 0) == ("south" in edges)
+
+
+def run_inflows(directory, elevations, rows):
+    """Returns the final discharge in the channel's southern reach with an inflow in each row, or the error."""
+    settings = "gauge = [{name = 'section', line = [[250, 100], [190, 100]]}]\n"
+    for row in rows:
+        settings += f"[[inflow]]\nline = {[[x, 895 - 10 * row] for x in (185, 255)]}\nfile = 'series.csv'\n"
+    error = run_terrain(directory, elevations, settings)
+    return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"])
+
+
+def test_lateral_inflow_leaves_a_distributary_open(tmp_path):
+    elevations = make_plain()
+    elevations[25:29, :20] -= 3 + 0.03 * numpy.arange(20, 0, -1)
+    assert 0 < run_inflows(tmp_path, elevations, [0, 55]) < 30
+
+
+@pytest.mark.parametrize("rows", [[10, 70], [70, 10]])
+def test_inflows_near_both_ends_of_a_level_channel_are_refused(tmp_path, rows):
+    assert "which end is upstream" in str(run_inflows(tmp_path, make_plain(0), rows))
+
+
+def test_stage_edge_that_omits_a_low_coast_is_refused(tmp_path):
+    elevations = numpy.ones((30, 30))
+    elevations[-2:] = elevations[-8:, 12:] = numpy.nan
+    (tmp_path / "tide.csv").write_text("time_s,level_m\n0,0\n12000,2\n")
+    settings = "stage = [{edge = 'south', file = 'tide.csv'}]"
+    assert "omits the terrain below the stage" in str(run_terrain(tmp_path, elevations, settings))
+    elevations[:, 12:] += 2
+    assert run_terrain(tmp_path, elevations, settings) is None

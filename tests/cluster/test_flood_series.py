@@ -31,6 +31,8 @@ def format_series(column, values):
         'time_s,funnel,rim,rain_mm_per_h,wind\n0,5",6",10,3\n3600,5",6",40,3\n',
         "time_s,rain_mm_per_h,wind,remark\n0,10.0,3.5,a\n3600,40.0,3.5\n7200,0.0,,b\n",
         "time_s,rain_mm_per_h,total_mm\n0,10.0\n3600,40.0\n7200,0.0,50.0\n",
+        "time_s,timestamp,rain_mm_per_h\n0,0600,10\n3600,0700,40\n",
+        "time_s,timestamp,rain_mm_per_h\n0,06:00,10\n3600,07:00,40\n",
         REMARKS + "0,10.0,1,\n3600,40,1,\n",
         '"A title\n"remark\n(free text)",time_s,"Rain\n(mm/h)"\n"a\nb",0,10\n,3600, "40" \n',
         TIMESTAMPS + "2027-01-13 02:00-04:00,10\n2027-01-13 02:00-05:00,40\n",

@@ -68,7 +68,8 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
   const TomlReader reader(table, {"file"}, {"point", "line", "edge"});
   const Terrain& terrain = scenario.terrain;
   Boundary boundary{.is_stage = is_stage, .min_bed_m = kWallBed};
-  std::vector<Cell> cells = read_location(reader, terrain).cells;
+  const Location location = read_location(reader, terrain);
+  std::vector<Cell> cells = location.cells;
   for (const Cell cell : cells) {
     boundary.min_bed_m = std::min<double>(boundary.min_bed_m, terrain.get_bed_m(cell));
     for (const size_t index : outline.find_faces(cell, 0)) {
@@ -86,6 +87,14 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
     if (const size_t count = other.series.size();
         count > 1 && boundary.series.size() > 1 && boundary.series.size() != count) {
       reader.reject_value("file", fmt::format("one path, or {} as another boundary has", count));
+    }
+  }
+  for (const Cell cell : location.omitted_cells) {
+    if (is_stage && terrain.get_bed_m(cell) < boundary.get_max_value()) {
+      throw_error(
+          "{}: the edge is behind an uneven NODATA border, and omits the terrain below the stage at {}; "
+          "replace edge with a line along the coast",
+          TomlReader::describe_source(table.source()), describe_cell(terrain, cell));
     }
   }
   if (!is_stage) {
@@ -142,7 +151,7 @@ void close_faces_behind_nodata(const Terrain& terrain, const std::set<std::strin
       }
     }
     // The steps of a wedge face along the edge. The first and the last cell belong to the adjacent edges too.
-    const std::vector<Cell> cells = list_edge_cells(terrain, name);
+    const std::vector<Cell> cells = trace_edge(terrain, name).cells;
     for (size_t cell_index = 1; cell_index + 1 < cells.size(); ++cell_index) {
       for (const size_t index : outline.find_faces(cells[cell_index], 0)) {
         if (faces[index].normal != move_cell({}, normal, -1)) {
@@ -187,9 +196,10 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
     const bool is_on_outline = std::ranges::any_of(kDirections, [&](Cell direction) {
       return !is_domain_bed(sample_bed_m(scenario.terrain, move_cell(lowest_cells[index], direction)));
     });
-    const RiverEnds ends = is_on_outline ? RiverEnds{}
-                                         : find_river_ends(scenario.terrain, lowest_cells[index], stages, outline,
-                                                           TomlReader::describe_source(inflow_tables[index]->source()));
+    const RiverEnds ends = is_on_outline
+                               ? RiverEnds{}
+                               : find_river_ends(scenario.terrain, lowest_cells[index], lowest_cells, stages, outline,
+                                                 TomlReader::describe_source(inflow_tables[index]->source()));
     close_upstream_faces(boundaries[index], boundaries, ends, outline);
   }
   add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);

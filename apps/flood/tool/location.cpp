@@ -102,7 +102,7 @@ Location locate_edge(const TomlReader& reader, const Terrain& terrain) {
   if (!find_edge(terrain, name)) {
     reader.reject_value("edge", kEdgeSyntax);
   }
-  return {list_edge_cells(terrain, name)};
+  return trace_edge(terrain, name);
 }
 
 }  // namespace
@@ -151,7 +151,7 @@ Cell get_edge_normal(const Terrain& terrain, std::string_view name) {
   return {outer.columns.begin - inner.columns.begin, outer.rows.begin - inner.rows.begin};
 }
 
-std::vector<Cell> list_edge_cells(const Terrain& terrain, std::string_view name) {
+Location trace_edge(const Terrain& terrain, std::string_view name) {
   const auto [columns, rows] = find_edge(terrain, name).value_or(Box{});
   const Cell normal = get_edge_normal(terrain, name);
   const int max_offset = normal.row != 0 ? terrain.grid.row_count : terrain.grid.column_count;
@@ -180,13 +180,15 @@ std::vector<Cell> list_edge_cells(const Terrain& terrain, std::string_view name)
       }
     }
   }
-  std::vector<Cell> edge_cells;
+  Location location;
   for (size_t index = 0; index < cells.size(); ++index) {
     if (is_on_edge[index]) {
-      edge_cells.push_back(cells[index]);
+      location.cells.push_back(cells[index]);
+    } else if (min_offset > 0 && offsets[index] < max_offset) {
+      location.omitted_cells.push_back(cells[index]);
     }
   }
-  return edge_cells;
+  return location;
 }
 
 }  // namespace flood

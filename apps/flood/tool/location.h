@@ -15,6 +15,8 @@ struct Location {
   std::vector<Cell> cells;  ///< Distinct, in the domain, and in their order along a line. There is at least one.
   /// For a line, the faces along it. Discharge is positive if the line runs from the left bank to the right bank.
   std::vector<Probe> section;
+  /// Of an edge that is wholly behind NODATA: the outermost cells that are too far from it to be in `cells`.
+  std::vector<Cell> omitted_cells;
 };
 
 /// Reads whichever of the keys `point`, `line` and `edge` the table has.
@@ -27,7 +29,7 @@ std::string describe_cell(const Terrain& terrain, Cell cell);
 std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance = 0);
 /// Returns the domain's outermost cells along the valid edge `name`. They follow the terrain behind a NODATA border, or
 /// behind the narrow wedge that a reprojection leaves.
-std::vector<Cell> list_edge_cells(const Terrain& terrain, std::string_view name);
+Location trace_edge(const Terrain& terrain, std::string_view name);
 /// Returns the direction that leaves the raster through the valid edge `name`.
 Cell get_edge_normal(const Terrain& terrain, std::string_view name);
 inline constexpr std::array<std::string_view, 4> kEdgeNames = {"west", "east", "north", "south"};

@@ -1,6 +1,7 @@
 #include "tool/rain_unit.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <map>
 
@@ -11,7 +12,7 @@ std::optional<RainUnit> find_rain_unit(const std::string& unit) {
                                                           {"m", 1000}, {"in", 25.4}, {"inch", 25.4}, {"inches", 25.4}};
   static const std::map<std::string, double> kDurationsS = {{"s", 1},       {"min", 60},  {"h", 3600},   {"hr", 3600},
                                                             {"hour", 3600}, {"d", 86400}, {"day", 86400}};
-  std::string key = absl::AsciiStrToLower(unit);
+  std::string key = absl::StrReplaceAll(absl::AsciiStrToLower(unit), {{" per ", "/"}, {"_per_", "/"}});
   std::erase_if(key,
                 [](char character) { return std::string_view(" []()^*.").find(character) != std::string_view::npos; });
   for (const auto& [depth, depth_mm] : kDepthsMm) {

@@ -1,6 +1,7 @@
 #include "tool/raster_file.h"
 
 #include <cmath>
+#include <regex>
 
 #include "tool/error.h"
 #include "tool/gdal_support.h"
@@ -66,19 +67,28 @@ void check_same_grid(const InputRaster& raster, const Terrain& terrain) {
   }
 }
 
-double get_unit_scale(const std::string& unit, RasterQuantity quantity) {
+double get_unit_scale(const InputRaster& raster, RasterQuantity quantity) {
+  const bool is_rate = quantity == RasterQuantity::kRateMmPerH;
+  std::string unit = raster.unit;
+  // The last alternative is the unit of the vertical system, which does not apply to a rate.
+  if (const size_t offset = unit.rfind(" or "); offset != std::string::npos && raster.reference_system &&
+                                                raster.reference_system->IsVertical() != 0 &&
+                                                (is_rate || parse_unit(unit.substr(offset + 4)) == Unit::kMetre)) {
+    unit.resize(offset);
+  }
   // A raster of any quantity that was derived from the terrain may keep the terrain's unit.
   if (unit.empty() || parse_unit(unit) == Unit::kMetre) {
     return 1;
   }
-  const bool is_rate = quantity == RasterQuantity::kRateMmPerH;
   const std::optional<RainUnit> rain_unit = find_rain_unit(unit);
   if (is_rate && rain_unit && rain_unit->is_rate) {
     return rain_unit->scale;
   }
   // The name of a datum may follow, as in "m AOD".
-  if (is_rate || rain_unit || parse_unit(unit.substr(0, unit.find(' '))) != Unit::kMetre ||
-      unit.find(" or ") != std::string::npos) {
+  static const std::regex kJoinedDatumPattern(R"(m(\+ ?\w{1,9}|a?od|am?sl|ahd|nap))", std::regex::icase);
+  const bool is_metre =
+      parse_unit(unit.substr(0, unit.find(' '))) == Unit::kMetre || std::regex_match(unit, kJoinedDatumPattern);
+  if (is_rate || rain_unit || !is_metre || unit.find(" or ") != std::string::npos) {
     throw_error("the unit is {}, but must be {}; convert the values with gdal_calc.py", unit,
                 is_rate ? "a rate such as mm/h" : "metres");
   }
@@ -138,7 +148,7 @@ std::vector<double> read_raster_on_terrain(const std::string& description, const
   run_input_reader(description, warnings, [&] {
     const InputRaster raster = open_input_raster(path);
     check_same_grid(raster, terrain);
-    const double scale = get_unit_scale(raster.unit, quantity);
+    const double scale = get_unit_scale(raster, quantity);
     values = raster.read_values();
     std::ranges::for_each(values, [scale](double& value) { value *= scale; });
   });

@@ -148,7 +148,8 @@ std::pair<float, float> measure_relief_m(const Terrain& terrain, Cell centre, in
 }
 
 /// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined.
-std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second) {
+std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
+                                   std::span<const ChannelEnd> other_inflows) {
   std::vector<Cell> course(first.path.rbegin(), first.path.rend());
   course.insert(course.end(), second.path.begin() + 1, second.path.end());
   std::vector<double> bed_m;
@@ -173,6 +174,12 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
   if (first.low_point_index.has_value() != second.low_point_index.has_value()) {
     return first.low_point_index.has_value();
   }
+  const ChannelEnd& far_end = first.path.size() < second.path.size() ? second : first;
+  if (std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
+        return !are_opposite(other, far_end) && 3 * far_end.path.size() < 3 * other.path.size() + course.size();
+      })) {
+    return std::nullopt;  // Another inflow is in the last third.
+  }
   if (2 * first.path.size() < second.path.size() && bed.fall_m > -kBedNoiseM) {
     return true;
   }
@@ -194,8 +201,8 @@ std::vector<size_t> list_low_points(std::span<const ChannelEnd> ends) {
 
 }  // namespace
 
-RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages, Outline& outline,
-                          const std::string& source) {
+RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Cell> all_inflow_cells,
+                          std::span<const Stage> stages, Outline& outline, const std::string& source) {
   for (const float depth_m : kTraceDepthsM) {
     const float level_m = terrain.get_bed_m(inflow_cell) + depth_m;
     if (!has_banks(terrain, inflow_cell, level_m)) {
@@ -214,7 +221,15 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
     if (!upstream.front().low_point_index) {
       break;  // Stages control both sides.
     }
-    const std::optional<bool> is_ordered = is_upstream_of(terrain, upstream.front(), downstream.front());
+    std::vector<ChannelEnd> other_inflows;
+    for (const Cell cell : all_inflow_cells) {
+      const SubmergedRegion reach(terrain, inflow_cell, std::max(level_m, terrain.get_bed_m(cell) + depth_m),
+                                  terrain.grid.get_raster_box());
+      if (cell != inflow_cell && reach.contains(cell)) {
+        other_inflows.push_back({reach.trace_path(cell), std::nullopt});
+      }
+    }
+    const std::optional<bool> is_ordered = is_upstream_of(terrain, upstream.front(), downstream.front(), other_inflows);
     if (!is_ordered) {
       throw_error(
           "{}: the inflow's channel ends at {} and at {}, and the terrain does not determine which end is upstream; "
@@ -225,6 +240,13 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
     if (!*is_ordered) {
       std::swap(upstream, downstream);
     }
+    // An end to which the bed falls from another inflow upstream is the outlet of a distributary.
+    std::erase_if(upstream, [&](const ChannelEnd& end) {
+      return std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
+        return are_opposite(other, downstream.front()) &&
+               terrain.get_bed_m(end.path.back()) < terrain.get_bed_m(other.path.back());
+      });
+    });
     return {list_low_points(upstream), list_low_points(downstream)};
   }
   return {};

@@ -14,8 +14,8 @@ struct RiverEnds {
 
 /// Returns no ends unless `inflow_cell` lies between banks, and its channel has an open face or a stage on both sides
 /// of it. Throws if the terrain does not determine which side is upstream. `source` starts the message.
-RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages, Outline& outline,
-                          const std::string& source);
+RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Cell> all_inflow_cells,
+                          std::span<const Stage> stages, Outline& outline, const std::string& source);
 
 /// Returns whether water at `level_m` in `cell` is confined to the cell's vicinity, as in a pit and unlike in a
 /// channel.

@@ -75,7 +75,7 @@ void add_gauge(const toml::table& table, Scenario& scenario) {
     reader.reject_value("name", fmt::format("one line of 1 to {} bytes that no other gauge has", kMaxGaugeNameBytes));
   }
   reader.read_numbers("warning_depths_m", 0.001, kMaxDepthM, kMaxListLength, gauge.warning_depths_m);
-  auto [cells, probes] = read_location(reader, scenario.terrain);
+  auto [cells, probes, omitted_cells] = read_location(reader, scenario.terrain);
   if (table.contains("line") && probes.empty()) {
     reader.reject_value("line", "at least one cell long");
   }

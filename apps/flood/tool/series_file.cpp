@@ -16,11 +16,22 @@ constexpr double kMinSerialDate = 10'000;  // The year 1927.
 /// A series with fewer equal intervals is not taken to be a record at a fixed interval.
 constexpr size_t kMinRecordIntervalCount = 6;
 
+/// `timestamp` has priority over `time_s`, unless it holds numbers or times of day instead of dates.
+CsvTable read_table(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column) {
+  static const std::regex kUndatedPattern(R"([-+]?\d+([.,]\d*)?|\d+:[\d:.]+ ?([AP]M)?)", std::regex::icase);
+  CsvTable table(path, std::array{CsvTable::ColumnNames{"timestamp", "time_s"}, value_column});
+  if (const std::string& text = table.get_rows().front().fields.front();
+      std::regex_match(text, kUndatedPattern) && !parse_timestamp(text, {})) {
+    return {path, std::array{CsvTable::ColumnNames{"time_s", "timestamp"}, value_column}};
+  }
+  return table;
+}
+
 }  // namespace
 
 SeriesFile::SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
                        double maximum, TimeAxis& axis, Interpolation interpolation)
-    : table_(path, std::array{CsvTable::ColumnNames{"timestamp", "time_s"}, value_column}) {
+    : table_(read_table(path, value_column)) {
   table_.check_single_column(value_column);
   const std::vector<CsvTable::Row>& rows = table_.get_rows();
   if (rows.size() > kMaxRowCount) {
