@@ -6,6 +6,6 @@
 
 **Cause**, by the tester's reading. The outlet is taken for that inflow's upstream end.
 
-**Status.** Open.
+**Status.** Open for a level reach with the main inflow on the edge. Inflows inside both outer thirds are now refused.
 
-**Test.** None yet.
+**Test.** `test_inflows_near_both_ends_of_a_level_channel_are_refused`; none for the open case.
