@@ -6,6 +6,6 @@
 
 **Cause**, by the tester's reading. The outlet is taken for that inflow's upstream end.
 
-**Status.** Open for a level reach with the main inflow on the edge. Inflows inside both outer thirds are now refused.
+**Status.** Open.
 
-**Test.** `test_inflows_near_both_ends_of_a_level_channel_are_refused`; none for the open case.
+**Test.** None yet.
