@@ -12,7 +12,7 @@ are all leaving, and each input of an unavailable shard that lacks copies. A rou
 Copying all files of each leaver was rejected, since checkpoint traffic already congests drains. So a part can have one copy until the
 next checkpoint, which is then due after 10 s.
 
-**Cost.** Such a leave takes one more view and one query. It ends after two minutes without a confirmation, or if fewer than two sites are active.
+**Cost.** Such a leave takes one more view and one query. It ends after 2 s without a confirmation, or if fewer than two sites are active.
 
 **Tests.** At 7f9a980, `CheckpointHandover.PowerCutAfterAllHoldersHaveLeftResumesFromTheCheckpoint` fails on 6 of 6 seeds, and
 `InputsOfALostShardOutliveTheirLastHolder` on 5.
@@ -22,4 +22,5 @@ In the simulator, the same error follows if the coordinator's site is lost after
 With the losses at least 0.5 s after that checkpoint, 150 seeds of this scenario passed.
 
 **Open.** Large parts are copied one at a time through the coordinator's link. In `Drain.AStencilContinuesWhileBothReplicasOfLargeShardsLeave`,
-leavers wait over 15 s for that, and the leave ratio rose from 0.61 to 4.17, against a limit of 1.25. Direct, parallel copies are untried.
+leavers waited over 15 s for that while the limit was two minutes, and the leave ratio rose from 0.61 to 4.17, against a limit of 1.25. Direct, parallel copies are untried.
+That wait was undone rather than the test changed: a leaver now waits 2 s, so **the bug remains for parts that take longer to copy**.

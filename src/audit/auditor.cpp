@@ -203,8 +203,8 @@ void Auditor::compare_run_times(const Audit& audit, const TaskResult& result) {
   }
 }
 
-void Auditor::compare_result(Audit audit, uint64_t digest, TaskResult& result) {
-  AuditRequest& request = audit.request;
+void Auditor::compare_result(const Audit& audit, uint64_t digest, TaskResult& result) {
+  const AuditRequest& request = audit.request;
   if (digest == request.result_digest) {
     ++context_.counters.audited_task_count;
     if (BodyId id = request.first_output_id; id != 0) {

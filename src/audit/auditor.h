@@ -52,7 +52,7 @@ class Auditor {
   /// Returns whether further audits of `attempt` would only delay those of others.
   bool is_obsolete(const AttemptId& attempt) const;
   void compare_run_times(const Audit& audit, const TaskResult& result);
-  void compare_result(Audit audit, uint64_t digest, TaskResult& result);
+  void compare_result(const Audit& audit, uint64_t digest, TaskResult& result);
 
   AuditContext context_;
   bool has_idle_worker_ = true;

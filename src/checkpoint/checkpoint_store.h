@@ -44,7 +44,7 @@ class CheckpointStore {
   /// A leaving site that has nothing else to hand over polls this. Returns whether no checkpoint depends on its files,
   /// or kMaxHandoverTime has passed.
   bool poll_handover();
-  static constexpr Duration kMaxHandoverTime = std::chrono::minutes(2);
+  static constexpr Duration kMaxHandoverTime = std::chrono::seconds(2);
 
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
   /// together delay a move by at most kMaxMoveDelay.

@@ -16,9 +16,13 @@ static_assert(kMaxInputBytes < kMaxRecordBytes);
 /// A task above either limit is expensive to audit.
 constexpr Duration kMaxCheapRunTime = 5ms;
 constexpr size_t kMaxCheapInputBytes = size_t{16} << 10U;
+/// Larger inputs would occupy the link just when the attempt spreads.
+constexpr size_t kMaxPromptInputBytes = size_t{8} << 20U;
 constexpr uint64_t kSimilarTimeRatio = 8;
 constexpr size_t kMaxFailedSiteCount = 3;
 constexpr Duration kMinUrgencyAge = 30s;
+/// The loss of a shard that holds nothing but an audit still causes a rollback.
+constexpr Duration kEmptyShardDelay = 5s;
 constexpr int kUrgencyAgeFactor = 100;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kTransferTimePerByte = 80ns;
@@ -63,7 +67,7 @@ RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const std
       continue;
     }
     Audit& audit = insert_audit(id, std::move(record));
-    audit.is_collected = audit.is_restored = true;
+    audit.is_collected = true;
     schedule_urgent_request(id, {});
     link_.get_platform().reach_fault_point("audit.restored");
   }
@@ -110,15 +114,19 @@ void RequiredAudits::mark_audited(const Record& record) {
   }
 }
 
-RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record record) {
+RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record) {
   mark_audited(record);
   Audit& audit = audits_.try_emplace(id, link_.get_platform().loop, std::move(record)).first->second;
   const RepeatableTask& task = audit.record.task;
   audit.has_auditor = select_auditor(audit) != kNoSite;
   if (task.inputs.get_byte_count() <= kMaxCheapInputBytes) {
     send_request(id, /*is_urgent=*/false);
+    schedule_urgent_request(id, std::max(kMinUrgencyAge, kUrgencyAgeFactor * Duration(task.run_time_ns)));
+  } else {
+    // Large inputs burden every flush, move and checkpoint for as long as they are kept.
+    schedule_urgent_request(
+        id, task.inputs.get_byte_count() <= kMaxPromptInputBytes ? Duration() : 2 * compute_reply_time(task));
   }
-  schedule_urgent_request(id, std::max(kMinUrgencyAge, kUrgencyAgeFactor * Duration(task.run_time_ns)));
   return audit;
 }
 
@@ -129,6 +137,7 @@ void RequiredAudits::handle_empty_shard() {
   for (auto& [id, audit] : audits_) {
     if (!audit.is_expedited && !audit.requests.empty() && !std::exchange(audit.is_offer_repeated, true)) {
       send_request(id, /*is_urgent=*/false);
+      schedule_urgent_request(id, kEmptyShardDelay + compute_reply_time(audit.record.task));
     }
   }
 }
@@ -197,7 +206,7 @@ void RequiredAudits::handle_reply(SiteId auditor, const AuditReply& reply) {
     for (const SiteId site : std::views::keys(audit.requests)) {
       sender_.send_message(site, AuditCancellation{id});
     }
-    if (audit.is_restored) {
+    if (link_.get_id().number > 1) {
       audit.record.task.inputs = {};
       audit.record.result_digest = kNoDigest;
       journal_.put_record(make_record_key(key_prefix_, id), encode(audit.record));

@@ -6,10 +6,11 @@
 // the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the
 // task's effects.
 //
-// At first an audit may use only idle workers, and one with large inputs is not even sent. It becomes urgent when it is
-// a hundred times as old as its task was long, or when the shard has no frames and is probed for termination. The shard
-// is then not passive until the audit has ended, and repeats it on further sites at growing intervals. An audit holds
-// up nothing while no other site runs tasks, and is given up once the task has failed on several auditors.
+// At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
+// long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
+// passive during an urgent audit, or once it has been probed for termination. An urgent audit is repeated on further
+// sites at growing intervals. It holds up nothing while no other site runs tasks, and is given up once the task has
+// failed on several auditors.
 #pragma once
 
 #include "execution/attempt_link.h"
@@ -56,7 +57,6 @@ class RequiredAudits final : private AuditListener {
 
     Record record;
     bool is_collected = false;
-    bool is_restored = false;
     bool is_offer_repeated = false;
     bool is_expedited = false;
     bool has_auditor = false;  ///< Whether any site can run the task now.
@@ -70,7 +70,7 @@ class RequiredAudits final : private AuditListener {
   void handle_reply(SiteId auditor, const AuditReply& reply) override;
   void handle_view_change() override;
   void mark_audited(const Record& record);
-  Audit& insert_audit(uint64_t id, Record record);
+  Audit& insert_audit(uint64_t id, Record&& record);
   SiteId select_auditor(const Audit& audit) const;
   void send_request(uint64_t id, bool is_urgent);
   void schedule_urgent_request(uint64_t id, Duration delay);
@@ -83,7 +83,7 @@ class RequiredAudits final : private AuditListener {
   std::map<std::pair<SiteId, uint32_t>, uint32_t> audited_effects_;
   std::map<SiteId, uint64_t> max_audited_times_ns_;
   std::map<uint64_t, Audit> audits_;
-  /// Restored audits that have ended. Their records stay while the shard has frames, or else frequent rollbacks would
+  /// Those that ended after a rollback. Their records stay while the shard has frames, or else frequent rollbacks would
   /// cost an audit of every site each.
   std::vector<uint64_t> ended_ids_;
   RecordJournal journal_{link_.get_shard()};

@@ -18,6 +18,8 @@ clockid_t get_thread_cpu_clock() {
   return clock;
 }
 
+constexpr Duration kMinProgressCpuTime = std::chrono::milliseconds(2);
+
 /// Returns 0 if the thread of `clock` has ended.
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
@@ -46,7 +48,7 @@ void BusyNotifier::check_monitored_loop() {
   const TimePoint now = loop_.get_time();
   const Duration previous_cpu_time = std::exchange(cpu_time_, read_cpu_time(cpu_clock_));
   if (!posted_callback_.expired()) {
-    if (cpu_time_ > previous_cpu_time) {
+    if (cpu_time_ - previous_cpu_time >= kMinProgressCpuTime) {
       has_exceeded_busy_time_ = now - post_time_ > options_.max_busy_time;
       if (!has_exceeded_busy_time_) {
         send_notice();

@@ -148,14 +148,20 @@ TEST_F(TlsNetworkTest, DeliversMessagesAboveTheLimitsOfAFragment) {
 
 /// A site whose loop the test blocks, and a receiver of its busy notices with a loop of its own.
 struct BusyNoticeTest : TlsNetworkTest {
-  void start_sites() {
+  /// The loop is blocked for `delay` between the start of the sites, which takes CPU time, and the setting of the
+  /// notice.
+  void start_sites(Duration delay = {}) {
     receiver_environment.options.key = options.key;
     auto& receiver = receiver_environment.start_site();
     receiver.network.set_message_handler(Port::kBusyNotice, [this](const Address&, const Message& message) {
       notice_count += message.header.as_string_view() == "busy" ? 1 : 0;
     });
-    start_site().network.set_busy_notice({{receiver.get_address()}, make_text_message("busy")});
+    auto& sender = start_site();
+    const Address address = receiver.get_address();
+    const Message message = make_text_message("busy");
     receiver_thread = std::jthread([this] { receiver_environment.loop.run_loop(); });
+    std::this_thread::sleep_for(delay);
+    sender.network.set_busy_notice({{address}, message});
   }
 
   void TearDown() override { receiver_environment.loop.stop_loop(); }
@@ -178,7 +184,7 @@ TEST_F(BusyNoticeTest, IsSentDuringALongStep) {
 }
 
 TEST_F(BusyNoticeTest, IsNotSentForABlockedLoop) {
-  start_sites();
+  start_sites(4 * kBusyNoticeInterval);
   std::this_thread::sleep_for(6 * kBusyNoticeInterval);
   EXPECT_EQ(notice_count, 0);
 }
