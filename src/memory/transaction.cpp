@@ -414,6 +414,10 @@ ConflictHistory Transaction::take_history() {
   for (const Step& step : steps_) {
     history_.add_access(step.access);
   }
+  // Acquiring many private items in order takes longer than running again, and a stale run implies another's commit.
+  if (std::ranges::none_of(history_.accesses, [](const auto& entry) { return entry.first.kind == ItemKind::kNamed; })) {
+    history_ = {};
+  }
   return std::exchange(history_, {});
 }
 
