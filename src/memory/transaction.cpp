@@ -309,12 +309,15 @@ Transaction::Status Transaction::perform_step(Item* item) {
   if (phase_ == Phase::kCommit) {
     return Status::kDone;
   }
+  has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
+  has_inconsistent_view_ |=
+      phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current();
+  // A task of private items goes on, since restarts at each access can livelock. Its commit or failure is then stale.
   // The task itself asks for an awaited item with kRead.
   if ((!item->state.value.exists && required_ids_.contains(access.item)) ||
-      (phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current())) {
+      (has_inconsistent_view_ && has_read_named_item_)) {
     return Status::kStale;
   }
-  has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
   const bool is_prefetch = is_named_read(access) && phase_ == Phase::kDeclared;  // See read_named_items().
   return check_value(*item, "accesses") && (is_prefetch || observe_item(*item, access)) ? Status::kDone
                                                                                         : classify_failure();

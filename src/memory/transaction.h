@@ -80,6 +80,7 @@ class Transaction : private ItemWaiter {
   bool is_wait_shared() const { return awaited_item_ != nullptr && awaited_item_->waits.size() > 1; }
   /// Returns whether the commit depends on the version of `id` that the task saw.
   bool has_acquired_for_write(const ItemId& id) const { return seen_versions_.contains(id); }
+  bool has_inconsistent_view() const { return has_inconsistent_view_; }
   bool has_read_named_item() const { return has_read_named_item_; }
 
   /// After kStale: returns the history for the frame's next run.
@@ -163,6 +164,7 @@ class Transaction : private ItemWaiter {
   const TaskResult* result_ = nullptr;
   bool changes_named_item_ = false;  ///< Whether `result_` does.
   std::string error_;
+  bool has_inconsistent_view_ = false;
   bool has_read_named_item_ = false;
 };
 
