@@ -1,0 +1,12 @@
+# An audit mismatch aborts one site after another
+
+**Found by** the independent test of execution at 7f9a980.
+
+**Symptom.** A dispute about a task with 24 ranges of one 16 MiB item aborted three of four sites.
+
+**Cause.** The inputs had the body once for each range, and a message over 256 MiB reached an assertion.
+
+**Fix.** Two other fixes remove both causes: a task holds each body once (bug-retry-sends-item-for-each-range.md), and messages
+are fragmented (bug-oversized-reply-aborts-site.md). The original case passes.
+
+**Test.** Those of the two fixes. No test has a dispute of that size.
