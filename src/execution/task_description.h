@@ -10,7 +10,8 @@ struct TaskDescription {
   std::string microthread_name;
   Sha256Digest module_digest{};
   SiteFilter site_filter;
-  std::set<ShardId> peer_shards;  ///< Of the same attempt, so their sites are likely to have run the microthread.
+  std::set<ShardId> peer_shards;       ///< Of the same attempt, so their sites are likely to have run the microthread.
+  bool has_inconsistent_view = false;  ///< A failure then says nothing about the program or the site.
 };
 
 }  // namespace neap

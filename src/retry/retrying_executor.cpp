@@ -393,7 +393,7 @@ void RetryingExecutor::handle_task_result(TaskResult result) {
   Retry* retry = find_retry(result.id);
   if (result.error.empty()) {
     health_.record_success(Duration(result.run_time_ns));
-  } else if (retry == nullptr) {
+  } else if (retry == nullptr && !source_->describe_task(result.id).has_inconsistent_view) {
     retry = &add_retry(result.id, /*has_local_run=*/true);
   }
   retry != nullptr ? handle_result(*retry, get_local_site(), std::move(result))

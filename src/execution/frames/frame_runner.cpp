@@ -279,8 +279,10 @@ void FrameRunner::return_followers(Run& run, size_t kept_count) {
 
 TaskDescription FrameRunner::describe_task(TaskId task) const {
   const auto run = runs_.find(task);
-  return link_.describe_task(run != runs_.end() ? copy_task_inputs(run->second)
-                                                : TaskInputs{speculator_.get_task(task)});
+  TaskDescription description =
+      link_.describe_task(run != runs_.end() ? copy_task_inputs(run->second) : TaskInputs{speculator_.get_task(task)});
+  description.has_inconsistent_view = run != runs_.end() && run->second.transaction.has_inconsistent_view();
+  return description;
 }
 
 void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
