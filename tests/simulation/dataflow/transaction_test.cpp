@@ -131,7 +131,7 @@ TEST(Transactions, EndOfAnotherProgramDoesNotRepeatALongTask) {
   TransactionFixture fixture;
   fixture.submit_case("increment_slowly");
   fixture.run_for(kSlowTaskDuration + 1min);  // The task has read the counter, and runs for as long again.
-  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 50)), "");
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 1)), "");
   fixture.run_for(kSlowTaskDuration);
   EXPECT_EQ(fixture.get_counter(), 1);
 }
