@@ -10,7 +10,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 3;
+constexpr uint32_t kReleasedVersion = 4;
 
 TypeSamples build_record_samples() {
   TypeSamples types = build_shard_record_samples();
