@@ -1,6 +1,6 @@
 #include "audit/arbiter.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "catalog/explanation.h"
 #include "membership/quarantine.h"
@@ -29,7 +29,7 @@ void Arbiter::open_dispute(const AuditRequest& request, uint64_t local_digest, C
   DigestsBySite digests{{request.origin, {request.result_digest}},
                         {context_.membership.get_local_process().site, {local_digest}}};
   dispute_ = Dispute{context_.platform.loop.generate_random(), request, std::move(digests)};
-  const Duration verdict_timeout = 2 * compute_reply_timeout(dispute_->request.task);
+  const Duration verdict_timeout = 3 * compute_reply_timeout(dispute_->request.task);
   // The verdict must not overtake this report.
   context_.send_request(catalog::ReportAudit{.program = dispute_->request.attempt.program,
                                              .attempt_number = dispute_->request.attempt.number,
@@ -37,20 +37,37 @@ void Arbiter::open_dispute(const AuditRequest& request, uint64_t local_digest, C
                                              .verdict_timeout_ns = verdict_timeout.count()},
                         [this, on_reported = std::move(on_reported)](const catalog::Reply& /*reply*/) mutable {
                           on_reported();
-                          request_repetitions();
+                          const SiteId origin = dispute_->request.origin;
+                          request_repetitions({context_.membership.get_local_process().site, origin,
+                                               context_.sender.find_working_peer(origin)});
                         });
   context_.platform.reach_fault_point("audit.disputed");
 }
 
-void Arbiter::request_repetitions() {
+void Arbiter::request_repetitions(std::set<SiteId> sites) {
   Dispute& dispute = *dispute_;
-  dispute.awaited_sites = {context_.membership.get_local_process().site, dispute.request.origin,
-                           context_.sender.find_working_peer(dispute.request.origin)};
-  dispute.awaited_sites.erase(kNoSite);
+  sites.erase(kNoSite);
+  dispute.requested_sites.insert(sites.begin(), sites.end());
+  dispute.awaited_sites = std::move(sites);
   for (const SiteId site : dispute.awaited_sites) {
     context_.sender.send_message(site, RepeatRequest{dispute.id, dispute.request.task});
   }
-  timeout_timer_.start(compute_reply_timeout(dispute.request.task), [this] { close_dispute(); });
+  timeout_timer_.start(compute_reply_timeout(dispute.request.task), [this] { end_round(); });
+}
+
+void Arbiter::end_round() {
+  std::set<SiteId> further_sites;
+  std::set<SiteId>& requested_sites = dispute_->requested_sites;
+  while (requested_sites.size() < kMaxDisputeSiteCount && may_have_two_faulty_sites(dispute_->digests)) {
+    const SiteId site = context_.sender.find_next_working_site(dispute_->id, requested_sites);
+    if (site == kNoSite) {
+      further_sites.clear();
+      break;
+    }
+    requested_sites.insert(site);
+    further_sites.insert(site);
+  }
+  further_sites.empty() ? close_dispute() : request_repetitions(std::move(further_sites));
 }
 
 void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
@@ -81,15 +98,19 @@ void Arbiter::handle_reply(SiteId sender, const RepeatReply& reply) {
     dispute_->failed_sites.insert(sender);
   }
   if (dispute_->awaited_sites.empty()) {
-    close_dispute();
+    end_round();
   }
 }
 
 std::string Arbiter::describe_verdict(const Verdict& verdict) const {
   const View& view = context_.membership.get_view();
   const std::string& microthread = dispute_->request.microthread_name;
-  if (verdict.faulty_site != kNoSite) {
-    return fmt::format("{} computed a wrong result of {}", describe_site(view, verdict.faulty_site), microthread);
+  if (!verdict.wrong_run_counts.empty()) {
+    std::vector<std::string> site_names;
+    for (const SiteId site : std::views::keys(verdict.wrong_run_counts)) {
+      site_names.push_back(describe_site(view, site));
+    }
+    return fmt::format("{} computed a wrong result of {}", fmt::join(site_names, " and "), microthread);
   }
   if (verdict.finding == AuditFinding::kImpureModule) {
     return fmt::format(
@@ -109,12 +130,14 @@ void Arbiter::close_dispute() {
   const std::string description = describe_verdict(verdict);
   context_.platform.logger.warn("audit of program {}: {}", format_uid(request.attempt.program), description);
   // A run that fails on another site may have read garbage, so the module is not proved pure.
-  dispute_->failed_sites.erase(verdict.faulty_site);
-  if (verdict.faulty_site != kNoSite && dispute_->failed_sites.empty()) {
-    record_wrong_result(context_.membership, verdict.faulty_site, request.task.module_digest, verdict.wrong_run_count);
+  const auto is_faulty = [&verdict](SiteId site) { return verdict.wrong_run_counts.contains(site); };
+  if (std::ranges::all_of(dispute_->failed_sites, is_faulty)) {
+    for (const auto& [site, wrong_run_count] : verdict.wrong_run_counts) {
+      record_wrong_result(context_.membership, site, request.task.module_digest, wrong_run_count);
+    }
   }
   for (const auto& [site, digests] : dispute_->digests) {
-    if (site != verdict.faulty_site && verdict.finding != AuditFinding::kUndecided) {
+    if (!is_faulty(site) && verdict.finding != AuditFinding::kUndecided) {
       dismiss_wrong_results(context_.membership, site, request.task.module_digest);
     }
   }

@@ -14,14 +14,18 @@ using DigestsBySite = std::map<SiteId, std::multiset<uint64_t>>;
 
 struct Verdict {
   catalog::AuditFinding finding = catalog::AuditFinding::kUndecided;
-  SiteId faulty_site = kNoSite;
-  uint32_t wrong_run_count = 0;
+  std::map<SiteId, uint32_t> wrong_run_counts;  ///< By faulty site.
 
   bool operator==(const Verdict&) const = default;
 };
 
-/// A site is at fault only if two sites have computed one result, and no other site has ever computed another.
+inline constexpr size_t kMaxDisputeSiteCount = 5;
+
+/// One site is at fault if two sites have computed one result, and no other site has ever computed another. Two are if
+/// three others have always computed one result, and they never.
 /// `committed_digest` is that of the result that the program has used.
 Verdict judge_results(const DigestsBySite& digests, uint64_t committed_digest);
+/// Returns whether the runs of further sites could show that two sites are at fault, and not the module.
+bool may_have_two_faulty_sites(const DigestsBySite& digests);
 
 }  // namespace neap

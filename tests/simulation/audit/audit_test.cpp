@@ -19,12 +19,20 @@ void falsify_one_task(AuditFixture& fixture, bool is_audit) {
 
 TEST(Verdict, BlamesASiteOnlyIfAllOthersAgree) {
   using enum catalog::AuditFinding;
-  EXPECT_EQ(judge_results({{1, {9, 9, 8}}, {2, {5}}, {3, {5}}}, 9), (Verdict{kWrongResult, 1, 3}));
-  EXPECT_EQ(judge_results({{1, {5}}, {2, {9}}, {3, {5}}}, 5), (Verdict{kConfirmed, 2, 1}));
-  EXPECT_EQ(judge_results({{1, {5, 9}}, {2, {5}}}, 9), (Verdict{kWrongResult, 1, 1}));
+  EXPECT_EQ(judge_results({{1, {9, 9, 8}}, {2, {5}}, {3, {5}}}, 9), (Verdict{kWrongResult, {{1, 3}}}));
+  EXPECT_EQ(judge_results({{1, {5}}, {2, {9}}, {3, {5}}}, 5), (Verdict{kConfirmed, {{2, 1}}}));
+  EXPECT_EQ(judge_results({{1, {5, 9}}, {2, {5}}}, 9), (Verdict{kWrongResult, {{1, 1}}}));
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}}, 9), Verdict{kUndecided});
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {6}}}, 9), Verdict{kImpureModule});
   EXPECT_EQ(judge_results({{1, {9}}, {2, {5}}, {3, {5, 9}}}, 9), Verdict{kImpureModule});
+}
+
+TEST(Verdict, BlamesTwoSitesOnlyIfThreeOthersAlwaysAgreeAndTheyNever) {
+  using enum catalog::AuditFinding;
+  EXPECT_EQ(judge_results({{1, {9, 8}}, {2, {7}}, {3, {5}}, {4, {5}}, {5, {5}}}, 9),
+            (Verdict{kWrongResult, {{1, 2}, {2, 1}}}));
+  EXPECT_EQ(judge_results({{1, {9, 5}}, {2, {7}}, {3, {5}}, {4, {5}}, {5, {5}}}, 9), Verdict{kImpureModule});
+  EXPECT_EQ(judge_results({{1, {9}}, {2, {7}}, {3, {5}}, {4, {5}}}, 9), Verdict{kImpureModule});
 }
 
 TEST(Audit, DamageAfterATaskDoesNotChangeItsDigest) {
@@ -159,6 +167,18 @@ TEST(Audit, ImpureModuleFailsAndQuarantinesNoSite) {
       EXPECT_THAT(fixture.run_program(AuditFixture::make_ring(1000)), HasSubstr("is impure"));
     }
     EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), Each(false)) << inverse_rate;
+  }
+}
+
+TEST(Audit, TwoFaultySitesDoNotFailAProgramAsImpure) {
+  const Submission ring = AuditFixture::make_ring(100);
+  const std::string expected_output = AuditFixture::compute_expected_output(ring);
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    AuditFixture fixture(5, SiteLimits().audit_fraction, seed);
+    fixture.select_error = [](size_t index, const Task& /*task*/) { return index < 3 ? 0 : index; };
+    EXPECT_EQ(fixture.run_program({ring.module_path, ring.arguments}), expected_output) << seed;
+    const std::vector counts = fixture.read_status(&SiteStatus::wrong_result_count);
+    EXPECT_EQ(counts[0] + counts[1] + counts[2], 0) << seed;
   }
 }
 
