@@ -1,11 +1,12 @@
-# cout-state-reaches-later-tasks
+# A task's settings of std::cout reached later tasks
 
-**Found by** an independent test of the real programs.
+**Found by** an independent test of the workers during the work on 0.4.0.
 
-**Symptom.** A task's settings of `std::cout` reach later tasks.
+**Symptom.** A precision that one task had set was seen by later tasks of its worker.
 
-**Cause**, by the tester's reading. `ModuleState` restores only the module's segments.
+**Cause.** `ModuleState` restored only the module's own variables, and the streams belong to libstdc++.
 
-**Status.** Open.
+**Fix.** `StreamState` copies the settings of the six output streams after loading. They are restored when a call ends, and set
+aside while it is suspended. `std::locale::global` was refused already.
 
-**Test.** `test_each_task_has_the_default_stream_precision` in tests/cluster/test_known_programs.py, expected to fail.
+**Test.** The `stream_settings` cases of `test_standard_streams_carry_no_state` fail with the worker of a238824.

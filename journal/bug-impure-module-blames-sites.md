@@ -6,7 +6,7 @@
 
 **Cause.** Audits of discarded attempts filled the queues, and verdicts blamed the origin.
 
-**Fix.** Open. Obsolete audits are now dropped, and required ones go first. In one run of the original case nothing was published,
-but the program had not ended after 120 s, instead of failing as impure.
+**Fix.** Obsolete audits are dropped, and required ones go first. With that alone, nothing was published, but the program
+restarted again and again. The verdicts were fixed with bug-impure-module-quarantines-sites.md.
 
-**Test.** None yet.
+**Test.** The `deep_stack` case of `test_impure_module_fails_and_blames_no_site`. The original case passes.

@@ -1,11 +1,15 @@
-# static-heap-reused-under-library
+# Printing overwrote the data of a static local
 
-**Found by** an independent test of the real programs.
+**Found by** an independent test of the workers during the work on 0.4.0.
 
-**Symptom.** After `sync_with_stdio(false)` in a local static initializer, printing overwrites static data.
+**Symptom.** After `sync_with_stdio(false)` in the initializer of a static local, printing overwrote a static table.
 
-**Cause**, by the tester's reading. The static heap is rolled back while libstdc++ points into it.
+**Cause.** The function allocates the streams' buffers, which then came from the static heap. The end of the call undid those
+allocations, while libstdc++ kept the pointers.
 
-**Status.** Open.
+**Fix.** The worker replaces the function with one that leaves the streams synchronized. The only other pointers that a module can
+leave in libstdc++ are a stream's buffer and locale, which `StreamState` restores, and those of refused functions.
 
-**Test.** `test_printing_does_not_overwrite_a_static_table` in tests/cluster/test_known_programs.py, expected to fail.
+**Rejected.** Ordinary heap memory for the initializers of a call: `static auto* table = new Table` would then leak in every call.
+
+**Test.** The `static_table` case of `test_standard_streams_carry_no_state` fails with the worker of a238824.

@@ -43,7 +43,7 @@ def test_faulty_site_is_quarantined_until_it_is_readmitted(cluster, faulty_site,
     assert not read_wrong_result_counts(cluster)
 
 
-@pytest.mark.parametrize("source", ["address", "heap"])
+@pytest.mark.parametrize("source", ["address", "heap", "deep_stack"])
 def test_impure_module_fails_and_blames_no_site(cluster, source):
     for _ in range(4):
         result = cluster.run_neap("run", get_module_path("impure_leaves"), "--", source, 30000, expected_exit_code=1)

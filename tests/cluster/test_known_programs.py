@@ -62,18 +62,6 @@ def run_library_case(name):
     return run_command(NEAP, "run", "--local", "--workers", 1, module, "--", name, 20, expected_exit_code=None)
 
 
-@mark_known_bug("static-heap-reused-under-library")
-def test_printing_does_not_overwrite_a_static_table():
-    total = int(run_library_case("static_table").stdout)
-    verify_promise(total == 20 * 4000, f"20 tables of 4000 ones sum to {total}")
-
-
-@mark_known_bug("cout-state-reaches-later-tasks")
-def test_each_task_has_the_default_stream_precision():
-    total = int(run_library_case("precision").stdout)
-    verify_promise(total == 20 * 6, f"the precisions of 20 tasks sum to {total}")
-
-
 @mark_known_bug("optional-beside-array-not-zeroed")
 def test_empty_optional_beside_an_array_is_zeroed():
     result = run_library_case("empty_optional")

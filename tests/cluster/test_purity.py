@@ -52,7 +52,7 @@ def test_check_accepts_variables_that_carry_no_state(case):
 
 @pytest.mark.parametrize(
     "module, case",
-    [("hidden_inputs", case) for case in ("heap", "grown_heap", "stack")]
+    [("hidden_inputs", case) for case in ("heap", "grown_heap", "stack", "deep_stack")]
     + [("hidden_inputs", case) for case in ("heap_address", "stack_address", "code_address", "address_order")],
 )
 def test_check_finds_a_token_that_depends_on_more_than_the_inputs(module, case):

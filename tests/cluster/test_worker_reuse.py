@@ -32,3 +32,8 @@ def test_suspended_tasks_that_exceed_the_memory_cap_together_succeed(start_clust
     cluster = start_cluster(2, "--workers", 0)
     start_cluster(1, "--worker-memory", "128M", join=cluster)
     assert cluster.run_neap("run", get_module_path("worker_reuse"), "--", "scratch_memory", 16).stdout == b"16"
+
+
+@pytest.mark.parametrize("case, suspends", [("stream_settings", 0), ("stream_settings", 1), ("static_table", 0)])
+def test_standard_streams_carry_no_state(case, suspends):
+    assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"

@@ -85,6 +85,7 @@ void ModuleState::load_and_track_module() {
   }
   has_thread_local_block_ = !variables.thread_local_block.empty();
   memory_.add_compared_region(variables.thread_local_block);
+  baseline_streams_ = {};
   memory_.set_baseline();
   isolated_module_ = *module_;
   isolated_module_.run_microthread = [](uint32_t microthread, const abi::Invocation* invocation) {
@@ -117,6 +118,7 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
       call.destructors.pop_back();
       destructor.function(destructor.object);
     }
+    baseline_streams_.restore_settings();
   }
   memory_.undo_changes();
   call_ = nullptr;
@@ -187,12 +189,15 @@ void ModuleState::suspend_call(absl::FunctionRef<void()> suspend) {
   const AllocationPolicy policy = allocation_policy;
   const LibraryState own_library_state = library_state;
   const int error_number = errno;
+  const StreamState streams;
+  baseline_streams_.restore_settings();
   const TrackedMemory::PageImages changes = memory_.copy_changed_pages();
   if (!changes.empty()) {
     memory_.undo_changes();
   }
   suspend();
   memory_.write_pages(changes);
+  streams.restore_settings();
   allocation_policy = policy;
   library_state = own_library_state;
   errno = error_number;

@@ -1,8 +1,9 @@
 // Keeps the variables of a module from carrying state between calls of its microthreads.
 //
-// The variables are the module's writable segment, its thread-local block, and what its static initializers allocate.
-// Their baseline is their value after loading. When a call returns, the static locals and thread-local objects that it
-// constructed are destroyed, and the baseline is restored. While a call is suspended, its changes are set aside.
+// The variables are the module's writable segment, its thread-local block, what its static initializers allocate,
+// and the settings of the standard streams. Their baseline is their value after loading. When a call returns, the
+// static locals and thread-local objects that it constructed are destroyed, and the baseline is restored. While a call
+// is suspended, its changes are set aside.
 //
 // So each call initializes the static locals that it uses. No result is kept, since nothing can show that an
 // initializer neither depends on its task nor changes anything but its own variable. The threads of a parallel loop run
@@ -16,6 +17,7 @@
 #include <string>
 
 #include "worker/process/static_heap.h"
+#include "worker/process/stream_state.h"
 #include "worker/process/thread_team.h"
 #include "worker/running_call.h"
 
@@ -85,6 +87,7 @@ class ModuleState {
   bool has_thread_local_block_ = false;
   TrackedMemory memory_;
   StaticHeap static_heap_;
+  StreamState baseline_streams_;
   const abi::Module* module_ = nullptr;
   abi::Module isolated_module_;
   Call* call_ = nullptr;

@@ -3,12 +3,17 @@
 #include <alloca.h>
 
 #include <cstring>
+#include <set>
 
+#include "worker/fiber.h"
 #include "worker/running_call.h"
 
 namespace neap {
 namespace {
 
+/// The first call of a microthread fills the whole stack, apart from room for the worker's own frames. That takes a
+/// millisecond, so later calls fill only its top, and find the first call's bytes below.
+constexpr size_t kFirstFilledStackBytes = kFiberStackBytes - (128U << 10U);
 constexpr size_t kFilledStackBytes = 256U << 10U;
 /// Address space randomization leaves the low 12 bits of a stack address unchanged.
 constexpr size_t kStackOffsetStepBytes = 1040;
@@ -32,6 +37,12 @@ void mark_used(void* memory) { asm volatile("" : : "r"(memory) : "memory"); }
 
 [[gnu::noinline]] void fill_unused_stack(size_t size, uint8_t value) {
   mark_used(std::memset(alloca(size), value, size));
+}
+
+bool is_first_call(uint32_t microthread) {
+  const ModuleCodeScope host_code(false);
+  static std::set<std::pair<uint32_t, Perturbation>> earlier_calls;
+  return earlier_calls.emplace(microthread, running_call.perturbation).second;
 }
 
 bool allocate_filled_item(abi::Task* task, const ItemId* item, size_t size, abi::ItemView* view) {
@@ -64,7 +75,8 @@ void run_perturbed_call(const abi::Module& module, uint32_t microthread, const a
   abi::Invocation perturbed_invocation = invocation;
   perturbed_invocation.host = &host;
   mark_used(alloca(kStackOffsetStepBytes * static_cast<size_t>(running_call.perturbation)));
-  fill_unused_stack(kFilledStackBytes, get_fill_byte(running_call.perturbation));
+  fill_unused_stack(is_first_call(microthread) ? kFirstFilledStackBytes : kFilledStackBytes,
+                    get_fill_byte(running_call.perturbation));
   module.run_microthread(microthread, &perturbed_invocation);
 }
 

@@ -30,6 +30,11 @@ const CaseTable kCases = {
        std::array<uint64_t, 10'000> words;  // NOLINT(cppcoreguidelines-pro-type-member-init)
        return hide_pointer(words.data())[0];
      }},
+    {"deep_stack",
+     [](const CaseTask&) {
+       std::array<uint64_t, 900'000> words;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+       return hide_pointer(words.data())[0];
+     }},
     {"item",
      [](const CaseTask& task) -> uint64_t {
        task.context.spawn<write_all_but_last>(task.items[task.index]);

@@ -7,13 +7,18 @@
 
 namespace {
 
-uint64_t exchange_precision(const CaseTask& /*task*/) { return static_cast<uint64_t>(std::cout.precision(2)); }
+uint64_t change_stream_settings(const CaseTask& task) {
+  const bool has_defaults = std::cout.precision(2) == 6 && std::wcerr.fill(L'*') == L' ' && std::clog.good();
+  std::clog.rdbuf(nullptr);
+  task.suspend_if_enabled();
+  return has_defaults && std::cout.precision() == 2 && std::clog.bad() ? 1 : 0;
+}
 
 uint64_t sum_table_after_printing(const CaseTask& task) {
   [[maybe_unused]] static const bool kWasSynchronized = std::ios::sync_with_stdio(false);
   static const std::vector<uint32_t> kTable(4000, 1);
   std::cout << "the index of this task is " << task.index << '\n' << std::flush;
-  return std::accumulate(kTable.begin(), kTable.end(), uint64_t{0});
+  return std::accumulate(kTable.begin(), kTable.end(), uint64_t{0}) == kTable.size() ? 1 : 0;
 }
 
 struct Sample {
@@ -39,7 +44,7 @@ uint64_t store_empty_optional(const CaseTask& task) {
 }
 
 const CaseTable kCases = {
-    {"precision", exchange_precision},
+    {"stream_settings", change_stream_settings},
     {"static_table", sum_table_after_printing},
     {"empty_optional", store_empty_optional},
 };
