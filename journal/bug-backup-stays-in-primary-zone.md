@@ -1,11 +1,9 @@
-# backup-stays-in-primary-zone
+# Backups stay in their primary's zone although a balanced placement exists
 
-**Found by** the independent test of replication at 7f9a980.
+**Found by** the independent test of replication at 7f9a980. With the zones b, c, a, a, the loss of zone a lost 8 durable shards.
 
-**Symptom.** With unequal zones, both replicas can be in one zone.
+**Cause.** The planner only moved single backups to sites with room. The sites of b and c were full of each other's backups.
 
-**Cause**, by the tester's reading. `balance_backups` never exchanges backups.
+**Fix.** If no site has room, a shard exchanges its backup with another shard that loses no separation by it.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Test.** `ShardPlacement.UnequalZonesAreSeparatedInEveryJoinOrder`.

@@ -1,11 +1,10 @@
-# zones-ignored-on-one-host
+# Sites that share one host are not separated by zone
 
-**Found by** the independent test of replication at 7f9a980.
+**Found by** the independent test of replication at 7f9a980. With the zones a, a, b, b, the loss of zone a lost 10 durable shards.
 
-**Symptom.** Sites on one host are not separated by zone.
+**Cause.** One failed search for another host skipped all later shards of that host, also those that could leave their zone. A failed search
+for an overloaded backup did the same.
 
-**Cause**, by the tester's reading. `balance_backups` skips shards after `lacks_other_host`.
+**Fix.** A failed search is remembered for exactly the host and zone that the replicas share, and not for an overloaded backup.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Test.** `ShardPlacement.SitesOfOneHostAreSeparatedByZone`.

@@ -1,6 +1,7 @@
 #include "membership/shard_placement.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <tuple>
@@ -258,29 +259,55 @@ class KindPlanner {
     std::ranges::stable_partition(
         shards_, [](const ShardConfig* config) { return config->target_backup != config->backup.site; });
     // One failed search for each host or zone is enough: this keeps a cluster with only one at O(shards).
-    std::vector<bool> lacks_other_host(draft_.sites.size());
-    std::vector<bool> lacks_other_zone(draft_.sites.size());
+    constexpr size_t kUnshared = SIZE_MAX;
+    absl::flat_hash_set<std::pair<size_t, size_t>> inseparable_domains;
     for (ShardConfig* config : shards_) {
       const Candidate& primary = get_candidate(config->target_primary);
       Candidate& backup = get_candidate(config->target_backup);
       const bool is_overloaded = backup.backup_count > backup_limit_;
       const auto [shares_host, shares_zone] = backup.compare_domains(primary);
-      auto has_search_failed =
-          shares_host ? lacks_other_host[primary.host_index] : lacks_other_zone[primary.zone_index];
-      if (!is_overloaded && (has_search_failed || (!shares_host && !shares_zone))) {
+      const std::pair domains(shares_host ? primary.host_index : kUnshared,
+                              shares_zone ? primary.zone_index : kUnshared);
+      if (!is_overloaded && ((!shares_host && !shares_zone) || inseparable_domains.contains(domains))) {
         continue;
       }
       Candidate& best = find_best_backup(*config);
       if (best.backup_count < backup_limit_ &&
           (is_overloaded || best.compare_domains(primary) < backup.compare_domains(primary))) {
-        --backup.backup_count;
-        set_backup(*config, best);
+        move_backup(*config, best);
         has_moved = true;
-      } else {
-        has_search_failed = true;
+      } else if (!is_overloaded && exchange_backups(*config)) {
+        has_moved = true;
+      } else if (!is_overloaded) {
+        inseparable_domains.insert(domains);
       }
     }
     return has_moved;
+  }
+
+  void move_backup(ShardConfig& config, Candidate& destination) {
+    --get_candidate(config.target_backup).backup_count;
+    set_backup(config, destination);
+  }
+
+  /// Separates the replicas of `config` further by an exchange with a shard that loses no separation, if there is one.
+  bool exchange_backups(ShardConfig& config) {
+    const Candidate& primary = get_candidate(config.target_primary);
+    Candidate& backup = get_candidate(config.target_backup);
+    for (ShardConfig* other : shards_) {
+      Candidate& other_backup = get_candidate(other->target_backup);
+      if (other_backup.compare_domains(primary) >= backup.compare_domains(primary)) {
+        continue;
+      }
+      const Candidate& other_primary = get_candidate(other->target_primary);
+      if (&other_primary != &backup &&
+          backup.compare_domains(other_primary) <= other_backup.compare_domains(other_primary)) {
+        move_backup(config, other_backup);
+        move_backup(*other, backup);
+        return true;
+      }
+    }
+    return false;
   }
 
   void assign_standbys() {

@@ -129,6 +129,38 @@ TEST(ShardPlacement, BackupsMoveToAZoneThatJoinsLater) {
   }
 }
 
+/// Joins a site for each letter of `zones`, and expects no shard to have both its targets in one zone.
+void expect_separate_zones(std::string_view zones, bool has_one_host) {
+  View view = build_view(0);
+  for (SiteId site = 1; site <= zones.size(); ++site) {
+    SiteInfo info = make_site(site);
+    info.zone = zones[site - 1];
+    info.address = has_one_host ? fmt::format("host:{}", site) : info.address;
+    announce_site(view, info);
+    converge_shards(view);
+  }
+  for (const auto& [shard, config] : view.shards) {
+    EXPECT_NE(view.sites.at(config.target_primary).zone, view.sites.at(config.target_backup).zone)
+        << "zones " << zones << ", shard " << shard;
+  }
+}
+
+TEST(ShardPlacement, UnequalZonesAreSeparatedInEveryJoinOrder) {
+  for (std::string zones : {"aabc", "aaabbc", "aaabcd"}) {
+    do {
+      expect_separate_zones(zones, /*has_one_host=*/false);
+    } while (std::ranges::next_permutation(zones).found);
+  }
+}
+
+TEST(ShardPlacement, SitesOfOneHostAreSeparatedByZone) {
+  for (std::string zones : {"aabb", "aabc", "aaabbb"}) {
+    do {
+      expect_separate_zones(zones, /*has_one_host=*/true);
+    } while (std::ranges::next_permutation(zones).found);
+  }
+}
+
 void check_random_churn(bool has_zones) {
   std::mt19937_64 random(1);
   View view = build_view(0);
