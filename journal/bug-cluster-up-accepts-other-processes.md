@@ -1,11 +1,11 @@
-# cluster-up-accepts-other-processes
+# `neap cluster up` on a copied directory exits 0 although none of its sites starts
 
-**Found by** the independent test of the clients at 7f9a980.
+**Found by** the independent test of the clients at 7f9a980, in 17 of 40 commands.
 
-**Symptom.** `neap cluster up` on a copy of a running cluster's directory can exit 0.
+**Cause.** `up` took any site at its addresses for its own, and the original answered before the copy's sites had failed to listen.
 
-**Cause**, by the tester's reading. `ClusterReadiness` accepts any process at the addresses.
+**Fix.** Before it starts anything, `up` verifies that nothing listens on those addresses, and locks them against other `up` commands.
+Running sites are also found by the log that they write, so a lost `pids` file or a renamed directory no longer hides them from `up` and
+`down`. A relative `--http-token-file` is remembered as an absolute path.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Tests.** `test_up_on_a_copy_of_a_running_cluster_starts_no_site` and the two that follow it, in tests/cluster/test_site_commands.py.

@@ -66,6 +66,9 @@ void initialize_directory(const ClusterOptions& options, const ClusterDirectory&
 /// Merges `options` into those of earlier `up` commands, and returns the arguments that all sites share.
 std::vector<std::string> update_site_arguments(const ClusterDirectory& directory, OptionValues options,
                                                std::vector<std::string> seed_addresses) {
+  if (const auto path = options.find("--http-token-file"); path != options.end() && !path->second.empty()) {
+    path->second = std::filesystem::absolute(path->second);  // A later `up` may run in another directory.
+  }
   options.merge(directory.read_site_options());
   options.try_emplace("--workers", "1");
   directory.write_site_options(options);
@@ -133,12 +136,19 @@ void start_cluster(const ClusterOptions& options) {
   // Any of the earlier sites may be those that remained members. A new cluster has only its first site.
   const size_t seed_count = std::max<size_t>(addresses.size(), 1);
   PortReservations ports;
+  std::vector<std::optional<SiteProcess>> running_sites = directory.find_processes();
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (!running_sites[index]) {
+      ports.reserve_site_address(addresses[index]);
+    }
+  }
   while (addresses.size() < options.site_count.value_or(0)) {
     addresses.push_back(fmt::format("{}:{}", options.host, ports.reserve_free_port()));
   }
   const std::vector<std::string> shared_arguments =
       update_site_arguments(directory, options.site_options, {addresses.begin(), addresses.begin() + seed_count});
   directory.write_addresses(addresses);
+  running_sites.resize(addresses.size());
 
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     catch_interrupt(signal_number);
@@ -146,7 +156,7 @@ void start_cluster(const ClusterOptions& options) {
   std::vector<SiteProcess> sites;
   std::vector<SiteProcess> started_sites;
   absl::Cleanup rollback = [&started_sites] { stop_sites(started_sites, kRollbackTimeout); };
-  for (const std::optional<SiteProcess>& running_site : directory.find_processes()) {
+  for (const std::optional<SiteProcess>& running_site : running_sites) {
     if (const size_t index = sites.size(); !running_site) {
       std::vector<std::string> arguments = shared_arguments;
       // Only one site can listen on the address, and it shows them all.

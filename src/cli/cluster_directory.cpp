@@ -56,10 +56,15 @@ void ClusterDirectory::write_site_options(const OptionValues& options) const {
 }
 
 std::vector<std::optional<SiteProcess>> ClusterDirectory::find_processes() const {
-  std::vector<std::optional<SiteProcess>> processes(read_addresses().size());
+  std::vector<std::filesystem::path> log_paths(read_addresses().size());
+  for (size_t index = 0; index < log_paths.size(); ++index) {
+    log_paths[index] = get_log_path(index);
+  }
+  // The directory may have been renamed, and either the logs or the pids removed.
+  std::vector<std::optional<SiteProcess>> processes = SiteProcess::find_sites_by_log(log_paths);
   const std::vector<std::string> pids = read_lines(path_ / "pids");
   for (size_t index = 0; index < std::min(pids.size(), processes.size()); ++index) {
-    if (pid_t pid = 0; absl::SimpleAtoi(pids[index], &pid)) {
+    if (pid_t pid = 0; !processes[index] && absl::SimpleAtoi(pids[index], &pid)) {
       processes[index] = SiteProcess::find_site(pid, get_data_directory(index));
     }
   }

@@ -1,13 +1,16 @@
 #include "cli/site_process.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <climits>
 #include <csignal>
 #include <fstream>
+#include <map>
 
 #include "base/process_group.h"
 
@@ -16,16 +19,32 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-bool has_site_command_line(pid_t pid, const std::filesystem::path& data_directory) {
+/// Returns the data directory on the command line of `pid`, or an empty path if that process is no site.
+std::filesystem::path read_data_directory(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/cmdline", pid));
   std::vector<std::string> arguments;
   for (std::string argument; std::getline(file, argument, '\0');) {
     arguments.push_back(argument);
   }
   const auto option = std::ranges::find(arguments, "--data-dir");
-  std::error_code error;
-  return arguments.end() - option >= 2 && arguments[1] == "site" &&
-         std::filesystem::equivalent(option[1], data_directory, error);
+  return arguments.end() - option >= 2 && arguments[1] == "site" ? option[1] : "";
+}
+
+std::optional<std::pair<dev_t, ino_t>> read_file_id(const std::filesystem::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode)
+             ? std::optional(std::pair(status.st_dev, status.st_ino))
+             : std::nullopt;
+}
+
+/// Until its exec(), a new worker has the command line and the log of its site.
+bool has_site_parent(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/status", pid));
+  std::string word;
+  while (file >> word && word != "PPid:") {
+  }
+  pid_t parent_pid = 0;
+  return file >> parent_pid && !read_data_directory(parent_pid).empty();
 }
 
 }  // namespace
@@ -69,7 +88,34 @@ SiteProcess SiteProcess::start_site(const std::filesystem::path& data_directory,
 std::optional<SiteProcess> SiteProcess::find_site(pid_t pid, const std::filesystem::path& data_directory) {
   // The pidfd comes first: if the pid is recycled after the check, the pidfd still refers to the exited site.
   const SiteProcess site(pid);
-  return site.pidfd_->is_open() && has_site_command_line(pid, data_directory) ? std::optional(site) : std::nullopt;
+  std::error_code error;
+  return site.pidfd_->is_open() && std::filesystem::equivalent(read_data_directory(pid), data_directory, error)
+             ? std::optional(site)
+             : std::nullopt;
+}
+
+std::vector<std::optional<SiteProcess>> SiteProcess::find_sites_by_log(
+    const std::vector<std::filesystem::path>& log_paths) {
+  std::map<std::pair<dev_t, ino_t>, size_t> indexes;
+  for (size_t index = 0; index < log_paths.size(); ++index) {
+    if (const auto id = read_file_id(log_paths[index])) {
+      indexes[*id] = index;
+    }
+  }
+  std::vector<std::optional<SiteProcess>> sites(log_paths.size());
+  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) {
+      continue;
+    }
+    const SiteProcess site(pid);
+    const auto id = read_file_id(entry.path() / "fd" / std::to_string(STDOUT_FILENO));
+    if (site.pidfd_->is_open() && id && indexes.contains(*id) && !read_data_directory(pid).empty() &&
+        !has_site_parent(pid)) {
+      sites[indexes.at(*id)] = site;
+    }
+  }
+  return sites;
 }
 
 void SiteProcess::send_signal(int signal_number) const {

@@ -22,6 +22,9 @@ class SiteProcess {
                                 const std::filesystem::path& log_path);
   /// Returns process `pid` only if it is running, and its command line is that of a site with `data_directory`.
   static std::optional<SiteProcess> find_site(pid_t pid, const std::filesystem::path& data_directory);
+  /// Returns, for each of `log_paths`, the site that writes to that file. This needs neither its pid nor its original
+  /// path.
+  static std::vector<std::optional<SiteProcess>> find_sites_by_log(const std::vector<std::filesystem::path>& log_paths);
 
   pid_t get_pid() const { return pid_; }
   /// Does nothing if the process has exited.

@@ -1,7 +1,9 @@
 """`neap init`, `site`, `status` and `cluster`."""
 
+import fcntl
 import json
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -10,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from commands import NEAP, finish_command, run_command, wait_until
+from ports import reserve_address
 
 
 def has_exited(pid):
@@ -116,7 +119,14 @@ def test_concurrent_ups_make_separate_clusters_with_a_given_key(start_cluster, t
 def test_failed_up_names_the_cause_and_leaves_no_process(cluster):
     cluster.terminate_sites(0, 1, 2, 3)
     host, port = cluster.addresses[2].split(":")
+    pids = cluster.pids
     with socket.create_server((host, int(port))):
+        result = run_command(NEAP, "cluster", "up", "--dir", cluster.directory, expected_exit_code=1)
+    assert cluster.addresses[2] in result.stderr
+    assert "in use" in result.stderr
+    assert cluster.pids == pids
+    with (cluster.directory / "site-2" / "lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
         result = run_command(NEAP, "cluster", "up", "--dir", cluster.directory, expected_exit_code=1)
     assert cluster.addresses[2] in result.stderr
     assert "in use" in result.stderr
@@ -146,6 +156,39 @@ def test_down_never_signals_a_recycled_pid(start_cluster):
     assert json.loads(result.stdout) == {"stopped_site_count": 0}
     assert unrelated_process.poll() is None
     assert running.get_active_addresses() == set(running.addresses)
+
+
+def test_up_on_a_copy_of_a_running_cluster_starts_no_site(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.terminate_sites(0, 1, 2)
+    copy = shutil.copytree(cluster.directory, tmp_path / "copy")
+    cluster.restart_stopped_sites()
+    pids = (copy / "pids").read_text()
+    assert "in use" in run_command(NEAP, "cluster", "up", "--dir", copy, expected_exit_code=1).stderr
+    assert (copy / "pids").read_text() == pids
+
+
+def test_up_and_down_find_the_sites_of_a_renamed_directory_with_no_pids(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    pids = cluster.pids
+    cluster.directory = cluster.directory.rename(tmp_path / "renamed")
+    (cluster.directory / "pids").unlink()
+    cluster.restart_stopped_sites()
+    assert cluster.pids == pids
+    (cluster.directory / "pids").unlink()
+    run_command(NEAP, "cluster", "down", "--dir", cluster.directory)
+    assert [cluster.wait_for_exit(index) for index in range(2)] == [0, 0]
+
+
+def test_up_remembers_a_relative_token_file(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "token").write_text("0123456789abcdef" * 2)
+    (tmp_path / "token").chmod(0o600)
+    with monkeypatch.context() as context:
+        context.chdir(tmp_path)
+        cluster = start_cluster(1, "--http", reserve_address(), "--http-token-file", "token")
+    cluster.terminate_sites(0)
+    run_command(NEAP, "cluster", "up", "--dir", cluster.directory)
+    run_command(NEAP, "cluster", "down", "--dir", cluster.directory)
 
 
 def test_down_refuses_another_directory(tmp_path):
