@@ -1,11 +1,11 @@
-# period-start-with-full-disk-stops-pool
+# One full disk stops a pool without servers when its period starts
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** One full disk can stop a pool without servers when its period starts.
+**Cause.** All voters restart at a period's start or end, and may then need each other. One with under 64 MiB free waited for space, although
+it had run until then.
 
-**Cause**, by the tester's reading. All voters restart at once, and the full one waits for space.
+**Fix.** A site whose stored view gives it a vote or a replica starts anyway, unless a write has failed since it last had space. If one fails
+later, that is one crash.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Test.** `test_voter_with_a_nearly_full_disk_resumes_the_cluster` in tests/cluster/test_bad_desktops.py.

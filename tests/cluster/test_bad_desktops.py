@@ -11,6 +11,7 @@ from continuous_load import ContinuousLoad
 from ports import HOST, reserve_address
 
 # Sends no query. A lookup of "offline*" never ends, and any other name has the address in RESOLVED_HOST.
+# FIRST_HOST, if it is set, precedes that address.
 RESOLVER_SOURCE = b"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -21,7 +22,11 @@ RESOLVER_SOURCE = b"""
 
 int getaddrinfo(const char* name, const char* port, const struct addrinfo* hints, struct addrinfo** addresses) {
   while (strstr(name, "offline") == name) pause();
-  return ((typeof(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(getenv("RESOLVED_HOST"), port, hints, addresses);
+  typeof(&getaddrinfo) resolve = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (getenv("FIRST_HOST") && resolve(getenv("FIRST_HOST"), port, hints, addresses) == 0) {
+    while (*addresses) addresses = &(*addresses)->ai_next;
+  }
+  return resolve(getenv("RESOLVED_HOST"), port, hints, addresses);
 }
 """
 
@@ -86,6 +91,17 @@ def test_endless_name_lookups_block_neither_another_nor_the_exit(cluster, resolv
     assert result.stdout == b"value"
 
 
+def test_name_whose_first_address_drops_packets_is_reached(cluster, resolver_environment):
+    cluster.put_item("item", b"value")
+    port = int(cluster.addresses[0].split(":")[1])
+    # The test owns this loopback address too. A listener with a full backlog drops further connection requests.
+    silent_host = socket.inet_ntoa((0x7F800000 + os.getpid()).to_bytes(4, "big"))
+    with socket.create_server((silent_host, port), backlog=0), socket.create_connection((silent_host, port)):
+        environment = resolver_environment | {"FIRST_HOST": silent_host}
+        result = cluster.run_neap("get", "item", "--connect", f"desk:{port}", "--timeout", 30, environment=environment)
+    assert result.stdout == b"value"
+
+
 @pytest.mark.parametrize("mode", [0o640, 0o604, 0o620])
 @pytest.mark.parametrize("options", [[], ["--schedule", "Mon 03:00-03:01"]])
 def test_site_refuses_a_key_file_that_others_can_access(start_cluster, tmp_path, mode, options):
@@ -96,10 +112,31 @@ def test_site_refuses_a_key_file_that_others_can_access(start_cluster, tmp_path,
     assert not (tmp_path / "data").exists()
 
 
-def test_site_with_a_full_disk_names_the_cause_and_rejoins_once_there_is_space(cluster, tmp_path):
-    unshare = ["unshare", "--mount", "--map-root-user"]
-    if run_command(*unshare, "true", expected_exit_code=None).returncode != 0:
+@pytest.fixture
+def unshare():
+    command = ["unshare", "--mount", "--map-root-user"]
+    if run_command(*command, "true", expected_exit_code=None).returncode != 0:
         pytest.skip("a small file system needs a mount namespace")
+    return command
+
+
+def test_voter_with_a_nearly_full_disk_resumes_the_cluster(start_cluster, tmp_path, unshare):
+    cluster = start_cluster(2)
+    cluster.put_item("item", b"value")
+    cluster.terminate_sites(0, 1)
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    script = (
+        'mount -t tmpfs -o size=64m none "$0" && cp -a --sparse=always "$1" "$0/data" && fallocate -l 8m "$0/free" && '
+        '{ cat /dev/zero > "$0/other-file"; rm "$0/free"; shift; exec "$@"; }'
+    )
+    command = cluster.make_site_command(cluster.addresses[1], disk / "data")
+    cluster.start_command(*unshare, "sh", "-c", script, disk, cluster.directory / "site-1", *command)
+    cluster.start_command(*cluster.make_site_command(cluster.addresses[0], cluster.directory / "site-0"))
+    assert cluster.get_item("item") == b"value"
+
+
+def test_site_with_a_full_disk_names_the_cause_and_rejoins_once_there_is_space(cluster, tmp_path, unshare):
     disk, log_path, address = tmp_path / "disk", tmp_path / "log", reserve_address()
     disk.mkdir()
     script = 'mount -t tmpfs -o size=64m none "$0" && fallocate -l 44m "$0/other-file" && { "$@" || exec "$@"; }'

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <asio/steady_timer.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -9,8 +11,8 @@
 
 namespace neap {
 
-/// Resolves an address and tries its endpoints in turn. Exactly one handler is called, never inside start_dialing(),
-/// unless the dialer is destroyed first.
+/// Resolves an address and tries its endpoints in turn, without waiting long for a silent one. Exactly one handler is
+/// called, never inside start_dialing(), unless the dialer is destroyed first.
 class TcpDialer : public std::enable_shared_from_this<TcpDialer> {
  public:
   TcpDialer(asio::io_context& context, NameResolver& resolver, std::function<void(TcpSocket)> on_connected,
@@ -21,14 +23,16 @@ class TcpDialer : public std::enable_shared_from_this<TcpDialer> {
  private:
   void resolve_address(const Address& address);
   void connect_next_endpoint();
-  void finish_attempt(std::error_code error);
+  void finish_attempt(size_t index, std::error_code error);
 
   NameResolver& resolver_;
-  TcpSocket socket_;
+  asio::steady_timer attempt_timer_;
+  std::deque<TcpSocket> sockets_;  ///< One for each endpoint that has been tried.
   std::function<void(TcpSocket)> on_connected_;
   std::function<void(const ConnectionError&)> on_failed_;
   std::vector<TcpEndpoint> endpoints_;
-  size_t next_endpoint_index_ = 0;
+  size_t failure_count_ = 0;
+  bool is_connected_ = false;
   std::error_code error_;
 };
 

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 
 #include "base/system_call.h"
+#include "membership/site_record.h"
 #include "platform/real/disk_space.h"
+#include "platform/real/disk_storage.h"
 
 namespace neap {
 namespace {
@@ -22,6 +24,18 @@ std::filesystem::path find_existing_ancestor(const std::filesystem::path& path) 
   return ancestor;
 }
 
+bool may_be_awaited(RealEventLoop& loop, const std::filesystem::path& data_directory) try {
+  if (std::error_code error; std::filesystem::is_empty(data_directory, error) || error) {
+    return false;
+  }
+  const std::optional<SiteRecord> record = read_site_record(*open_disk_storage(loop, data_directory));
+  return record && (record->view.is_voter(record->site) ||
+                    std::ranges::any_of(record->view.shards,
+                                        [&](const auto& entry) { return entry.second.depends_on(record->site); }));
+} catch (const StorageError&) {
+  return false;  // The start reports it, if it persists.
+}
+
 }  // namespace
 
 bool wait_for_disk_space(RealEventLoop& loop, spdlog::logger& logger, const std::filesystem::path& data_directory,
@@ -29,10 +43,15 @@ bool wait_for_disk_space(RealEventLoop& loop, spdlog::logger& logger, const std:
   const std::filesystem::path marker = data_directory / kMarkerFileName;
   std::error_code ignored;  // Opening the store reports an inaccessible directory.
   for (uint64_t check_count = 0;; ++check_count) {
-    const uint64_t required_bytes =
-        std::filesystem::exists(marker, ignored) ? kMinFreeBytesAfterFailure : kMinFreeBytes;
+    const bool has_failed = std::filesystem::exists(marker, ignored);
+    const uint64_t required_bytes = has_failed ? kMinFreeBytesAfterFailure : kMinFreeBytes;
     if (!is_disk_full(find_existing_ancestor(data_directory), required_bytes)) {
       std::filesystem::remove(marker, ignored);
+      return true;
+    }
+    if (check_count == 0 && !has_failed && may_be_awaited(loop, data_directory)) {
+      logger.warn("the disk of data directory {} is nearly full, but the cluster may need this site to resume",
+                  data_directory.string());
       return true;
     }
     if (check_count % kChecksPerWarning == 0) {

@@ -10,7 +10,7 @@
 namespace neap {
 
 /// Runs `loop` until the disk of `data_directory` has enough free space to join. Returns false once `is_stopping`
-/// holds.
+/// holds. It does not wait if no write has failed and the cluster may wait for this site's vote or replicas.
 bool wait_for_disk_space(RealEventLoop& loop, spdlog::logger& logger, const std::filesystem::path& data_directory,
                          const std::function<bool()>& is_stopping);
 
