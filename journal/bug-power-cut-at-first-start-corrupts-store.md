@@ -1,11 +1,10 @@
-# power-cut-at-first-start-corrupts-store
+# A power cut in a site's first start leaves a store that it refuses
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** A power cut in a site's first start leaves a store that it refuses.
+**Cause.** The store was extended before its meta pages were synced, so a file of zeros could remain.
 
-**Cause**, by the tester's reading. The store is extended before its meta pages are synced.
+**Fix.** Since 0a945be the store is created as `store.mdb.new`, and gets its name after its first synced commit. The next start discards an
+unfinished one. That change was made for truncated stores, and this entry stayed open by mistake.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Tests.** `LmdbStoreTest.RepeatsAnInterruptedCreation`, and `test_first_start_follows_one_that_lost_power` in tests/cluster/test_restore.py.

@@ -1,11 +1,10 @@
-# reused-call-id-exits-site
+# A client that reuses the id of a released call ends the site
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** A custom client that reuses a readmit call's id ends the site.
+**Cause.** A released readmission or recovery still replied, to whichever call then had its id. That call's own reply found no entry, and threw.
 
-**Cause**, by the tester's reading. `cancel_work` does not cancel a readmission.
+**Fix.** Such a reply goes only to the call with the same serial number. A release also ends a recovery's survey, so that a client that
+sends the call again is not told that another recovery is being planned.
 
-**Status.** Open.
-
-**Test.** None yet.
+**Test.** `CallId.LateReplyToAReleasedCallDoesNotAnswerTheNextCallWithItsId`.

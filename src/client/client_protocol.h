@@ -73,6 +73,7 @@ struct Call {
   CallId id = 0;
   Request request;
   std::optional<Uid> cluster_id;  ///< A site of another cluster refuses the call.
+  uint64_t recovery_count = 0;    ///< So does a site that knows of fewer forced recoveries.
 };
 
 struct Release {
@@ -86,6 +87,7 @@ struct Pong {
   std::vector<Address> member_addresses;
   std::map<CallId, std::string> stall_reasons;
   std::optional<Uid> cluster_id;  ///< Empty if the site has never joined one.
+  uint64_t recovery_count = 0;    ///< Of the forced recoveries that the site knows.
 };
 
 /// A site, and the catalog shards of which it is the primary: see primary_routes.h.

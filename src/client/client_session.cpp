@@ -19,6 +19,7 @@ constexpr Duration kExplanationPeriod = std::chrono::seconds(1);
 constexpr size_t kMaxExplainedCallCount = 64;
 /// How long a status request looks for a member before it settles for a site that is not admitted.
 constexpr Duration kMemberSearchDuration = std::chrono::milliseconds(500);
+constexpr const char* kSupersededReason = "its data is from before a `neap recover`";
 
 bool is_mutation(const Request& request) {
   return std::holds_alternative<client_protocol::LeaveCluster>(request) ||
@@ -49,6 +50,7 @@ ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOpt
       network_(network),
       is_discovery_enabled_(options.is_discovery_enabled),
       cluster_id_(options.cluster_id),
+      recovery_memory_(options.recovery_memory),
       selector_(loop, network, options.seed_addresses),
       routes_(loop, network),
       tick_timer_(loop),
@@ -93,14 +95,42 @@ void ClientSession::handle_message(const Address& sender, const Message& message
              client_protocol::decode_site_message(message));
 }
 
+std::string ClientSession::check_history(const client_protocol::Pong& pong) {
+  if (!pong.cluster_id) {
+    return {};
+  }
+  cluster_id_ = cluster_id_.value_or(*pong.cluster_id);
+  if (pong.cluster_id != cluster_id_) {
+    return "it belongs to another cluster, " + format_uid(*pong.cluster_id);
+  }
+  if (!recovery_count_) {
+    recovery_count_ = recovery_memory_ ? recovery_memory_->load_count(*cluster_id_) : 0;
+  }
+  if (pong.recovery_count > *recovery_count_) {
+    recovery_count_ = pong.recovery_count;
+    if (recovery_memory_) {
+      recovery_memory_->save_count(*cluster_id_, pong.recovery_count);
+    }
+  }
+  if (pong.recovery_count == *recovery_count_) {
+    return {};
+  }
+  return recovery_memory_ ? fmt::format("{}; if a backup from before it was restored, remove {}", kSupersededReason,
+                                        recovery_memory_->describe_location(*cluster_id_))
+                          : kSupersededReason;
+}
+
+void ClientSession::ignore_site(const Address& site, const std::string& reason) {
+  routes_.avoid_site(site);
+  requeue_open_calls(site, true);
+  selector_.handle_disconnect(site, DisconnectReason::kReset, reason);
+}
+
 void ClientSession::handle_pong(const Address& sender, const client_protocol::Pong& pong) {
-  cluster_id_ = cluster_id_ ? cluster_id_ : pong.cluster_id;
-  if (pong.cluster_id && pong.cluster_id != cluster_id_) {
-    routes_.avoid_site(sender);
-    requeue_open_calls(sender, true);
-    selector_.handle_disconnect(sender, DisconnectReason::kReset,
-                                "it belongs to another cluster, " + format_uid(*pong.cluster_id));
+  if (const std::string reason = check_history(pong); !reason.empty()) {
+    ignore_site(sender, reason);
     selector_.reconnect_while_idle();
+    send_queued_calls();
     return;
   }
   const Address previous_site = selector_.get_selected_address();
@@ -159,17 +189,22 @@ void ClientSession::handle_refusal(const Address& sender, const client_protocol:
   --entry->second.unrefused_copy_count;
   entry->second.stall_reason = fmt::format("site {} {}", sender, refusal.reason);
   if (sender == entry->second.site) {
+    routes_.avoid_site(sender);
     requeue_call(refusal.id, entry->second);
   }
 }
 
 void ClientSession::handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail) {
+  const bool was_awaiting_seeds = selector_.awaits_unlisted_seeds();
   routes_.avoid_site(peer);
   requeue_open_calls(peer, false);
   selector_.handle_disconnect(peer, reason, detail);
   fail_calls_if_rejected();
   if (!calls_.empty()) {
     selector_.prepare_for_call();
+    if (was_awaiting_seeds) {
+      send_queued_calls();
+    }
   } else {
     selector_.reconnect_while_idle();
   }
@@ -219,7 +254,7 @@ void ClientSession::fail_calls_if_rejected() {
 }
 
 void ClientSession::send_queued_calls() {
-  if (selector_.get_selected_address().empty()) {
+  if (selector_.get_selected_address().empty() || selector_.awaits_unlisted_seeds()) {
     return;
   }
   auto next = queued_calls_.begin();
@@ -230,7 +265,8 @@ void ClientSession::send_queued_calls() {
     if (!is_sendable(call) || !assign_write_id(call)) {
       continue;
     }
-    Message message = encode_client_message(client_protocol::Call{id, call.request, cluster_id_});
+    Message message =
+        encode_client_message(client_protocol::Call{id, call.request, cluster_id_, recovery_count_.value_or(0)});
     queued_calls_.erase(id);
     call.open_bytes = message.get_byte_count();
     open_bytes_ += call.open_bytes;

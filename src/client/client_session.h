@@ -5,12 +5,14 @@
 // - A write gets its WriteId when it is first sent and keeps it, so that the cluster applies it once.
 // - At most one write for each name has been sent and has not ended.
 // - A call ends as kOutcomeUnknown only if it changes state and a copy of it was sent and not refused.
+// - No call goes to a site that knows of fewer forced recoveries than the session does.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "client/primary_routes.h"
+#include "client/recovery_memory.h"
 #include "client/site_selector.h"
 
 namespace neap {
@@ -21,6 +23,7 @@ struct SessionOptions {
   bool is_discovery_enabled = true;
   /// The session ignores the sites of any other cluster. By default, it is the cluster that answers first.
   std::optional<Uid> cluster_id;
+  std::shared_ptr<RecoveryMemory> recovery_memory;  ///< May be null.
 };
 
 class ClientSession {
@@ -55,6 +58,9 @@ class ClientSession {
 
   void handle_message(const Address& sender, const Message& message);
   void handle_pong(const Address& sender, const client_protocol::Pong& pong);
+  /// Returns why the site that sent `pong` must not be used, or an empty string.
+  std::string check_history(const client_protocol::Pong& pong);
+  void ignore_site(const Address& site, const std::string& reason);
   void handle_answer(const Address& sender, client_protocol::Answer answer);
   void handle_refusal(const Address& sender, const client_protocol::Refusal& refusal);
   void handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail);
@@ -75,6 +81,8 @@ class ClientSession {
   Network& network_;
   bool is_discovery_enabled_;
   std::optional<Uid> cluster_id_;
+  std::shared_ptr<RecoveryMemory> recovery_memory_;
+  std::optional<uint64_t> recovery_count_;  ///< The highest that is known, once a site has named the cluster.
   SiteSelector selector_;
   PrimaryRoutes routes_;
   Timer tick_timer_;

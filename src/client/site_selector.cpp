@@ -17,6 +17,9 @@ constexpr Duration kRefreshInterval = std::chrono::seconds(1);
 constexpr uint32_t kMaxSilentTickCount = 160;
 /// How long silent seeds may delay the report that another seed rejected the client.
 constexpr uint32_t kRejectionTickCount = 20;
+constexpr Duration kSeedTimeout = std::chrono::milliseconds(250);
+constexpr Duration kSeedCheckInterval = std::chrono::seconds(10);
+constexpr size_t kMaxCheckedSeedCount = 16;
 constexpr size_t kMaxMemberCount = 64;
 constexpr size_t kMaxDescribedCandidateCount = 3;
 
@@ -35,6 +38,11 @@ SiteSelector::SiteSelector(EventLoop& loop, Network& network, const std::vector<
 
 int64_t SiteSelector::get_site_unix_time_ms() const {
   return pong_unix_time_ms_ + (loop_.get_time() - pong_time_) / std::chrono::milliseconds(1);
+}
+
+bool SiteSelector::awaits_unlisted_seeds() const {
+  return seed_check_time_ && loop_.get_time() < seed_deadline_ &&
+         std::ranges::any_of(candidates_, &Candidate::is_awaited);
 }
 
 std::string SiteSelector::describe_problem() const {
@@ -125,11 +133,33 @@ void SiteSelector::handle_pong(const Address& sender, const client_protocol::Pon
   pong_unix_time_ms_ = pong.unix_time_ms;
   pong_time_ = loop_.get_time();
   silent_tick_count_ = 0;
+  if (readiness_ != Readiness::kNotAdmitted) {
+    ping_unlisted_seeds(pong.member_addresses);
+  }
+}
+
+void SiteSelector::ping_unlisted_seeds(const std::vector<Address>& member_addresses) {
+  const TimePoint now = loop_.get_time();
+  if (!seed_check_time_) {
+    seed_deadline_ = now + kSeedTimeout;
+  } else if (now - *seed_check_time_ < kSeedCheckInterval) {
+    return;
+  }
+  seed_check_time_ = now;
+  for (size_t step = 0, ping_count = 0; step < seed_count_ && ping_count < kMaxCheckedSeedCount; ++step) {
+    Candidate& seed = candidates_[next_seed_index_++ % seed_count_];
+    if (seed.address != selected_address_ && std::ranges::count(member_addresses, seed.address) == 0) {
+      // A seed that has not answered an earlier ping has had its time.
+      seed.is_awaited = send_ping_if_due(seed, kSeedCheckInterval);
+      ping_count += seed.is_awaited ? 1 : 0;
+    }
+  }
 }
 
 void SiteSelector::handle_disconnect(const Address& peer, DisconnectReason reason, const std::string& detail) {
   if (Candidate* candidate = find_candidate(peer)) {
     candidate->is_ping_unanswered = false;
+    candidate->is_awaited = false;
     candidate->has_rejected = reason == DisconnectReason::kRejected;
     candidate->failure = detail.empty() ? "the connection failed" : detail;
   }

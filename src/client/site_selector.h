@@ -4,6 +4,10 @@
 // answer a ping is selected. While there is none, or it is silent or not ready, the other candidates are pinged in
 // turn, and one that answers better replaces it. Only pings are timed, never calls, so a slow transfer keeps its site;
 // and a site is given up only for a better one or when its connection breaks.
+//
+// The selected site may have been excluded by a recovery without knowing it. The sites that know are then not active in
+// its view. So the seeds that it does not list are pinged too: before the first call, which waits briefly for them, and
+// periodically after it.
 #pragma once
 
 #include <optional>
@@ -26,6 +30,7 @@ class SiteSelector {
   client_protocol::Readiness get_readiness() const { return readiness_; }
   size_t get_candidate_count() const { return candidates_.size(); }
   bool has_reached_site() const { return has_reached_site_; }
+  bool awaits_unlisted_seeds() const;
   /// Estimates the wall clock of the selected site.
   int64_t get_site_unix_time_ms() const;
   /// Returns why a call may be unanswered, for an error message.
@@ -53,7 +58,8 @@ class SiteSelector {
     std::optional<TimePoint> last_ping_time;
     bool is_ping_unanswered = false;
     bool has_rejected = false;
-    std::string failure;  ///< Of the last connection; empty once the site answers.
+    bool is_awaited = false;  ///< See awaits_unlisted_seeds().
+    std::string failure;      ///< Of the last connection; empty once the site answers.
   };
 
   Candidate* find_candidate(const Address& address);
@@ -61,6 +67,7 @@ class SiteSelector {
   bool send_ping_if_due(Candidate& candidate, Duration interval,
                         std::vector<client_protocol::CallId> calls_to_explain = {});
   void probe_next_candidate();
+  void ping_unlisted_seeds(const std::vector<Address>& member_addresses);
 
   EventLoop& loop_;
   Network& network_;
@@ -69,6 +76,9 @@ class SiteSelector {
   size_t seed_count_ = 0;
   size_t next_probe_index_ = 0;
   bool has_reached_site_ = false;
+  std::optional<TimePoint> seed_check_time_;
+  TimePoint seed_deadline_;
+  size_t next_seed_index_ = 0;
 
   Address selected_address_;
   client_protocol::Readiness readiness_ = client_protocol::Readiness::kNotAdmitted;

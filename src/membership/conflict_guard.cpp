@@ -30,8 +30,12 @@ ConflictGuard::ConflictGuard(Platform& platform, const ViewReplica& replica, Sit
       sender_(sender),
       on_conflict_(std::move(on_conflict)),
       query_timer_(platform.loop) {
-  platform_.network.add_disconnect_handler([this](const Address& address, DisconnectReason /*reason*/,
-                                                  const std::string& /*detail*/) { finish_query(address); });
+  platform_.network.add_disconnect_handler(
+      [this](const Address& address, DisconnectReason reason, const std::string& /*detail*/) {
+        if (address != awaited_original_ || reason == DisconnectReason::kRefused) {
+          finish_query(address);
+        }
+      });
   handle_view();
   schedule_local_query();
 }
@@ -52,16 +56,36 @@ void ConflictGuard::handle_view() {
       send_query(info.address);
     }
   }
+  update_awaited_original();
+}
+
+void ConflictGuard::update_awaited_original() {
+  const SiteInfo* info = replica_.get_view().find_site(replica_.get_process().site);
+  if (info == nullptr || replica_.was_admitted() || !conflict_.empty()) {
+    awaited_original_.clear();
+  } else if (std::exchange(checked_original_, info->process) != info->process) {
+    awaited_original_.clear();
+    if (replica_.predates_process(info->process) && info->address != platform_.network.get_local_address()) {
+      awaited_original_ = info->address;
+      send_query(awaited_original_);
+    }
+  }
+}
+
+void ConflictGuard::handle_query_timeout() {
+  awaited_addresses_.clear();
+  if (awaited_original_.empty()) {
+    sender_.set_announcement_postponed(false);
+  } else {
+    send_query(awaited_original_);
+  }
 }
 
 void ConflictGuard::send_query(const Address& address) {
   awaited_addresses_.insert(address);
   sender_.set_announcement_postponed(true);
   transport_.send_identity_message(address, IdentityQuery{address});
-  query_timer_.start(kQueryTimeout, [this] {
-    awaited_addresses_.clear();
-    sender_.set_announcement_postponed(false);
-  });
+  query_timer_.start(kQueryTimeout, [this] { handle_query_timeout(); });
 }
 
 void ConflictGuard::schedule_local_query() {
@@ -122,6 +146,9 @@ void ConflictGuard::handle_notice(const Origin& origin, const ConflictNotice& no
 }
 
 void ConflictGuard::finish_query(const Address& address) {
+  if (address == awaited_original_) {
+    awaited_original_.clear();
+  }
   if (awaited_addresses_.erase(address) != 0 && awaited_addresses_.empty()) {
     query_timer_.cancel();
     sender_.set_announcement_postponed(false);

@@ -3,7 +3,8 @@
 //
 // 1. Before it is admitted, a process sends an IdentityQuery to each live entry of its view that its admission would
 //    displace, and postpones its join. While the join is slow, it also queries its own address. A process that answers
-//    with a conflict refuses the new one, which has then changed nothing.
+//    with a conflict refuses the new one, which has then changed nothing. A process whose disk predates the listed
+//    one, and that has another address, is likely a clone: it waits until that address answers or refuses.
 // 2. That misses a process that is paused or cut off. So a process is also refused by a view that admits a later one of
 //    its site, or in which an earlier one at its address is live again after a refutation.
 // 3. If two machines each resolve one name to themselves, they keep replacing each other's connections, and may get no
@@ -31,6 +32,8 @@ class ConflictGuard {
 
   /// Why this process is refused and what the operator should do, or an empty string.
   const std::string& get_conflict() const { return conflict_; }
+  /// Returns the address of the listed process of this site, while this clone waits for it, or an empty address.
+  const Address& get_awaited_original() const { return awaited_original_; }
 
  private:
   /// The last two processes that sent directly from one address.
@@ -39,6 +42,8 @@ class ConflictGuard {
     ProcessId previous;
   };
 
+  void update_awaited_original();
+  void handle_query_timeout();
   void send_query(const Address& address);
   void schedule_local_query();
   void send_notice(const Origin& origin, SiteId other_site, const Address& other_address);
@@ -52,6 +57,8 @@ class ConflictGuard {
 
   std::set<ProcessId> queried_processes_;
   std::set<Address> awaited_addresses_;
+  Address awaited_original_;
+  ProcessId checked_original_;
   std::string conflict_;
   absl::flat_hash_map<Address, AddressUse> address_uses_;
   Timer query_timer_;

@@ -115,6 +115,8 @@ class Membership {
   virtual ~Membership() = default;
 
   virtual ProcessId get_local_process() const = 0;
+  /// Returns whether the local disk is provably a copy from before `process`, of this site, started.
+  virtual bool is_disk_older_than(const ProcessId& /*process*/) const { return false; }
   /// The newest committed view known here: number 0 before the first. It may be arbitrarily old, and may skip numbers.
   /// The first one holds get_local_process(), so it is newer than every view committed before this process started.
   virtual const View& get_view() const = 0;

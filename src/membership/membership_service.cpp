@@ -82,6 +82,7 @@ class MembershipService::Components final : public Membership {
   }
 
   ProcessId get_local_process() const override { return replica_.get_process(); }
+  bool is_disk_older_than(const ProcessId& process) const override { return replica_.predates_process(process); }
   const View& get_view() const override { return is_view_published_ ? view_ : empty_view_; }
   void add_view_handler(ViewHandler handler) override { view_handlers_.push_back(std::move(handler)); }
   void propose_change(ViewProposal proposal) override { sender_.propose_change(proposal); }
@@ -94,6 +95,7 @@ class MembershipService::Components final : public Membership {
   void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
     if (view_without_quorum && view_.number <= order.view_number) {
       platform_.logger.warn("a recovery replaces the voters of view {} with this site", order.view_number);
+      replica_.accept_copy();
       replica_.apply_update({.snapshot = force_recovery_order(*view_without_quorum, order)});
       replica_.persist_state([] {});
       guard_.allow_election();
@@ -104,6 +106,7 @@ class MembershipService::Components final : public Membership {
 
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
   std::vector<ViewReceipt> list_view_receipts() const { return replica_.list_view_receipts(); }
+  bool is_unproven_copy() const { return replica_.is_unproven_copy(); }
   bool is_excluded() const { return view_.recovery.excluded_sites.contains(get_local_process().site); }
   const std::string& get_conflict() const { return conflict_guard_.get_conflict(); }
 
@@ -131,6 +134,22 @@ class MembershipService::Components final : public Membership {
     }
     if (view_.has_process(get_local_process())) {
       return {};
+    }
+    if (!transport_.get_forked_address().empty()) {
+      return fmt::format(
+          "this site and the one at {} have different histories of the cluster, since it was restored from a backup: "
+          "on each machine that was not restored, stop the site and empty its data directory",
+          transport_.get_forked_address());
+    }
+    if (is_unproven_copy()) {
+      return "the data directory is a copy from when this site was the only voter, so it lacks all later writes: start "
+             "the cluster's other sites, or give up those writes with `neap recover`";
+    }
+    if (const Address& address = conflict_guard_.get_awaited_original(); !address.empty()) {
+      return fmt::format(
+          "the data directory is an old copy of that of {}, which does not answer: start that machine, or empty this "
+          "data directory",
+          address);
     }
     if (!guard_.get_awaited_addresses().empty()) {
       return fmt::format(
@@ -168,6 +187,11 @@ class MembershipService::Components final : public Membership {
       }
       return;
     }
+    if (origin.is_unverified ||
+        (view_.number == 0 && origin.is_unsolicited && !dialer_.accepts_dialer(origin.address))) {
+      handle_untrusted_envelope(origin, service, payload);
+      return;
+    }
     if (service != Service::kMembership) {
       messenger_.observe_origin(origin);
       disseminator_.observe_origin(origin, false);
@@ -188,43 +212,71 @@ class MembershipService::Components final : public Membership {
     disseminator_.observe_origin(origin, awaits_view || replica_.get_raft().needs_snapshot());
   }
 
+  /// The sender may be of another history, or of another cluster than the seeds of this new site.
+  void handle_untrusted_envelope(const Origin& origin, Service service, const Message& payload) {
+    if (service == Service::kMembership) {
+      auto message = decode<MembershipMessage>(payload);
+      if (origin.is_unverified ? std::holds_alternative<ViewUpdate>(message)
+                               : is_identity_message(message) || std::holds_alternative<Hello>(message) ||
+                                     std::holds_alternative<SoleVoterQuery>(message)) {
+        dispatch_message(origin, std::move(message));
+      }
+    }
+    if (origin.is_unverified) {
+      disseminator_.observe_origin(origin, true);
+    }
+  }
+
+  void handle_hello(const Origin& origin) {
+    if (origin.process == get_local_process()) {
+      dialer_.record_local_seed();
+    } else {
+      disseminator_.handle_hello(origin);
+    }
+  }
+
   void dispatch_message(const Origin& origin, MembershipMessage message) {
-    std::visit(Overloaded{
-                   [&](const Probe& probe) {
-                     transport_.send_reply(origin, ProbeReply{});
-                     if (probe.confirms_contact) {
-                       detector_.record_contact(origin.process);
-                     }
-                   },
-                   [&](const ProbeReply&) {
-                     detector_.record_contact(origin.process);
-                     messenger_.handle_probe_reply(origin);
-                     departure_.handle_probe_reply(origin.process);
-                   },
-                   [&](const Hello&) { disseminator_.handle_hello(origin); },
-                   [&](const Referral& referral) { disseminator_.handle_referral(referral); },
-                   [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
-                   [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
-                   [&](const IdentityQuery& query) { conflict_guard_.handle_query(origin, query); },
-                   [&](const IdentityReply& reply) { conflict_guard_.finish_query(reply.query.address); },
-                   [&](const ConflictNotice& notice) { conflict_guard_.handle_notice(origin, notice); },
-                   [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
-                   [&](const ViewRequest&) { disseminator_.send_update(origin); },
-                   [&](const ViewUpdate& update) { handle_view_update(origin, update); },
-                   [&](ChangeRequest& request) {
-                     if (coordinator_) {
-                       coordinator_->handle_change_request(origin.view_number, std::move(request));
-                     }
-                   },
-                   [&](const ReadRequest& request) {
-                     if (coordinator_) {
-                       coordinator_->handle_read_request(origin.process.site, request);
-                     }
-                   },
-                   [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
-                   [&](RaftMessage& raft_message) { handle_raft_message(origin, std::move(raft_message)); },
-               },
-               message);
+    std::visit(
+        Overloaded{
+            [&](const Probe& probe) {
+              transport_.send_reply(origin, ProbeReply{});
+              if (probe.confirms_contact) {
+                detector_.record_contact(origin.process);
+              }
+            },
+            [&](const ProbeReply&) {
+              detector_.record_contact(origin.process);
+              messenger_.handle_probe_reply(origin);
+              // A voter whose removal is logged no longer helps to form a quorum.
+              if (std::ranges::count(replica_.get_raft().get_state().log.get_voters(), origin.process.site) > 0) {
+                departure_.handle_probe_reply(origin.process);
+              }
+            },
+            [&](const Hello&) { handle_hello(origin); },
+            [](const ForkNotice&) {},
+            [&](const Referral& referral) { disseminator_.handle_referral(referral); },
+            [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
+            [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
+            [&](const IdentityQuery& query) { conflict_guard_.handle_query(origin, query); },
+            [&](const IdentityReply& reply) { conflict_guard_.finish_query(reply.query.address); },
+            [&](const ConflictNotice& notice) { conflict_guard_.handle_notice(origin, notice); },
+            [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
+            [&](const ViewRequest&) { disseminator_.send_update(origin); },
+            [&](const ViewUpdate& update) { handle_view_update(origin, update); },
+            [&](ChangeRequest& request) {
+              if (coordinator_) {
+                coordinator_->handle_change_request(origin.view_number, std::move(request));
+              }
+            },
+            [&](const ReadRequest& request) {
+              if (coordinator_) {
+                coordinator_->handle_read_request(origin.process.site, request);
+              }
+            },
+            [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
+            [&](RaftMessage& raft_message) { handle_raft_message(origin, std::move(raft_message)); },
+        },
+        message);
   }
 
   void handle_request_batch(RequestBatch batch) {
@@ -272,7 +324,8 @@ class MembershipService::Components final : public Membership {
 
   void handle_view(const ViewAdvance& advance) {
     if (is_excluded()) {
-      report_exclusion();
+      // After a restart, its earlier view could form a quorum with those of other excluded sites.
+      replica_.persist_state([this] { report_exclusion(); });
       return;
     }
     disseminator_.push_view(advance);
@@ -349,7 +402,7 @@ void initialize_cluster(Storage& storage, const Uid& cluster_id, Callback on_syn
     view.shards[view.next_shard_id++] = {.kind = ShardKind::kCatalog, .primary = process};
   }
   const RaftState raft{.log = {.committed = {.index = view.number}, .committed_voters = view.voters}};
-  write_site_record(storage, process.site, raft, view, {}, std::move(on_synced));
+  write_site_record(storage, process.site, raft, view, {}, {.file_id = storage.get_file_id()}, std::move(on_synced));
 }
 
 MembershipService::MembershipService(Platform& platform, MembershipOptions options) {
@@ -394,6 +447,8 @@ std::vector<ViewReceipt> MembershipService::list_view_receipts() const { return 
 void MembershipService::execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum) {
   components_->execute_recovery(order, view_without_quorum);
 }
+
+bool MembershipService::is_unproven_copy() const { return components_->is_unproven_copy(); }
 
 bool MembershipService::is_excluded() const { return components_->is_excluded(); }
 

@@ -82,6 +82,8 @@ class MembershipService {
   /// For a recovery: get_last_known_view() after the entries of the local log that are not known to be committed.
   View build_last_logged_view() const;
   std::vector<ViewReceipt> list_view_receipts() const;
+  /// Returns whether this site was the only voter and runs on a copy of its disk, which only a recovery accepts.
+  bool is_unproven_copy() const;
   /// Proposes `order` if this site is the leader. With `view_without_quorum`, for which the order was planned, this
   /// site replaces the voters instead. Does nothing if the view has advanced since.
   void execute_recovery(const RecoveryOrder& order, const std::optional<View>& view_without_quorum);

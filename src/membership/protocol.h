@@ -54,6 +54,9 @@ struct ConflictNotice {
   Address other_address;
 };
 
+/// Tells a site that its view and the sender's have forked, which the site with the older view may not see.
+struct ForkNotice {};
+
 /// Asks for a ViewUpdate that starts at the sender's view.
 struct ViewRequest {};
 
@@ -98,6 +101,6 @@ struct ReadReply {
 
 using MembershipMessage = std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest,
                                        ReadReply, RaftMessage, Referral, RequestBatch, SoleVoterQuery,
-                                       SoleVoterConfirmation, IdentityQuery, IdentityReply, ConflictNotice>;
+                                       SoleVoterConfirmation, IdentityQuery, IdentityReply, ConflictNotice, ForkNotice>;
 
 }  // namespace neap

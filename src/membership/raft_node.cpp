@@ -104,6 +104,11 @@ void RaftNode::install_snapshot(const LogPosition& position, const std::vector<S
   }
 }
 
+void RaftNode::discard_log(TimePoint now) {
+  become_follower(now);
+  state_.log = {};
+}
+
 void RaftNode::finish_recovery() {
   is_recovering_ = false;
   state_.closure.reset();

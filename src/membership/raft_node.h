@@ -89,6 +89,8 @@ class RaftNode {
   void handle_site_death(SiteId site, TimePoint now);
   /// Notes that the state machine advanced to `position`, which is committed, by other means than this log.
   void install_snapshot(const LogPosition& position, const std::vector<SiteId>& voters, TimePoint now);
+  /// Forgets the log, which is of another history than the next snapshot.
+  void discard_log(TimePoint now);
   bool needs_snapshot() const { return deferred_append_.has_value(); }
   /// Call it once the state machine holds an entry that was proposed after this node was constructed.
   void finish_recovery();

@@ -1,5 +1,7 @@
 #include "membership/recovery_order.h"
 
+#include "membership/view_history.h"
+
 namespace neap {
 namespace {
 
@@ -37,12 +39,18 @@ void apply_recovery_order(View& draft, const RecoveryOrder& order) {
     info.state_view_number = draft.number;
     info.is_replaced = true;
   }
+  for (const ShardId shard : order.stale_shards) {
+    ShardConfig& config = draft.shards.at(shard);
+    ++config.epoch;
+    config.primary.incarnation = config.backup.incarnation = kStaleCopyIncarnation;
+  }
   if (!order.lost_shards.empty()) {
     reset_shards(draft, order);
   }
 }
 
 View force_recovery_order(View view, const RecoveryOrder& order) {
+  begin_branch(view, view.number + kForcedViewIncrement, view.number + 1);
   view.number += kForcedViewIncrement;
   view.term += kForcedViewIncrement;
   view.recovery.earlier_history_ids.push_back(view.history_id);

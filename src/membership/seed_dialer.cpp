@@ -49,6 +49,10 @@ void SeedDialer::dial_members() {
   dial_address(info.address);
 }
 
+bool SeedDialer::accepts_dialer(const Address& address) const {
+  return std::ranges::count(seed_addresses_, address) > 0 || seed_addresses_.size() <= (has_local_seed_ ? 1U : 0U);
+}
+
 std::string SeedDialer::describe_seeds() const {
   return seed_addresses_.empty() ? "no seed address of another site was given"
                                  : fmt::format("no answer from {}{}", fmt::join(seed_addresses_, ", "), last_error_);

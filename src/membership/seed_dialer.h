@@ -18,6 +18,11 @@ class SeedDialer {
   void dial_seeds();
   /// Sends a Hello to the next voter and the next other member.
   void dial_members();
+  /// Notes that a seed address has led to this process.
+  void record_local_seed() { has_local_seed_ = true; }
+  /// Returns whether a new site may join the cluster of the site at `address`, which has dialled it: that site is a
+  /// seed, or all seed addresses are the local site's own.
+  bool accepts_dialer(const Address& address) const;
   /// Names the seeds and the latest connection error of any of them.
   std::string describe_seeds() const;
 
@@ -35,6 +40,7 @@ class SeedDialer {
   /// When each seed was last dialled, unless its connection has failed since. A slow seed needs no second Hello.
   std::map<Address, TimePoint> dial_times_;
   bool has_dialed_ = false;
+  bool has_local_seed_ = false;
   std::string last_error_;
   Timer redial_timer_;
 };

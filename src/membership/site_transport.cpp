@@ -7,30 +7,9 @@ namespace {
 
 constexpr size_t kMaxUnlistedProcesses = 2048;
 
-struct ViewHistory {
-  std::span<const uint64_t> earlier_ids;
-  uint64_t id = 0;
-  uint64_t view_number = 0;
-};
-
-bool can_precede(const ViewHistory& older, const ViewHistory& newer) {
-  const size_t count = older.earlier_ids.size();
-  if (count > newer.earlier_ids.size() || !std::ranges::equal(older.earlier_ids, newer.earlier_ids.first(count))) {
-    return false;
-  }
-  return older.id == (count < newer.earlier_ids.size() ? newer.earlier_ids[count] : newer.id) ||
-         (older.id == 0 && older.view_number < newer.view_number);
-}
-
-/// Returns whether neither `view` nor the view of the envelope's sender can be a predecessor of the other.
-bool is_foreign(const SiteTransport::Envelope& envelope, const View& view) {
-  if (envelope.view_number == 0 || view.number == 0) {
-    return false;
-  }
-  const ViewHistory remote{envelope.earlier_history_ids, envelope.history_id, envelope.view_number};
-  const ViewHistory local{view.recovery.earlier_history_ids, view.history_id, view.number};
-  const bool is_same_history = can_precede(remote, local) || can_precede(local, remote);
-  return envelope.cluster_id != view.cluster_id || !is_same_history;
+bool is_fork_notice(const SiteTransport::Envelope& envelope) {
+  return envelope.service == Service::kMembership && envelope.receiver == kNoSite &&
+         std::holds_alternative<ForkNotice>(decode<MembershipMessage>(envelope.payload));
 }
 
 }  // namespace
@@ -109,10 +88,7 @@ void SiteTransport::send_envelope(const Address& address, SiteId receiver, SiteI
 
 Message SiteTransport::encode_envelope(SiteId receiver, SiteId relay, Service service, Priority priority,
                                        Message payload) const {
-  return encode(Envelope{.cluster_id = view_.cluster_id,
-                         .history_id = view_.history_id,
-                         .earlier_history_ids = view_.recovery.earlier_history_ids,
-                         .view_number = view_.number,
+  return encode(Envelope{.view = identify_view(view_),
                          .sender = process_,
                          .receiver = receiver,
                          .relay = relay,
@@ -126,15 +102,23 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
   if (envelope.priority > Priority::kBackground) {
     throw DecodeError("envelope has an unknown priority");
   }
-  if (is_foreign(envelope, view_)) {
+  const ViewRelation relation = relate_views(view_, envelope.view);
+  if (relation == ViewRelation::kForeign) {
     report_foreign_sender(sender, envelope);
     return;
   }
+  if (relation == ViewRelation::kForked || (relation == ViewRelation::kUnverified && is_fork_notice(envelope))) {
+    handle_fork(sender, envelope);
+    return;
+  }
   const Origin origin{.process = envelope.sender,
-                      .view_number = envelope.view_number,
-                      .history_id = envelope.history_id,
+                      .view_number = envelope.view.number,
+                      .history_id = envelope.view.history_id,
                       .relay = envelope.relay,
-                      .address = sender};
+                      .address = sender,
+                      .recovery_count = envelope.view.earlier_history_ids.size(),
+                      .is_unverified = relation == ViewRelation::kUnverified,
+                      .is_unsolicited = envelope.receiver == kNoSite};
   if (envelope.sender.site == process_.site) {
     if (envelope.service != Service::kMembership) {
       return;
@@ -142,13 +126,14 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
     const auto content = decode<MembershipMessage>(envelope.payload);
     // A seed address can be an alias of the local address, for which a sole voter must not wait.
     if (is_identity_message(content) ||
-        (envelope.sender == process_ && std::holds_alternative<SoleVoterQuery>(content))) {
+        (envelope.sender == process_ &&
+         (std::holds_alternative<SoleVoterQuery>(content) || std::holds_alternative<Hello>(content)))) {
       handler_(origin, envelope.service, std::move(envelope.payload));
     }
     return;
   }
   const bool is_relay = envelope.relay == process_.site;
-  if ((envelope.relay == kNoSite || is_relay) && is_newer_than_view(origin)) {
+  if ((envelope.relay == kNoSite || is_relay) && !origin.is_unverified && is_newer_than_view(origin)) {
     if (unlisted_processes_.size() >= kMaxUnlistedProcesses) {
       unlisted_processes_.clear();  // Nearly all are obsolete, and the others return with their next message.
     }
@@ -167,20 +152,25 @@ void SiteTransport::handle_message(const Address& sender, Message message) {
 }
 
 void SiteTransport::report_foreign_sender(const Address& sender, const Envelope& envelope) {
-  const std::pair history(envelope.cluster_id, envelope.history_id);
-  if (std::exchange(last_foreign_history_, history) == history) {
-    return;
-  }
-  if (envelope.cluster_id != view_.cluster_id) {
+  if (std::exchange(last_foreign_cluster_id_, envelope.view.cluster_id) != envelope.view.cluster_id) {
     platform_.logger.warn("ignoring {}: it belongs to cluster {}, and this site to cluster {}", sender,
-                          format_uid(envelope.cluster_id), format_uid(view_.cluster_id));
-  } else {
-    platform_.logger.warn(
-        "ignoring {}: it has view {} of history {:x}, and this site view {} of history {:x}; the cluster was started "
-        "again from an old copy of its first site's data directory",
-        sender, envelope.view_number, envelope.history_id, view_.number, view_.history_id);
+                          format_uid(envelope.view.cluster_id), format_uid(view_.cluster_id));
+    send_to_address(sender, kNoSite, encode_membership_message(Hello{}));  // The sender logs the mismatch too.
   }
-  send_to_address(sender, kNoSite, encode_membership_message(Hello{}));  // The sender logs the mismatch too.
+}
+
+void SiteTransport::handle_fork(const Address& sender, const Envelope& envelope) {
+  forked_address_ = sender;
+  if (std::exchange(last_forked_branch_id_, envelope.view.get_branch().id) != envelope.view.get_branch().id) {
+    platform_.logger.warn(
+        "ignoring {}: its view {} and this site's view {} are of different histories, because the cluster was "
+        "started again from old copies of data directories",
+        sender, envelope.view.number, view_.number);
+    platform_.reach_fault_point("membership.fork_found");
+  }
+  if (!is_fork_notice(envelope)) {
+    send_to_address(sender, kNoSite, encode_membership_message(ForkNotice{}));
+  }
 }
 
 bool SiteTransport::is_remote_address(const Address& address) const {

@@ -7,6 +7,7 @@
 
 #include "membership/messenger.h"
 #include "membership/protocol.h"
+#include "membership/view_history.h"
 #include "platform/platform.h"
 
 namespace neap {
@@ -18,6 +19,11 @@ struct Origin {
   uint64_t history_id = 0;   ///< Of the same view.
   SiteId relay = kNoSite;
   Address address;  ///< Of the relay, if there is one.
+  uint64_t recovery_count = 0;
+  bool is_unverified = false;   ///< See ViewRelation::kUnverified.
+  bool is_unsolicited = false;  ///< It was sent to an address, so the sender may never have heard from this site.
+
+  ViewRank get_view_rank() const { return {recovery_count, history_id != 0, view_number}; }
 };
 
 Message encode_membership_message(const MembershipMessage& message);
@@ -27,10 +33,7 @@ class SiteTransport {
  public:
   /// Every message on Port::kSite.
   struct Envelope {
-    Uid cluster_id;  ///< Meaningless if `view_number` is 0.
-    uint64_t history_id = 0;
-    std::vector<uint64_t> earlier_history_ids;
-    uint64_t view_number = 0;
+    ViewIdentity view;
     ProcessId sender;
     SiteId receiver = kNoSite;
     SiteId relay = kNoSite;
@@ -53,6 +56,8 @@ class SiteTransport {
   void send_identity_message(const Address& address, const MembershipMessage& message);
 
   const ProcessId& get_local_process() const { return process_; }
+  /// Returns the address of the last site whose view had forked from the local one, or an empty address.
+  const Address& get_forked_address() const { return forked_address_; }
   /// As in Network.
   size_t get_queued_bytes(SiteId first_hop, Priority priority) const;
   /// Returns the sites whose messages go to `address`.
@@ -64,6 +69,7 @@ class SiteTransport {
   Message encode_envelope(SiteId receiver, SiteId relay, Service service, Priority priority, Message payload) const;
   void handle_message(const Address& sender, Message message);
   void report_foreign_sender(const Address& sender, const Envelope& envelope);
+  void handle_fork(const Address& sender, const Envelope& envelope);
   bool is_remote_address(const Address& address) const;
   bool is_newer_than_view(const Origin& origin) const;
   const Address* find_address(SiteId site) const;
@@ -74,7 +80,9 @@ class SiteTransport {
   Handler handler_;
   /// Processes that the view does not hold yet. Restarted voters must reach each other before they can commit a view.
   std::map<SiteId, Origin> unlisted_processes_;
-  std::pair<Uid, uint64_t> last_foreign_history_;
+  Uid last_foreign_cluster_id_;
+  Address forked_address_;
+  std::optional<uint64_t> last_forked_branch_id_;
 };
 
 }  // namespace neap

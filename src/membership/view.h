@@ -156,6 +156,15 @@ struct ProgramHome {
   bool operator==(const ProgramHome&) const = default;
 };
 
+/// The views from `first_view_number` up to the next branch: see view_history.h.
+struct HistoryBranch {
+  uint64_t first_view_number = 0;
+  uint64_t id = 0;  ///< 0 before the first branch.
+  uint64_t parent_id = 0;
+
+  bool operator==(const HistoryBranch&) const = default;
+};
+
 /// The agreed state of the cluster. Views with the same number are equal on all sites.
 struct View {
   Uid cluster_id;
@@ -174,6 +183,7 @@ struct View {
   AppendedField<std::map<SiteId, AuditRecord>> audit_records;
   AppendedField<std::map<Uid, ProgramHome>> program_homes;
   AppendedField<std::map<SiteId, Suspension>> suspensions;
+  AppendedField<std::vector<HistoryBranch>> branches;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

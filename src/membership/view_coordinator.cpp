@@ -5,6 +5,7 @@
 #include "membership/view_delta.h"
 #include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
+#include "membership/view_history.h"
 
 namespace neap {
 namespace {
@@ -219,6 +220,9 @@ void ViewCoordinator::propose_view() {
   // Sites are removed before the voters change, so a voter stays a member until its removal is committed.
   remove_unused_sites(draft, find_expired_sites(kSiteRemovalGracePeriod), are_voters_final);
   apply_voter_change(draft);
+  if (const ProcessId& process = replica_.get_process(); view.history_id != 0 && !view.has_process(process)) {
+    begin_branch(draft, process.incarnation, draft.number);
+  }
 
   const ViewDelta delta = compute_delta(view, draft);
   if (delta.is_empty() && draft.voters == view.voters) {

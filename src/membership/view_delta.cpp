@@ -53,7 +53,8 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .recovery = previous.recovery == next.recovery ? std::nullopt : std::optional(next.recovery),
           .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records)),
           .program_homes = AppendedField(compute_edits(*previous.program_homes, *next.program_homes)),
-          .suspensions = AppendedField(compute_edits(*previous.suspensions, *next.suspensions))};
+          .suspensions = AppendedField(compute_edits(*previous.suspensions, *next.suspensions)),
+          .branches = previous.branches == next.branches ? decltype(View::branches)() : next.branches};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -67,6 +68,9 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(*delta.suspensions, *view.suspensions, suspended_sites);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
+  if (!delta.branches->empty()) {
+    view.branches = delta.branches;
+  }
   if (delta.recovery) {
     view.recovery = *delta.recovery;
   }

@@ -143,7 +143,7 @@ void ViewDisseminator::push_view(const ViewAdvance& advance) {
 }
 
 void ViewDisseminator::observe_origin(const Origin& origin, bool is_urgent) {
-  if (origin.view_number <= replica_.get_view().number) {
+  if (!replica_.is_behind(origin.get_view_rank())) {
     return;
   }
   next_source_ = origin;
@@ -176,15 +176,19 @@ void ViewDisseminator::handle_referral(const Referral& referral) {
 }
 
 void ViewDisseminator::send_update(const Origin& origin) {
-  const bool is_same_history = origin.history_id == replica_.get_view().history_id;
-  transport_.send_reply(origin, replica_.build_update(is_same_history ? origin.view_number : 0));
+  // Entries need a view that the receiver can verify to be an ancestor from their envelope alone.
+  const View& view = replica_.get_view();
+  const std::vector<HistoryBranch>& branches = *view.branches;
+  const bool can_use_entries = origin.history_id == view.history_id &&
+                               (branches.size() < 2 || origin.view_number >= branches.end()[-2].first_view_number);
+  transport_.send_reply(origin, replica_.build_update(can_use_entries ? origin.view_number : 0));
 }
 
 void ViewDisseminator::handle_update(const Origin& origin, const ViewUpdate& update) {
-  if (update.snapshot || origin.history_id == replica_.get_view().history_id) {
+  if (update.snapshot || (origin.history_id == replica_.get_view().history_id && !origin.is_unverified)) {
     replica_.apply_update(update);
   }
-  if (origin.process.site == pending_source_ && origin.view_number <= replica_.get_view().number) {
+  if (origin.process.site == pending_source_ && !replica_.is_behind(origin.get_view_rank())) {
     pull_view();
   }
 }
@@ -193,7 +197,7 @@ void ViewDisseminator::pull_view() {
   pending_source_ = kNoSite;
   pull_timer_.cancel();
   const std::optional<Origin> source = std::exchange(next_source_, std::nullopt);
-  if (source && source->view_number > replica_.get_view().number) {
+  if (source && replica_.is_behind(source->get_view_rank())) {
     pending_source_ = source->process.site;
     transport_.send_reply(*source, ViewRequest{});
     pull_timer_.start(kPullTimeout, [this] { pull_view(); });

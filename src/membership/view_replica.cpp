@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/codec.h"
+#include "membership/recovery_order.h"
 #include "membership/view_delta.h"
 
 namespace neap {
@@ -14,6 +15,8 @@ constexpr size_t kMaxHistoryBytes = size_t{256} << 10;
 constexpr Duration kLazyPersistDelay = std::chrono::seconds(10);
 /// Raft tolerates the loss of the messages beyond this, which pile up only behind a stalled disk.
 constexpr size_t kMaxMessagesPerWrite = 1024;
+/// Only starts without an admission accumulate. Beyond this many, the disk can no longer prove itself old.
+constexpr size_t kMaxIncarnationCount = 4096;
 
 SiteRecord read_or_create_record(Platform& platform) {
   if (std::optional<SiteRecord> record = read_site_record(platform.storage)) {
@@ -52,7 +55,12 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
             platform.loop.get_time() + election_delay),
       raft_timer_(platform.loop),
       persist_timer_(platform.loop) {
-  if (view_.number == 0) {
+  if (provenance_.incarnations.size() >= kMaxIncarnationCount) {
+    provenance_.incarnations.clear();
+  } else if (!provenance_.incarnations.empty()) {
+    provenance_.incarnations.insert(process_.incarnation);
+  }
+  if (view_.number == 0 || !provenance_.incarnations.empty()) {
     is_id_synced_ = false;
     persist_state([this] {
       is_id_synced_ = true;
@@ -88,6 +96,16 @@ void ViewReplica::set_sole_election_allowed(bool is_allowed) {
   schedule_raft_timeout();
 }
 
+bool ViewReplica::predates_process(const ProcessId& process) const {
+  return !provenance_.incarnations.empty() && !provenance_.incarnations.contains(process.incarnation) &&
+         process.incarnation != kEmptyCopyIncarnation && process.incarnation != kStaleCopyIncarnation;
+}
+
+bool ViewReplica::is_unproven_copy() const {
+  return provenance_.file_id != 0 && provenance_.file_id != platform_.storage.get_file_id() &&
+         raft_.get_state().log.get_voters() == std::vector{process_.site};
+}
+
 View ViewReplica::build_last_logged_view() const {
   View view = view_;
   ViewAdvance advance;
@@ -114,30 +132,18 @@ ViewUpdate ViewReplica::build_latest_update() const {
 }
 
 void ViewReplica::apply_update(const ViewUpdate& update) {
-  const uint64_t previous_number = view_.number;
+  const ViewRank previous_rank = rank_view(view_);
   ViewAdvance advance;
-  if (update.snapshot && update.snapshot->number > view_.number) {
-    const View& snapshot = *update.snapshot;
-    if (was_admitted_ && snapshot.history_id != view_.history_id && !snapshot.has_process(process_)) {
-      was_admitted_ = false;  // A sole voter with an old disk admitted this process, which proves nothing.
-      raft_.begin_recovery(std::nullopt);
-    }
-    apply_delta(compute_delta(view_, snapshot), view_, advance.change);
-    view_.cluster_id = snapshot.cluster_id;
-    view_.number = snapshot.number;
-    view_.voters = snapshot.voters;
-    view_.leader = snapshot.leader;
-    view_.term = snapshot.term;
-    history_.clear();
-    history_bytes_ = 0;
-    platform_.reach_fault_point("membership.snapshot_installed");
+  if (update.snapshot && is_behind(rank_view(*update.snapshot)) &&
+      relate_views(*update.snapshot, identify_view(view_)) == ViewRelation::kRelated) {
+    install_snapshot(*update.snapshot, advance);
   }
   for (size_t offset = 0; offset < update.entries.size(); ++offset) {
     if (update.first_number + offset == view_.number + 1) {
       apply_entry(update.entries[offset], advance);
     }
   }
-  if (view_.number == previous_number) {
+  if (rank_view(view_) == previous_rank) {
     return;
   }
   raft_.install_snapshot({.term = view_.term, .index = view_.number}, view_.voters, platform_.loop.get_time());
@@ -148,7 +154,7 @@ void ViewReplica::persist_state(Callback on_synced) {
   NEAP_ASSERT(view_.number == raft_.get_state().log.committed.index);
   persist_timer_.cancel();
   unsynced_writes_.emplace_back();
-  write_site_record(platform_.storage, process_.site, raft_.get_state(), view_, receipt_,
+  write_site_record(platform_.storage, process_.site, raft_.get_state(), view_, receipt_, provenance_,
                     [this, on_synced = std::move(on_synced)]() mutable {
                       for (auto& [receiver, message] : unsynced_writes_.front()) {
                         handlers_.send_message(receiver, std::move(message));
@@ -156,6 +162,39 @@ void ViewReplica::persist_state(Callback on_synced) {
                       unsynced_writes_.pop_front();
                       on_synced();
                     });
+}
+
+void ViewReplica::install_snapshot(const View& snapshot, ViewAdvance& advance) {
+  if (was_admitted_ && snapshot.history_id != view_.history_id && !snapshot.has_process(process_)) {
+    was_admitted_ = false;  // A sole voter with an old disk admitted this process, which proves nothing.
+    raft_.begin_recovery(std::nullopt);
+  }
+  if (snapshot.number <= view_.number) {
+    raft_.discard_log(platform_.loop.get_time());
+  }
+  // A forced recovery could not exclude a site that joined in the views that it gave up.
+  const bool is_abandoned = view_.history_id != 0 && view_.sites.contains(process_.site) &&
+                            !snapshot.sites.contains(process_.site) && !has_ancestor(snapshot, identify_view(view_));
+  apply_delta(compute_delta(view_, snapshot), view_, advance.change);
+  view_ = snapshot;
+  if (is_abandoned) {
+    view_.recovery.excluded_sites.insert(process_.site);
+  }
+  history_.clear();
+  history_bytes_ = 0;
+  platform_.reach_fault_point("membership.snapshot_installed");
+}
+
+void ViewReplica::record_admission() {
+  std::set<uint64_t> incarnations{process_.incarnation};
+  for (const auto& [shard, config] : view_.shards) {
+    for (const ProcessId& replica : {config.primary, config.backup}) {
+      if (replica.site == process_.site && !predates_process(replica)) {
+        incarnations.insert(replica.incarnation);
+      }
+    }
+  }
+  provenance_ = {platform_.storage.get_file_id(), std::move(incarnations)};
 }
 
 void ViewReplica::apply_entry(const RaftEntry& entry, ViewAdvance& advance) {
@@ -178,6 +217,7 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
   }
   if (!was_admitted_ && view_.has_process(process_)) {
     was_admitted_ = true;
+    record_admission();
     raft_.finish_recovery();
     if (closure_) {
       raft_.begin_recovery(closure_);  // The admission has made the closure of the previous process obsolete.
@@ -216,7 +256,8 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
 
 void ViewReplica::schedule_raft_timeout() {
   const std::optional<TimePoint> deadline = raft_.get_deadline();
-  if (!deadline || (!is_sole_election_allowed_ && raft_.get_state().log.get_voters().size() == 1)) {
+  if (!deadline || is_unproven_copy() ||
+      (!is_sole_election_allowed_ && raft_.get_state().log.get_voters().size() == 1)) {
     raft_timer_.cancel();
     return;
   }

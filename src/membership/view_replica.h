@@ -9,6 +9,7 @@
 
 #include "membership/protocol.h"
 #include "membership/site_record.h"
+#include "membership/view_history.h"
 #include "platform/platform.h"
 
 namespace neap {
@@ -33,11 +34,20 @@ class ViewReplica {
   const ProcessId& get_process() const { return process_; }
   const View& get_view() const { return view_; }
   /// A site must not join before its id is on the disk: a crash would leave a member, or a voter, that never returns.
+  /// The same goes for its incarnation, without which the disk would count as old.
   bool is_id_synced() const { return is_id_synced_; }
   /// Returns the view after the entries of the log that are not known to be committed.
   View build_last_logged_view() const;
   /// Returns whether any view so far has held this incarnation.
   bool was_admitted() const { return was_admitted_; }
+
+  bool is_behind(const ViewRank& rank) const { return rank_view(view_) < rank; }
+  /// Returns whether the disk is a copy from before `process`, of this site, started.
+  bool predates_process(const ProcessId& process) const;
+  /// Returns whether this site is the only voter, and its store is not the file that was last admitted. The original
+  /// may have grown into a cluster, so it starts no election until it learns of that or accept_copy() is called.
+  bool is_unproven_copy() const;
+  void accept_copy() { provenance_.file_id = platform_.storage.get_file_id(); }
 
   /// Returns the receipt that was stored when this process started, and the newest.
   std::vector<ViewReceipt> list_view_receipts() const { return {initial_receipt_, receipt_}; }
@@ -67,6 +77,8 @@ class ViewReplica {
 
   ViewReplica(Platform& platform, Duration election_delay, Handlers handlers, SiteRecord record);
 
+  void install_snapshot(const View& snapshot, ViewAdvance& advance);
+  void record_admission();
   void apply_entry(const RaftEntry& entry, ViewAdvance& advance);
   void finish_step(std::optional<ViewAdvance> advance);
   void schedule_raft_timeout();
@@ -78,6 +90,7 @@ class ViewReplica {
   RaftNode raft_;
   ViewReceipt initial_receipt_ = read_view_receipt(platform_.storage);
   ViewReceipt receipt_ = initial_receipt_;
+  DiskProvenance provenance_ = read_disk_provenance(platform_.storage);
   bool is_id_synced_ = true;
   std::optional<RaftClosure> closure_;  ///< Of this process.
   bool was_admitted_ = false;

@@ -54,6 +54,8 @@ class Storage {
   /// Applies `mutations` in order and atomically, after all earlier batches. `on_synced` runs on the event loop once
   /// they would survive a power loss. Concurrent batches share one fsync.
   virtual void write_batch(std::vector<Mutation> mutations, Callback on_synced) = 0;
+  /// Identifies the file of the records, so that a copy of that file has another id. It is 0 if there is no such file.
+  virtual uint64_t get_file_id() const { return 0; }
   virtual FileStore& get_file_store() = 0;
 };
 

@@ -176,6 +176,7 @@ struct DiskReport {
   uint64_t epoch = 0;
   /// Empty if the disk has no copy of the shard.
   std::optional<LogPosition> position;
+  bool is_disk_old = false;  ///< It predates the configured process.
 };
 
 /// A ValueReply or a PrefetchReply ends with the value that reaches this size.

@@ -61,13 +61,23 @@ void Recovery::handle_disk_synced() {
   }
 }
 
+bool Recovery::is_disk_old() const { return context_.get_membership().is_disk_older_than(get_earlier_process()); }
+
 void Recovery::send_disk_report() const {
   context_.send_payload(get_partner().site, context_.get_id(), Priority::kControl,
-                        DiskReport{context_.get_config().epoch, store_.get_position()});
+                        DiskReport{context_.get_config().epoch, store_.get_position(), is_disk_old()});
 }
 
 void Recovery::handle_disk_report(const ProcessId& sender, const DiskReport& report) {
   if (!is_recovery_needed() || report.epoch != context_.get_config().epoch || sender.site != get_partner().site) {
+    return;
+  }
+  if (report.is_disk_old && is_disk_old()) {
+    if (!std::exchange(has_reported_old_disks_, true)) {
+      context_.get_platform().logger.warn(
+          "both replicas of shard {} have old data directories: put back a current one, or run `neap recover`",
+          context_.get_id());
+    }
     return;
   }
   // If neither disk has a copy, both are old, and the shard stays unavailable rather than appear empty.

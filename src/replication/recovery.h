@@ -6,6 +6,7 @@
 //   - Else a recomputable copy is gone, and the site abandons it.
 //   - Else a durable copy may be old. The site waits until the partner's site has restarted too, and they exchange
 //     DiskReports. The site with the greater position proposes itself. That is complete if either disk is current.
+//     If both disks predate the configured processes, the shard waits for `neap recover`.
 //   - After `neap recover`, it does not wait for an excluded partner, and it starts a lost catalog shard empty.
 // The proposal keeps the partner's old process as backup, so nothing is saved until a second site has caught up.
 #pragma once
@@ -30,11 +31,13 @@ class Recovery {
   const ProcessId& get_partner() const;
   /// Returns whether the configuration names the earlier process, and no live, complete partner.
   bool is_recovery_needed() const;
+  bool is_disk_old() const;
   void send_disk_report() const;
 
   ShardContext& context_;
   ReplicaStore& store_;
   RetryTimer report_timer_;
+  bool has_reported_old_disks_ = false;
 };
 
 }  // namespace neap::replication

@@ -142,7 +142,8 @@ class ReplicaManager::Implementation {
     const View& view = site_.membership.get_view();
     for (auto entry = replicas_.begin(); entry != replicas_.end();) {
       auto& [shard, replica] = *entry;
-      const bool is_lost = view.is_shard_lost(shard);
+      // A shard of a later view than this one is from views that a forced recovery gave up.
+      const bool is_lost = !view.shards.contains(shard);
       if (!is_lost) {
         replica.handle_view_change(change);
       }

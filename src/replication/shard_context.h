@@ -35,6 +35,7 @@ class ShardContext {
   Platform& get_platform() const { return site_.platform; }
   ReplicationCounters& get_counters() const { return site_.counters; }
   const View& get_view() const { return site_.membership.get_view(); }
+  const Membership& get_membership() const { return site_.membership; }
   ProcessId get_local_process() const { return site_.membership.get_local_process(); }
   Messenger& get_messenger() const { return site_.messenger; }
   LoanTable& get_loan_table() const { return *site_.loan_table; }

@@ -119,7 +119,8 @@ void ClientService::handle_ping(const Address& client, const client_protocol::Pi
       .readiness = Readiness::kDegraded,
       .unix_time_ms = platform_.loop.get_unix_time_ms(),
       .member_addresses = sample_members(status_service_.get_known_view(), ping.member_sample_seed),
-      .cluster_id = find_cluster_id(status_service_.get_known_view())};
+      .cluster_id = find_cluster_id(status_service_.get_known_view()),
+      .recovery_count = status_service_.get_known_view().recovery.earlier_history_ids.size()};
   if (!life_cycle_.is_member()) {
     pong.readiness = Readiness::kNotAdmitted;
     pong.reason = describe_join();
@@ -157,8 +158,14 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
     send_to_client(client, client_protocol::Refusal{id, "belongs to another cluster"});
     return;
   }
+  if (const View& view = status_service_.get_known_view();
+      view.number > 0 && view.recovery.earlier_history_ids.size() < call.recovery_count) {
+    send_to_client(client, client_protocol::Refusal{id, "has data from before a `neap recover`"});
+    return;
+  }
   platform_.reach_fault_point("site.call_accepted");
   OpenCall& open_call = connection.calls[id];
+  open_call.serial_number = ++last_serial_number_;
   open_call.routed_shard = find_routed_shard(call.request);
   const auto submit_to_engine = [&](catalog::Request& request) {
     open_call.engine_request = engine_.submit_request(std::move(request), [this, client, id](catalog::Reply reply) {
@@ -172,8 +179,9 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
   const auto request_leave = [&](const client_protocol::LeaveCluster& request) {
     answer_call(client, id, leave_cluster(request));
   };
-  const auto answer_if_open = [this, client, id](Reply reply) {
-    if (find_call(client, id) != nullptr) {
+  const auto answer_if_open = [this, client, id, serial_number = last_serial_number_](Reply reply) {
+    if (const OpenCall* current = find_call(client, id);
+        current != nullptr && current->serial_number == serial_number) {
       answer_call(client, id, std::move(reply));
     }
   };
@@ -191,6 +199,7 @@ void ClientService::handle_call(const Address& client, client_protocol::Call cal
       answer_call(client, id,
                   client_protocol::Error{ClientError::Code::kUnavailable, "another recovery is being planned"});
     } else {
+      open_call.is_recovery = true;
       service->handle_request(request, answer_if_open);
     }
   };
@@ -250,6 +259,9 @@ void ClientService::cancel_work(const OpenCall& call) {
   }
   if (call.status_request) {
     status_service_.cancel_request(*call.status_request);
+  }
+  if (call.is_recovery) {
+    life_cycle_.get_recovery_service()->cancel_request();
   }
 }
 

@@ -39,8 +39,10 @@ class ClientService {
   using CallId = client_protocol::CallId;
 
   struct OpenCall {
+    uint64_t serial_number = 0;  ///< A client may reuse the id of a call that it has released.
     std::optional<Engine::RequestId> engine_request;
     std::optional<StatusService::RequestId> status_request;
+    bool is_recovery = false;
     ShardId routed_shard = kNoShard;
     size_t unreleased_bytes = 0;
   };
@@ -72,6 +74,7 @@ class ClientService {
   StatusService& status_service_;
   SiteLifeCycle& life_cycle_;
   std::map<Address, Connection> connections_;
+  uint64_t last_serial_number_ = 0;
 };
 
 }  // namespace neap

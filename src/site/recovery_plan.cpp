@@ -54,12 +54,14 @@ void count_unverified_shards(const RecoverySurvey& survey, PlannedRecovery& reco
   const View& view = survey.view;
   const auto is_absent = [&](SiteId site) { return !survey.copies.contains(site); };
   const bool may_later_views_exist =
-      !survey.has_quorum && std::ranges::count_if(view.voters, is_absent) > std::ssize(view.voters) / 2;
+      !survey.has_quorum &&
+      (std::ranges::count_if(view.voters, is_absent) > std::ssize(view.voters) / 2 || !survey.unproven_sites.empty());
   std::set<int64_t> times_unix_ms;
   for (const auto& [shard, config] : view.shards) {
     const std::vector<ProcessId> replicas = list_remaining_replicas(survey, shard);
     const bool may_disk_be_old =
-        config.epoch > 0 && replicas.size() == 1 && !survey.running_processes.contains(replicas.front());
+        recovery.order.stale_shards.contains(shard) ||
+        (config.epoch > 0 && replicas.size() == 1 && !survey.running_processes.contains(replicas.front()));
     if (config.kind == ShardKind::kRecomputable || recovery.order.lost_shards.contains(shard) ||
         !(may_later_views_exist || may_disk_be_old)) {
       continue;
@@ -79,6 +81,12 @@ void classify_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
       continue;
     }
     const size_t copy_count = list_remaining_replicas(survey, shard).size();
+    const auto has_old_copy = [&survey, id = shard](SiteId site) {
+      return survey.old_copies.contains(site) && survey.old_copies.at(site).contains(id);
+    };
+    if (copy_count > 0 && has_old_copy(config.primary.site) && has_old_copy(config.backup.site)) {
+      order.stale_shards.insert(shard);
+    }
     if (copy_count == 1) {
       ++plan.single_copy_shard_count;
     } else if (copy_count == 0) {
@@ -104,7 +112,10 @@ PlannedRecovery plan_recovery(const RecoverySurvey& survey) {
   select_sites(survey, recovery);
   classify_shards(survey, recovery);
   count_unverified_shards(survey, recovery);
-  return recovery.order.excluded_sites.empty() && recovery.order.lost_shards.empty() ? PlannedRecovery{} : recovery;
+  const RecoveryOrder& order = recovery.order;
+  const bool has_effect = !order.excluded_sites.empty() || !order.lost_shards.empty() || !order.stale_shards.empty() ||
+                          (!survey.has_quorum && !survey.unproven_sites.empty());
+  return has_effect ? recovery : PlannedRecovery{};
 }
 
 }  // namespace neap

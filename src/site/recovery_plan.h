@@ -15,6 +15,8 @@ struct RecoverySurvey {
   std::map<SiteId, CopyEpochs> copies;  ///< Has an entry for each site that answered.
   std::set<ProcessId> running_processes;
   std::map<ProcessId, int64_t> last_view_unix_ms;  ///< See ViewReceipt.
+  std::map<SiteId, std::set<ShardId>> old_copies;  ///< See recovery_protocol::Response.
+  std::set<SiteId> unproven_sites;                 ///< The sole voters that run on copies of their disks.
 
   bool is_cluster_available() const;
 };

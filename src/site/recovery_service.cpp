@@ -36,6 +36,11 @@ void RecoveryService::handle_request(client_protocol::RecoverCluster request, Re
   query_sites(kRoundCount);
 }
 
+void RecoveryService::cancel_request() {
+  round_timer_.cancel();
+  on_reply_ = nullptr;
+}
+
 void RecoveryService::query_sites(int remaining_round_count) {
   for (const auto& [site, info] : survey_.view.sites) {
     if (!survey_.view.recovery.excluded_sites.contains(site)) {
@@ -66,7 +71,17 @@ client_protocol::Reply RecoveryService::finish_survey() try {
 
 void RecoveryService::handle_message(const ProcessId& sender, const Message& message) {
   const auto handle_query = [&](const Query& query) {
-    Response response{.survey_id = query.survey_id, .view_receipts = membership_.list_view_receipts()};
+    Response response{.survey_id = query.survey_id,
+                      .view_receipts = membership_.list_view_receipts(),
+                      .is_unproven_copy = membership_.is_unproven_copy()};
+    const Membership& membership = membership_.get_membership();
+    for (const auto& [shard, config] : membership_.get_last_known_view().shards) {
+      for (const ProcessId& replica : {config.primary, config.backup}) {
+        if (replica.site == membership.get_local_process().site && membership.is_disk_older_than(replica)) {
+          response.old_copies.insert(shard);
+        }
+      }
+    }
     for (const ReplicaStatus& replica : replicas_.list_replicas()) {
       if (replica.position) {
         response.copies[replica.shard] = replica.position->epoch;
@@ -80,6 +95,12 @@ void RecoveryService::handle_message(const ProcessId& sender, const Message& mes
   const auto handle_response = [&](const Response& response) {
     if (response.survey_id == survey_id_) {
       survey_.copies[sender.site] = response.copies;
+      survey_.old_copies[sender.site] = response.old_copies;
+      if (response.is_unproven_copy) {
+        survey_.unproven_sites.insert(sender.site);
+      } else {
+        survey_.unproven_sites.erase(sender.site);
+      }
       survey_.running_processes.insert(sender);
       for (const auto& [incarnation, unix_ms] : response.view_receipts) {
         survey_.last_view_unix_ms[{sender.site, incarnation}] = unix_ms;

@@ -23,6 +23,8 @@ class RecoveryService {
   bool is_busy() const { return on_reply_ != nullptr; }
   /// Requires !is_busy(). `on_reply` runs within a few seconds, and never inside this call.
   void handle_request(client_protocol::RecoverCluster request, ReplyHandler on_reply);
+  /// Ends the survey with no reply and no effect.
+  void cancel_request();
 
  private:
   void handle_message(const ProcessId& sender, const Message& message);

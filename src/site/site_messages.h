@@ -34,6 +34,8 @@ struct Response {
   CopyEpochs copies;
   std::optional<View> newer_view;
   std::vector<ViewReceipt> view_receipts;
+  std::set<ShardId> old_copies;   ///< Shards whose configured process on this site is newer than its disk.
+  bool is_unproven_copy = false;  ///< See MembershipService.
 };
 
 struct Execution {

@@ -18,6 +18,7 @@ def start_command(*arguments, environment=None, **popen_options):
     inherited = {name: value for name, value in os.environ.items() if not name.startswith("NEAP_")}
     # A site of a test must not keep the machine from suspending.
     inherited["DBUS_SYSTEM_BUS_ADDRESS"] = f"unix:path={BUILD_DIRECTORY}/absent-bus"
+    inherited["XDG_STATE_HOME"] = str(BUILD_DIRECTORY / "test-state")
     streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     return subprocess.Popen(
         [argument if isinstance(argument, bytes) else str(argument) for argument in arguments],

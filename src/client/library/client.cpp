@@ -7,6 +7,7 @@
 #include "client/item_operations.h"
 #include "client/library/item_streams.h"
 #include "client/library/local_site.h"
+#include "client/library/recovery_files.h"
 #include "client/library/session_thread.h"
 #include "client/program_operations.h"
 #include "client/recovery_operations.h"
@@ -82,7 +83,9 @@ class Client::Implementation {
   Implementation(SessionThread::NetworkFactory network_factory, const std::vector<Address>& seeds, Duration timeout)
       : create_network(std::move(network_factory)),
         is_local(seeds.front() == kLocalSiteAddress),
-        channel(create_network, {.seed_addresses = seeds, .is_discovery_enabled = !is_local}, timeout) {}
+        channel(create_network,
+                {.seed_addresses = seeds, .is_discovery_enabled = !is_local, .recovery_memory = open_recovery_files()},
+                timeout) {}
 
   SessionThread::NetworkFactory create_network;
   bool is_local;

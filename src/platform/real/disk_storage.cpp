@@ -39,6 +39,7 @@ class DiskStorage final : public Storage {
     queue_changed_.notify_all();
   }
 
+  uint64_t get_file_id() const override { return file_id_; }
   FileStore& get_file_store() override { return *files_; }
 
  private:
@@ -94,6 +95,7 @@ class DiskStorage final : public Storage {
 
   RealEventLoop& loop_;
   LmdbStore store_;
+  const uint64_t file_id_ = store_.read_file_id();
   std::unique_ptr<FileStore> files_;
   /// One for each unsynced batch. Only the loop's thread runs or destroys them.
   const std::shared_ptr<std::deque<Callback>> callbacks_ = std::make_shared<std::deque<Callback>>();

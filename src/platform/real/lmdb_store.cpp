@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <cstring>
 
@@ -335,6 +336,13 @@ void LmdbStore::open_environment(const std::filesystem::path& path) {
   transaction_id_ = get_information().me_last_txnid;
   meta_pages_ = {read_lmdb_meta_page(get_descriptor(), 0), read_lmdb_meta_page(get_descriptor(), 1)};
   resize_map(get_information().me_mapsize);
+}
+
+// Inode numbers are reused, and some file systems have no birth time. Device numbers can change at a reboot.
+uint64_t LmdbStore::read_file_id() const {
+  struct statx status {};
+  check_status(::statx(get_descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) == 0 ? 0 : errno, "read");
+  return hash_text(fmt::format("{} {}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec)).low | 1U;
 }
 
 int LmdbStore::get_descriptor() const {

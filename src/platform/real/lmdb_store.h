@@ -36,6 +36,8 @@ class LmdbStore {
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor);
   /// Applies `mutations` atomically and syncs them.
   void commit_mutations(const std::vector<Mutation>& mutations);
+  /// See Storage::get_file_id().
+  uint64_t read_file_id() const;
 
  private:
   class Transaction;

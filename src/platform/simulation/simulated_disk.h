@@ -11,6 +11,8 @@ namespace neap {
 struct SimulatedDisk {
   std::map<std::string, Message, std::less<>> records;
   std::map<std::string, Buffer> files;  ///< Those of the FileStore.
+  /// See Storage::get_file_id(). A snapshot that keeps it is a copy of the whole device.
+  uint64_t file_id = 1;
   /// While set, a batch that contains a kPut ends the process.
   bool is_full = false;
   /// While set, scan_prefix() throws StorageError at the first record. Inside a callback, that ends the process.

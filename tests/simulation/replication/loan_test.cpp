@@ -96,7 +96,7 @@ TEST_F(Loan, LeavingSiteLendsAndItsLoansAreReplicatedBeforeItsExit) {
 
 TEST_F(Loan, FirstLargeBodyOfAnUnlistedSenderIsALoan) {
   get_state_machine().erase_records(Mutation::Kind::kErasePrefix, CheckingStateMachine::kBodyKeyPrefix);
-  ASSERT_TRUE(cluster.wait_until([&] { return get_config().lenders.processes.empty(); }));
+  ASSERT_TRUE(cluster.wait_until([&] { return lender->get_view().shards.at(shard).lenders.processes.empty(); }));
   cluster.find_state_machine(sending_shard)->send_message(shard, 4 * kMebibyte, "large");
   simulator.run_for(3s);
   EXPECT_EQ(simulator.get_fault_point_count("replication.packet_staging_started"), 0);

@@ -21,6 +21,7 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<replication::StoredLoan>("StoredLoan");
   types.add_decoded_type<SiteRecord>("SiteRecord");
   types.add_decoded_type<ViewReceipt>("ViewReceipt");
+  types.add_decoded_type<DiskProvenance>("DiskProvenance");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_decoded_type<LoggedTask>("LoggedTask");
