@@ -236,47 +236,43 @@ class MembershipService::Components final : public Membership {
   }
 
   void dispatch_message(const Origin& origin, MembershipMessage message) {
-    std::visit(
-        Overloaded{
-            [&](const Probe& probe) {
-              transport_.send_reply(origin, ProbeReply{});
-              if (probe.confirms_contact) {
-                detector_.record_contact(origin.process);
-              }
-            },
-            [&](const ProbeReply&) {
-              detector_.record_contact(origin.process);
-              messenger_.handle_probe_reply(origin);
-              // A voter whose removal is logged no longer helps to form a quorum.
-              if (std::ranges::count(replica_.get_raft().get_state().log.get_voters(), origin.process.site) > 0) {
-                departure_.handle_probe_reply(origin.process);
-              }
-            },
-            [&](const Hello&) { handle_hello(origin); },
-            [](const ForkNotice&) {},
-            [&](const Referral& referral) { disseminator_.handle_referral(referral); },
-            [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
-            [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
-            [&](const IdentityQuery& query) { conflict_guard_.handle_query(origin, query); },
-            [&](const IdentityReply& reply) { conflict_guard_.finish_query(reply.query.address); },
-            [&](const ConflictNotice& notice) { conflict_guard_.handle_notice(origin, notice); },
-            [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
-            [&](const ViewRequest&) { disseminator_.send_update(origin); },
-            [&](const ViewUpdate& update) { handle_view_update(origin, update); },
-            [&](ChangeRequest& request) {
-              if (coordinator_) {
-                coordinator_->handle_change_request(origin.view_number, std::move(request));
-              }
-            },
-            [&](const ReadRequest& request) {
-              if (coordinator_) {
-                coordinator_->handle_read_request(origin.process.site, request);
-              }
-            },
-            [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
-            [&](RaftMessage& raft_message) { handle_raft_message(origin, std::move(raft_message)); },
-        },
-        message);
+    std::visit(Overloaded{
+                   [&](const Probe& probe) {
+                     transport_.send_reply(origin, ProbeReply{});
+                     if (probe.confirms_contact) {
+                       detector_.record_contact(origin.process);
+                     }
+                   },
+                   [&](const ProbeReply&) {
+                     detector_.record_contact(origin.process);
+                     messenger_.handle_probe_reply(origin);
+                     departure_.handle_probe_reply(origin.process);
+                   },
+                   [&](const Hello&) { handle_hello(origin); },
+                   [](const ForkNotice&) {},
+                   [&](const Referral& referral) { disseminator_.handle_referral(referral); },
+                   [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
+                   [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },
+                   [&](const IdentityQuery& query) { conflict_guard_.handle_query(origin, query); },
+                   [&](const IdentityReply& reply) { conflict_guard_.finish_query(reply.query.address); },
+                   [&](const ConflictNotice& notice) { conflict_guard_.handle_notice(origin, notice); },
+                   [&](RequestBatch& batch) { handle_request_batch(std::move(batch)); },
+                   [&](const ViewRequest&) { disseminator_.send_update(origin); },
+                   [&](const ViewUpdate& update) { handle_view_update(origin, update); },
+                   [&](ChangeRequest& request) {
+                     if (coordinator_) {
+                       coordinator_->handle_change_request(origin.view_number, std::move(request));
+                     }
+                   },
+                   [&](const ReadRequest& request) {
+                     if (coordinator_) {
+                       coordinator_->handle_read_request(origin.process.site, request);
+                     }
+                   },
+                   [&](const ReadReply& reply) { sender_.handle_read_reply(origin.view_number, reply); },
+                   [&](RaftMessage& raft_message) { handle_raft_message(origin, std::move(raft_message)); },
+               },
+               message);
   }
 
   void handle_request_batch(RequestBatch batch) {

@@ -99,11 +99,15 @@ bool SiteDeparture::has_running_majority(Duration max_age) const {
     const auto reply_time = voter_reply_times_.find(voter);
     return reply_time != voter_reply_times_.end() && platform_.loop.get_time() - reply_time->second < max_age;
   };
-  return std::ranges::count_if(view_.voters, is_running) > std::ssize(view_.voters) / 2;
+  const auto is_majority_running = [&](const std::vector<SiteId>& voters) {
+    return std::ranges::count_if(voters, is_running) > std::ssize(voters) / 2;
+  };
+  // A logged change of the voters applies before it is committed.
+  return is_majority_running(view_.voters) && is_majority_running(replica_.get_raft().get_state().log.get_voters());
 }
 
 void SiteDeparture::handle_probe_reply(const ProcessId& process) {
-  if (is_probing_voters() && view_.is_voter(process.site) && view_.has_process(process)) {
+  if (is_probing_voters() && view_.has_process(process)) {
     voter_reply_times_[process.site] = platform_.loop.get_time();
   }
 }
@@ -206,7 +210,10 @@ void SiteDeparture::check_quorum() {
       unanswered_check_count_ = 0;
     });
   }
-  for (const SiteId voter : view_.voters) {
+  std::set<SiteId> voters(view_.voters.begin(), view_.voters.end());
+  const std::vector<SiteId>& logged_voters = replica_.get_raft().get_state().log.get_voters();
+  voters.insert(logged_voters.begin(), logged_voters.end());
+  for (const SiteId voter : voters) {
     if (is_probing_voters() && voter != replica_.get_process().site) {
       messenger_.probe_peer(voter);
     }
