@@ -24,6 +24,7 @@ MEMBER_COUNT = 8
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--verify", action="store_true", help="run each forecast twice, as neap-flood does by default")
     parser.add_argument("--seed", type=int, default=1, help="selects the terrain, the storms and the members")
     parser.add_argument("--sites", type=int, default=32, help="one-worker site processes")
     parser.add_argument("--forecasts", type=int, default=60, help="forecasts of 8 members")
@@ -101,8 +102,9 @@ def run_benchmark(directory: Path, options: argparse.Namespace) -> dict[str, obj
         run_command(neap, "cluster", "up", "--sites", options.sites, "--workers", 1, "--dir", cluster)
         connection = ["--connect", ",".join((cluster / "addresses").read_text().split()), "--key-file", cluster / "key"]
         start_daemon_cpu_s = get_daemon_cpu_s(cluster)
+        verification = "--verify" if options.verify else "--no-verify"
         start_s = time.monotonic()
-        distributed = run_command(*flood_command, "--output-dir", directory / "actual", *connection)
+        distributed = run_command(*flood_command, verification, "--output-dir", directory / "actual", *connection)
         makespan_s = time.monotonic() - start_s
         daemon_cpu_s = get_daemon_cpu_s(cluster) - start_daemon_cpu_s
         sites = json.loads(run_command(neap, "status", "--json", *connection))["sites"]
@@ -114,6 +116,7 @@ def run_benchmark(directory: Path, options: argparse.Namespace) -> dict[str, obj
     return {
         "setting": f"one host, {options.sites} sites, {core_count} cores, seed {options.seed}",
         "workload": f"{options.forecasts} forecasts, {options.cells} cells, {options.duration_s} s",
+        "is_verified": options.verify,
         "correct": comparison.returncode == 0,
         "task_count": sum_field(distributed, "task_count"),
         "tasks_per_site": f"{min(site_task_counts)} to {max(site_task_counts)}",

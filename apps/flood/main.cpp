@@ -156,9 +156,13 @@ int run_command(int argc, char** argv) {
   run.add_option_function<std::string>("--deadline", set_deadline,
                                        "HH:MM or a timestamp, for scenarios that have no deadline");
   add_backend_options(run, backend);
-  run.add_flag("--verify", command_options.is_verified,
-               "Run twice; accept only results that two disjoint sets of sites agree on")
-      ->excludes("--local", "--sequential");
+  const CLI::Option* verify =
+      run.add_flag("--verify")
+          ->description("Run twice as by default, but wait for a second site rather than accept a single run")
+          ->excludes("--local", "--sequential");
+  const CLI::Option* no_verify = run.add_flag("--no-verify")
+                                     ->description("Run once; a machine that miscomputes can then change the result")
+                                     ->excludes("--verify");
   const CLI::Option* detach = run.add_flag("--detach")
                                   ->description("Submit and exit; `collect` writes the results later")
                                   ->excludes(output)
@@ -187,6 +191,8 @@ int run_command(int argc, char** argv) {
     if (output->empty() && detach->empty()) {
       throw CLI::RequiredError("--output-dir or --detach");
     }
+    command_options.is_verified = !no_verify->as<bool>() && !backend.is_local && !backend.is_sequential;
+    command_options.is_verification_optional = !verify->as<bool>();
   });
   try {
     app.parse(argc, argv);

@@ -43,6 +43,17 @@ FloodResult FloodCommand::run_forecasts(std::span<const ForecastScenario> scenar
   return {cli::Json::parse(cli::read_file(report_path)).at("forecasts"), process.poll_exit()->cpu_s};
 }
 
+bool FloodCommand::has_option(std::string_view name) const {
+  std::filesystem::create_directories(directory);
+  const std::filesystem::path help_path = directory / "help.txt";
+  std::filesystem::remove(help_path);
+  ChildProcess process({installation / "bin/neap-flood", "run", "--help"}, help_path, directory / "neap-flood.log");
+  if (!process.wait_for_exit(deadline_s)) {
+    throw std::runtime_error("neap-flood timed out");
+  }
+  return cli::read_file(help_path).find(name) != std::string::npos;
+}
+
 OutputDigests hash_forecast_output(const cli::Json& forecast) {
   const std::filesystem::directory_iterator entries(forecast.at("output_directory").get<std::string>());
   std::string result_listing;

@@ -19,12 +19,14 @@ struct FloodResult {
 struct FloodCommand {
   std::filesystem::path installation;
   std::filesystem::path directory;  ///< Receives the scenario files and the outputs.
-  std::vector<std::string> arguments;
+  std::vector<std::string> arguments = {};
   CoreSet cores = {};
   double deadline_s = INFINITY;
 
   /// Throws if a forecast fails or `deadline_s` passes.
   FloodResult run_forecasts(std::span<const ForecastScenario> scenarios) const;
+  /// Returns whether the installation's `neap-flood run` has the option `name`.
+  bool has_option(std::string_view name) const;
   /// Returns neap-flood's report of `scenario`.
   cli::Json run_forecast(const ForecastScenario& scenario) const {
     return run_forecasts({&scenario, 1}).forecasts.at(0);

@@ -134,6 +134,8 @@ CLI::App& add_forecast_options(CLI::App& app, Options& options) {
       ->capture_default_str();
   group.add_flag("--allow-unverified", options.allows_unverified,
                  "Compute no expected output; the run fails after its report if --cache-file lacks one");
+  group.add_flag("--verify", options.runs_forecasts_twice,
+                 "Run each forecast twice, as neap-flood does by default; the efficiency counts one run as useful");
   group.add_flag("--resume", options.is_resumed, "Restart this host's sites in a run during which it was killed");
   group.add_option("--installation", options.installation, "Measure the bin/neap and bin/neap-flood of this directory")
       ->check(CLI::ExistingDirectory);

@@ -77,6 +77,11 @@ class NightWorkload final : public Workload {
     const Options& options = context_.options;
     size_ = options.has_fixed_forecasts() ? get_fixed_size(options) : fit_size(resources);
     scenarios_ = generate_night(size_, options.seed);
+    // Releases up to 0.4.0 have no --no-verify, and run each forecast once.
+    if (options.runs_forecasts_twice ||
+        FloodCommand{options.installation, context_.directory.get_data_path() / "night"}.has_option("--no-verify")) {
+      verification_option_ = options.runs_forecasts_twice ? "--verify" : "--no-verify";
+    }
     references_.emplace(options, context_.directory, scenarios_, sample_digests_,
                         hosts.is_leader() || exists(options.cache_file) ? options.cache_file : "");
     if (!options.allows_unverified && !options.is_resumed) {
@@ -93,13 +98,16 @@ class NightWorkload final : public Workload {
       scenario.settings += fmt::to_string(fmt::join(options.scenario_settings, "\n"));
     }
     const auto initial_addresses = std::span(cluster.addresses).first(context_.schedule.get_initial_site_count());
-    const FloodCommand command{
+    FloodCommand command{
         options.installation,
         context_.directory.get_data_path() / "night",
         {fmt::format("--connect={}", fmt::join(initial_addresses, ",")),
          "--key-file=" + cluster.connection.key_file.string(), fmt::format("--timeout={}", options.timeout_s)},
         get_host_cores(options),
         deadline_s};
+    if (verification_option_) {
+      command.arguments.push_back(*verification_option_);
+    }
     result_ = command.run_forecasts(scenarios);
   }
 
@@ -144,6 +152,7 @@ class NightWorkload final : public Workload {
                                 {"cell_count", std::llround(size_.cell_count)},
                                 {"state_bytes", std::llround(size_.get_state_bytes())},
                                 {"simulated_s", size_.simulated_s},
+                                {"runs_per_forecast", context_.options.runs_forecasts_twice ? 2 : 1},
                                 {"scenario_settings", context_.options.scenario_settings},
                                 {"useful_cell_update_count", std::llround(cell_update_count)}});
   }
@@ -211,6 +220,7 @@ class NightWorkload final : public Workload {
 
   WorkloadContext context_;
   OutputDigests sample_digests_;
+  std::optional<std::string> verification_option_;
   NightSize size_;
   std::vector<ForecastScenario> scenarios_;
   std::optional<ReferenceSet> references_;

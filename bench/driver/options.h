@@ -34,6 +34,7 @@ struct Options {
   std::vector<std::string> scenario_settings;
   double max_sequential_s = 1200;
   bool allows_unverified = false;
+  bool runs_forecasts_twice = false;
 
   std::filesystem::path installation;  ///< Holds the bin/neap and bin/neap-flood that are measured.
   bool is_confined = false;

@@ -96,6 +96,9 @@ struct Submission {
   /// Runs the program at least twice, and publishes its output only if two disjoint sets of sites agree on it. It needs
   /// two sites with workers, and excludes `is_durable`.
   bool is_verified = false;
+  /// With `is_verified`: if the pool permits no two such runs, an output that no run contradicts is published anyway.
+  /// ProgramInfo::is_verified tells which happened.
+  bool is_verification_optional = false;
 };
 
 struct ProgramInfo {
@@ -110,6 +113,7 @@ struct ProgramInfo {
   int64_t submit_unix_ms = 0;
   int64_t end_unix_ms = 0;  ///< 0 until the program ends.
   // The counts below describe the current attempt. They lag while it runs, and are exact once it has succeeded.
+  // The run time and the units also include the other runs of a verified program.
   uint64_t task_count = 0;
   uint64_t run_time_ns = 0;
   uint64_t completed_units = 0;  ///< Progress, as the program reports it, up to `total_units`.
@@ -126,6 +130,9 @@ struct ProgramInfo {
   /// Programs with the same value have progress units of about equal cost. It is 0 unless the units were declared
   /// at the submission, and only get_history() sets it.
   uint32_t unit_type_id = 0;
+  /// The complete runs that it has had and is expected to have. It is 0 without Submission::is_verified.
+  uint32_t verification_run_count = 0;
+  bool is_verified = false;  ///< It has succeeded, and two runs on disjoint sets of sites gave its output.
 
   bool has_ended() const { return state >= State::kSucceeded; }
 };

@@ -78,6 +78,7 @@ struct CreateProgram {  // -> ProgramStatus
   ProgramUid program;
   ProgramSpec spec;
   bool is_verified = false;  ///< See verification.h.
+  bool is_verification_optional = false;
 };
 
 struct PutInput {  // -> Done
@@ -206,6 +207,11 @@ struct CheckpointStatus {
   uint32_t rollback_count = 0;
 };
 
+struct VerificationStatus {
+  uint32_t run_count = 0;  ///< Past and expected. It is 0 unless the program was submitted with `is_verified`.
+  bool is_confirmed = false;
+};
+
 struct ProgramStatus {
   ProgramUid program;
   std::string name;
@@ -216,6 +222,7 @@ struct ProgramStatus {
   int64_t submit_unix_ms = 0;
   int64_t end_unix_ms = 0;
   // The counts below describe the current attempt. They lag while it runs, and are exact once it has succeeded.
+  // The run time and the units also include the other runs of a verified program.
   uint64_t task_count = 0;
   uint64_t run_time_ns = 0;
   uint64_t completed_units = 0;
@@ -223,6 +230,7 @@ struct ProgramStatus {
   uint32_t shard_count = 0;
   LogTail log;  ///< In the reply to GetProgram and CancelProgram only.
   AppendedField<CheckpointStatus> checkpoint;
+  AppendedField<VerificationStatus> verification;
 };
 
 struct Explanation {

@@ -39,7 +39,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::Cr
                                               .submit_unix_ms = context.platform.loop.get_unix_time_ms()})},
           {}) {
   if (request.is_verified) {
-    record_.verification->emplace();
+    *record_.verification->emplace().is_optional = request.is_verification_optional;
   }
   save_record();
 }
@@ -62,6 +62,12 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, co
 }
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
+  catalog::ProgramStatus status = get_attempt_status();
+  add_other_runs(status);
+  return status;
+}
+
+catalog::ProgramStatus ProgramCoordinator::get_attempt_status() const {
   catalog::ProgramStatus status = record_.status;
   *status.checkpoint = checkpointer_.get_state().status;
   if (!has_ended() && !record_.pending_outcome && !record_.stop) {
@@ -105,9 +111,8 @@ void ProgramCoordinator::send_entry_frame() {
   const catalog::ProgramSpec& spec = record_.spec;
   const View& view = context_.membership.get_view();
   const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
-  std::optional<Verification>& verification = *record_.verification;
-  // Programs start in different halves of the pool, so that several of them fill it.
-  if (verification && !verification->select_sites(view, record_.status.program.high % 2 == 0)) {
+  const std::optional<Verification>& verification = *record_.verification;
+  if (verification && !update_site_filter()) {
     return;
   }
   const SiteFilter filter = verification ? verification->site_filter : SiteFilter();
@@ -147,6 +152,8 @@ void ProgramCoordinator::end_attempt() {
   record_.task_sites->clear();
   record_.dispute_timeouts_ns->clear();
   dispute_timer_.cancel();
+  site_wait_timer_.cancel();
+  site_wait_end_time_.reset();
   confirmation_token_.reset();
 }
 
@@ -176,11 +183,11 @@ void ProgramCoordinator::recompute_program(const std::string& reason) {
   }
   context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
   checkpointer_.count_rollback();
-  start_next_attempt(reason);
+  context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
+  start_next_attempt();
 }
 
-void ProgramCoordinator::start_next_attempt(const std::string& reason) {
-  context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
+void ProgramCoordinator::start_next_attempt() {
   end_attempt();
   if (!NEAP_HAS_DEFECT("mixed_attempts")) {
     output_.clear();
@@ -206,6 +213,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
     return;
   }
   checkpointer_.handle_attempt_report(sender, report);
+  correct_site_filter(sender, report);
   const size_t participant_count = record_.participants.size();
   const size_t task_site_count = record_.task_sites->size();
   record_.task_sites->merge(*report.task_sites);
@@ -246,8 +254,10 @@ void ProgramCoordinator::advance_progress() {
     progress_.*count = std::max(progress_.*count, detector_.get_totals().*count);
   }
   context_.journal.put_record(make_record_key(kProgressKeyPrefix, record_.status.program), encode(progress_));
-  context_.history.record_progress(record_.status.program, progress_.run_time_ns,
-                                   std::min(progress_.completed_units, progress_.total_units));
+  const auto earlier = *record_.verification ? *(*record_.verification)->totals : Verification::Totals();
+  context_.history.record_progress(
+      record_.status.program, earlier.run_time_ns + progress_.run_time_ns,
+      earlier.run_count * earlier.units_per_run + std::min(progress_.completed_units, progress_.total_units));
 }
 
 uint64_t ProgramCoordinator::probe_participants() {
@@ -280,7 +290,7 @@ void ProgramCoordinator::propose_outcome(std::string error) {
     decide_outcome(ProgramPhase::kSucceeded, "");
     return;
   }
-  record_.status = get_status();
+  record_.status = get_attempt_status();
   record_.pending_outcome = std::move(error);
   save_record();
   confirm_outcome();
@@ -313,7 +323,7 @@ void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
     publish_outcome(phase, std::move(error));
     return;
   }
-  record_.status = get_status();
+  record_.status = get_attempt_status();
   record_.stop = {phase, std::move(error)};
   record_.dispute_timeouts_ns->clear();
   dispute_timer_.cancel();
@@ -343,7 +353,7 @@ void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>&
 }
 
 void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
-  record_.status = get_status();
+  record_.status = get_attempt_status();
   if (!checkpointer_.close_home()) {
     if (!is_closing()) {
       end_attempt();
@@ -357,7 +367,7 @@ void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) 
   record_.age_ns = 0;
   record_.status.error = std::move(error);
   record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
-  context_.history.add_program_event(catalog::EventKind::kProgramEnded, record_.status);
+  context_.history.add_program_event(catalog::EventKind::kProgramEnded, get_status());
   end_attempt();
   checkpointer_.end_program();
   if (phase != ProgramPhase::kSucceeded) {
@@ -425,9 +435,8 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
       explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
     } else if (record_.pending_outcome && !record_.dispute_timeouts_ns->empty()) {
       explanation.lines.front() = "the program has ended, and its outcome waits for the verdict of an audit";
-    } else if (*record_.verification && record_.status.phase == ProgramPhase::kRunning &&
-               record_.participants.empty()) {
-      explanation.lines.front() = "the program is verified, and waits for two active sites with workers";
+    } else if (const std::string wait = describe_site_wait(); !wait.empty()) {
+      explanation.lines.front() = wait;
     }
     request->responder(std::move(explanation));
   }

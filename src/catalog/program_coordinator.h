@@ -119,9 +119,11 @@ class ProgramCoordinator final : private CheckpointHost {
   bool is_attempt_open() const override { return !record_.pending_outcome && !record_.stop; }
   /// Returns whether the outcome waits only for ProgramCheckpointer::close_home().
   bool is_closing() const { return record_.stop && record_.participants.empty(); }
+  /// As get_status(), but without the other runs of a verified program.
+  catalog::ProgramStatus get_attempt_status() const;
   catalog::ProgramStatus get_status_with_log() const;
   void recompute_program(const std::string& reason) override;
-  void start_next_attempt(const std::string& reason);
+  void start_next_attempt();
   void send_entry_frame();
   void end_attempt();
   void advance_progress();
@@ -147,10 +149,21 @@ class ProgramCoordinator final : private CheckpointHost {
   void schedule_dispute_timeout();
   /// As recompute_program(), but a durable program first stops its shards.
   void discard_results(const std::string& reason);
-  /// Ends an attempt that has used a quarantined site, or whose filter leaves no site.
+  /// Ends an attempt that has used a quarantined site, and moves one whose filter leaves too few sites.
   void check_task_sites();
-  /// Returns whether the output of the attempt, which has succeeded, may be published. Otherwise it ends the attempt.
+
+  // program_verification.cpp
+  /// Returns false once the program has waited long enough for absent sites. Until then, it repeats the caller's step.
+  bool wait_for_sites();
+  /// Returns whether it has selected a new filter. An attempt that has yet to start needs one.
+  bool update_site_filter();
+  void correct_site_filter(ShardId shard, const AttemptReport& report);
+  /// Returns whether the output of the attempt, which has succeeded, may be published. Otherwise it ends the attempt,
+  /// or keeps its outcome pending.
   bool verify_output();
+  void add_other_runs(catalog::ProgramStatus& status) const;
+  /// Returns which sites a verified program waits for, or an empty string.
+  std::string describe_site_wait() const;
 
   Context context_;
   Record record_;
@@ -163,6 +176,8 @@ class ProgramCoordinator final : private CheckpointHost {
   /// Expires with the coordinator or the attempt, which voids a view synchronization that is under way.
   std::shared_ptr<bool> confirmation_token_;
   Timer dispute_timer_{context_.platform.loop};
+  std::optional<TimePoint> site_wait_end_time_;
+  Timer site_wait_timer_{context_.platform.loop};
   uint32_t undecided_count_ = 0;  ///< Of the verdicts that could not tell which site was wrong.
 };
 

@@ -1,4 +1,4 @@
-// The part of ProgramCoordinator that keeps wrong results out of the output: audit verdicts, quarantines, verification.
+// The part of ProgramCoordinator that keeps wrong results out of the output: audit verdicts and quarantines.
 #include <fmt/core.h>
 
 #include "catalog/explanation.h"
@@ -22,7 +22,7 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   }
   const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;
   if (has_ended()) {
-    if (is_suspect && record_.status.phase == ProgramPhase::kSucceeded && !*record_.verification) {
+    if (is_suspect && record_.status.phase == ProgramPhase::kSucceeded && !get_status().verification->is_confirmed) {
       context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(report.program),
                                      report.description);
       record_.log.add_line("an audit after the program's end shows that its output may be wrong: " +
@@ -73,29 +73,11 @@ void ProgramCoordinator::check_task_sites() {
   const View& view = context_.membership.get_view();
   if (const SiteId site = find_quarantined_site(view, *record_.task_sites); site != kNoSite) {
     discard_results(fmt::format("it used results of {}, which is quarantined", describe_site(view, site)));
-  } else if (const auto& verification = *record_.verification;
-             verification && !record_.pending_outcome && list_working_sites(view, verification->site_filter).empty() &&
-             list_working_sites(view).size() >= 2) {
-    recompute_program("no site remains in its part of the pool");
+  } else if (*record_.verification && !record_.pending_outcome && update_site_filter()) {
+    save_record();
+    probe_participants();  // Their reports show that they have the previous filter.
+    context_.platform.reach_fault_point("attempt.filter_changed");
   }
-}
-
-bool ProgramCoordinator::verify_output() {
-  std::optional<Verification>& verification = *record_.verification;
-  if (!verification || verification->add_run({output_.compute_digest(), *record_.task_sites})) {
-    return true;
-  }
-  const size_t run_count = verification->runs.size();
-  const std::string reason = fmt::format("no two of {} runs on disjoint sets of sites gave the same output", run_count);
-  if (run_count == 1) {
-    start_next_attempt("a second run verifies the first");
-  } else if (run_count < Verification::kMaxRunCount) {
-    recompute_program(reason);
-  } else {
-    publish_outcome(ProgramPhase::kFailed,
-                    reason + ": the module is impure, its named items changed, or sites compute wrongly");
-  }
-  return false;
 }
 
 }  // namespace neap

@@ -14,7 +14,9 @@ constexpr int kMaxRoundCount = 3;
 ProgramInfo describe_program(const catalog::History& part, const catalog::ProgramStatus& status) {
   ProgramInfo program = make_program_info(status);
   if (const auto found = part.unit_declarations->find(status.program); found != part.unit_declarations->end()) {
-    program.total_units = program.total_units > 0 ? program.total_units : found->second.total_units;
+    if (program.total_units == 0) {
+      program.total_units = std::max(program.verification_run_count, 1U) * found->second.total_units;
+    }
     program.unit_type_id = found->second.unit_type_id;
   }
   return program;
@@ -30,7 +32,9 @@ void add_shard_history(const catalog::History& part, ClusterHistory& history) {
   for (const auto& [status, samples] : part.open_programs) {
     OpenProgram& program = history.open_programs.emplace_back(OpenProgram{describe_program(part, status)});
     if (const auto found = part.unit_declarations->find(status.program); found != part.unit_declarations->end()) {
-      program.round_counts = found->second.round_counts;
+      for (uint32_t run = 0; run < std::max(program.program.verification_run_count, 1U); ++run) {
+        std::ranges::copy(found->second.round_counts, std::back_inserter(program.round_counts));
+      }
     }
     for (const catalog::ProgressSample& sample : samples) {
       program.samples.push_back({part.unix_ms - sample.unix_ms, sample.run_time_ns, sample.completed_units});

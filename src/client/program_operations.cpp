@@ -145,7 +145,9 @@ ProgramInfo make_program_info(const catalog::ProgramStatus& status) {
           .log_lines = status.log.lines,
           .checkpoint_unix_ms = status.checkpoint->unix_ms,
           .checkpoint_task_count = status.checkpoint->task_count,
-          .rollback_count = status.checkpoint->rollback_count};
+          .rollback_count = status.checkpoint->rollback_count,
+          .verification_run_count = status.verification->run_count,
+          .is_verified = status.verification->is_confirmed};
 }
 
 Buffer read_module_file(const std::filesystem::path& path) {
@@ -172,8 +174,9 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
                     const Submission& submission, const std::function<WorkDeclaration()>& declare_work) {
   check_submission(submission);
   UploadPipeline creation(channel);
-  creation.start_upload(
-      catalog::CreateProgram{program, make_program_spec(module_code, submission), submission.is_verified}, 0);
+  creation.start_upload(catalog::CreateProgram{program, make_program_spec(module_code, submission),
+                                               submission.is_verified, submission.is_verification_optional},
+                        0);
   creation.finish_uploads();
   catalog::StartProgram start{program};
   try {

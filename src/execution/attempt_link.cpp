@@ -38,6 +38,7 @@ AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard
     state_ = decode<State>(record->second);
     counts_ = decode<Counts>(records.at(counts_key_));
     share_sample_ns_ = counts_.totals.run_time_ns;
+    site_filter_hash_ = get_site_filter().compute_hash();
   }
 }
 
@@ -64,6 +65,12 @@ std::string AttemptLink::get_microthread_name(uint32_t microthread) const {
 const SiteFilter& AttemptLink::get_site_filter() const {
   static const SiteFilter kAllSites;
   return *state_.site_filter ? **state_.site_filter : kAllSites;
+}
+
+void AttemptLink::set_site_filter(std::optional<SiteFilter> filter) {
+  *state_.site_filter = std::move(filter);
+  site_filter_hash_ = get_site_filter().compute_hash();
+  is_state_changed_ = true;
 }
 
 bool AttemptLink::may_run_in(ShardId shard) const {
@@ -110,7 +117,7 @@ void AttemptLink::send_to_peer(ShardId receiver, AttemptMessage message) {
 void AttemptLink::count_received(const AttemptEnvelope& envelope) {
   if (envelope.info && state_.info.microthread_names.empty()) {
     state_.info = *envelope.info;
-    state_.site_filter = envelope.site_filter;
+    set_site_filter(*envelope.site_filter);
     if (const std::optional<CheckpointContext>& context = *envelope.checkpoint_context) {
       state_.checkpoint_context->successors = context->successors;
     }
@@ -224,6 +231,7 @@ void AttemptLink::send_report(uint64_t probe_id) {
   report.local_core_share = report.activity.is_passive ? 0 : local_core_share_;
   report.totals = counts_.totals;
   report.task_sites = state_.task_sites;
+  *report.site_filter_hash = site_filter_hash_;
   report.log = std::exchange(unreported_log_, {});
   report.new_peers = std::exchange(state_.unreported_peers, {});
   is_state_changed_ |= !report.new_peers.empty();

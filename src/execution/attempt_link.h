@@ -46,6 +46,8 @@ class AttemptLink {
   std::string get_item_description(const ItemId& item) const;
 
   const SiteFilter& get_site_filter() const;
+  uint64_t get_site_filter_hash() const { return site_filter_hash_; }
+  void set_site_filter(std::optional<SiteFilter> filter);
   /// Returns whether `site` may run the attempt's tasks: see may_run_tasks().
   bool may_run_on(SiteId site) const { return may_run_tasks(membership_.get_view(), site, get_site_filter()); }
   /// Returns whether `shard` is on a live site that has workers and may run the attempt's tasks.
@@ -124,6 +126,7 @@ class AttemptLink {
   std::string counts_key_;
   Inspector inspector_;
   State state_;
+  uint64_t site_filter_hash_ = 0;
   Counts counts_;
   std::set<ShardId> peers_without_names_;  ///< Their AttemptInfo had no microthread names. Not replicated.
   LogTail unreported_log_;                 ///< Not replicated.

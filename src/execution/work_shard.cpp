@@ -277,6 +277,12 @@ void WorkShard::handle_message(ShardId sender, const Message& message) {
                             attempt->get_link().set_core_share(share.core_share);
                           }
                         },
+                        [&](AttemptFilter& filter) {
+                          if (ShardAttempt* attempt = find_attempt(filter.attempt)) {
+                            attempt->get_link().set_site_filter(std::move(filter.site_filter));
+                            dispatcher_.request_dispatch();
+                          }
+                        },
                         [&](CutRequest& request) { handle_cut_request(sender, request); },
                         [&](PartLoadRequest& request) {
                           if (!has_attempt_ended(request.attempt)) {

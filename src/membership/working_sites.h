@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "base/hash.h"
 #include "membership/quarantine.h"
 
 namespace neap {
@@ -16,6 +17,13 @@ struct SiteFilter {
   std::set<SiteId> barred_sites;
 
   bool excludes_sites() const { return min_site > 0 || max_site < UINT64_MAX || !barred_sites.empty(); }
+  uint64_t compute_hash() const {
+    Uid hash{min_site, max_site};
+    for (const SiteId site : barred_sites) {
+      hash = derive_uid(hash, site);
+    }
+    return derive_uid(hash, 0).low;
+  }
 };
 
 inline std::optional<Suspension> find_suspension(const View& view, SiteId site) {

@@ -128,6 +128,8 @@ Json describe_program(const ProgramInfo& program) {
           {"checkpoint_unix_ms", program.checkpoint_unix_ms},
           {"checkpoint_task_count", program.checkpoint_task_count},
           {"rollback_count", program.rollback_count},
+          {"verification_run_count", program.verification_run_count},
+          {"is_verified", program.is_verified},
           {"deadline_unix_ms", program.deadline_unix_ms},
           {"submit_unix_ms", program.submit_unix_ms},
           {"end_unix_ms", program.end_unix_ms},

@@ -128,6 +128,7 @@ struct AttemptReport {
   std::vector<std::string> details;            ///< What the frames wait for; in the answer to a probe only.
   LogTail log;                                 ///< The lines since the last report.
   AppendedField<std::set<SiteId>> task_sites;  ///< Those that have committed tasks in the shard.
+  AppendedField<uint64_t> site_filter_hash;
 };
 
 struct AttemptOutput {
@@ -174,6 +175,12 @@ struct AttemptProbe {
 struct AttemptShare {
   AttemptId attempt;
   float core_share = 0;
+};
+
+/// Answers a report with another `site_filter_hash`. So an outdated filter from a peer or a checkpoint does not last.
+struct AttemptFilter {
+  AttemptId attempt;
+  SiteFilter site_filter;
 };
 
 struct AttemptEnd {
@@ -258,7 +265,7 @@ struct PartLoadReport {
 using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
                                   NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
                                   ProgramEnd, ChunkDeletion, AttemptLoss, CutRequest, CutReport, PartReport,
-                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport>;
+                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport, AttemptFilter>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

@@ -21,7 +21,8 @@ const std::vector<Spreader::RingEntry>& Spreader::get_ring(AttemptLink& link) {
   if (std::erase_if(slow_sites_, [this](const auto& entry) { return get_speed(entry.first) == 1; }) > 0) {
     ring_key_.reset();
   }
-  if (const std::pair key(view.number, link.get_id()); std::exchange(ring_key_, key) == key) {
+  if (const std::tuple key(view.number, link.get_id(), link.get_site_filter_hash());
+      std::exchange(ring_key_, key) == key) {
     return ring_;
   }
   std::map<SiteId, ShardId> shards;

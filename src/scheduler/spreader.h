@@ -46,7 +46,8 @@ class Spreader {
 
   Platform& platform_;
   const Membership& membership_;
-  std::optional<std::pair<uint64_t, AttemptId>> ring_key_;  ///< The view number and the kind.
+  /// The view number, the attempt and the hash of its filter.
+  std::optional<std::tuple<uint64_t, AttemptId, uint64_t>> ring_key_;
   std::vector<RingEntry> ring_;
   std::optional<double> ring_frame_count_;
   std::map<SiteId, SlowSite> slow_sites_;

@@ -87,19 +87,24 @@ def inject_faults(cluster, programs, machine_faults, seed, random_fault_count):
 def check_isolated_faults(entries):
     entries = itertools.takewhile(lambda entry: entry["kind"] != "end_of_isolated_faults", entries)
     programs = [program for entry in entries for program in entry.get("programs", [])]
-    for name, attempt_number in sorted({(program["name"], program["attempt_number"]) for program in programs}):
-        if attempt_number > (2 if name == "verified_ring" else 1):
+    attempts = {(each["name"], each["attempt_number"], each["verification_run_count"] > 0) for each in programs}
+    for name, attempt_number, is_verified in sorted(attempts):
+        if attempt_number > (2 if is_verified else 1):
             yield f"P1 or P4: program {name} began attempt {attempt_number} after an isolated fault"
 
 
 def measure_losses(entries):
     """Yields, for each fall in a program's task count, the time in which it had committed the lost tasks."""
     samples_by_id = defaultdict(list)
+    rollback_counts = {}
     for entry in entries:
         for program in entry.get("programs", []):
             samples = samples_by_id[program["id"]]
             lost_times = [unix_s for unix_s, task_count in samples if task_count > program["task_count"]]
-            if lost_times and program["name"] != "verified_ring":
+            has_rolled_back = program["rollback_count"] > rollback_counts.get(program["id"], 0)
+            rollback_counts[program["id"]] = program["rollback_count"]
+            # The next run of a verified program counts its tasks from 0.
+            if lost_times and (has_rolled_back or not program["verification_run_count"]):
                 yield program["name"], round(lost_times[-1] - lost_times[0], 1)
             del samples[len(samples) - len(lost_times) :]
             if not samples or samples[-1][1] < program["task_count"]:

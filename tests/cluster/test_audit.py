@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from commands import BUILD_DIRECTORY, NEAP, NEAP_FLOOD, SOURCE_DIRECTORY, get_module_path, run_command
+from commands import BUILD_DIRECTORY, NEAP, get_module_path, run_command
 
 LONG_RING = (get_module_path("hashed_ring"), "--", 24, 40000, 8, 600)
 SHORT_RING = (get_module_path("hashed_ring"), "--", 4, 64, 8, 2)
@@ -62,12 +62,3 @@ def test_verify_corrects_programs_that_are_too_short_for_audits(cluster, faulty_
 @pytest.mark.parametrize("option", ["--local", "--durable"])
 def test_verify_excludes_option(option):
     assert "excludes" in run_command(NEAP, "run", "--verify", option, *SHORT_RING, expected_exit_code=2).stderr
-
-
-def test_verified_forecast_runs_twice(cluster, tmp_path):
-    scenario = shutil.copytree(SOURCE_DIRECTORY / "examples" / "flood", tmp_path / "flood") / "demo.toml"
-    scenario.write_text(scenario.read_text().replace("= 600", "= 200"))
-    cluster.run_command(NEAP_FLOOD, "run", "--verify", "--detach", scenario)
-    [program] = cluster.run_json("programs")["programs"]
-    cluster.run_neap("wait", program["id"])
-    assert cluster.get_program(program["id"])["attempt_number"] == 2

@@ -75,7 +75,7 @@ def test_work_of_a_forecast_is_known_before_its_first_task_and_after_a_restart(s
     settings = {"terrain": format_generated_terrain(200, 200), "members": 8}
     for name, year, duration_s in [("first", 2100, 400_000), ("second", 2101, 1200)]:
         scenario = write_scenario(tmp_path, name, deadline=f"{year}-01-01T06:00:00Z", duration_s=duration_s, **settings)
-        cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach")
+        cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach", "--no-verify")
     cluster.terminate_sites(0, 1, 2)
     cluster.restart_stopped_sites()
     list_events(cluster)

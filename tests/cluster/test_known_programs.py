@@ -1,4 +1,4 @@
-"""Open bugs of running programs: verification, retries, workers and the sites' clocks."""
+"""Open bugs of running programs: retries, workers and the sites' clocks."""
 
 import json
 import os
@@ -6,40 +6,12 @@ import time
 
 import pytest
 
-from commands import NEAP, NEAP_FLOOD, get_module_path, run_command, wait_until
+from commands import NEAP, NEAP_FLOOD, get_module_path, run_command
 from known_bugs import mark_known_bug, poll_condition, verify_promise
 from test_flood import format_generated_terrain, write_scenario
 from test_schedule import CLOCK_SOURCE
 
 LARGE_TASK = (get_module_path("hashing_tasks"), "--", "phases", 1, 1, 1, 200)
-
-
-def submit_to_both_halves(cluster, *arguments):
-    """Returns two --verify programs that start in different halves of the pool, which one bit of the id selects."""
-    program_ids = {}
-    while len(program_ids) < 2:
-        program_id = cluster.submit_program("--verify", *arguments)
-        if program_ids.setdefault(int(program_id[:16], 16) % 2, program_id) != program_id:
-            cluster.run_neap("cancel", program_id)
-    return list(program_ids.values())
-
-
-@mark_known_bug("verify-crash-discards-checkpoint")
-def test_one_crash_does_not_restart_a_verified_program(start_cluster):
-    cluster = start_cluster(3)
-    cluster.wait_until_replicated()
-    program_ids = submit_to_both_halves(cluster, get_module_path("scripted_actions"), "--", "await", "absent")
-    for program_id in program_ids:
-        wait_until(lambda: cluster.get_program(program_id)["task_count"], "the program has run a task")
-    for index in range(3):
-        cluster.kill_site(index)
-        wait_until(lambda: len(cluster.get_active_addresses()) == 2, "the site is suspect")
-        for program_id in program_ids:
-            cluster.run_neap("explain", program_id)
-        cluster.restart_stopped_sites()
-        cluster.wait_until_replicated()
-        history = json.dumps(cluster.run_json("history"))
-        verify_promise("no site remains in its part" not in history, f"the crash of site {index} restarted a program")
 
 
 @mark_known_bug("first-desktop-fails-waiting-programs")

@@ -20,6 +20,8 @@ struct ForecastRun {
   double useful_cpu_s = 0;              ///< Likewise. See MemberRun.
   std::optional<Deadline> finish_time;  ///< When the command learned that its program had ended.
   std::string program_id;               ///< Empty for the sequential driver.
+  bool is_verified = false;             ///< See neap::ProgramInfo.
+  bool is_verification_requested = false;
 };
 
 class Backend {

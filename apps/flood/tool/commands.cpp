@@ -48,7 +48,11 @@ void print_warnings(Batch& batch, const std::string& name, std::span<const std::
 /// The caller has printed `scenario.warnings`.
 Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, const fs::path& output_path,
                 Deadline end_time) {
-  const std::vector<std::string> warnings = list_quality_warnings(scenario, run.result);
+  std::vector<std::string> warnings = list_quality_warnings(scenario, run.result);
+  if (run.is_verification_requested && !run.is_verified) {
+    // The files omit this, since they must not depend on the pool.
+    warnings.emplace_back("the forecast is not verified, like a single-machine run: no second site could compute it");
+  }
   print_warnings(batch, scenario.name, std::span(warnings).subspan(scenario.warnings.size()));
   const double max_depth_m = get_max_depth_m(run.result);
   const double volume_error = get_volume_error(run.result);
@@ -64,6 +68,7 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
                  {"max_depth_m", max_depth_m},
                  {"volume_error", volume_error},
                  {"warnings", warnings},
+                 {"is_verified", run.is_verified},
                  {"cpu_s", run.cpu_s},
                  {is_sequential ? "cell_update_count" : "task_count", work_count}};
   if (is_sequential) {
@@ -94,6 +99,7 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
       make_paths_relative(fs::path(path).parent_path(), scenario.warnings);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
       scenario.is_verified = options.is_verified;
+      scenario.is_verification_optional = options.is_verification_optional;
       print_warnings(batch, scenario.name, scenario.warnings);
       steps.wait_to_upload();
       return run_scenario(batch, scenario, steps.on_submitted);
@@ -140,7 +146,10 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   const neap::ProgramInfo program =
       wait_for_success(client, selected.program_id, [&](double fraction) { batch.add_progress(fraction); });
   Scenario scenario;
-  ForecastRun run{.cpu_s = static_cast<double>(program.run_time_ns) / 1e9, .task_count = program.task_count};
+  ForecastRun run{.cpu_s = static_cast<double>(program.run_time_ns) / 1e9,
+                  .task_count = program.task_count,
+                  .is_verified = program.is_verified,
+                  .is_verification_requested = program.verification_run_count > 0};
   run.result = read_result(client, program.id, [&](std::string_view description) -> const Scenario& {
     return scenario = decode_description(description);
   });

@@ -16,7 +16,8 @@ struct CommandOptions {
   std::filesystem::path output_directory;
   bool prints_json = false;
   std::optional<Deadline> deadline;  ///< For scenarios that have none.
-  bool is_verified = false;
+  bool is_verified = false;          ///< This and the next are as in neap::Submission.
+  bool is_verification_optional = false;
   bool removes_programs = false;  ///< After collect_forecasts has written their files.
   /// Of a forecast that is collected by name. It is under a day, so that the previous night's is refused.
   double max_age_hours = 20;

@@ -163,7 +163,8 @@ ForecastSubmission make_submission(const std::filesystem::path& module_path, con
            .name = program_name,
            .inputs = std::move(inputs),
            .deadline = scenario.deadline,
-           .is_verified = scenario.is_verified},
+           .is_verified = scenario.is_verified,
+           .is_verification_optional = scenario.is_verification_optional},
           [&, prediction] {
             const auto& [profile, round_counts] = prediction.get();
             return neap::WorkDeclaration{scenario.forecast.member_count * profile.unit_count, round_counts};

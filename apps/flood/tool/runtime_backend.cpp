@@ -23,7 +23,9 @@ class RuntimeBackend : public Backend {
               .cpu_s = static_cast<double>(program.run_time_ns) / 1e9,
               .task_count = program.task_count,
               .finish_time = finish_time,
-              .program_id = program_id};
+              .program_id = program_id,
+              .is_verified = program.is_verified,
+              .is_verification_requested = program.verification_run_count > 0};
     } catch (const std::exception& error) {
       if (discard_unless_succeeded(client_, program_id)) {
         throw;

@@ -35,7 +35,8 @@ struct Scenario {
   std::vector<Gauge> gauges;
   std::optional<Timestamp> start_time;
   std::optional<Deadline> deadline;
-  bool is_verified = false;           ///< See neap::Submission.
+  bool is_verified = false;  ///< See neap::Submission.
+  bool is_verification_optional = false;
   std::vector<uint8_t> shading;       ///< From shade_terrain.
   Tiling tiling;                      ///< It does not affect the result.
   std::vector<std::string> warnings;  ///< About inputs that are valid but may be unintended.

@@ -76,9 +76,7 @@ RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const std
 RequiredAudits::~RequiredAudits() { sender_.remove_listener(*this); }
 
 bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const {
-  // An attempt with a filter is verified as a whole.
-  if (link_.get_platform().limits->audit_fraction == 0 || link_.get_site_filter().excludes_sites() ||
-      sender_.get_view().sites.size() < 2) {
+  if (link_.get_platform().limits->audit_fraction == 0 || sender_.get_view().sites.size() < 2) {
     return false;
   }
   const auto audited = audited_effects_.find({origin, microthread});

@@ -4,6 +4,7 @@
 namespace neap {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::HasSubstr;
 
 Submission make_verified_ring() {
@@ -45,6 +46,71 @@ TEST(Verification, PublishesNothingWithoutAnAgreement) {
   fixture.break_site(0);
   EXPECT_THAT(fixture.run_program(make_verified_ring()), HasSubstr("error: no two of 6 runs"));
   EXPECT_THROW(get_output(fixture.client, fixture.last_program), ClientError);
+}
+
+/// Sites from `worker_site_count` on have no workers.
+SimulatedClusterOptions make_options(size_t site_count, size_t worker_site_count, uint64_t seed) {
+  return {.seed = seed,
+          .site_count = site_count,
+          .executor = {.min_task_duration = 10ms, .max_task_duration = 10ms},
+          .configure_site = [=](size_t index, MembershipOptions& options) {
+            options.worker_count = index < worker_site_count ? 1 : 0;
+            options.is_always_on = index < 3;
+          }};
+}
+
+TEST(Verification, PublishesNoDisputedOutputEvenIfItIsOptional) {
+  SimulatedClusterOptions options = make_options(4, 2, 1);
+  options.host.limits.audit_fraction = 0;
+  options.select_error = [](size_t index, const Task& /*task*/) { return index == 0; };
+  DataflowFixture fixture(options);
+  Submission ring = make_verified_ring();
+  ring.is_verification_optional = true;
+  const ProgramUid program = fixture.client.submit_program(ring);
+  while (get_program(fixture.client, program).attempt_number < 3) {
+    fixture.cluster.get_simulator().run_for(50ms);
+  }
+  fixture.cluster.stop_site(1);
+  fixture.cluster.get_simulator().run_for(10min);
+  EXPECT_FALSE(get_program(fixture.client, program).has_ended());
+  fixture.cluster.restart_site(1);
+  EXPECT_THAT(fixture.wait_for_output(program), HasSubstr("error: no two of"));
+}
+
+TEST(Verification, WaitsForACrashedSecondSiteEvenIfItIsOptional) {
+  for (const bool does_return : {false, true}) {
+    DataflowFixture fixture(make_options(3, 2, 1));
+    fixture.cluster.kill_site(0);
+    ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    Submission ring = make_verified_ring();
+    ring.is_verification_optional = true;
+    const ProgramUid program = fixture.client.submit_program(ring);
+    while (get_program(fixture.client, program).task_count < 1 + 24 * 41) {
+      fixture.cluster.get_simulator().run_for(200ms);
+    }
+    fixture.cluster.get_simulator().run_for(1s);
+    if (does_return) {
+      fixture.cluster.restart_site(0);
+    }
+    EXPECT_EQ(fixture.wait_for_output(program), AuditFixture::compute_expected_output(ring));
+    EXPECT_EQ(get_program(fixture.client, program).is_verified, does_return);
+  }
+}
+
+TEST(Verification, NeedsNoThirdRunAfterAllDesktopsHaveLeft) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    DataflowFixture fixture(make_options(8, 8, seed));
+    const ProgramUid program = fixture.client.submit_program(make_verified_ring());
+    while (get_program(fixture.client, program).attempt_number < 1 + seed % 2) {
+      fixture.cluster.get_simulator().run_for(100ms);
+    }
+    for (size_t index = 3; index < 8; ++index) {
+      fixture.cluster.stop_site(index);
+    }
+    const ProgramInfo info = fixture.client.wait_for_program(program);
+    EXPECT_TRUE(info.is_verified) << seed;
+    EXPECT_EQ(info.attempt_number, 2) << seed;
+  }
 }
 
 TEST(Verification, SurvivesACrashOfAnySite) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "faults/faulty_site.h"
 #include "faults/site_supervisor.h"
 #include "simulation_support/memory_corruptor.h"
 
@@ -23,7 +22,6 @@ class FaultInjector {
   /// Damages `value` if a fault waits for a value with `role`.
   void handle_task_value(TaskValueObserver::Role role, const Buffer& value);
   WorkerFault select_worker_fault(size_t index, const Task& task);
-  void set_faulty_site(const FaultySite& site) { faulty_site_ = &site; }
   /// Returns when the last fault so far will be undone.
   TimePoint get_last_undo_time() const { return last_undo_time_; }
   /// Returns false if the faults so far must not cost a recomputable shard: none was a crash, or seemed to last
@@ -123,7 +121,6 @@ class FaultInjector {
   std::set<TaskValueObserver::Role> corrupted_roles_;
   std::map<size_t, BrokenWorkers> broken_workers_;  ///< By site index.
   std::map<std::pair<ProgramUid, FrameId>, uint32_t> failure_counts_;
-  const FaultySite* faulty_site_ = nullptr;
   bool is_shard_loss_permitted_ = false;
   TimePoint last_undo_time_;
   bool is_healed_ = false;

@@ -313,15 +313,14 @@ WorkerFault FaultInjector::select_worker_fault(size_t index, const Task& task) {
   const WorkerFault fault = broken->second.fault;
   const View& view = cluster_.get_site(index).get_view();
   const SiteId broken_site = cluster_.get_site(index).get_report().process.site;
-  const auto is_other_usable_site = [&](const auto& entry) {
-    return entry.first != broken_site && entry.second.is_live() && entry.second.worker_count > 0 &&
-           !is_quarantined(view, entry.first) && !(faulty_site_ && faulty_site_->is_wrong(entry.first, task.program));
-  };
-  // A verified program needs two sites that compute correctly.
-  const bool is_site_needed = is_healed_ && std::ranges::count_if(view.sites, is_other_usable_site) < 2;
+  // No program can finish if the only workers are broken.
+  const bool is_only_site = is_healed_ && std::ranges::none_of(view.sites, [&](const auto& entry) {
+                              return entry.first != broken_site && entry.second.is_live() &&
+                                     entry.second.worker_count > 0 && !is_quarantined(view, entry.first);
+                            });
   const bool is_fatal =
       fault.kind != WorkerFault::Kind::kNone && ++failure_counts_[{task.program, task.frame}] > kMaxFailureCount;
-  return is_site_needed || is_fatal ? WorkerFault() : fault;
+  return is_only_site || is_fatal ? WorkerFault() : fault;
 }
 
 void FaultInjector::fill_disk(size_t index) {

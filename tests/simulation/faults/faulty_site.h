@@ -12,7 +12,6 @@ class FaultySite {
   explicit FaultySite(uint64_t seed) : random_(seed), is_enabled_(random_.draw_chance(0.2)) {}
 
   bool is_enabled() const { return is_enabled_; }
-  bool is_wrong(SiteId site, const ProgramUid& program) const { return site == site_ && program == program_; }
 
   void begin_errors(SimulatedCluster& cluster, const ProgramUid& program) {
     cluster_ = &cluster;

@@ -261,7 +261,6 @@ class Scenario {
     }
     ProgramCase program = generator_.draw_verified_program();
     faulty_site_.begin_errors(cluster_, program.id);
-    injector_.set_faulty_site(faulty_site_);
     programs_.start_program(std::move(program));
     for (size_t count = random_.draw_count(0, 4); count > 0; --count) {
       simulator_.run_for(random_.draw_duration(5ms, 2s));

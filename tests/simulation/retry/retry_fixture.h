@@ -7,8 +7,10 @@ namespace neap {
 /// A cluster of one-worker sites, whose workers behave as `select_fault` says.
 class RetryFixture : public DataflowFixture {
  public:
-  /// The entry and the joins of hashing_tasks take 1 ms, and all other tasks `task_duration`.
-  RetryFixture(size_t site_count, Duration task_duration, uint64_t seed = 1, SiteLimits limits = {})
+  /// The entry and the joins of hashing_tasks take 1 ms, and all other tasks `task_duration`. The last
+  /// `storage_site_count` of the sites have no worker.
+  RetryFixture(size_t site_count, Duration task_duration, uint64_t seed = 1, SiteLimits limits = {},
+               size_t storage_site_count = 0)
       : DataflowFixture(
             {.seed = seed,
              .site_count = site_count,
@@ -16,6 +18,11 @@ class RetryFixture : public DataflowFixture {
              .executor = {.min_task_duration = task_duration,
                           .max_task_duration = task_duration,
                           .adjust_duration = adjust_duration},
+             .configure_site =
+                 [=](size_t index, MembershipOptions& options) {
+                   options.worker_count =
+                       index < site_count && index + storage_site_count >= site_count ? 0 : options.worker_count;
+                 },
              .select_worker_fault = [this](size_t index, const Task& task) { return select_fault(index, task); }}) {}
 
   static Submission make_program(std::string shape, int width, int round_count) {
