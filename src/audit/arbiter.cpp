@@ -72,6 +72,7 @@ void Arbiter::end_round() {
 
 void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
   const auto reply = std::make_shared<RepeatReply>(RepeatReply{request.dispute_id});
+  const ProgramUid program = decode<TaskInputs>(request.task.inputs).task.program;
   for (uint8_t remaining_count = count_runs(request.task); remaining_count > 0; --remaining_count) {
     const auto on_result = [this, sender, reply, remaining_count](std::optional<uint64_t> digest,
                                                                   const TaskResult& /*result*/) {
@@ -83,7 +84,7 @@ void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
       }
     };
     context_.executor.add_repetition(
-        {request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result});
+        {program, request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result});
   }
 }
 

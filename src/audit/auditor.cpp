@@ -156,7 +156,13 @@ void Auditor::advance_audits() {
   audits_.remove_if([&](Audit& audit) {
     return !is_working() || is_obsolete(audit.request.attempt) || (!is_ready(audit) && audit.expiry_time <= now);
   });
-  const auto ready = is_running_ || arbiter_.is_busy() ? audits_.end() : std::ranges::find_if(audits_, is_ready);
+  const auto may_start = [&](Audit& audit) {
+    const AuditRequest& request = audit.request;
+    return context_.executor.may_begin_run(request.attempt.program, request.task.run_time_ns,
+                                           request.required_id != 0 && request.is_urgent) &&
+           is_ready(audit);
+  };
+  const auto ready = arbiter_.is_busy() ? audits_.end() : std::ranges::find_if(audits_, may_start);
   if (ready != audits_.end()) {
     start_audit(*ready);
     audits_.erase(ready);
@@ -172,16 +178,14 @@ void Auditor::advance_audits() {
 }
 
 void Auditor::start_audit(const Audit& audit) {
-  is_running_ = true;
-  Repetition repetition{.task = audit.request.task, .required_id = audit.request.required_id};
+  Repetition repetition{
+      .program = audit.request.attempt.program, .task = audit.request.task, .required_id = audit.request.required_id};
   repetition.on_result = [this, audit](std::optional<uint64_t> digest, TaskResult result) {
-    is_running_ = false;
     digest ? compare_result(audit, *digest, result) : send_reply(audit, /*is_compared=*/false);
     advance_audits();
   };
   if (needs_idle_worker(audit.request)) {
     repetition.on_preemption = [this, audit] {
-      is_running_ = false;
       audits_.push_front(audit);
       poll_timer_.start(kPollInterval, [this] { advance_audits(); });
     };
@@ -214,6 +218,8 @@ void Auditor::compare_result(const Audit& audit, uint64_t digest, TaskResult& re
     }
     request.required_id != 0 ? send_reply(audit, /*is_compared=*/true) : compare_run_times(audit, result);
     context_.platform.reach_fault_point("audit.passed");
+  } else if (arbiter_.is_busy()) {
+    audits_.push_front(audit);
   } else if (compute_digest(request.task.inputs) == request.input_digest) {
     ++context_.counters.audited_task_count;
     ++context_.counters.audit_mismatch_count;

@@ -63,7 +63,6 @@ class Auditor {
   std::map<BodyId, Output> outputs_;          ///< Of audited logged tasks, until a later audit takes them.
   std::map<SiteId, uint32_t> slow_counts_;    ///< Of the consecutive slow tasks of each origin.
   std::deque<AttemptId> discarded_attempts_;  ///< One entry for each of the last verdicts against an attempt.
-  bool is_running_ = false;
   bool is_stopped_ = false;
   Timer poll_timer_{context_.platform.loop};
 };

@@ -1,13 +1,19 @@
-// Repeats the tasks of other sites, one at a time, between the site's own tasks.
+// Repeats the tasks of other sites between the site's own tasks.
 //
 // A repetition starts when a worker is idle. On a site that is never idle, it starts after a delay in proportion to its
 // run time. It runs in a worker process of its own, so that no earlier task of the program has left anything in memory.
 // Nothing retries a repetition elsewhere, so one that is overdue gives up its worker to the site's own frames. One that
 // a program waits for takes the next free worker, or else runs beside the site's long tasks.
+//
+// Repetitions run one at a time. The exception is one that a program waits for, which starts beside much longer ones of
+// other programs. So a program waits for a time in proportion to its own tasks, and few run at once.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "catalog/catalog_protocol.h"
 #include "execution/engine_counters.h"
@@ -23,6 +29,7 @@ struct Repetition {
   /// `digest` is empty if the run failed or timed out, which says nothing about the task's result.
   using ResultHandler = absl::AnyInvocable<void(std::optional<uint64_t> digest, TaskResult result)>;
 
+  ProgramUid program;
   RepeatableTask task;
   /// If set, the run arbitrates a mismatch: it starts at once, and in a new process, which has other addresses.
   std::optional<Perturbation> perturbation;
@@ -48,15 +55,20 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
                     RepetitionHost host);
 
   void set_listener(ExecutorListener* listener) override;
+  /// Returns whether add_repetition() would begin such a repetition at once.
+  bool may_begin_run(const ProgramUid& program, uint64_t run_time_ns, bool is_awaited) const;
   /// The result handler never runs inside this call.
   void add_repetition(Repetition repetition);
-  /// Ends the current run like a failed one, if it has `required_id`.
+  /// Ends the run that has `required_id`, if there is one, like a failed one.
   void abandon_repetition(uint64_t required_id);
   /// Drops all repetitions without calling their handlers.
   void cancel_repetitions();
 
  private:
   struct Run {
+    Run(EventLoop& event_loop, Repetition run_repetition) : loop(event_loop), repetition(std::move(run_repetition)) {}
+
+    EventLoop& loop;
     Repetition repetition;
     TaskInputs inputs;
     bool is_due = false;
@@ -66,27 +78,39 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
     bool is_overdue = false;
     size_t request_count = 0;
     TimePoint start_time;
+    Timer run_timer{loop};
+    Timer overdue_timer{loop};
+    Timer load_timer{loop};
+    Timer capacity_timer{loop};
+    Timer program_timer{loop};
   };
 
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
-  bool take_back_task(TaskId task) override { return !is_current(task) && listener_->take_back_task(task); }
+  bool take_back_task(TaskId task) override { return !runs_.contains(task) && listener_->take_back_task(task); }
   void handle_capacity_change() override;
 
-  bool is_current(TaskId task) const { return run_ && run_->inputs.task.id == task; }
-  void begin_next_run();
-  void submit_if_ready();
-  void start_overdue_timer();
-  void poll_module_load();
-  void poll_overdue_run();
-  void poll_preemption();
-  void abandon_run();
-  void report_wasted_run(const std::string& reason);
-  bool open_worker_group();
-  void close_worker_groups();
-  void fetch_module();
-  /// Cancels the task if it is still in the executor.
-  void finish_run(std::optional<uint64_t> digest, TaskResult result = {});
+  Run* find_run(TaskId task);
+  /// The visitor may finish any run.
+  void visit_runs(absl::FunctionRef<void(Run&)> visitor);
+  void begin_queued_runs();
+  void begin_run(Repetition repetition);
+  void submit_if_ready(Run& run);
+  void start_timeout_timer(Run& run);
+  void start_overdue_timer(Run& run);
+  void poll_module_load(Run& run);
+  void poll_overdue_run(Run& run);
+  void poll_preemption(Run& run);
+  /// Ends `run` once its program has failed or is cancelled.
+  void poll_program(Run& run);
+  void abandon_run(Run& run);
+  void report_wasted_run(const Run& run, const std::string& reason);
+  bool open_worker_group(const Run& run);
+  /// Spares the groups of the runs that have been submitted.
+  void close_worker_groups(size_t remaining_count = 0);
+  void fetch_module(Run& run);
+  /// Cancels the task if it is still in the executor, and destroys `run`.
+  void finish_run(Run& run, std::optional<uint64_t> digest, TaskResult result = {});
 
   EventLoop& loop_;
   EngineCounters& counters_;
@@ -94,14 +118,10 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   RepetitionHost host_;
   ExecutorListener* listener_ = nullptr;
   std::deque<Repetition> queue_;
-  std::optional<Run> run_;
+  std::map<TaskId, Run> runs_;
   TaskId last_task_id_ = TaskId{1} << 62U;  ///< Above the ids of the site's own tasks.
   std::deque<ProgramUid> open_groups_;      ///< Oldest first.
   TimePoint last_result_time_;              ///< Of the site's own tasks.
-  Timer run_timer_{loop_};
-  Timer overdue_timer_{loop_};
-  Timer load_timer_{loop_};
-  Timer capacity_timer_{loop_};
   Timer close_timer_{loop_};
 };
 

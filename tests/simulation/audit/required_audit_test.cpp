@@ -49,5 +49,37 @@ TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   EXPECT_GT(restored_count, 0);
 }
 
+/// A program has ended but for the audits of its tasks of five minutes.
+class LongAuditFixture : public DataflowFixture {
+ public:
+  LongAuditFixture()
+      : DataflowFixture(
+            {.site_count = 3,
+             .executor = {.worker_count = 2,
+                          .adjust_duration = [](std::string_view name, Duration /*drawn_duration*/) -> Duration {
+                            return name == "advance_tile" ? Duration(5min) : 1ms;
+                          }}}) {
+    cluster.get_simulator().run_for(11min);
+    EXPECT_EQ(get_program(client, long_program).state, ProgramInfo::State::kRunning);
+  }
+
+  ProgramUid long_program = submit_module("hashed_ring", {"6", "64", "8", "1"});
+};
+
+TEST(RequiredAudit, OfALongTaskDelaysNoOtherProgram) {
+  LongAuditFixture fixture;
+  const TimePoint start_time = fixture.cluster.get_simulator().get_time();
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("fibonacci", {"9"})), "34\n");
+  EXPECT_LT(fixture.cluster.get_simulator().get_time() - start_time, 10s);
+}
+
+TEST(RequiredAudit, StopsWhenItsProgramIsCancelled) {
+  LongAuditFixture fixture;
+  const std::vector<uint64_t> audit_times_ns = fixture.read_counter(&EngineCounters::audit_run_time_ns);
+  cancel_program(fixture.client, fixture.long_program);
+  fixture.cluster.get_simulator().run_for(10min);
+  EXPECT_EQ(fixture.read_counter(&EngineCounters::audit_run_time_ns), audit_times_ns);
+}
+
 }  // namespace
 }  // namespace neap
