@@ -1,11 +1,19 @@
-# long-task-blocks-other-stencil
+# One long task stalled another program's stencil
 
-**Found by** the independent test of execution at 7f9a980.
+Probably also two of the stalls of N24: the frame that waited 33 s, and the stencil of 280 tasks that took 160 s. Neither was reproduced.
 
-**Symptom.** One long task stalls another program's stencil while sites are idle.
+**Found by** the independent test of execution at 7f9a980. A stencil ran no task for 30 s at a time while sites were idle.
 
-**Cause**, by the tester's reading. Placement ignores occupied workers.
+**Cause.** Keyed frames move only by plans, and a site offered all of its cores to a plan whatever they ran. The updates of one item
+were never given away either.
 
-**Status.** Open.
+**Fix.** The `TaskMonitor` finds the workers that a task has occupied for 5 s. For other attempts, these do not count as cores, so
+plans evacuate a site that has no others. A keyed task counts only once it is far above its usual run time, since plans know that load.
+Once a second, such a site also sends its updates and up to 16 other ready frames to a random site.
 
-**Test.** None yet.
+**What failed.** Giving those frames to thieves. An idle site asks only its ring neighbours, and those were blocked too.
+
+**Cost.** The stall lasts about 6 s. If long tasks block all sites, each sends those few frames once a second in vain.
+
+**Tests.** `Transactions.LongTaskDoesNotStallAStencilOfAnotherProgram` and `LongTaskDoesNotStallUpdatesOfAnotherProgram` fail if no task
+counts as long.

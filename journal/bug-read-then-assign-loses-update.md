@@ -24,5 +24,5 @@ twice the duration of its longest stale run, or 500 ms. Each access checks all e
 accesses makes n²/2 comparisons. A task that polls a named item starts again when the item changes.
 
 **Tests.** `Transactions.ReadThenWriteLosesNoUpdate` and `TasksSeeConsistentAccountsAndFinishDuringEndlessTransfers` fail
-without the fix. Up to a fifth of the fault seeds now end with `account_transfers` programs under further faults; the earlier phases
-draw the same numbers as before. Without the fix, 9 of seeds 0 to 79 fail: wrong totals, a lost change and two leaders.
+without the fix. The fault seeds from 2,000,000,000 end with `account_transfers` programs under further faults. While that phase
+was part of a fifth of the general seeds, 9 of seeds 0 to 79 failed without the fix: wrong totals, a lost change and two leaders.

@@ -10,3 +10,4 @@ timeout ended that deadlock, and it started at 0.5 s and doubled.
 pinned in order.
 
 **Test.** The tester's case then ended in 13 s, with no `put` over 0.2 s (one run).
+`Transactions.ReadersOfManyNamedItemsDoNotStallWriters` fails with the doubling timeout: its slowest `put` takes 4.3 s instead of 1.1 s.

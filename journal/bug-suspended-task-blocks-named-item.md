@@ -1,11 +1,17 @@
-# suspended-task-blocks-named-item
+# A suspended task kept a named item while it waited for a worker
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** A task with an undeclared write blocks `put` while it waits for a worker.
+**Symptom.** A task with an undeclared write blocked `put` until another program's long task had ended.
 
-**Cause**, by the tester's reading. A queued resumption keeps its reservation with no timeout.
+**Cause.** Only the wait before a task's start had a timeout. A resumed task waits inside the executor, and its transaction took it for
+running.
 
-**Status.** Open.
+**Fix.** `Executor::is_task_queued` tells the two apart, and the `TaskMonitor` polls it four times a second. A run that waits for a
+worker, before its start or after an access, releases its contended pins after 0.5 to 1 s, and the timeout doubles. A started task goes
+on with values that were current together, and its commit is validated as before. The poll replaces a timer for each run.
 
-**Test.** None yet.
+**Left.** If a task has no local run because it failed here, and its run on another site waits for a worker there, it keeps its pins.
+
+**Test.** `Transactions.SuspendedTaskThatWaitsForAWorkerBlocksNoClient` fails with 0.4.0. `test_suspended_task_behind_a_long_task_blocks_no_put`
+covers worker processes.

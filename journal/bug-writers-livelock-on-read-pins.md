@@ -9,4 +9,5 @@ their timeouts doubled together.
 **Fix.** After one timeout, a frame that writes a named item reserves all items of its history, in id order. Such frames then run one
 after another. The cost is that this run delays writers of the items that it only reads, until it ends.
 
-**Test.** That seed failed before the change, and passes with it.
+**Test.** That seed failed before the change, and passed with it. The transfers have since moved to other seeds, so
+`Transactions.TasksThatReadTheItemsThatEachOtherWritesFinish` replaces it, and fails without the change.

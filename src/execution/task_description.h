@@ -10,8 +10,7 @@ struct TaskDescription {
   std::string microthread_name;
   Sha256Digest module_digest{};
   SiteFilter site_filter;
-  std::set<ShardId> peer_shards;       ///< Of the same attempt, so their sites are likely to have run the microthread.
-  bool has_inconsistent_view = false;  ///< A failure then says nothing about the program or the site.
+  std::set<ShardId> peer_shards;  ///< Of the same attempt, so their sites are likely to have run the microthread.
 };
 
 }  // namespace neap

@@ -31,6 +31,7 @@ class PinSet {
   void release_read_pins();
   void release_pins();
 
+  bool empty() const { return pins_.empty(); }
   bool has_named_pin() const { return named_pin_count_ > 0; }
   /// Returns whether `id` is above all pinned ids. Waits for which that holds cannot form a cycle.
   bool is_wait_ordered(const ItemId& id) const { return pins_.empty() || pins_.rbegin()->first < id; }

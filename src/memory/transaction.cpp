@@ -164,19 +164,29 @@ Transaction::Status Transaction::start_phase(Phase phase) {
   if (changes_named_item_ && !observed_versions_.are_current()) {
     return Status::kStale;
   }
-  if (phase == Phase::kCommit && !pins_.has_named_pin() && history_.accesses.empty()) {
+  if (phase == Phase::kCommit && !pins_.has_named_pin() && !has_all_commutative_pins()) {
     pins_.release_pins();
     if (try_all_steps()) {
       return apply_result();
     }
   }
-  // The pins come last and in id order, so this phase waits only for items above all the pins that it has taken.
-  std::ranges::sort(steps_, {}, [this](const Step& step) { return std::pair(needs_pin(step), step.access); });
+  // The pins come last and in order, so this phase waits only for items above all the pins that it has taken.
+  std::ranges::sort(steps_, {}, [this](const Step& step) {
+    return std::tuple(needs_pin(step), is_delta(get_permission(step.access)), step.access);
+  });
   const Status status = advance();
   if (status == Status::kWaiting) {
     prefetch_items();
   }
   return status;
+}
+
+bool Transaction::has_all_commutative_pins() const {
+  auto writes = result_->writes | std::views::filter([](const ItemWrite& write) {
+                  return write.mode == AccessMode::kCommutativeWrite && !write.is_created;
+                });
+  return !writes.empty() &&
+         std::ranges::all_of(writes, [this](const ItemWrite& write) { return pins_.find_pin(write.item) != nullptr; });
 }
 
 void Transaction::prefetch_items() {
@@ -223,9 +233,6 @@ Transaction::Status Transaction::advance() {
     pins_.release_pins();
     return apply_result();
   }
-  if (phase_ == Phase::kDeclared && pins_.has_named_pin()) {
-    start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);  // It waits for a worker.
-  }
   return Status::kDone;
 }
 
@@ -250,20 +257,25 @@ bool Transaction::try_step(Item& item) {
     pin_step(item);
     return true;
   }
-  if (phase_ == Phase::kUndeclared &&
-      history_.stale_count < (pins_.is_wait_ordered(item.id) ? 1 : kMinStaleCountForUnorderedWaits)) {
-    pins_.release_pins();
-  }
-  if (phase_ == Phase::kUndeclared && !pins_.is_wait_ordered(item.id)) {
-    // Such a wait is often a deadlock that stalls other frames and clients, so its timeout grows only linearly.
-    wait_timer_.start(kUnorderedWaitTimePerStaleRun * history_.stale_count, [this] { pins_.release_pins(); });
-  } else if (pins_.has_named_pin() || !pins_.is_wait_ordered(item.id)) {
-    start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);
-  }
+  start_wait_timer(step.access);
   wait.needs_next_copy = needs_new_pin && wait.permission == Permission::kRead && item.state.is_revoked;
   awaited_item_ = &item;
   space.add_waiter(item, wait);
   return false;
+}
+
+void Transaction::start_wait_timer(const abi::Access& access) {
+  if (pins_.empty()) {
+    return;
+  }
+  if (phase_ != Phase::kUndeclared || !is_concurrent_access(access) || pins_.is_wait_ordered(access.item)) {
+    start_pin_timer(wait_timer_, compute_wait_timeout(), &Transaction::handle_wait_timeout);
+  } else if (history_.stale_count < kMinStaleCountForUnorderedWaits) {
+    pins_.release_pins();
+  } else {
+    // Such a wait is often a deadlock that stalls other frames and clients, so its timeout grows only linearly.
+    wait_timer_.start(kUnorderedWaitTimePerStaleRun * history_.stale_count, [this] { pins_.release_pins(); });
+  }
 }
 
 void Transaction::pin_step(Item& item) {
@@ -309,15 +321,12 @@ Transaction::Status Transaction::perform_step(Item* item) {
   if (phase_ == Phase::kCommit) {
     return Status::kDone;
   }
-  has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
-  has_inconsistent_view_ |=
-      phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current();
-  // A task of private items goes on, since restarts at each access can livelock. Its commit or failure is then stale.
   // The task itself asks for an awaited item with kRead.
   if ((!item->state.value.exists && required_ids_.contains(access.item)) ||
-      (has_inconsistent_view_ && has_read_named_item_)) {
+      (phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current())) {
     return Status::kStale;
   }
+  has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
   const bool is_prefetch = is_named_read(access) && phase_ == Phase::kDeclared;  // See read_named_items().
   return check_value(*item, "accesses") && (is_prefetch || observe_item(*item, access)) ? Status::kDone
                                                                                         : classify_failure();
@@ -339,8 +348,8 @@ bool Transaction::observe_item(Item& item, const abi::Access& access) {
 }
 
 std::vector<ItemSnapshot> Transaction::take_snapshots() {
+  worker_wait_start_time_.reset();
   if (phase_ == Phase::kDeclared) {
-    wait_timer_.cancel();
     task_start_time_ = get_loop().get_time();
     read_named_items();
     if (history_.stale_count > 0) {
@@ -384,14 +393,26 @@ void Transaction::start_pin_timer(Timer& timer, Duration timeout, void (Transact
   });
 }
 
-void Transaction::handle_wait_timeout() {
+void Transaction::record_pin_timeout() {
   ++history_.timeout_count;
   pins_.release_pins();
-  memory_.shared_items.get_platform().trace.add_count("pin_timeout_count");
-  if (awaited_item_ == nullptr) {
-    on_finished_(Status::kStale);
-    return;
+  Platform& platform = memory_.shared_items.get_platform();
+  platform.trace.add_count("pin_timeout_count");
+  platform.reach_fault_point("pin.timed_out");
+}
+
+bool Transaction::expire_pins() {
+  const TimePoint now = get_loop().get_time();
+  worker_wait_start_time_ = worker_wait_start_time_.value_or(now);
+  if (now - *worker_wait_start_time_ < compute_wait_timeout() || !pins_.is_contended()) {
+    return false;
   }
+  record_pin_timeout();
+  return true;
+}
+
+void Transaction::handle_wait_timeout() {
+  record_pin_timeout();
   must_repeat_steps_ = next_step_ > 0;
   if (phase_ == Phase::kDeclared) {
     snapshots_.clear();
@@ -416,10 +437,6 @@ ConflictHistory Transaction::take_history() {
   }
   for (const Step& step : steps_) {
     history_.add_access(step.access);
-  }
-  // Acquiring many private items in order takes longer than running again, and a stale run implies another's commit.
-  if (std::ranges::none_of(history_.accesses, [](const auto& entry) { return entry.first.kind == ItemKind::kNamed; })) {
-    history_ = {};
   }
   return std::exchange(history_, {});
 }

@@ -33,13 +33,13 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
 /// computes on, or fails because of, values that did not exist together. A commit that changes a named item checks them
 /// again.
 ///
-/// A first run is optimistic: its reads take no pins, and it releases the pins of its writes when an undeclared access
-/// waits. After kStale, the next run pins all items of the ConflictHistory before its task starts, and pins further
-/// reads.
+/// A first run pins the items that it writes, but not those that it reads. After kStale, the next run pins all items of
+/// the ConflictHistory before its task starts, and pins further reads of named items.
 ///
-/// Pins are taken in ascending order of id. A wait has a timeout if it breaks that order, which could deadlock, or if a
-/// named item is pinned, for which clients may wait. Contended pins are then released, and the frame's timeout doubles.
-/// An undeclared access out of order is the likeliest deadlock, so its timeout is short and grows only linearly.
+/// Pins are taken in ascending order of id, and those for the deltas of private items last. In a race-free program,
+/// only a pin for deltas can delay an access that is not concurrent, so such a wait is in no cycle. An undeclared
+/// concurrent access out of order could be, so it releases the pins at once, or after a short timeout that grows
+/// linearly. Any other wait, for an item or for a worker, releases contended pins after a timeout, which then doubles.
 /// A running task keeps contended read pins for twice as long as its longest stale run.
 class Transaction : private ItemWaiter {
  public:
@@ -50,7 +50,6 @@ class Transaction : private ItemWaiter {
     kStale,    ///< Another frame has changed an item that this one used, so it must run again.
   };
 
-  /// `on_finished` also reports kStale if the wait between acquire_declared() and take_snapshots() times out.
   Transaction(const ProgramMemory& memory, const Accessor& accessor, absl::AnyInvocable<void(Status)> on_finished,
               ConflictHistory history = {});
   Transaction(const Transaction&) = delete;
@@ -63,6 +62,9 @@ class Transaction : private ItemWaiter {
   /// Returns the values that the last acquisition found, with which the task now starts or resumes. They omit
   /// repeated bodies; see SnapshotBodies.
   std::vector<ItemSnapshot> take_snapshots();
+  /// Call it periodically while the task waits for a worker. Releases the pins, and returns true, if they are contended
+  /// and the wait has timed out. Before the first take_snapshots(), the run is then stale.
+  bool expire_pins();
 
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
   /// it takes effect with the commit, which is kStale if the value is no longer current.
@@ -80,7 +82,6 @@ class Transaction : private ItemWaiter {
   bool is_wait_shared() const { return awaited_item_ != nullptr && awaited_item_->waits.size() > 1; }
   /// Returns whether the commit depends on the version of `id` that the task saw.
   bool has_acquired_for_write(const ItemId& id) const { return seen_versions_.contains(id); }
-  bool has_inconsistent_view() const { return has_inconsistent_view_; }
   bool has_read_named_item() const { return has_read_named_item_; }
 
   /// After kStale: returns the history for the frame's next run.
@@ -101,6 +102,8 @@ class Transaction : private ItemWaiter {
   bool needs_pin(const Step& step) const;
   ItemSpace& get_space(const ItemId& id) const;
   Status start_phase(Phase phase);
+  /// Returns whether `result_` has commutative writes, and all of their items are still pinned.
+  bool has_all_commutative_pins() const;
   /// Requests the items of the steps after the awaited one, and observes them, so that absent ones are not sent back.
   void prefetch_items();
   void release_prefetched_items();
@@ -108,6 +111,8 @@ class Transaction : private ItemWaiter {
   Status advance();
   /// Returns whether the permission of the next step is usable, and pinned if need be. If not, starts to wait for it.
   bool try_step(Item& item);
+  /// Limits how long the pins are kept while the transaction waits for `access`.
+  void start_wait_timer(const abi::Access& access);
   void pin_step(Item& item);
   Status perform_step(Item* item);
   /// Applies the depth rule to a read, and appends the snapshot for `access`. Returns false for a race.
@@ -121,6 +126,7 @@ class Transaction : private ItemWaiter {
   Duration compute_wait_timeout() const;
   /// Calls `handler` once `timeout` has passed and a pin is contended.
   void start_pin_timer(Timer& timer, Duration timeout, void (Transaction::*handler)());
+  void record_pin_timeout();
   void handle_wait_timeout();
   void handle_read_timeout();
 
@@ -154,6 +160,7 @@ class Transaction : private ItemWaiter {
   Timer wait_timer_{get_loop()};
   Timer read_timer_{get_loop()};
   std::optional<TimePoint> task_start_time_;
+  std::optional<TimePoint> worker_wait_start_time_;  ///< Of the first expire_pins() since take_snapshots().
   std::vector<abi::Access> declared_named_reads_;
   absl::flat_hash_set<ItemId> required_ids_;  ///< Of the kAwait accesses.
   std::vector<Item*> prefetched_items_;       ///< Of the later steps of this phase.
@@ -164,7 +171,6 @@ class Transaction : private ItemWaiter {
   const TaskResult* result_ = nullptr;
   bool changes_named_item_ = false;  ///< Whether `result_` does.
   std::string error_;
-  bool has_inconsistent_view_ = false;
   bool has_read_named_item_ = false;
 };
 

@@ -122,6 +122,13 @@ bool RetryingExecutor::take_back_task(TaskId task) {
   return true;
 }
 
+bool RetryingExecutor::is_task_queued(TaskId task) const {
+  const auto entry = retries_.find(task);
+  return entry == retries_.end() || entry->second.runs.contains(get_local_site())
+             ? ForwardingExecutor::is_task_queued(task)
+             : entry->second.runs.empty();
+}
+
 std::string RetryingExecutor::explain_task(TaskId task) const {
   const auto entry = retries_.find(task);
   if (entry == retries_.end() || entry->second.runs.contains(get_local_site())) {
@@ -393,7 +400,7 @@ void RetryingExecutor::handle_task_result(TaskResult result) {
   Retry* retry = find_retry(result.id);
   if (result.error.empty()) {
     health_.record_success(Duration(result.run_time_ns));
-  } else if (retry == nullptr && !source_->describe_task(result.id).has_inconsistent_view) {
+  } else if (retry == nullptr) {
     retry = &add_retry(result.id, /*has_local_run=*/true);
   }
   retry != nullptr ? handle_result(*retry, get_local_site(), std::move(result))

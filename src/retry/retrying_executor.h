@@ -24,6 +24,7 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
   void submit_task(Task task) override;
   void resume_task(TaskId task, ItemSnapshot snapshot) override;
   void cancel_task(TaskId task) override;
+  bool is_task_queued(TaskId task) const override;
   std::string explain_task(TaskId task) const override;
 
  private:

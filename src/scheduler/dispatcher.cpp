@@ -190,6 +190,7 @@ void Dispatcher::dispatch_tasks() {
   }
   idle_account_.record_state(get_worker_count(), running_tasks_.size() + replayed_tasks_.size(), runners_,
                              !replays_.empty());
+  task_monitor_.schedule_poll();
   on_dispatched_();
 }
 

@@ -10,6 +10,7 @@
 #include "platform/platform.h"
 #include "retry/task_source.h"
 #include "scheduler/idle_account.h"
+#include "scheduler/task_monitor.h"
 #include "task/executor.h"
 
 namespace neap {
@@ -40,6 +41,10 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   /// Sets the speed by which all runners convert between their run times and work.
   void set_speed(double speed);
   uint32_t get_worker_count() const override { return is_stopped_ ? 0 : executor_.get_worker_count(); }
+  /// Omits the workers that long tasks of attempts other than `attempt` block.
+  uint32_t count_available_workers(const AttemptId& attempt) const {
+    return get_worker_count() - std::min(task_monitor_.count_blocked_workers(attempt), get_worker_count());
+  }
   bool has_idle_worker() const {
     return running_tasks_.size() + replayed_tasks_.size() + reserved_worker_count_ < get_worker_count();
   }
@@ -106,6 +111,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   uint64_t committed_frame_count_ = 0;
   Duration total_run_time_{};
   IdleAccount idle_account_{platform_};
+  TaskMonitor task_monitor_{platform_.loop, executor_, runners_, running_tasks_, [this] { request_dispatch(); }};
   Timer dispatch_timer_;
   Timer throttle_timer_{platform_.loop};
 };

@@ -95,10 +95,11 @@ double LocalParts::compute_core_fraction(const AttemptId& attempt, int64_t deadl
 }
 
 placement::Site LocalParts::describe_site(const AttemptId& attempt, int64_t deadline_unix_ms) const {
-  placement::Site site{.core_count = dispatcher_.get_worker_count() * compute_core_fraction(attempt, deadline_unix_ms),
-                       .speed = speed_estimator_.get_speed(),
-                       .bytes_per_s = bandwidth_estimator_.get_bytes_per_s(),
-                       .transfer_backlog_s = convert_to_seconds(get_transfer_end_time() - platform_.loop.get_time())};
+  placement::Site site{
+      .core_count = dispatcher_.count_available_workers(attempt) * compute_core_fraction(attempt, deadline_unix_ms),
+      .speed = speed_estimator_.get_speed(),
+      .bytes_per_s = bandwidth_estimator_.get_bytes_per_s(),
+      .transfer_backlog_s = convert_to_seconds(get_transfer_end_time() - platform_.loop.get_time())};
   if (site.core_count == 0) {
     return site;
   }

@@ -22,6 +22,23 @@ constexpr Duration kMaxStartLatency = 400ms;
 constexpr size_t kMaxBurstShareCount = 32;
 /// A worker that runs an audit counts as idle, but a frame does not wait for one that is this long.
 constexpr Duration kLongAuditTime = 250ms;
+constexpr Duration kBlockedEvacuationInterval = 1s;
+/// Enough to make an idle receiver steal the rest, and cheap if all sites are blocked.
+constexpr size_t kMaxBlockedShareCount = 16;
+
+/// Removes all updates, which follow their item, and a few other frames. Keyed frames move by plans.
+std::vector<Frame*> take_blocked_share(ReadyQueue& queue) {
+  std::vector<Frame*> frames(std::min(queue.size(), queue.get_updates().size() + kMaxBlockedShareCount));
+  std::ranges::generate(frames, [&queue] { return &queue.pop_frame(); });
+  std::erase_if(frames, [&queue](Frame* frame) {
+    const bool is_keyed = frame->header.kind == FrameKind::kKeyed;
+    if (is_keyed) {
+      queue.push_frame(*frame);
+    }
+    return is_keyed;
+  });
+  return frames;
+}
 
 }  // namespace
 
@@ -181,7 +198,16 @@ bool Victim::must_evacuate(const FrameRunner* runner) const {
   return dispatcher_.get_executor().get_worker_count() == 0 || !runner->get_link().may_run_locally();
 }
 
+bool Victim::is_blocked(const FrameRunner* runner) const {
+  return runner->get_backlog_count() > 0 && dispatcher_.get_worker_count() > 0 &&
+         dispatcher_.count_available_workers(runner->get_link().get_id()) == 0;
+}
+
 void Victim::schedule_push() {
+  if (!blocked_timer_.is_pending() &&
+      std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::is_blocked, this))) {
+    blocked_timer_.start(kBlockedEvacuationInterval, [this] { evacuate_frames(/*includes_blocked=*/true); });
+  }
   const bool has_receiver =
       !lifeline_requests_.empty() || local_thief_.is_pool_idle() ||
       std::ranges::any_of(dispatcher_.get_runners(), std::bind_front(&Victim::must_evacuate, this));
@@ -198,16 +224,16 @@ void Victim::schedule_push() {
 }
 
 void Victim::push_surplus() {
-  evacuate_frames();
+  evacuate_frames(/*includes_blocked=*/false);
   if (dispatcher_.get_executor().get_worker_count() > 0) {
     place_frames();
     std::erase_if(lifeline_requests_, [this](const auto& entry) { return serve_request(entry.first, entry.second); });
   }
 }
 
-void Victim::evacuate_frames() {
+void Victim::evacuate_frames(bool includes_blocked) {
   for (FrameRunner* runner : dispatcher_.list_backlogged_runners()) {
-    if (!must_evacuate(runner)) {
+    if (!must_evacuate(runner) && !(includes_blocked && is_blocked(runner))) {
       continue;
     }
     const Shard& shard = runner->get_link().get_shard();
@@ -218,12 +244,15 @@ void Victim::evacuate_frames() {
       continue;
     }
     runner->cancel_runnable_runs();
-    std::vector<Frame*> frames;
-    for (ReadyQueue& queue = runner->get_graph().get_ready_queue(); !queue.empty();) {
+    ReadyQueue& queue = runner->get_graph().get_ready_queue();
+    std::vector<Frame*> frames = must_evacuate(runner) ? std::vector<Frame*>() : take_blocked_share(queue);
+    while (must_evacuate(runner) && !queue.empty()) {
       frames.push_back(&queue.pop_frame());
     }
-    runner->give_frames(receiver, frames);
-    platform_.reach_fault_point("steal.evacuated");
+    if (!frames.empty()) {
+      runner->give_frames(receiver, frames);
+      platform_.reach_fault_point("steal.evacuated");
+    }
   }
 }
 

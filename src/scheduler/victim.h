@@ -43,7 +43,10 @@ class Victim {
   void measure_start_latency(const FrameRunner& runner);
   void push_surplus();
   bool must_evacuate(const FrameRunner* runner) const;
-  void evacuate_frames();
+  /// Returns whether `runner` has ready frames, and long tasks of other attempts occupy all workers.
+  bool is_blocked(const FrameRunner* runner) const;
+  /// Steals do not suffice for blocked runners: an idle site asks only its neighbours, which may be blocked too.
+  void evacuate_frames(bool includes_blocked);
 
   Platform& platform_;
   const Membership& membership_;
@@ -57,6 +60,7 @@ class Victim {
   /// From the arrival of `burst_attempt_` to the start of its first task: none until that has ended, 0 in a small pool.
   std::optional<Duration> start_latency_ = Duration();
   Timer push_timer_;
+  Timer blocked_timer_{platform_.loop};
   Spreader spreader_{platform_, membership_};
   /// Pending while a burst is spreading. Thieves are then refused, since their own shares are on the way.
   TimePoint last_burst_time_ = TimePoint::min();

@@ -49,6 +49,8 @@ class Executor {
   virtual void cancel_task(TaskId task) = 0;
   /// Frees the worker that runs `task`, at the cost of a new process. The caller cancels the task next.
   virtual void interrupt_task(TaskId /*task*/) {}
+  /// Whether the submitted or resumed `task` waits for a worker.
+  virtual bool is_task_queued(TaskId /*task*/) const { return false; }
   /// Returns a phrase that follows the microthread's name. `task` is not suspended.
   virtual std::string explain_task(TaskId /*task*/) const { return "is running"; }
   /// Whether a task of the open `program` waits for a new worker to load the module.

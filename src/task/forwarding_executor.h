@@ -24,6 +24,7 @@ class ForwardingExecutor : public Executor {
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
   void interrupt_task(TaskId task) override { executor_.interrupt_task(task); }
+  bool is_task_queued(TaskId task) const override { return executor_.is_task_queued(task); }
   std::string explain_task(TaskId task) const override { return executor_.explain_task(task); }
   bool is_auditable(const ProgramUid& program) const override { return executor_.is_auditable(program); }
   bool is_loading_module(const ProgramUid& program) const override { return executor_.is_loading_module(program); }

@@ -103,6 +103,8 @@ class TimerDrivenExecutor final : public InProcessExecutor {
 
   bool has_capacity() const override { return running_count_ + queued_tasks_.size() < options_.worker_count; }
 
+  bool is_task_queued(TaskId task) const override { return std::ranges::count(queued_tasks_, task) > 0; }
+
   void submit_task(Task task) override {
     NEAP_ASSERT(programs_.contains(task.get_worker_group()));
     const auto [entry, is_new] = tasks_.try_emplace(task.id, loop_, task.get_worker_group());

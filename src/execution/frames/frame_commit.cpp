@@ -24,8 +24,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
     if (run.is_fused) {
       fusion_.record_failure();
       link_.get_platform().reach_fault_point("fusion.failed");
-    } else if (run.followers.empty() && !run.transaction.has_inconsistent_view() &&
-               !damage_handler_.handle_failure(copy_inputs(run), result)) {
+    } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_inputs(run), result)) {
       link_.fail_program(std::move(result.error), result.log);
     }
     batch_sizer_.record_failure(run.frame.header.spec.microthread);

@@ -279,10 +279,8 @@ void FrameRunner::return_followers(Run& run, size_t kept_count) {
 
 TaskDescription FrameRunner::describe_task(TaskId task) const {
   const auto run = runs_.find(task);
-  TaskDescription description =
-      link_.describe_task(run != runs_.end() ? copy_task_inputs(run->second) : TaskInputs{speculator_.get_task(task)});
-  description.has_inconsistent_view = run != runs_.end() && run->second.transaction.has_inconsistent_view();
-  return description;
+  return link_.describe_task(run != runs_.end() ? copy_task_inputs(run->second)
+                                                : TaskInputs{speculator_.get_task(task)});
 }
 
 void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) {
@@ -364,6 +362,7 @@ void FrameRunner::advance_run(Run& run, Status status) {
       std::erase(runnable_runs_, &run);
     }
     link_.get_platform().trace.add_count("stale_run_count");
+    link_.get_platform().reach_fault_point("run.stale");
     cancel_run(run);
     dispatcher_.request_dispatch();
   } else if (status == Status::kFailed) {
@@ -410,6 +409,25 @@ void FrameRunner::discard_run(Run& run) {
 void FrameRunner::cancel_runnable_runs() {
   for (; !runnable_runs_.empty(); runnable_runs_.pop_back()) {
     cancel_run(*runnable_runs_.back());
+  }
+}
+
+const FrameHeader* FrameRunner::find_frame_header(TaskId task) const {
+  const auto run = runs_.find(task);
+  return run == runs_.end() ? nullptr : &run->second.frame.header;
+}
+
+void FrameRunner::record_queued_task(TaskId task) {
+  if (const auto run = runs_.find(task); run != runs_.end()) {
+    run->second.transaction.expire_pins();
+  }
+}
+
+void FrameRunner::expire_runnable_runs() {
+  for (Run* run : std::deque(runnable_runs_)) {
+    if (run->transaction.expire_pins()) {
+      advance_run(*run, Status::kStale);
+    }
   }
 }
 

@@ -53,6 +53,12 @@ class FrameRunner {
   /// Returns to the ready queue the frame of a task that the executor has dropped.
   void take_back_task(TaskId task);
   TaskDescription describe_task(TaskId task) const;
+  /// Returns null if `task` is speculative.
+  const FrameHeader* find_frame_header(TaskId task) const;
+  /// Notes that the executor has no worker for `task` now. After a timeout, the task loses its contended pins.
+  void record_queued_task(TaskId task);
+  /// Returns to the ready queue the runs whose contended pins have waited too long for a worker.
+  void expire_runnable_runs();
 
   /// Returns all runs to the ready queue.
   void cancel_runs();

@@ -108,6 +108,13 @@ class WorkerPool final : public Executor {
     }
   }
 
+  bool is_task_queued(TaskId task) const override {
+    return std::ranges::none_of(dispatcher_.get_busy_workers(), [task](const pool::Worker* worker) {
+      const pool::Run& run = worker->runs.front();
+      return worker->predecessor == nullptr && !run.is_cancellation && run.task->start.task.id == task;
+    });
+  }
+
   void interrupt_task(TaskId task) override {
     for (pool::Worker* worker : dispatcher_.get_busy_workers()) {
       // A worker that is still starting would only be replaced by another such.

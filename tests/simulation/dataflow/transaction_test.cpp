@@ -1,5 +1,8 @@
 // Tasks are serializable, they finish under contention, and their pins do not keep items from clients.
+#include <fmt/format.h>
+
 #include "dataflow_fixture.h"
+#include "random_plan.h"
 
 namespace neap {
 namespace {
@@ -74,6 +77,58 @@ TEST(Transactions, CommutativeWritesOfTwoPrivateItemsAreConsistent) {
   EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 200, false)), "");
 }
 
+TEST(Transactions, TaskNeverLoopsOnInconsistentPrivateItems) {
+  TransactionFixture fixture;
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("looping_transfers", 200, false)), "");
+}
+
+// 6,000 tasks contend for eight items, and read others out of order between their commutative writes.
+TEST(Transactions, ContendedPrivateItemsCauseFewRerunsAndTimeouts) {
+  const random_plan::Plan plan{7, 30, 200};
+  DataflowFixture fixture({.site_count = 6});
+  const ProgramUid program = fixture.submit_module("random_program", {"7", "30", "200"}, /*is_durable=*/true);
+  EXPECT_EQ(fixture.wait_for_output(program), std::to_string(random_plan::compute_expected_hash(plan)));
+  const Simulator& simulator = fixture.cluster.get_simulator();
+  EXPECT_LT(simulator.get_fault_point_count("run.stale"), plan.round_count * plan.task_count / 10);
+  EXPECT_LT(simulator.get_fault_point_count("pin.timed_out"), plan.round_count);
+}
+
+TEST(Transactions, ReadersOfManyNamedItemsDoNotStallWriters) {
+  constexpr uint32_t kAccountCount = 64;
+  TransactionFixture fixture;
+  fixture.submit_case("read_accounts_forever", kAccountCount, false);
+  std::vector<ProgramUid> writers;
+  for (const std::string seed : {"0", "1", "2", "3"}) {
+    writers.push_back(
+        fixture.submit_module("transaction_cases", {"write_accounts", std::to_string(kAccountCount), seed}, true));
+  }
+  Simulator& simulator = fixture.cluster.get_simulator();
+  Duration max_latency{};
+  for (uint32_t index = 0; index < 300; ++index) {
+    fixture.run_for(20ms);
+    const TimePoint start_time = simulator.get_time();
+    fixture.client.put_item(fmt::format("account{}", simulator.generate_random() % kAccountCount), "8 bytes.");
+    max_latency = std::max(max_latency, simulator.get_time() - start_time);
+  }
+  EXPECT_LT(max_latency, 2s);
+  for (const ProgramUid& writer : writers) {
+    EXPECT_EQ(fixture.wait_for_output(writer), "");
+  }
+}
+
+TEST(Transactions, TasksThatReadTheItemsThatEachOtherWritesFinish) {
+  TransactionFixture fixture;
+  std::vector<ProgramUid> programs;
+  for (uint32_t index = 0; index < 8; ++index) {
+    programs.push_back(fixture.submit_case("write_totals", index));
+  }
+  for (const ProgramUid& program : programs) {
+    EXPECT_EQ(fixture.wait_for_output(program), "");
+  }
+  // After one timeout, a frame reserves all eight items in order. Each program has 20 frames.
+  EXPECT_LE(fixture.cluster.get_simulator().get_fault_point_count("pin.timed_out"), 20 * programs.size());
+}
+
 TEST(Transactions, AwaitedItemExistsAlthoughAClientDeletesIt) {
   TransactionFixture fixture;
   delete_item(fixture.client, "counter");  // The next put wakes more frames than can start before the next delete.
@@ -109,6 +164,22 @@ TEST(Transactions, TaskThatWaitsForAWorkerBlocksNoClient) {
   }
 }
 
+TEST(Transactions, SuspendedTaskThatWaitsForAWorkerBlocksNoClient) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TransactionFixture fixture(seed);
+    for (int index = 0; index < 4; ++index) {
+      fixture.submit_case("write_undeclared_forever");
+    }
+    fixture.run_for(500ms);
+    fixture.submit_case("run_slowly", 16);
+    for (int round = 0; round < 4; ++round) {
+      fixture.run_for(2s);
+      fixture.put_counter(1'000'000);
+      EXPECT_GE(fixture.get_counter(), 1'000'000);
+    }
+  }
+}
+
 TEST(Transactions, ClientsReadAnItemThatALongTaskWrites) {
   TransactionFixture fixture;
   const std::array programs{fixture.submit_case("write_slowly"), fixture.submit_case("assign")};
@@ -131,9 +202,36 @@ TEST(Transactions, EndOfAnotherProgramDoesNotRepeatALongTask) {
   TransactionFixture fixture;
   fixture.submit_case("increment_slowly");
   fixture.run_for(kSlowTaskDuration + 1min);  // The task has read the counter, and runs for as long again.
-  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 1)), "");
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("commutative_transfers", 50)), "");
   fixture.run_for(kSlowTaskDuration);
   EXPECT_EQ(fixture.get_counter(), 1);
+}
+
+TEST(Transactions, LongTaskDoesNotStallUpdatesOfAnotherProgram) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    TransactionFixture fixture(seed);
+    const ProgramUid program = fixture.submit_module("contended_writers", {"update", "20", "200", "1", "16", "spawns"});
+    fixture.run_for(200ms);
+    fixture.submit_case("run_slowly", 3, false);
+    fixture.run_for(1min);
+    EXPECT_EQ(get_program(fixture.client, program).state, ProgramInfo::State::kSucceeded)
+        << fmt::format("seed {}: {}", seed, fmt::join(explain_program(fixture.client, program), "; "));
+  }
+}
+
+TEST(Transactions, LongTaskDoesNotStallAStencilOfAnotherProgram) {
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    TransactionFixture fixture(seed);
+    const ProgramUid program = fixture.submit_module("hashed_ring", {"16", "64", "8", "100000"});
+    fixture.run_for(5s);
+    fixture.submit_case("run_slowly", 1, false);
+    fixture.run_for(10s);
+    for (int interval = 0; interval < 8; ++interval) {
+      const uint64_t task_count = get_program(fixture.client, program).task_count;
+      fixture.run_for(5s);
+      EXPECT_GT(get_program(fixture.client, program).task_count, task_count + 100) << "seed " << seed;
+    }
+  }
 }
 
 TEST(Transactions, SealingAnAbsentNamedItemFailsAndLeavesItWritable) {

@@ -6,8 +6,6 @@
 
 namespace neap::faults {
 
-inline constexpr uint64_t kFirstBulkWorkSeed = 1'000'000'000;
-
 /// Draws those limits and costs, and adds the check `send_queue`: no segment, checkpoint block or large gateway message
 /// is sent while SiteLimits::max_queued_bytes of these are in its queue.
 void draw_bulk_work_options(RandomSource& random, SimulatedClusterOptions& options);

@@ -34,6 +34,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   }
   void close_program(const ProgramUid& program) override { executor_.close_program(program); }
   bool has_capacity() const override { return executor_.has_capacity(); }
+  bool is_task_queued(TaskId task) const override { return executor_.is_task_queued(task); }
   void resume_task(TaskId task, ItemSnapshot snapshot) override { executor_.resume_task(task, std::move(snapshot)); }
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
 

@@ -9,6 +9,7 @@
 #include "faults/loss_bound_check.h"
 #include "faults/placement_parameters.h"
 #include "faults/program_workload.h"
+#include "faults/seed_range.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
 
@@ -126,8 +127,8 @@ class Scenario {
  public:
   Scenario(uint64_t seed, const ModuleLibrary& modules)
       : random_(seed),
-        has_bulk_work_(seed >= kFirstBulkWorkSeed),
-        transfer_random_(derive_uid({}, seed).low),
+        has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork)),
+        has_transactions_(is_in_range(seed, SeedRange::kTransactions)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
@@ -166,10 +167,10 @@ class Scenario {
     if (injector_.is_shard_loss_permitted()) {  // Its crashes would otherwise turn no_lost_frames off.
       run_checkpoint_outages();
     }
-    if (faulty_site_.is_enabled()) {
-      run_with_faulty_site();
-    } else if (transfer_random_.draw_chance(0.2)) {
+    if (has_transactions_) {
       run_account_transfers();
+    } else if (faulty_site_.is_enabled()) {
+      run_with_faulty_site();
     }
     injector_.heal_cluster();
     if (is_progress_promised_) {
@@ -269,13 +270,13 @@ class Scenario {
     ++report_.counters["scenario.faulty_site"];
   }
 
-  /// The tasks of several programs conflict on named items, during further faults.
+  /// The tasks of several programs conflict on named and private items, during further faults.
   void run_account_transfers() {
     for (ProgramCase& program : generator_.draw_account_transfers()) {
       programs_.start_program(std::move(program));
     }
-    for (size_t count = transfer_random_.draw_count(0, 4); count > 0; --count) {
-      simulator_.run_for(transfer_random_.draw_duration(50ms, 2s));
+    for (size_t count = random_.draw_count(0, 4); count > 0; --count) {
+      simulator_.run_for(random_.draw_duration(50ms, 2s));
       injector_.inject_random_fault();
     }
   }
@@ -362,7 +363,7 @@ class Scenario {
   ScenarioReport report_;
   RandomSource random_;
   bool has_bulk_work_;
-  RandomSource transfer_random_;
+  bool has_transactions_;
   bool is_progress_promised_;
   bool is_injecting_ = false;
   bool has_cut_power_ = false;  ///< After the faults, for the check of the loss bound.

@@ -8,8 +8,11 @@ target_link_libraries(simulate_faults PRIVATE fault_runner)
 foreach(first_seed RANGE 0 2000 250)
   add_test(NAME FaultSimulation.SeedsFrom${first_seed} COMMAND simulate_faults --first-seed ${first_seed} --seed-count 250)
 endforeach()
-set(first_bulk_work_seed 1000000000)  # See ../bulk_work_check.h.
+set(first_bulk_work_seed 1000000000)  # See ../seed_range.h.
 add_test(NAME FaultSimulation.BulkWorkSeeds COMMAND simulate_faults --first-seed ${first_bulk_work_seed} --seed-count 250)
+foreach(first_seed 2000000000 2000000250)
+  add_test(NAME FaultSimulation.TransactionSeedsFrom${first_seed} COMMAND simulate_faults --first-seed ${first_seed} --seed-count 250)
+endforeach()
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+namespace neap::faults {
+
+/// The seeds of each range add one kind of load to the general scenario. The range with the value N has the seeds from
+/// N * kSeedRangeSize, so a new kind changes no existing seed.
+enum class SeedRange : uint8_t {
+  kGeneral = 0,
+  kBulkWork = 1,      ///< See bulk_work_check.h.
+  kTransactions = 2,  ///< Tasks conflict on named and private items.
+};
+
+inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;
+
+constexpr bool is_in_range(uint64_t seed, SeedRange range) {
+  return seed / kSeedRangeSize == static_cast<uint64_t>(range);
+}
+
+}  // namespace neap::faults
