@@ -12,7 +12,10 @@ of 0.4.0 let a task of private items go on with inconsistent values, so it could
 - A commit released all pins and took them again in id order. It could then hold the permission for a range write while it waited
   for an item whose holder was waiting to read that range's item: a deadlock in a race-free program.
 
-**Fix.** A stale view ends the run again, and the next run pins its history. Pins are kept during every wait except that for a concurrent
+The endless run had a fourth cause. Two updates each took the other's item, and each stale frame then followed its own item to the
+other site. Its history stayed behind, so every run was a first run.
+
+**Fix.** A stale update stays in its shard. A stale view ends the run again, and the next run pins its history. Pins are kept during every wait except that for a concurrent
 access out of order. A commit keeps the pins of its commutative writes, and takes those for deltas last, so a wait for an access that is
 not concurrent is in no cycle. Each wait with a contended pin has a timeout, for racy programs and for long tasks.
 
@@ -27,5 +30,6 @@ lasted until a doubling timeout. Short timeouts for those reads instead took 337
 
 **Cost.** A task keeps its items while it fetches others, so a writer of them may wait up to 1 s longer, or more after timeouts.
 
-**Tests.** `Transactions.TaskNeverLoopsOnInconsistentPrivateItems` fails with 0.4.0. `ContendedPrivateItemsCauseFewRerunsAndTimeouts`
+**Tests.** Seed 13 of `EqualsThePlainLoopUnderChurn` never ended while stale updates moved.
+`Transactions.TaskNeverLoopsOnInconsistentPrivateItems` fails with 0.4.0. `ContendedPrivateItemsCauseFewRerunsAndTimeouts`
 allows 600 stale runs. The fault seeds from 2,000,000,000 run the looping transfers.

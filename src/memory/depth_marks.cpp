@@ -11,6 +11,8 @@ namespace {
 
 /// The marks of an item must fit in one record, also together with its body or its deltas.
 constexpr size_t kMaxMarkCount = size_t{2} << 20U;
+/// The microthread of a mark that limit_mark_count() has made from others.
+constexpr uint32_t kMergedMicrothread = UINT32_MAX;
 /// This offset, past every body, stands for the existence of the item, which even a read of no bytes observes.
 constexpr uint32_t kExistenceOffset = abi::kMaxItemBytes;
 /// An encoded mark begins with this, or else with its length.
@@ -162,6 +164,7 @@ void DepthMarks::limit_mark_count() {
   Accessor deepest =
       std::ranges::max_element(segments, {}, [](const auto& entry) { return entry.second.value.depth; })->second.value;
   deepest.frame_tag = Accessor::kSeveralFrames;
+  deepest.microthread = kMergedMicrothread;
   segments = {{segments.begin()->first, {segments.rbegin()->second.end, deepest}}};
 }
 
@@ -198,6 +201,10 @@ std::string describe_race(const Race& race, const ItemId& item, const std::vecto
     return fmt::format("the {} by {} (depth {})", describe_mode(mode),
                        get_microthread_name(microthread_names, accessor.microthread), accessor.depth);
   };
+  if (race.first.microthread == kMergedMicrothread) {
+    return fmt::format("{} exceeds the limit of {} separately accessed ranges, so {} cannot be checked for a data race",
+                       describe_item(item), kMaxMarkCount, describe_access(race.second, race.second_mode));
+  }
   return fmt::format("data race on {}: no chain of tokens orders {} and {}", describe_item(item),
                      describe_access(race.first, race.first_mode), describe_access(race.second, race.second_mode));
 }

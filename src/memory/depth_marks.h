@@ -83,7 +83,8 @@ class DepthMarks {
     IntervalMap<Accessor> accessors;
   };
 
-  /// Past a bound, replaces the largest layer by its deepest mark. That can cause a false race, but never hides one.
+  /// Past a bound, replaces the largest layer by its deepest mark. That never hides a race. It can cause a
+  /// false one, so describe_race() then names the limit.
   void limit_mark_count();
 
   std::vector<Layer> layers_;

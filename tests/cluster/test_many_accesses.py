@@ -1,4 +1,4 @@
-"""A frame with the largest number of declared accesses."""
+"""Tasks with the largest numbers of accesses and tokens."""
 
 import resource
 
@@ -15,3 +15,10 @@ def measure_cpu_time_s(access_kind):
 
 def test_declared_writes_take_no_quadratic_cpu_time():
     assert measure_cpu_time_s("writes") < 4 * measure_cpu_time_s("reads")
+
+
+def test_commit_of_a_million_tokens_makes_no_site_suspect(cluster):
+    token_count = 1 << 20
+    result = cluster.run_neap("run", get_module_path("many_accesses"), "--", "tokens", token_count, timeout_s=300)
+    assert int(result.stdout) == token_count
+    assert not any("suspect" in log.read_text() for log in cluster.key_file.parent.glob("site-*.log"))

@@ -105,7 +105,8 @@ bool FrameRunner::submit_next_task() {
       }
       continue;
     }
-    if (graph_.forward_update(frame)) {
+    // A frame that follows its item loses its history, and two such frames could take each other's items for ever.
+    if (frame.conflicts == nullptr && graph_.forward_update(frame)) {
       on_frame_removed_();
       continue;
     }

@@ -48,6 +48,20 @@ void count_accesses(neap::Context& context, const std::vector<Access>& accesses)
   context.print(accesses.size());
 }
 
+void count_tokens(neap::Context& context, neap::Tokens<neap::Done> tokens) { context.print(tokens.size()); }
+
+void forward_token(neap::Context& context, neap::Slot<neap::Done> slot, neap::Done /*start*/) {
+  context.send(slot, neap::Done());
+}
+
+/// One commit has `count` tokens, and with `creates_frames` also `count` frames with a slot.
+void send_tokens(neap::Context& context, uint32_t count, bool creates_frames) {
+  const auto slots = context.create_frame<count_tokens>(neap::SlotCount(count));
+  for (uint32_t index = 0; index < count; ++index) {
+    context.send(creates_frames ? context.create_frame<forward_token>(slots[index]) : slots[index], neap::Done());
+  }
+}
+
 void write_first(neap::Write<uint32_t> element) { element.reset(1); }
 void write_second(neap::Write<uint32_t> element) { element.reset(2); }
 
@@ -57,6 +71,9 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   const std::string name = arguments.get(0);
   const auto count = arguments.get<uint32_t>(1);
   const Elements elements = context.create_collection<uint32_t>();
+  if (name == "tokens" || name == "frames") {
+    return send_tokens(context, count, name == "frames");
+  }
   if (name == "elements") {
     return context.spawn<create_elements>(elements, count);
   }

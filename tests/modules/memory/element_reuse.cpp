@@ -3,6 +3,7 @@
 //   wavefront  runs one keyed frame on each of COUNT x COUNT anchors, and the next round uses the next key;
 //   refire     is a wavefront whose rounds all use one key, so a second round must fail;
 //   chain      frees element I at depth I + 2;
+//   lanes      is ROUND_COUNT such chains with interleaved indexes;
 //   race       is a chain, and also reads element COUNT / 2 at depth ROUND_COUNT once "resume" exists.
 #include <neap/neap.h>
 
@@ -89,6 +90,13 @@ void free_in_order(neap::Context& context, const Plan& plan, uint64_t index) {
   }
 }
 
+void free_lane(neap::Context& context, const Plan& plan, uint64_t index) {
+  context.free(plan.elements[index]);
+  if (index + plan.round_count < plan.count) {
+    context.spawn<free_lane>(plan, index + plan.round_count);
+  }
+}
+
 void read_late(neap::Context& context, const Plan& plan, uint64_t depth, neap::Await<char> resume) {
   if (depth < plan.round_count) {
     return context.spawn<read_late>(plan, depth + 1, resume.get_item());
@@ -106,6 +114,10 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     start_round(context, plan, 0);
   } else if (mode == "chain") {
     context.spawn<free_in_order>(plan, uint64_t{0});
+  } else if (mode == "lanes") {
+    for (uint64_t lane = 0; lane < plan.round_count; ++lane) {
+      context.spawn<free_lane>(plan, lane);
+    }
   } else if (mode == "race") {
     context.spawn<free_in_order>(plan, uint64_t{0});
     context.spawn<read_late>(plan, uint64_t{2}, context.get_named_item<char>("resume"));

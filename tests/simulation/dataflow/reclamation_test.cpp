@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "dataflow_fixture.h"
 
 namespace neap {
@@ -45,6 +47,13 @@ TEST(Reclamation, PipelineStateIsBoundedAsTasksGrow) {
 TEST(Reclamation, ElementsFreedInOrderTakeConstantSpace) {
   EXPECT_LT(measure_peak_state("element_reuse", {"chain", "10000"}),
             2 * measure_peak_state("element_reuse", {"chain", "1000"}));
+}
+
+// An expected failure: journal/bug-interleaved-frees-grow-memory.md.
+TEST(Reclamation, ElementsFreedByInterleavedChainsTakeConstantSpace) {
+  const uint64_t small_count = measure_peak_state("element_reuse", {"lanes", "1000", "2"});
+  const uint64_t large_count = measure_peak_state("element_reuse", {"lanes", "10000", "2"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(large_count, 2 * small_count), "large_count");
 }
 
 TEST(Reclamation, WavefrontStateGrowsWithItsSideAndNotItsArea) {

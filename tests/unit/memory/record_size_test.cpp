@@ -35,6 +35,11 @@ TEST(RecordSize, ScatteredReadsLeaveBoundedMarksThatStillDetectARace) {
   EXPECT_LT(encode(marks).get_byte_count(), size_t{60} << 20U);
   EXPECT_TRUE(marks.find_race(1, {{}, AccessMode::kWriteRange, 0, 1}, {.depth = 9, .frame_tag = 5}));
   EXPECT_FALSE(marks.find_race(1, {{}, AccessMode::kWrite}, {.depth = 10, .frame_tag = 5}));
+
+  // No frame has read byte 1.
+  const auto false_race = marks.find_race(1, {{}, AccessMode::kWriteRange, 1, 2}, {.depth = 9, .frame_tag = 5});
+  ASSERT_TRUE(false_race);
+  EXPECT_NE(describe_race(*false_race, {}, {}).find("exceeds the limit of 2097152"), std::string::npos);
 }
 
 TEST(RecordSize, ReleaseOfTheMostRangeWritesFitsItsMessages) {
