@@ -14,12 +14,14 @@ namespace {
 
 /// LMDB holds a copy of a transaction's values, so a group takes no further batch once it has this size.
 constexpr size_t kMaxGroupBytes = size_t{16} << 20;
+constexpr Duration kScrubStepInterval = std::chrono::milliseconds(250);
 
 /// Group commit: a writer thread puts the batches that arrived during one transaction into the next.
 class DiskStorage final : public Storage {
  public:
-  DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory)
+  DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory, Duration scrub_pause)
       : loop_(loop),
+        scrub_pause_(scrub_pause),
         store_(data_directory),
         files_(open_disk_file_store(loop, data_directory / "checkpoints")),
         writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
@@ -43,6 +45,8 @@ class DiskStorage final : public Storage {
   FileStore& get_file_store() override { return *files_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
   struct Batch {
     std::vector<Mutation> mutations;
     size_t byte_count = 0;
@@ -55,8 +59,14 @@ class DiskStorage final : public Storage {
   void run_writer(const std::stop_token& stop) {
     try {
       while (const auto group = take_group(stop)) {
-        store_.commit_mutations(group->mutations);
-        post_completions(group->batch_count);
+        if (group->batch_count > 0) {
+          store_.commit_mutations(group->mutations);
+          post_completions(group->batch_count);
+        }
+        if (Clock::now() >= scrub_time_) {
+          const Duration pause = store_.scrub_records() ? kScrubStepInterval : scrub_pause_;
+          scrub_time_ = Clock::now() + pause;
+        }
       }
     } catch (const StorageError& error) {
       // A copy of `error` would share its text through a reference count in libstdc++, which TSan cannot see.
@@ -64,10 +74,11 @@ class DiskStorage final : public Storage {
     }
   }
 
-  /// Returns nothing once `stop` is requested and the queue is empty.
+  /// Returns an empty group when a scrub is due, and nothing once `stop` is requested and the queue is empty.
   std::optional<Group> take_group(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    if (!queue_changed_.wait(lock, stop, [this] { return !queue_.empty(); })) {
+    if (!queue_changed_.wait_until(lock, stop, scrub_time_, [this] { return !queue_.empty(); }) &&
+        stop.stop_requested()) {
       return std::nullopt;
     }
     Group group;
@@ -94,6 +105,8 @@ class DiskStorage final : public Storage {
   }
 
   RealEventLoop& loop_;
+  const Duration scrub_pause_;
+  Clock::time_point scrub_time_ = Clock::now() + scrub_pause_;
   LmdbStore store_;
   const uint64_t file_id_ = store_.read_file_id();
   std::unique_ptr<FileStore> files_;
@@ -108,8 +121,9 @@ class DiskStorage final : public Storage {
 
 }  // namespace
 
-std::unique_ptr<Storage> open_disk_storage(RealEventLoop& loop, const std::filesystem::path& data_directory) {
-  return std::make_unique<DiskStorage>(loop, data_directory);
+std::unique_ptr<Storage> open_disk_storage(RealEventLoop& loop, const std::filesystem::path& data_directory,
+                                           Duration scrub_pause) {
+  return std::make_unique<DiskStorage>(loop, data_directory, scrub_pause);
 }
 
 }  // namespace neap

@@ -25,6 +25,7 @@ constexpr char kDataKeyPrefix = 'd';
 constexpr std::array<uint32_t, 5> kFirstPagePrefix{0, 0, 0x0008'0000, 0, 0xBEEF'C0DE};
 constexpr size_t kInitialMapBytes = size_t{1} << 20;
 constexpr size_t kMaxTouchedBytes = size_t{8} << 20;
+constexpr size_t kScrubStepBytes = size_t{1} << 20;
 /// The kernel maps this much around a page that is read.
 constexpr size_t kFaultAroundBytes = size_t{64} << 10;
 
@@ -52,16 +53,20 @@ uint64_t get_stored_checksum(std::string_view record) {
   return checksum;
 }
 
+bool has_valid_checksum(std::string_view key, std::span<const std::byte> record) {
+  if (record.size() < sizeof(uint64_t)) {
+    return false;
+  }
+  const uint64_t checksum = compute_checksum(key, record.first(record.size() - sizeof checksum));
+  return std::memcmp(&checksum, record.last(sizeof checksum).data(), sizeof checksum) == 0;
+}
+
 /// Returns nothing if the checksum does not match.
 std::optional<Message> parse_record(std::string_view key, std::span<const std::byte> record) {
-  if (record.size() < sizeof(uint64_t)) {
+  if (!has_valid_checksum(key, record)) {
     return std::nullopt;
   }
   auto stream = record.first(record.size() - sizeof(uint64_t));
-  const uint64_t checksum = compute_checksum(key, stream);
-  if (std::memcmp(&checksum, stream.data() + stream.size(), sizeof(checksum)) != 0) {
-    return std::nullopt;
-  }
   MessageStreamReader reader;
   while (!stream.empty()) {
     const size_t byte_count = std::min(stream.size(), reader.get_destination().size());
@@ -101,9 +106,12 @@ class LmdbStore::Transaction {
   }
 
   /// Moves to the first record under `prefix`, or returns false.
-  bool seek_prefix(std::string_view prefix) {
-    key_ = make_value(prefix);
-    return move_cursor(MDB_SET_RANGE) && get_key().starts_with(prefix);
+  bool seek_prefix(std::string_view prefix) { return seek_from(prefix) && get_key().starts_with(prefix); }
+
+  /// Moves to the first record whose key is at least `key`, or returns false.
+  bool seek_from(std::string_view key) {
+    key_ = make_value(key);
+    return move_cursor(MDB_SET_RANGE);
   }
 
   bool move_cursor(MDB_cursor_op operation) {
@@ -252,6 +260,34 @@ void LmdbStore::scan_records(std::string_view prefix, const RecordVisitor& visit
     }
     visitor(key, std::move(*value), get_stored_checksum(transaction.get_value()));
   }
+}
+
+bool LmdbStore::scrub_records() {
+  const std::lock_guard lock(mutex_);
+  if (scrub_key_.empty()) {
+    scrub_key_ = kDataKeyPrefix;
+    // Cached pages would hide the device's damage.
+    ::madvise(map_.data(), map_.size(), MADV_DONTNEED);
+    ::posix_fadvise(get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  Transaction transaction(*this, MDB_RDONLY);
+  size_t byte_count = 0;
+  for (bool is_found = transaction.seek_from(scrub_key_); is_found && transaction.get_key().starts_with(kDataKeyPrefix);
+       is_found = transaction.move_cursor(MDB_NEXT)) {
+    if (byte_count >= kScrubStepBytes) {
+      scrub_key_ = transaction.get_key();
+      return true;
+    }
+    const size_t record_bytes = transaction.get_key().size() + transaction.get_value().size();
+    byte_count += record_bytes;
+    count_touched_bytes(record_bytes);
+    const std::string_view key = transaction.get_key().substr(1);
+    if (!has_valid_checksum(key, std::as_bytes(std::span(transaction.get_value())))) {
+      fail_corrupt(fmt::format("checksum mismatch for key {:?}", key));
+    }
+  }
+  scrub_key_.clear();
+  return false;
 }
 
 // Pages that were read through the map count as resident memory.

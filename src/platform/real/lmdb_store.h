@@ -36,6 +36,8 @@ class LmdbStore {
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor);
   /// Applies `mutations` atomically and syncs them.
   void commit_mutations(const std::vector<Mutation>& mutations);
+  /// Reads the next few records from the device and verifies their checksums. Returns false at the end of a pass.
+  bool scrub_records();
   /// See Storage::get_file_id().
   uint64_t read_file_id() const;
 
@@ -66,6 +68,7 @@ class LmdbStore {
   std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
   std::span<std::byte> map_;  ///< Empty until a new store first grows.
   size_t touched_bytes_ = 0;  ///< An estimate of the map's resident pages.
+  std::string scrub_key_;     ///< Where the pass continues.
   // The state after the last commit.
   uint32_t format_version_ = 0;  ///< 0 before the first.
   uint64_t digest_ = 0;

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "platform/real/disk_storage.h"
 #include "test_environment.h"
 
 namespace neap {
@@ -88,6 +89,18 @@ TEST_F(LmdbStoreTest, RefusesAnEmptyFile) {
   store.reset();
   std::filesystem::resize_file(path, 0);
   EXPECT_THAT([&] { reopen_store(); }, ThrowsMessage<StorageError>(HasSubstr("is truncated")));
+}
+
+TEST_F(LmdbStoreTest, ScrubbingFindsARecordThatIsDamagedWhileTheStoreIsOpen) {
+  put_record("first", std::string(size_t{2} << 20U, 'v'));
+  put_record("second", "marker");
+  EXPECT_TRUE(store->scrub_records());
+  EXPECT_FALSE(store->scrub_records());
+  store.reset();
+  const auto storage = open_disk_storage(loop, directory.get_path(), std::chrono::milliseconds(1));
+  std::fstream(path).seekp(static_cast<std::streamoff>(read_file().find("marker"))).put('M');
+  EXPECT_THAT([&] { return loop.run_until([] { return false; }, std::chrono::minutes(1)); },
+              ThrowsMessage<StorageError>(HasSubstr("checksum mismatch for key \"second\"")));
 }
 
 TEST_F(LmdbStoreTest, RepeatsAnInterruptedCreation) {
