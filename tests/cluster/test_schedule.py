@@ -186,6 +186,37 @@ def test_desktops_without_successors_stay_up_with_no_workers(start_cluster, offi
     assert servers.get_item("gauge") == b"3.2 m"
 
 
+def test_third_voter_stays_up_beside_two_servers(start_cluster, office):
+    servers = start_cluster(2, "--always-on")
+    office.write_config(servers.addresses, servers.key_file)
+    office.set_clock("2027-01-05 06:59")
+    office.desktops[0].start_site()
+    office.wait_for_workers([1])
+    servers.put_item("item", b"value")
+    office.set_clock("2027-01-05 07:00")
+    office.wait_for_workers([0])
+    servers.kill_site(0)
+    assert servers.get_item("item") == b"value"
+
+
+def test_stop_signal_to_both_processes_is_no_pause(start_cluster, office):
+    servers = start_cluster(3)
+    office.write_config(servers.addresses, servers.key_file)
+    office.set_clock("2027-01-05 19:00")
+    desktop = office.desktops[0]
+    desktop.start_site()
+    office.wait_for_workers([1])
+    # The supervisor reads its own signal together with the child's notice of its leave.
+    desktop.process.send_signal(signal.SIGSTOP)
+    desktop.process.terminate()
+    os.kill(desktop.list_child_pids()[0], signal.SIGTERM)
+    office.wait_for_workers([])
+    desktop.process.send_signal(signal.SIGCONT)
+    assert desktop.process.wait(120) == 0
+    desktop.start_site()
+    office.wait_for_workers([1])
+
+
 def test_resume_ends_a_leave_that_waits_for_a_stalled_disk(office):
     key_file = office.directory / "key"
     leaver, successor, _ = office.desktops

@@ -29,7 +29,7 @@ namespace {
 constexpr Duration kWorkerStallTimeout = std::chrono::seconds(10);
 
 constexpr Duration kTakeoverCheckInterval = std::chrono::seconds(10);
-/// The voters never shrink below this number.
+/// With fewer voters, one crash ends the quorum.
 constexpr int kMinSuccessorCount = 3;
 
 bool is_absent_or_empty(const std::filesystem::path& directory) {
@@ -173,9 +173,13 @@ SiteExit run_site(const DaemonOptions& options) {
     }
     site.begin_leave();
   };
-  if (options.on_leave) {
-    site.set_leave_handler(options.on_leave);
-  }
+  bool was_voter = false;
+  site.set_leave_handler([&] {
+    was_voter = site.get_view().is_voter(site.get_report().process.site);
+    if (options.on_leave) {
+      options.on_leave();
+    }
+  });
   DiskMonitor disk_monitor(loop, *storage, std::bind_front(&Site::set_disk_stalled, &site));
   std::optional<CounterFile> counter_file;
   if (!options.counter_file.empty()) {
@@ -202,7 +206,9 @@ SiteExit run_site(const DaemonOptions& options) {
                     options.data_directory.string()));
   }
   // A process that was never admitted has no view, and cannot know whether its site is a member.
-  return site.is_member() || site.get_view().number == 0 ? SiteExit::kMayBeMember : SiteExit::kLeft;
+  // Two voters can restart without a third, but need one to outlast a crash.
+  const bool is_third_voter = was_voter && std::ssize(site.get_view().voters) < kMinSuccessorCount;
+  return site.is_member() || site.get_view().number == 0 || is_third_voter ? SiteExit::kMayBeMember : SiteExit::kLeft;
 }
 
 }  // namespace neap

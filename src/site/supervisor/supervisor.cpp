@@ -126,7 +126,7 @@ class Supervisor {
   }
 
   void handle_child_leave() {
-    if (!std::exchange(is_child_leaving_, true) && mode_ == Mode::kWorking) {
+    if (!std::exchange(is_child_leaving_, true) && mode_ == Mode::kWorking && !is_stopping_) {
       begin_pause();  // A client asked the site to leave.
       logger_.info(describe_state());
       save_state();
@@ -153,8 +153,12 @@ class Supervisor {
   /// Without the file, a site that has data starts as storage-only. So a failure to write it is harmless.
   void save_state() const {
     if (has_site_data()) {
-      std::ofstream(state_path_) << may_be_member_ << ' ' << pause_end_unix_s_ << '\n';
-      ::fsync(FileDescriptor(state_path_, O_RDONLY).get_number());
+      // It has a fixed size and is overwritten in place, which works on a full disk.
+      const std::string text = fmt::format("{:d} {:20}\n", may_be_member_, pause_end_unix_s_);
+      if (const FileDescriptor file(state_path_, O_WRONLY | O_CREAT);
+          ::write(file.get_number(), text.data(), text.size()) > 0) {
+        ::fsync(file.get_number());
+      }
     }
   }
 
@@ -200,17 +204,19 @@ class Supervisor {
   }
 
   void handle_signals() {
+    bool has_leave_begun = false;  // It is read before a stop signal that both processes got.
     for (signalfd_siginfo signal{}; ::read(signals_.get_number(), &signal, sizeof signal) > 0;) {
       if (signal.ssi_signo == kLeaveSignal) {
-        if (mode_ != Mode::kAway && std::cmp_equal(signal.ssi_pid, child_pid_)) {
-          handle_child_leave();
-        }
+        has_leave_begun |= mode_ != Mode::kAway && std::cmp_equal(signal.ssi_pid, child_pid_);
       } else if (signal.ssi_signo != SIGCHLD) {
         is_stopping_ = true;
         if (is_child_leaving_) {
           ::kill(child_pid_, static_cast<int>(signal.ssi_signo));
         }
       }
+    }
+    if (has_leave_begun) {
+      handle_child_leave();
     }
     if (int status = 0; mode_ != Mode::kAway && ::waitpid(child_pid_, &status, WNOHANG) == child_pid_) {
       handle_child_exit(status);
