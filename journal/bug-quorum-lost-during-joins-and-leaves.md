@@ -10,6 +10,10 @@ although the leader was adding a newcomer as a voter: it stayed for a change of 
 logged or due. The first leaver also [gives up its vote](bug-last-two-leavers-cannot-restart.md).
 
 **Cost.** The leave of the last site but one takes 2.5 s longer; a wait of 3 s failed a `Suspension` test.
-A site that joins after that leave still waits for the leaver's return.
+
+**Later joins** wait for the leavers' return, and need no command. No longer timeout removes that case, and the remaining site must not become
+the only voter. It would then grow the cluster without the leaver. Its old disk and the leaver's current one would later form a quorum that knows
+nothing of that, and serve old values, with only one old disk. A site with a schedule returns by itself, with no workers.
+`GracefulStop.LateSuccessorsNeedOnlyTheReturnOfTheNamedLeavers` delays the joins by 2 to 9 s, and starts only the sites that `status` names.
 
 **Test.** `GracefulStop.TwoOfThreeVotersLeaveWhileSuccessorsJoin` delays the joins by 0 to 2.1 s in 120 steps. It fails at 7f9a980.

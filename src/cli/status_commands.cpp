@@ -29,6 +29,9 @@ std::string format_summary(const ClusterStatus& status) {
   }
   if (!status.awaited_addresses.empty()) {
     summary += escape_text(fmt::format("Waiting for: {}", fmt::join(status.awaited_addresses, ", "))) + '\n';
+    summary += "Start those sites. If their disks are lost, run `neap recover`.\n";
+  } else if (!status.has_quorum || status.unavailable_shard_count > 0) {
+    summary += "If this lasts, the logs of the sites say why, and `neap recover` prints a plan to continue.\n";
   }
   for (const SiteStatus& site : status.sites) {
     if (site.is_quarantined) {

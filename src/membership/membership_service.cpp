@@ -178,6 +178,7 @@ class MembershipService::Components final : public Membership {
   }
 
   void handle_envelope(const Origin& origin, Service service, Message payload) {
+    replica_.record_contact();
     if (!get_conflict().empty()) {
       return;
     }
@@ -302,6 +303,7 @@ class MembershipService::Components final : public Membership {
 
   void handle_refusal(SiteId site) {
     detector_.record_refusal(site);
+    departure_.handle_refusal(site);
     replica_.get_raft().handle_site_death(site, platform_.loop.get_time());
     replica_.process_raft_output();
   }

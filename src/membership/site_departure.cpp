@@ -13,6 +13,8 @@ constexpr uint32_t kMaxUnansweredChecks = 6;
 constexpr uint32_t kMaxLeaderlessChecks = 120;
 /// Sites that were started together with the leave join within this time.
 constexpr Duration kSuccessorTimeout = std::chrono::milliseconds(2500);
+/// A successor that is paused or overloaded is awaited this long after it became suspect.
+constexpr Duration kSilentSuccessorTimeout = std::chrono::seconds(20);
 /// A replica that can resume alone has done so after this many checks.
 constexpr uint32_t kResumeCheckCount = 2;
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
@@ -64,7 +66,7 @@ void SiteDeparture::exit_as_offline(Callback on_finished) {
 bool SiteDeparture::is_leave_blocked() const {
   // With no active site, the whole pool is stopping.
   const bool is_successor_overdue =
-      lacks_successors() &&
+      lacks_successors() && count_successors() + list_silent_sites().size() < 2 &&
       (count_successors() == 0 || (successor_deadline_ && platform_.loop.get_time() >= *successor_deadline_));
   return is_departing() && (lacks_quorum() || is_successor_overdue || awaits_absent_replica());
 }
@@ -112,6 +114,40 @@ void SiteDeparture::handle_probe_reply(const ProcessId& process) {
   }
 }
 
+void SiteDeparture::handle_refusal(SiteId site) {
+  possible_successors_.erase(site);
+  suspicion_times_.erase(site);
+}
+
+std::vector<SiteId> SiteDeparture::list_silent_sites() const {
+  std::vector<SiteId> sites;
+  for (const auto& [site, time] : suspicion_times_) {
+    if (platform_.loop.get_time() < time + kSilentSuccessorTimeout) {
+      sites.push_back(site);
+    }
+  }
+  return sites;
+}
+
+void SiteDeparture::update_suspicions() {
+  const auto is_suspect = [this](SiteId site) {
+    const SiteInfo* info = view_.find_site(site);
+    return info != nullptr && info->state == SiteState::kSuspect && !info->is_replaced;
+  };
+  std::erase_if(suspicion_times_, [&](const auto& entry) { return !is_suspect(entry.first); });
+  for (const SiteId site : std::exchange(possible_successors_, {})) {
+    if (is_suspect(site) && site != replica_.get_process().site) {
+      suspicion_times_[site] = platform_.loop.get_time();
+    }
+  }
+  // The last active sites are all voters.
+  for (const SiteId voter : view_.voters) {
+    if (replica_.was_admitted() && view_.sites.at(voter).state == SiteState::kActive) {
+      possible_successors_.insert(voter);
+    }
+  }
+}
+
 void SiteDeparture::update_successor_deadline() {
   if (!is_departing() || !lacks_successors()) {
     successor_deadline_.reset();
@@ -156,6 +192,7 @@ void SiteDeparture::handle_view() {
     sender_.announce_state(SiteState::kLeaving);
   }
   unanswered_check_count_ = 0;
+  update_suspicions();
   update_successor_deadline();
   check_release();
 }
@@ -217,6 +254,9 @@ void SiteDeparture::check_quorum() {
     if (is_probing_voters() && voter != replica_.get_process().site) {
       messenger_.probe_peer(voter);
     }
+  }
+  for (const SiteId site : lacks_successors() ? list_silent_sites() : std::vector<SiteId>()) {
+    messenger_.probe_peer(site);  // A refusal ends the wait.
   }
   quorum_timer_.start(kQuorumCheckInterval, [this] { check_quorum(); });
 }

@@ -37,12 +37,16 @@ class SiteDeparture {
 
   void handle_view();
   void handle_probe_reply(const ProcessId& process);
+  void handle_refusal(SiteId site);
 
  private:
   bool is_released() const;
   bool is_vote_needed() const;
   size_t count_replicas(SiteId site) const;
   size_t count_successors() const;
+  /// Returns the sites that became suspect a moment ago and have refused no connection, so they may only be slow.
+  std::vector<SiteId> list_silent_sites() const;
+  void update_suspicions();
   void update_successor_deadline();
   bool is_probing_voters() const { return unanswered_check_count_ > 2 || exit_timer_.is_pending(); }
   /// Returns whether a majority of the voters' admitted processes has answered a probe within `max_age`.
@@ -71,6 +75,8 @@ class SiteDeparture {
   uint32_t exit_timeout_count_ = 0;
   std::optional<TimePoint> successor_deadline_;  ///< Set while lacks_successors().
   std::map<SiteId, TimePoint> voter_reply_times_;
+  std::set<SiteId> possible_successors_;  ///< The active voters of the previous view.
+  std::map<SiteId, TimePoint> suspicion_times_;
   Timer release_timer_;
   Timer quorum_timer_;
   Timer exit_timer_;

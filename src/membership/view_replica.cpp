@@ -17,6 +17,9 @@ constexpr Duration kLazyPersistDelay = std::chrono::seconds(10);
 constexpr size_t kMaxMessagesPerWrite = 1024;
 /// Only starts without an admission accumulate. Beyond this many, the disk can no longer prove itself old.
 constexpr size_t kMaxIncarnationCount = 4096;
+/// Less than the silence after which the other sites continue without this one.
+constexpr int64_t kMaxContactGapMs = 2000;
+constexpr Duration kBufferDrainTime = std::chrono::seconds(10);
 
 SiteRecord read_or_create_record(Platform& platform) {
   if (std::optional<SiteRecord> record = read_site_record(platform.storage)) {
@@ -68,6 +71,13 @@ ViewReplica::ViewReplica(Platform& platform, Duration election_delay, Handlers h
     });
   }
   schedule_raft_timeout();
+}
+
+void ViewReplica::record_contact() {
+  const int64_t unix_ms = platform_.loop.get_unix_time_ms();  // It also advances while the machine is suspended.
+  if (unix_ms - std::exchange(contact_unix_ms_, unix_ms) > kMaxContactGapMs && was_admitted_) {
+    receipt_resume_time_ = platform_.loop.get_time() + kBufferDrainTime;
+  }
 }
 
 void ViewReplica::process_raft_output() { finish_step(std::nullopt); }
@@ -226,7 +236,8 @@ void ViewReplica::finish_step(std::optional<ViewAdvance> advance) {
     output.must_persist = true;
     platform_.reach_fault_point("membership.admitted");
   }
-  if (advance && was_admitted_) {
+  if (advance && was_admitted_ &&
+      (receipt_.incarnation != process_.incarnation || platform_.loop.get_time() >= receipt_resume_time_)) {
     receipt_ = {process_.incarnation, platform_.loop.get_unix_time_ms()};
   }
   if (output.must_persist) {

@@ -52,6 +52,9 @@ class ViewReplica {
   /// Returns the receipt that was stored when this process started, and the newest.
   std::vector<ViewReceipt> list_view_receipts() const { return {initial_receipt_, receipt_}; }
 
+  /// Call it for each message. The views that follow a silence may have waited in a buffer, so they get no receipt.
+  void record_contact();
+
   /// A call that changes the node must be followed by process_raft_output().
   RaftNode& get_raft() { return raft_; }
   const RaftNode& get_raft() const { return raft_; }
@@ -90,6 +93,8 @@ class ViewReplica {
   RaftNode raft_;
   ViewReceipt initial_receipt_ = read_view_receipt(platform_.storage);
   ViewReceipt receipt_ = initial_receipt_;
+  int64_t contact_unix_ms_ = 0;
+  TimePoint receipt_resume_time_ = TimePoint::min();
   DiskProvenance provenance_ = read_disk_provenance(platform_.storage);
   bool is_id_synced_ = true;
   std::optional<RaftClosure> closure_;  ///< Of this process.

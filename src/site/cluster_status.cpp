@@ -147,6 +147,12 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
   std::set<SiteId> awaited_sites;
   if (!evidence.has_quorum) {
     awaited_sites.insert(view.voters.begin(), view.voters.end());
+    // A restarted sole voter waits for its members: see sole_voter_guard.h.
+    for (const auto& [id, site] : view.sites) {
+      if (view.voters.size() == 1 && !site.is_replaced) {
+        awaited_sites.insert(id);
+      }
+    }
   }
   for (const auto& [shard, config] : view.shards) {
     const ShardHealth health = get_shard_health(view, config);

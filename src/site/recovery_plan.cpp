@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "membership/voter_selection.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -48,14 +49,19 @@ std::vector<ProcessId> list_remaining_replicas(const RecoverySurvey& survey, Sha
   return replicas;
 }
 
+/// Half of four or six voters can: their leader removes a voter, and the change applies before it is committed.
+bool can_absent_voters_commit(const RecoverySurvey& survey, const std::vector<SiteId>& voters) {
+  const size_t absent_count = std::ranges::count_if(voters, [&](SiteId site) { return !survey.copies.contains(site); });
+  return absent_count > (voters.size() > kMinVoterCount ? voters.size() - 1 : voters.size()) / 2;
+}
+
 /// A copy is current if no later view can have replaced its process, and either that process still runs or the other
 /// replica's disk remains for a comparison.
 void count_unverified_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   const View& view = survey.view;
-  const auto is_absent = [&](SiteId site) { return !survey.copies.contains(site); };
-  const bool may_later_views_exist =
-      !survey.has_quorum &&
-      (std::ranges::count_if(view.voters, is_absent) > std::ssize(view.voters) / 2 || !survey.unproven_sites.empty());
+  const bool may_later_views_exist = !survey.has_quorum && (can_absent_voters_commit(survey, view.voters) ||
+                                                            can_absent_voters_commit(survey, survey.committed_voters) ||
+                                                            !survey.unproven_sites.empty());
   std::set<int64_t> times_unix_ms;
   for (const auto& [shard, config] : view.shards) {
     const std::vector<ProcessId> replicas = list_remaining_replicas(survey, shard);

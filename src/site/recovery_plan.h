@@ -12,6 +12,8 @@ using CopyEpochs = std::map<ShardId, uint64_t>;
 struct RecoverySurvey {
   View view;  ///< The newest that any site knows, even if it is not known to be committed.
   bool has_quorum = false;
+  std::vector<SiteId> committed_voters;  ///< Of the newest view that is known to be committed.
+  uint64_t committed_view_number = 0;
   std::map<SiteId, CopyEpochs> copies;  ///< Has an entry for each site that answered.
   std::set<ProcessId> running_processes;
   std::map<ProcessId, int64_t> last_view_unix_ms;  ///< See ViewReceipt.

@@ -73,6 +73,8 @@ void RecoveryService::handle_message(const ProcessId& sender, const Message& mes
   const auto handle_query = [&](const Query& query) {
     Response response{.survey_id = query.survey_id,
                       .view_receipts = membership_.list_view_receipts(),
+                      .committed_voters = membership_.get_last_known_view().voters,
+                      .committed_view_number = membership_.get_last_known_view().number,
                       .is_unproven_copy = membership_.is_unproven_copy()};
     const Membership& membership = membership_.get_membership();
     for (const auto& [shard, config] : membership_.get_last_known_view().shards) {
@@ -100,6 +102,10 @@ void RecoveryService::handle_message(const ProcessId& sender, const Message& mes
         survey_.unproven_sites.insert(sender.site);
       } else {
         survey_.unproven_sites.erase(sender.site);
+      }
+      if (response.committed_view_number > survey_.committed_view_number) {
+        survey_.committed_view_number = response.committed_view_number;
+        survey_.committed_voters = response.committed_voters;
       }
       survey_.running_processes.insert(sender);
       for (const auto& [incarnation, unix_ms] : response.view_receipts) {

@@ -34,7 +34,9 @@ struct Response {
   CopyEpochs copies;
   std::optional<View> newer_view;
   std::vector<ViewReceipt> view_receipts;
-  std::set<ShardId> old_copies;   ///< Shards whose configured process on this site is newer than its disk.
+  std::set<ShardId> old_copies;  ///< Shards whose configured process on this site is newer than its disk.
+  std::vector<SiteId> committed_voters;
+  uint64_t committed_view_number = 0;
   bool is_unproven_copy = false;  ///< See MembershipService.
 };
 

@@ -43,6 +43,54 @@ TEST(GracefulStop, TwoOfThreeVotersLeaveWhileSuccessorsJoin) {
   }
 }
 
+TEST(GracefulStop, LateSuccessorsNeedOnlyTheReturnOfTheNamedLeavers) {
+  for (auto delay = 2000ms; delay < 9s; delay += 70ms) {
+    SCOPED_TRACE(delay.count());
+    MonitoredCluster cluster(make_cluster_options(3, 1ms, delay.count()));
+    cluster.get_client().put_item("saved", "value");
+    cluster.stop_site(2);
+    cluster.stop_site(1);
+    cluster.run_for(delay);
+    cluster.add_site();
+    const size_t index = cluster.add_site();
+    cluster.run_for(1min);
+    const std::vector<std::string> addresses = cluster.add_client({0}).get_status().awaited_addresses;
+    for (const size_t leaver : {1, 2}) {
+      if (std::ranges::count(addresses, cluster.get_host(leaver).get_address()) > 0) {
+        cluster.restart_site(leaver);
+      }
+    }
+    ASSERT_TRUE(cluster.wait_until_stable(30s)) << cluster.get_site(index).describe_wait();
+    EXPECT_EQ(get_item(cluster.add_client({index}), "saved"), "value");
+  }
+}
+
+TEST(GracefulStop, LeaverWaitsForABrieflyPausedSuccessor) {
+  for (size_t paused_index = 0; paused_index < 2; ++paused_index) {
+    MonitoredCluster cluster(make_cluster_options(3, 1ms));
+    cluster.get_host(paused_index).pause_process();
+    cluster.stop_site(2);
+    cluster.run_for(12s);
+    cluster.get_host(paused_index).resume_process();
+    ASSERT_TRUE(cluster.wait_until_exited(2));
+    EXPECT_EQ(cluster.get_simulator().get_fault_point_count("site.replicas_closing"), 0);
+  }
+}
+
+TEST(GracefulStop, StatusNamesTheMemberThatASoleVoterAwaits) {
+  SimulatedCluster cluster({.site_count = 1});
+  Simulator& simulator = cluster.get_simulator();
+  ASSERT_TRUE(simulator.run_until([&] { return cluster.get_site(0).is_member(); }, 10s));
+  const uint64_t proposal_count = simulator.get_fault_point_count("membership.view_proposed");
+  cluster.add_site();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return simulator.get_fault_point_count("membership.view_proposed") > proposal_count; }, 10s));
+  cluster.get_host(1).cut_power();
+  simulator.run_for(1min);
+  cluster.restart_site(0);
+  EXPECT_THAT(cluster.add_client({0}).get_status().awaited_addresses, testing::ElementsAre("site1:7000"));
+}
+
 TEST(GracefulStop, LastTwoSitesRestartWithoutAnEarlierLeaver) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
@@ -125,7 +173,7 @@ TEST(GracefulStop, SitesThatSaveSlowlyAreAwaited) {
 }
 
 /// Random sites leave and return, with or without workers and with fast or slow disks, and new sites join.
-void run_leaves_and_joins(uint64_t seed) {
+void run_leaves_and_joins(uint64_t seed, Duration max_return_interval = 5s) {
   RandomSource random(seed);
   bool are_workers_required = true;
   SimulatedClusterOptions options = make_cluster_options(2 + seed % 6, 100ms, seed);
@@ -141,7 +189,7 @@ void run_leaves_and_joins(uint64_t seed) {
     for (size_t index = 0; index < cluster.get_site_count(); ++index) {
       if (!cluster.is_running(index) && random.draw_chance(probability)) {
         cluster.restart_site(index);
-        cluster.run_for(random.draw_value({0ms, 10ms, 5000ms}));
+        cluster.run_for(random.draw_value<Duration>({0ms, 10ms, max_return_interval}));
       }
     }
   };
@@ -186,6 +234,16 @@ TEST_P(LeavesAndJoins, RollNoProgramBack) {
   for (uint64_t seed = GetParam() * kSeedCount; seed < (GetParam() + 1) * kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
     run_leaves_and_joins(seed);
+  }
+}
+
+// The last sites leave without a quorum, and sites stay away for longer than a suspect one is awaited.
+TEST_P(LeavesAndJoins, LongAbsencesRollNoProgramBack) {
+  constexpr uint64_t kFirstSeed = 1000;
+  constexpr uint64_t kSeedCount = 6;
+  for (uint64_t index = GetParam() * kSeedCount; index < (GetParam() + 1) * kSeedCount; ++index) {
+    SCOPED_TRACE(kFirstSeed + index);
+    run_leaves_and_joins(kFirstSeed + index, 4min);
   }
 }
 

@@ -228,11 +228,17 @@ TEST(ForcedRecovery, NewClientPrefersTheRecoveredSitesToAnExcludedQuorum) {
     }
   }
   cluster.get_simulator().run_for(10s);
+  cluster.get_host(0).pause_process();
+  cluster.get_host(1).pause_process();
   SimulatedClient& client = cluster.add_client({2});
   recover_cluster(client, plan_recovery(client));
   cluster.restart_site(new_index);
   put_items(client, "new");
-  expect_items(cluster.add_client(), "new");
+  cluster.get_host(0).resume_process();
+  cluster.get_host(1).resume_process();
+  cluster.get_simulator().run_for(10s);
+  expect_items(cluster.add_client({0, 1}), "old");  // No client can avoid this: it knows no recovered site.
+  expect_items(cluster.add_client({0, 1, 2}), "new");
 }
 
 }  // namespace

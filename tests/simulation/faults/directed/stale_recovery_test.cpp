@@ -30,6 +30,56 @@ TEST(StaleRecovery, SurvivorThatCrashedOrWasCutOffIsUnverified) {
   }
 }
 
+TEST(StaleRecovery, MinorityWithTheLeaderIsUnverified) {
+  for (const size_t site_count : {4, 5}) {
+    MonitoredCluster cluster(make_cluster_options(site_count, 1ms));
+    std::vector<size_t> others;
+    size_t leader_index = 0;
+    for (size_t index = 0; index < site_count; ++index) {
+      if (cluster.get_site(index).get_report().process.site == cluster.get_view().leader) {
+        leader_index = index;
+      } else {
+        others.push_back(index);
+      }
+    }
+    // Of four voters, the leader and one other can continue. Of five, the other three can.
+    const std::vector<size_t> remaining =
+        site_count == 4 ? std::vector{others[0], others[1]} : std::vector{leader_index, others[0]};
+    cluster.get_simulator().partition_hosts({&cluster.get_host(remaining[0]), &cluster.get_host(remaining[1])});
+    cluster.run_for(1min);
+    for (size_t index = 0; index < site_count; ++index) {
+      if (std::ranges::count(remaining, index) == 0) {
+        cluster.kill_site(index);
+      }
+    }
+    cluster.get_simulator().heal_network();
+    const RecoveryPlan plan = plan_recovery(cluster.add_client({remaining[0]}));
+    EXPECT_GT(plan.single_copy_shard_count, 0);
+    EXPECT_GE(plan.unverified_shard_count, plan.single_copy_shard_count) << site_count << " sites";
+  }
+}
+
+TEST(StaleRecovery, PausedSurvivorIsDatedBeforeItsPause) {
+  for (size_t survivor = 0; survivor < 6; ++survivor) {
+    MonitoredCluster cluster(make_cluster_options(6, 1ms));
+    cluster.run_for(1min);
+    cluster.get_host(survivor).pause_process();
+    cluster.add_site();  // Its first views wait in the survivor's buffers.
+    SimulatedClient& client = cluster.add_client({(survivor + 1) % 6});
+    cluster.run_for(5s);
+    const int64_t write_unix_ms =
+        get_program(client, cluster.start_program("fibonacci", {"3"}, false, &client).id).submit_unix_ms;
+    cluster.run_for(2s);
+    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+      if (index != survivor) {
+        cluster.get_host(index).cut_power();
+      }
+    }
+    cluster.get_host(survivor).resume_process();
+    EXPECT_LT(plan_recovery(cluster.add_client({survivor})).unverified_since_unix_ms, write_unix_ms);
+  }
+}
+
 TEST(StaleRecovery, OnlyCopyIsVerifiedOnlyWhileItsProcessRuns) {
   MonitoredCluster cluster(make_cluster_options(2, 1ms));
   cluster.get_client().put_item("level", "value");
