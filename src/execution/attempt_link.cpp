@@ -128,6 +128,13 @@ void AttemptLink::count_received(const AttemptEnvelope& envelope) {
   mark_counts_changed();
 }
 
+void AttemptLink::send_name_registration(std::string name) {
+  const ShardId catalog_shard = make_named_item_id(name).directory_shard;
+  send_message(catalog_shard, NameRegistration{id_, std::move(name)});
+  ++counts_.sent_count;
+  mark_counts_changed();
+}
+
 void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has_read_named_item) {
   if (!std::exchange(has_committed_task_, true)) {
     add_task_site(membership_.get_local_process().site);
@@ -146,9 +153,9 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
       names.push_back(name);
       is_state_changed_ = true;
     }
-    if (const ShardId catalog_shard = make_named_item_id(name).directory_shard; state_.info.is_durable) {
-      send_message(catalog_shard, NameRegistration{id_, std::move(name)});
-      ++counts_.sent_count;
+    // A recovery may have emptied the catalog shard since the NameRegistrar cached the name.
+    if (state_.info.is_durable) {
+      send_name_registration(std::move(name));
     }
   }
   unreported_log_.add_tail(result.log);

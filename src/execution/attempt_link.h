@@ -72,6 +72,7 @@ class AttemptLink {
   void add_task_site(SiteId site) { is_state_changed_ |= state_.task_sites->insert(site).second; }
   /// Adds a committed task to the totals, and sends its output and its names to the catalog.
   void record_result(const Frame& frame, TaskResult& result, bool has_read_named_item);
+  void send_name_registration(std::string name);
 
   /// Fails the program. The shard runs no more of its frames.
   void fail_program(std::string error, const LogTail& task_log = {});

@@ -93,7 +93,7 @@ ItemSpace& Transaction::get_space(const ItemId& id) const {
 }
 
 bool Transaction::needs_pin(const Step& step) const {
-  return step.is_from_history || get_permission(step.access) != Permission::kRead ||
+  return step.is_from_history || phase_ == Phase::kCommit || get_permission(step.access) != Permission::kRead ||
          (phase_ == Phase::kUndeclared && history_.stale_count > 0 && is_named_read(step.access));
 }
 
@@ -144,15 +144,41 @@ Transaction::Status Transaction::commit_result(const TaskResult& result) {
   }
   for (const ItemDelta& delta : result.deltas) {
     if (steps_.empty() || steps_.back().access.item != delta.item) {
-      steps_.push_back({{delta.item, delta.mode}});
+      steps_.push_back({.access = {delta.item, delta.mode}, .is_pinned_last = !is_shared_item(delta.item)});
     }
   }
   changes_named_item_ =
       std::ranges::any_of(steps_, [](const Step& step) { return step.access.item.kind == ItemKind::kNamed; });
-  if (!changes_named_item_) {
+  add_deferred_read_steps();
+  if (std::ranges::none_of(steps_, [](const Step& step) { return step.access.item.kind == ItemKind::kNamed; })) {
     pins_.release_read_pins();  // In the serial order, such a task stands at its last access.
   }
   return start_phase(Phase::kCommit);
+}
+
+void Transaction::add_deferred_read_steps() {
+  if (deferred_reads_.empty()) {
+    return;
+  }
+  absl::flat_hash_set<ItemId> read_ids;
+  for (const DeferredRead& read : deferred_reads_) {
+    read_ids.insert(read.snapshot.access.item);
+  }
+  absl::flat_hash_set<ItemId> changed_ids;
+  for (Step& step : steps_) {
+    if (read_ids.contains(step.access.item)) {
+      step.access = {step.access.item, AccessMode::kWrite};  // Only an owner can both read and apply a delta.
+      changed_ids.insert(step.access.item);
+    }
+  }
+  for (const DeferredRead& read : deferred_reads_) {
+    // The commit of a named item is stale anyway unless the copies of the other named items are still here.
+    if (const abi::Access& access = read.snapshot.access;
+        !changed_ids.contains(access.item) && !(changes_named_item_ && is_named_read(access))) {
+      steps_.push_back({.access = {access.item, AccessMode::kRead, access.begin, access.end},
+                        .is_pinned_last = !is_shared_item(access.item)});
+    }
+  }
 }
 
 Transaction::Status Transaction::start_phase(Phase phase) {
@@ -171,9 +197,8 @@ Transaction::Status Transaction::start_phase(Phase phase) {
     }
   }
   // The pins come last and in order, so this phase waits only for items above all the pins that it has taken.
-  std::ranges::sort(steps_, {}, [this](const Step& step) {
-    return std::tuple(needs_pin(step), is_delta(get_permission(step.access)), step.access);
-  });
+  std::ranges::sort(steps_, {},
+                    [this](const Step& step) { return std::tuple(needs_pin(step), step.is_pinned_last, step.access); });
   const Status status = advance();
   if (status == Status::kWaiting) {
     prefetch_items();
@@ -190,7 +215,7 @@ bool Transaction::has_all_commutative_pins() const {
 }
 
 void Transaction::prefetch_items() {
-  for (const auto& [access, is_from_history] : std::span(steps_).subspan(next_step_ + 1)) {
+  for (const auto& [access, is_from_history, is_pinned_last] : std::span(steps_).subspan(next_step_ + 1)) {
     ItemSpace& space = get_space(access.item);
     Item& item = space.get_item(access.item);
     if (access.item.kind == ItemKind::kElement) {
@@ -213,7 +238,7 @@ void Transaction::release_prefetched_items() {
 bool Transaction::try_all_steps() {
   return std::ranges::all_of(steps_, [this](const Step& step) {
     ItemSpace& space = get_space(step.access.item);
-    return space.try_permission(space.get_item(step.access.item), get_permission(step.access));
+    return space.try_permission(space.get_item(step.access.item), get_permission(step.access), get_range(step.access));
   });
 }
 
@@ -310,7 +335,7 @@ void Transaction::handle_permission(Item* item) {
 }
 
 Transaction::Status Transaction::perform_step(Item* item) {
-  const auto& [access, is_from_history] = steps_[next_step_++];
+  const auto& [access, is_from_history, is_pinned_last] = steps_[next_step_++];
   if (is_from_history) {
     return Status::kDone;
   }
@@ -323,7 +348,7 @@ Transaction::Status Transaction::perform_step(Item* item) {
   }
   // The task itself asks for an awaited item with kRead.
   if ((!item->state.value.exists && required_ids_.contains(access.item)) ||
-      (phase_ == Phase::kUndeclared && is_concurrent_access(access) && !observed_versions_.are_current())) {
+      (phase_ == Phase::kUndeclared && access.item.kind != ItemKind::kInput && !observed_versions_.are_current())) {
     return Status::kStale;
   }
   has_read_named_item_ |= access.item.kind == ItemKind::kNamed;
@@ -333,17 +358,20 @@ Transaction::Status Transaction::perform_step(Item* item) {
 }
 
 bool Transaction::observe_item(Item& item, const abi::Access& access) {
+  if (!is_write(access.mode) && !check_depth(item, access)) {
+    return false;
+  }
+  snapshots_.push_back(LocalAccess::make_snapshot(item, access));
   if (is_write(access.mode)) {
     seen_versions_.try_emplace(access.item, get_version(item));
-  } else if (check_depth(item, access)) {
-    record_access(item, access);
+  } else if (phase_ == Phase::kUndeclared && has_concurrent_view() && needs_marks(item.id)) {
+    deferred_reads_.push_back({snapshots_.back(), get_version(item)});
   } else {
-    return false;
+    record_access(item, access);
   }
   if (is_concurrent_access(access)) {
     observed_versions_.add_item(get_space(access.item), item, access);
   }
-  snapshots_.push_back(LocalAccess::make_snapshot(item, access));
   return true;
 }
 
@@ -479,6 +507,22 @@ Transaction::Status Transaction::check_fused_reads() {
   return Status::kDone;
 }
 
+Transaction::Status Transaction::check_deferred_reads() {
+  for (const DeferredRead& read : deferred_reads_) {
+    const abi::Access& access = read.snapshot.access;
+    ItemSpace& space = get_space(access.item);
+    Item& item = space.get_item(access.item);
+    if (!space.try_permission(item, Permission::kRead, get_range(access)) ||
+        !read.is_repeatable(item, memory_.program.low)) {
+      return Status::kStale;
+    }
+    if (!check_depth(item, access)) {
+      return classify_failure();
+    }
+  }
+  return Status::kDone;
+}
+
 Transaction::Status Transaction::apply_result() {
   if (on_commit_) {
     on_commit_();
@@ -495,9 +539,16 @@ Transaction::Status Transaction::apply_result() {
       return Status::kStale;
     }
   }
+  if (const Status status = check_deferred_reads(); status != Status::kDone) {
+    return status;
+  }
   if (!std::ranges::all_of(result_->writes, [this](const ItemWrite& write) { return check_write(write); }) ||
       !std::ranges::all_of(result_->deltas, [this](const ItemDelta& delta) { return check_delta(delta); })) {
     return Status::kFailed;
+  }
+  for (const DeferredRead& read : deferred_reads_) {
+    const abi::Access& access = read.snapshot.access;
+    record_access(get_space(access.item).get_item(access.item), access);
   }
   for (const ItemWrite& write : result_->writes) {
     if (write.is_created && write.is_freed) {
@@ -564,9 +615,13 @@ bool Transaction::check_depth(const Item& item, const abi::Access& access) {
   return !race || NEAP_HAS_DEFECT("ignored_depth_rule");
 }
 
-void Transaction::record_access(Item& item, const abi::Access& access) {
+bool Transaction::needs_marks(const ItemId& id) const {
   // No mark is needed where the program cannot write.
-  if (!is_shared_item(item.id) || (item.id.kind == ItemKind::kNamed && memory_.is_durable)) {
+  return !is_shared_item(id) || (id.kind == ItemKind::kNamed && memory_.is_durable);
+}
+
+void Transaction::record_access(Item& item, const abi::Access& access) {
+  if (needs_marks(item.id)) {
     get_space(item.id).record_access(item, memory_.program.low, access, accessor_);
   }
 }

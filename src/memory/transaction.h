@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "memory/deferred_read.h"
 #include "memory/observed_versions.h"
 #include "memory/pin_set.h"
 #include "task/snapshot_bodies.h"
@@ -28,19 +29,19 @@ std::optional<std::vector<ItemSnapshot>> predict_snapshots(const ProgramMemory& 
 
 /// The accesses of one run of one frame: it acquires their permissions, applies the depth rule and commits the writes.
 ///
-/// Transactions are serializable. Only concurrent accesses (is_concurrent_access) need care, since the depth rule
-/// orders all others. The task gets the value for one only if all that it has seen is still current, so it never
-/// computes on, or fails because of, values that did not exist together. A commit that changes a named item checks them
-/// again.
+/// Transactions are serializable. The depth rule orders all accesses but the concurrent ones (is_concurrent_access),
+/// whose values can select any other item. So the task gets a further value only if all that it has seen is still
+/// current: it never computes on, or fails because of, values that did not exist together. A commit that changes a
+/// named item checks them again. Reads that follow a concurrent value leave no mark before the commit (DeferredRead).
 ///
 /// A first run pins the items that it writes, but not those that it reads. After kStale, the next run pins all items of
 /// the ConflictHistory before its task starts, and pins further reads of named items.
 ///
-/// Pins are taken in ascending order of id, and those for the deltas of private items last. In a race-free program,
-/// only a pin for deltas can delay an access that is not concurrent, so such a wait is in no cycle. An undeclared
-/// concurrent access out of order could be, so it releases the pins at once, or after a short timeout that grows
-/// linearly. Any other wait, for an item or for a worker, releases contended pins after a timeout, which then doubles.
-/// A running task keeps contended read pins for twice as long as its longest stale run.
+/// Pins are taken in ascending order of id, and those for a commit's deltas and reads of private items last. In a
+/// race-free program, only those can delay an access that is not concurrent, so such a wait is in no cycle. An
+/// undeclared concurrent access out of order could be, so it releases the pins at once, or after a short timeout that
+/// grows linearly. Any other wait, for an item or for a worker, releases contended pins after a timeout, which then
+/// doubles. A running task keeps contended read pins for twice as long as its longest stale run.
 class Transaction : private ItemWaiter {
  public:
   enum class Status : uint8_t {
@@ -62,8 +63,8 @@ class Transaction : private ItemWaiter {
   /// Returns the values that the last acquisition found, with which the task now starts or resumes. They omit
   /// repeated bodies; see SnapshotBodies.
   std::vector<ItemSnapshot> take_snapshots();
-  /// Call it periodically while the task waits for a worker. Releases the pins, and returns true, if they are contended
-  /// and the wait has timed out. Before the first take_snapshots(), the run is then stale.
+  /// Call it periodically while the run waits for anything but an item. Releases the pins, and returns true, if they
+  /// are contended and the wait has timed out. Before the first take_snapshots(), the run is then stale.
   bool expire_pins();
 
   /// For a fused task: appends the value of `id` to `items` if it is here now, and has at most `max_bytes`. A read of
@@ -82,6 +83,8 @@ class Transaction : private ItemWaiter {
   bool is_wait_shared() const { return awaited_item_ != nullptr && awaited_item_->waits.size() > 1; }
   /// Returns whether the commit depends on the version of `id` that the task saw.
   bool has_acquired_for_write(const ItemId& id) const { return seen_versions_.contains(id); }
+  /// Returns whether the task has seen a concurrent value, so that another run might make other accesses.
+  bool has_concurrent_view() const { return !observed_versions_.empty(); }
   bool has_read_named_item() const { return has_read_named_item_; }
 
   /// After kStale: returns the history for the frame's next run.
@@ -96,11 +99,14 @@ class Transaction : private ItemWaiter {
   struct Step {
     abi::Access access;
     bool is_from_history = false;  ///< It only pins the item, which this run may never use.
+    bool is_pinned_last = false;
   };
 
   EventLoop& get_loop() const { return memory_.shared_items.get_platform().loop; }
   bool needs_pin(const Step& step) const;
   ItemSpace& get_space(const ItemId& id) const;
+  /// Adds the steps that `deferred_reads_` need to those of the commit.
+  void add_deferred_read_steps();
   Status start_phase(Phase phase);
   /// Returns whether `result_` has commutative writes, and all of their items are still pinned.
   bool has_all_commutative_pins() const;
@@ -136,11 +142,13 @@ class Transaction : private ItemWaiter {
   bool check_depth(const Item& item, const abi::Access& access);
   bool check_write(const ItemWrite& write);
   bool check_delta(const ItemDelta& delta);
+  bool needs_marks(const ItemId& id) const;
   void record_access(Item& item, const abi::Access& access);
   /// Makes `accessor_` the call of a fused task that `origin` names.
   void select_call(const CallOrigin& origin);
   abi::Access select_read(const FusedRead& read);
   Status check_fused_reads();
+  Status check_deferred_reads();
   Status apply_result();
   bool fail_access(const ItemId& id, std::string_view action, std::string_view reason);
 
@@ -165,6 +173,7 @@ class Transaction : private ItemWaiter {
   absl::flat_hash_set<ItemId> required_ids_;  ///< Of the kAwait accesses.
   std::vector<Item*> prefetched_items_;       ///< Of the later steps of this phase.
   std::vector<ItemSnapshot> snapshots_;
+  std::vector<DeferredRead> deferred_reads_;
   SnapshotBodies snapshot_bodies_;
   absl::flat_hash_map<ItemId, Uid> seen_versions_;  ///< Of the items acquired for writing.
   std::vector<std::pair<ItemId, Uid>> offered_versions_;

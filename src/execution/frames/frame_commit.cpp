@@ -4,6 +4,11 @@
 #include "execution/task_dispatcher.h"
 
 namespace neap {
+namespace {
+
+constexpr Duration kNameWaitPollInterval = std::chrono::milliseconds(250);
+
+}  // namespace
 
 void FrameRunner::set_result_site(TaskId task, SiteId site) {
   Speculator::Speculation* speculation = speculator_.find_speculation(task);
@@ -33,6 +38,27 @@ void FrameRunner::handle_task_result(TaskResult result) {
   }
   run.result = std::move(result);
   record_run_time(run);
+  run.name_wait = name_registrar_.register_names(run.result.resolved_names, [this, &run] {
+    run.name_wait_timer->start({}, [this, &run] {
+      run.name_wait_timer.reset();
+      dispatcher_.request_dispatch();
+      link_.has_failed() ? cancel_run(run) : start_commit(run);
+    });
+  });
+  if (run.name_wait == nullptr) {
+    start_commit(run);
+  } else {
+    run.name_wait_timer = std::make_unique<Timer>(link_.get_platform().loop);
+    poll_name_wait(run);
+  }
+}
+
+void FrameRunner::poll_name_wait(Run& run) {
+  run.transaction.expire_pins();
+  run.name_wait_timer->start(kNameWaitPollInterval, [this, &run] { poll_name_wait(run); });
+}
+
+void FrameRunner::start_commit(Run& run) {
   // A batch during a wait for ownership would drop the task from the log, since no record refers to its outputs yet.
   const bool awaits_ownership = std::ranges::any_of(run.result.writes, [this](const ItemWrite& write) {
     return write.body && !write.is_created && !is_shared_item(write.item) && !graph_.get_items().is_owned(write.item);

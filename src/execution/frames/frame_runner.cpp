@@ -302,9 +302,9 @@ void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) 
 
 bool FrameRunner::should_move_to_owner(const Run& run, const abi::Access& access) const {
   const FrameHeader& header = run.frame.header;
-  // After reading a named item, another run of the frame might write a different item.
+  // If the task has seen a concurrent value, another run of the frame might write a different item.
   if (access.mode != AccessMode::kCommutativeWrite || is_shared_item(access.item) ||
-      header.kind != FrameKind::kContinuation || run.transaction.has_read_named_item() ||
+      header.kind != FrameKind::kContinuation || run.transaction.has_concurrent_view() ||
       std::ranges::any_of(header.spec.accesses, abi::is_write, &abi::Access::mode) ||
       !batch_sizer_.is_cheap_to_repeat(header.spec.microthread)) {
     return false;
@@ -527,6 +527,8 @@ void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
     if (const abi::Access* access = run.transaction.get_awaited_access()) {
       lines.push_back(fmt::format("{} waits for {}{}", name, link_.get_item_description(access->item),
                                   access->mode == AccessMode::kAwait ? " to exist" : ""));
+    } else if (run.name_wait_timer != nullptr) {
+      lines.push_back(fmt::format("{} waits for the catalog to save the names that it has looked up", name));
     } else if (run.stage == Stage::kRunning) {
       lines.push_back(fmt::format("{} is running", name));
     }

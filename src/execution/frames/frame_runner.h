@@ -12,6 +12,7 @@
 #include "execution/frames/frame_graph.h"
 #include "execution/frames/fusion_planner.h"
 #include "execution/frames/join_token_batcher.h"
+#include "execution/frames/name_registrar.h"
 #include "execution/frames/program_opener.h"
 #include "execution/frames/speculator.h"
 #include "execution/lineage/lineage_log.h"
@@ -124,6 +125,8 @@ class FrameRunner {
     FusionPlan fusion;  ///< Without its siblings, which are the followers.
     TaskResult result;
     Transaction transaction;
+    std::shared_ptr<NameRegistrar::Wait> name_wait;
+    std::unique_ptr<Timer> name_wait_timer;
   };
 
   static Accessor get_accessor(const Frame& frame);
@@ -149,6 +152,9 @@ class FrameRunner {
   std::vector<TaskId> list_run_ids() const;
 
   // frame_commit.cpp
+  /// Limits how long `run` keeps contended pins while it waits for the NameRegistrar.
+  void poll_name_wait(Run& run);
+  void start_commit(Run& run);
   /// Takes out of the result the frees for which the commit would wait for other shards.
   void defer_remote_frees(Run& run);
   void record_run_time(const Run& run);
@@ -173,6 +179,7 @@ class FrameRunner {
   std::list<Transaction> prefetches_;
   AuditSampler audit_sampler_;
   Speculator speculator_{dispatcher_, link_, graph_, memory_};
+  NameRegistrar name_registrar_{link_};
   absl::node_hash_map<TaskId, Run> runs_;
   std::deque<Run*> runnable_runs_;
   size_t fetching_count_ = 0;

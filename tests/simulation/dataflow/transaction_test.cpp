@@ -82,6 +82,38 @@ TEST(Transactions, TaskNeverLoopsOnInconsistentPrivateItems) {
   EXPECT_EQ(fixture.wait_for_output(fixture.submit_case("looping_transfers", 200, false)), "");
 }
 
+class JobQueue : public testing::TestWithParam<std::string> {};
+
+TEST_P(JobQueue, DiscardedRunLeavesNoTrace) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    DataflowFixture fixture({.seed = seed, .site_count = 4, .executor = {.max_task_duration = 1ms}});
+    const bool is_named = seed % 3 == 0;
+    const ProgramUid program = fixture.submit_module("job_queue", {GetParam(), "200", is_named ? "1" : "0"}, is_named);
+    EXPECT_EQ(fixture.wait_for_output(program), "100") << "seed " << seed;
+  }
+}
+
+// A consumer loses the counter while it waits for a worker behind another program's task.
+TEST(Transactions, ConsumerThatHasLostItsTicketSeesNoJob) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    DataflowFixture fixture({.seed = seed,
+                             .site_count = 4,
+                             .executor = {.min_task_duration = 2ms,
+                                          .max_task_duration = 20ms,
+                                          .adjust_duration = [](std::string_view name, Duration drawn) {
+                                            return name.ends_with("slowly") ? 400 * drawn : drawn;
+                                          }}});
+    const ProgramUid program = fixture.submit_module("job_queue", {"write", "100"});
+    for (int index = 0; index < 10; ++index) {
+      fixture.cluster.get_simulator().run_for(500ms);
+      fixture.submit_module("transaction_cases", {"run_slowly", "2"});
+    }
+    EXPECT_EQ(fixture.wait_for_output(program), "50") << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Methods, JobQueue, testing::Values("read", "read_and_add", "write", "commute"));
+
 // 6,000 tasks contend for eight items, and read others out of order between their commutative writes.
 TEST(Transactions, ContendedPrivateItemsCauseFewRerunsAndTimeouts) {
   const random_plan::Plan plan{7, 30, 200};
@@ -232,6 +264,21 @@ TEST(Transactions, LongTaskDoesNotStallAStencilOfAnotherProgram) {
       EXPECT_GT(get_program(fixture.client, program).task_count, task_count + 100) << "seed " << seed;
     }
   }
+}
+
+TEST(Transactions, CatalogKnowsANameBeforeTheTaskThatCreatesItCommits) {
+  TransactionFixture fixture;
+  size_t record_count = 0;
+  fixture.cluster.get_simulator().set_fault_point_hook([&](const SimulatedHost& /*host*/, std::string_view name) {
+    for (size_t index = 0; name == "frame.committed" && index < fixture.cluster.get_site_count(); ++index) {
+      auto& replicas = fixture.cluster.get_site(index).get_replica_manager();
+      for (const ReplicaStatus& replica : replicas.list_replicas()) {
+        replicas.scan_records(replica.shard, "ncreated", [&](auto&&... /*record*/) { ++record_count; });
+      }
+    }
+  });
+  EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("named_item_programs", {"store", "created"}, true)), "");
+  EXPECT_GE(record_count, 2);
 }
 
 TEST(Transactions, SealingAnAbsentNamedItemFailsAndLeavesItWritable) {

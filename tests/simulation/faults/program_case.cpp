@@ -61,8 +61,8 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
        {"account_transfers", "accumulation_rounds", "contended_writers", "element_reuse", "fast_producer", "fibonacci",
-        "hashed_ring", "hot_items", "invalid_programs", "long_chains", "named_item_programs", "named_operations",
-        "racy_accesses", "random_program", "stencil", "transaction_cases", "varying_fan_out"}) {
+        "hashed_ring", "hot_items", "invalid_programs", "job_queue", "long_chains", "named_item_programs",
+        "named_operations", "racy_accesses", "random_program", "stencil", "transaction_cases", "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -266,6 +266,8 @@ std::vector<ProgramCase> ProgramGenerator::draw_account_transfers() {
   is_durable_ = random_.draw_chance(0.3);
   programs.push_back(
       compare_with_single_machine(make_case("transaction_cases", "looping_transfers", random_.draw_count(4, 24))));
+  const std::string method = random_.draw_value({"read", "read_and_add", "write", "commute"});
+  programs.push_back(compare_with_single_machine(make_case("job_queue", method, random_.draw_count(4, 24))));
   return programs;
 }
 
