@@ -1,11 +1,17 @@
-# known-n4-contended-items
+# Tasks that contend for a few items run slowly
 
-**Found by** the independent test of histories at 7f9a980.
+N4. **Found by** the independent test of histories at 7f9a980: `random_program 7 30 200` with `--durable` ran 14 to 76 tasks a second on six sites.
 
-**Symptom.** Durable tasks that contend for a few items run very slowly.
+**Reruns.** In the simulator, with 4 ms round trips, 0.4.0 discarded 2,804 runs for 14,315 tasks and took 230 s. After the
+[fix of the livelock](bug-private-contention-livelock.md) it discards 142, has 2 timeouts, and takes 148 s. So no livelock or starvation
+is left, and reruns do not explain the rate.
 
-**Cause**, by the tester's reading. Probably each undeclared access awaits several disk syncs.
+**Cause** (by reading). Nearly each task moves an item or changes its permission, and each such step is several messages, each of which is saved on
+two sites before it is sent. An owner serves requests in order of arrival, so it seldom runs two local tasks for one move. Changing that is tuning.
+
+**Workaround.** Use `update` or accumulations, which do not move the item.
 
 **Status.** Open.
 
-**Test.** None yet.
+**Test.** `Transactions.ContendedPrivateItemsCauseFewRerunsAndTimeouts` bounds the reruns. `ContendedPrivateItemsRunAtATenthOfTheWorkersRate`
+is an expected failure.

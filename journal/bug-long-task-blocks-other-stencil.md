@@ -1,6 +1,6 @@
 # One long task stalled another program's stencil
 
-Probably also two of the stalls of N24: the frame that waited 33 s, and the stencil of 280 tasks that took 160 s. Neither was reproduced.
+It may explain two of the [stalls of N24](bug-untraced-stalls.md).
 
 **Found by** the independent test of execution at 7f9a980. A stencil ran no task for 30 s at a time while sites were idle.
 
