@@ -93,6 +93,7 @@ struct StartProgram {  // -> ProgramStatus
   uint64_t declared_total_units = 0;  ///< 0 means none.
   std::vector<float> declared_round_counts;
   std::set<ShardId> input_shards;  ///< The catalog shards with the module or an input. If empty, any may have one.
+  uint32_t max_wait_ms = 0;        ///< Delays the reply until a third site has the program, by at most this long.
 };
 
 struct GetProgram {  // -> ProgramStatus

@@ -35,7 +35,7 @@ void CatalogShard::adopt_program(const ProgramUid& program, const ProgramManifes
 
 bool CatalogShard::is_record_absent(const ProgramUid& program) const {
   const std::optional<ProgramHome> home = find_program_home(context_.membership.get_view(), program);
-  return home && home->is_running && get_presence(program) == Presence::kUnknown;
+  return ((home && home->is_running) || restorer_.is_pending()) && get_presence(program) == Presence::kUnknown;
 }
 
 void CatalogShard::drop_program(const ProgramUid& program) {
@@ -46,6 +46,7 @@ void CatalogShard::drop_program(const ProgramUid& program) {
 }
 
 void CatalogShard::handle_relocations() {
+  restorer_.handle_view_change();
   adopter_.handle_view_change();
   for (const auto& [program, home] : *context_.membership.get_view().program_homes) {
     if (const auto found = programs_.find(program);
@@ -54,6 +55,63 @@ void CatalogShard::handle_relocations() {
       drop_program(program);
     }
   }
+}
+
+void CatalogShard::handle_relocation_end(ShardId sender, const RelocationEnd& end) {
+  if (end.is_answer) {
+    return adopter_.handle_answer(sender, end);
+  }
+  if (programs_.contains(end.program) &&
+      programs_.at(end.program).get_checkpointer().get_state().relocation_count < end.relocation_count) {
+    drop_program(end.program);
+  }
+  context_.shard.send_message(sender, encode_shard_message(RelocationEnd{end.program, end.relocation_count, true}));
+}
+
+void CatalogShard::check_inputs() {
+  const View& view = context_.membership.get_view();
+  if (view.recovery.reset_view_number == 0) {
+    return;
+  }
+  for (const ProgramUid& program : get_shared_items().get_reclaimer().list_input_programs()) {
+    context_.shard.send_message(get_home_shard(view, program), encode_shard_message(InputsCheck{program}));
+  }
+}
+
+void CatalogShard::handle_inputs_check(ShardId sender, const InputsCheck& check) {
+  if (check.is_answer) {
+    get_shared_items().get_reclaimer().forget_program(check.program);
+  } else if (programs_.contains(check.program) ? programs_.at(check.program).has_ended()
+                                               : !is_record_absent(check.program)) {
+    context_.shard.send_message(sender, encode_shard_message(InputsCheck{check.program, true}));
+  }
+}
+
+void CatalogShard::schedule_result_repair(Duration delay) {
+  const TimePoint time = context_.platform.loop.get_time() + delay;
+  if (!result_repair_timer_.is_pending() || time < result_repair_time_) {
+    result_repair_time_ = time;
+    result_repair_timer_.start(delay, [this] {
+      if (programs_.contains(repaired_result_) &&
+          programs_.at(repaired_result_).get_checkpointer().is_storing_result()) {
+        return schedule_result_repair(CheckpointIntervals(*context_.platform.limits).tick_interval);
+      }
+      repair_results({});
+    });
+  }
+}
+
+void CatalogShard::repair_results(const ProgramUid& previous_program) {
+  for (auto entry = programs_.upper_bound(previous_program); entry != programs_.end(); ++entry) {
+    ProgramCheckpointer& checkpointer = entry->second.get_checkpointer();
+    if (entry->second.has_ended() && checkpointer.lacks_result_copy() && !checkpointer.is_storing_result()) {
+      repaired_result_ = entry->first;
+      checkpointer.store_result(true, [this] { repair_results(ProgramUid(repaired_result_)); });
+      break;
+    }
+  }
+  // A copy may fail, or end with the removal of its program.
+  schedule_result_repair(CheckpointIntervals(*context_.platform.limits).base_loss);
 }
 
 Responder CatalogShard::confirm_home(const ProgramUid& program, Responder responder) {
@@ -76,13 +134,13 @@ Responder CatalogShard::confirm_home(const ProgramUid& program, Responder respon
   };
 }
 
-void CatalogShard::answer_retention_query(SiteId holder, const ProgramUid& program) {
+void CatalogShard::answer_retention_query(SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots) {
   if (is_record_absent(program)) {
     return;
   }
   const auto found = programs_.find(program);
   const auto reply = found == programs_.end() ? checkpoint::RetentionReply()
-                                              : found->second.get_checkpointer().list_retained_objects(holder);
+                                              : found->second.get_checkpointer().retain_objects(holder, roots);
   context_.shard.call_when_saved(
       [this, holder, program, reply] { context_.checkpoint_store->send_retention(holder, program, reply); });
 }

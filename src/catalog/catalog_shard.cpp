@@ -57,7 +57,8 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
       uploads_(shard, journal_, records),
       names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
-      salvage_barrier_(journal_, records) {
+      salvage_barrier_(journal_, records),
+      restorer_(context_.get_checkpoint_services(), *this, records, [this] { adopter_.handle_view_change(); }) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
                           records);
@@ -67,6 +68,7 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
   }
   handle_view_change();
   schedule_expiry();
+  input_check_timer_.start(CheckpointIntervals(*context_.platform.limits).relocation_delay, [this] { check_inputs(); });
 }
 
 void CatalogShard::schedule_expiry() {
@@ -75,6 +77,7 @@ void CatalogShard::schedule_expiry() {
   expiry_timer_.start(interval, [this, interval] {
     expire_programs(interval);
     uploads_.expire_uploads(interval, context_.platform.limits->upload_timeout);
+    check_inputs();
     schedule_expiry();
   });
 }
@@ -85,7 +88,7 @@ void CatalogShard::expire_programs(Duration elapsed) {
     ProgramCoordinator& coordinator = next++->second;
     const catalog::ProgramStatus status = coordinator.get_status();
     if (coordinator.has_ended() && coordinator.advance_age(elapsed) >= limits.result_retention) {
-      remove_program(status.program);
+      remove_program(status.program, [](const catalog::Reply& /*reply*/) {});
     } else if (status.phase == catalog::ProgramPhase::kUploading &&
                coordinator.advance_age(elapsed) >= limits.upload_timeout) {
       coordinator.cancel_program();
@@ -96,6 +99,10 @@ void CatalogShard::expire_programs(Duration elapsed) {
 void CatalogShard::begin_salvage() {
   journal_.erase_record(kResetMarkerKey);
   get_shared_items().get_salvager().reset_coherence();
+  if (programs_.empty() &&
+      context_.membership.get_view().recovery.emptied_catalog_shards.contains(context_.shard.get_id())) {
+    restorer_.start_restoration();
+  }
   for (auto& [program, coordinator] : programs_) {
     if (!coordinator.has_ended()) {
       coordinator.handle_reset();
@@ -121,6 +128,7 @@ void CatalogShard::handle_view_change() {
   for (auto& [program, coordinator] : programs_) {
     coordinator.handle_view_change();
   }
+  schedule_result_repair(CheckpointIntervals(*context_.platform.limits).tick_interval);
 }
 
 ProgramCoordinator* CatalogShard::find_coordinator(const AttemptId& attempt) {
@@ -170,12 +178,15 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                    }
                  },
                  [&](InputsRequest& request) { archiver_.handle_request(sender, request); },
+                 [&](RelocationEnd& end) { handle_relocation_end(sender, end); },
+                 [&](InputsCheck& check) { handle_inputs_check(sender, check); },
                  [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
                  [&](ProgramEnd& end) {
                    if (programs_.contains(end.program) && !programs_.at(end.program).has_ended()) {
                      drop_program(end.program);  // It has ended in another home.
                    }
                    ended_programs_.insert({end.program});
+                   archiver_.cancel_upload(end.program);
                    get_shared_items().get_reclaimer().forget_program(end.program);
                    // The owner of a named item may hold the program's depth marks without having taken part in it.
                    for (const ShardId owner : get_shared_items().get_reclaimer().list_registered_owners()) {
@@ -238,25 +249,22 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
     responder = confirm_home(request.program, std::move(responder));
   }
   ProgramCoordinator& coordinator = found->second;
-  Overloaded{[&](const catalog::StartProgram& start) {
-               coordinator.start_program(start);
-               responder(coordinator.get_status());
-             },
-             [&](const catalog::CancelProgram& /*cancel*/) {
-               coordinator.cancel_program();
-               coordinator.wait_for_end(std::nullopt, std::move(responder));
-             },
-             [&](const catalog::GetProgram& get) {
-               coordinator.wait_for_end(std::chrono::milliseconds(std::min(get.wait_ms, kMaxWaitMs)),
-                                        std::move(responder));
-             },
-             [&](const catalog::ExplainProgram& /*explain*/) { coordinator.explain_program(std::move(responder)); },
-             [&](const catalog::ReportAudit& report) {
-               coordinator.handle_audit(report);
-               responder(catalog::Done{});
-             },
-             [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },
-             [&](const catalog::RemoveProgram& remove) { responder(remove_program(remove.program)); }}(request);
+  Overloaded{
+      [&](const catalog::StartProgram& start) { coordinator.start_program(start, std::move(responder)); },
+      [&](const catalog::CancelProgram& /*cancel*/) {
+        coordinator.cancel_program();
+        coordinator.wait_for_end(std::nullopt, std::move(responder));
+      },
+      [&](const catalog::GetProgram& get) {
+        coordinator.wait_for_end(std::chrono::milliseconds(std::min(get.wait_ms, kMaxWaitMs)), std::move(responder));
+      },
+      [&](const catalog::ExplainProgram& /*explain*/) { coordinator.explain_program(std::move(responder)); },
+      [&](const catalog::ReportAudit& report) {
+        coordinator.handle_audit(report);
+        responder(catalog::Done{});
+      },
+      [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },
+      [&](const catalog::RemoveProgram& remove) { remove_program(remove.program, std::move(responder)); }}(request);
 }
 
 void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply) {
@@ -268,9 +276,10 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
     return send_reply(get_history(get->since_unix_ms));
   }
   if (const auto program = get_request_program(request);
-      program ? is_record_absent(*program) &&
+      program ? is_record_absent(*program) && !std::holds_alternative<catalog::CreateProgram>(request) &&
                     get_home_shard(context_.membership.get_view(), *program) == context_.shard.get_id()
-              : std::holds_alternative<catalog::ListPrograms>(request) && adopter_.is_restoring_records()) {
+              : std::holds_alternative<catalog::ListPrograms>(request) &&
+                    (restorer_.is_pending() || adopter_.is_restoring_records())) {
     return;  // The gateway repeats the request.
   }
   Responder responder = [this, value_description = describe_served_value(request),
@@ -378,17 +387,28 @@ catalog::Reply CatalogShard::read_module(const ProgramUid& program) {
   return catalog::ItemReply{module->body.size(), module->body};
 }
 
-catalog::Reply CatalogShard::remove_program(const ProgramUid& program) {
+void CatalogShard::remove_program(const ProgramUid& program, Responder responder) {
   ProgramCoordinator& coordinator = programs_.at(program);
   if (!coordinator.has_ended()) {
-    return Failure{Failure::Code::kInvalidRequest,
-                   fmt::format("program {} has not ended: cancel it first", format_uid(program))};
+    return responder(Failure{Failure::Code::kInvalidRequest,
+                             fmt::format("program {} has not ended: cancel it first", format_uid(program))});
   }
+  std::set<SiteId> holders = coordinator.get_checkpointer().list_holders();
   coordinator.erase_records();
   ended_programs_.insert({program});
   programs_.erase(program);
   adopter_.handle_view_change();  // Removes the entry of a relocated program.
-  return catalog::Done{};
+  if (holders.empty() || context_.checkpoint_store == nullptr) {
+    return responder(catalog::Done{});
+  }
+  context_.shard.call_when_saved(
+      [this, program, holders = std::move(holders), responder = std::move(responder)]() mutable {
+        file_removals_[program] = context_.checkpoint_store->remove_program(
+            program, std::move(holders), [this, program, responder = std::move(responder)]() mutable {
+              responder(catalog::Done{});
+              file_removals_.erase(program);
+            });
+      });
 }
 
 }  // namespace neap

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "catalog/checkpoints/input_archiver.h"
-#include "catalog/checkpoints/program_adopter.h"
+#include "catalog/checkpoints/program_restorer.h"
 #include "catalog/name_table.h"
 #include "catalog/program_coordinator.h"
 #include "program/salvage.h"
@@ -27,7 +27,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   void handle_request(catalog::Request request, absl::AnyInvocable<void(catalog::Reply)> send_reply);
   void handle_view_change();
   /// Tells `holder` which of its stored objects of `program` are still needed.
-  void answer_retention_query(SiteId holder, const ProgramUid& program);
+  void answer_retention_query(SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots);
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
  private:
@@ -41,7 +41,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   catalog::Reply record_failure(catalog::ReportFailure request);
   catalog::Reply put_input(catalog::PutInput& request);
   catalog::Reply read_module(const ProgramUid& program);
-  catalog::Reply remove_program(const ProgramUid& program);
+  void remove_program(const ProgramUid& program, Responder responder);
   /// Periodically applies SiteLimits::result_retention and upload_timeout. Ages are sums of timer intervals, so a
   /// site with a wrong date deletes nothing early.
   void schedule_expiry();
@@ -51,15 +51,24 @@ class CatalogShard : public StateMachine, private AdoptionHost {
 
   // catalog_relocation.cpp
   Presence get_presence(const ProgramUid& program) const final;
+  bool is_restoring_programs() const final { return restorer_.is_pending(); }
   ProgramManifest make_manifest(const ProgramUid& program) const final;
   void handle_lost_inputs(const ProgramUid& program) final { programs_.at(program).handle_lost_inputs(); }
   void adopt_program(const ProgramUid& program, const ProgramManifest& manifest,
                      std::span<const StoredInput> inputs) final;
-  /// Returns whether the view says that `program` runs, but its record is not here.
+  /// Returns whether the record of `program` is not here, although it may be in another shard or in a manifest.
   bool is_record_absent(const ProgramUid& program) const;
   /// Erases a record that a relocation has superseded.
   void drop_program(const ProgramUid& program);
   void handle_relocations();
+  void handle_relocation_end(ShardId sender, const RelocationEnd& end);
+  /// Asks the home of each program with inputs in this shard whether it still needs them. A recovery may have lost the
+  /// program's record, or its ProgramEnd.
+  void check_inputs();
+  void handle_inputs_check(ShardId sender, const InputsCheck& check);
+  /// Gives each result after `previous_program` the third copy that it lacks, one at a time.
+  void repair_results(const ProgramUid& previous_program);
+  void schedule_result_repair(Duration delay);
   /// Returns a responder that first waits for a current view, if `program` may have been relocated, and drops the reply
   /// if it was.
   Responder confirm_home(const ProgramUid& program, Responder responder);
@@ -76,8 +85,14 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   std::map<ProgramUid, ProgramCoordinator> programs_;
   InputArchiver archiver_{context_.get_checkpoint_services(), get_shared_items()};
   ProgramAdopter adopter_{context_.get_checkpoint_services(), *this};
+  ProgramRestorer restorer_;
   /// The replies that await a current view. A responder must not outlive the shard, so the membership holds none.
   std::shared_ptr<std::deque<Callback>> unconfirmed_replies_ = std::make_shared<std::deque<Callback>>();
+  std::map<ProgramUid, CheckpointStore::Handle> file_removals_;
+  Timer input_check_timer_{context_.platform.loop};
+  Timer result_repair_timer_{context_.platform.loop};
+  TimePoint result_repair_time_;
+  ProgramUid repaired_result_;  ///< The program whose result was last copied.
   Timer expiry_timer_{context_.platform.loop};
 };
 

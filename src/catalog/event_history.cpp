@@ -93,9 +93,10 @@ bool EventHistory::has_end_event(const ProgramUid& program) const {
 }
 
 void EventHistory::declare_units(const catalog::StartProgram& request, const Sha256Digest& module_digest) {
-  if (const auto& [program, total_units, round_counts, input_shards] = request; total_units > 0) {
-    unit_declarations_[program] = {total_units, std::bit_cast<std::array<uint32_t, 8>>(module_digest).front(),
-                                   round_counts};
+  if (const ProgramUid& program = request.program; request.declared_total_units > 0) {
+    unit_declarations_[program] = {request.declared_total_units,
+                                   std::bit_cast<std::array<uint32_t, 8>>(module_digest).front(),
+                                   request.declared_round_counts};
     journal_.put_record(make_record_key(kUnitKeyPrefix, program), encode(unit_declarations_[program]));
   }
 }

@@ -93,14 +93,19 @@ Duration ProgramCoordinator::advance_age(Duration elapsed) {
   return age;
 }
 
-void ProgramCoordinator::start_program(const catalog::StartProgram& request) {
+void ProgramCoordinator::start_program(const catalog::StartProgram& request, Responder responder) {
   if (record_.status.phase == ProgramPhase::kUploading) {
     record_.status.phase = ProgramPhase::kRunning;
     record_.status.attempt_number = 1;
     context_.history.declare_units(request, record_.spec.module_digest);
-    checkpointer_.set_input_shards(request.input_shards);
     save_record();
     send_entry_frame();
+    checkpointer_.start_program(request.input_shards);
+  }
+  if (request.max_wait_ms > 0 && !has_ended() && checkpointer_.awaits_archive()) {
+    add_pending_request(std::chrono::milliseconds(request.max_wait_ms), std::move(responder))->awaits_archive = true;
+  } else {
+    responder(get_status());
   }
 }
 
@@ -354,19 +359,19 @@ void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>&
 
 void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
   record_.status = get_attempt_status();
-  if (!checkpointer_.close_home()) {
+  if (!checkpointer_.close_program()) {
     if (!is_closing()) {
       end_attempt();
       record_.stop = {phase, std::move(error)};
-      save_record();
       context_.platform.reach_fault_point("program.closing");
     }
+    save_record();
     return;
   }
   record_.status.phase = phase;
   record_.age_ns = 0;
   record_.status.error = std::move(error);
-  record_.status.end_unix_ms = context_.platform.loop.get_unix_time_ms();
+  record_.status.end_unix_ms = *checkpointer_.get_state().end_unix_ms;
   context_.history.add_program_event(catalog::EventKind::kProgramEnded, get_status());
   end_attempt();
   checkpointer_.end_program();

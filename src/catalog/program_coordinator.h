@@ -73,7 +73,7 @@ class ProgramCoordinator final : private CheckpointHost {
 
   /// Adds `elapsed` to the age of the upload or of the result, and returns the age before that.
   Duration advance_age(Duration elapsed);
-  void start_program(const catalog::StartProgram& request);
+  void start_program(const catalog::StartProgram& request, Responder responder);
   void cancel_program();
   /// Erases the records of a program that has ended or was relocated.
   void erase_records();
@@ -108,6 +108,7 @@ class ProgramCoordinator final : private CheckpointHost {
 
     Responder responder;
     uint64_t probe_id = 0;  ///< 0 for wait_for_end().
+    bool awaits_archive = false;
     std::map<ShardId, std::vector<std::string>> details;
     Timer timer;
   };
@@ -117,7 +118,7 @@ class ProgramCoordinator final : private CheckpointHost {
   const std::set<ShardId>& get_participants() const override { return record_.participants; }
   uint64_t get_task_count() const override { return progress_.task_count; }
   bool is_attempt_open() const override { return !record_.pending_outcome && !record_.stop; }
-  /// Returns whether the outcome waits only for ProgramCheckpointer::close_home().
+  /// Returns whether the outcome waits only for ProgramCheckpointer::close_program().
   bool is_closing() const { return record_.stop && record_.participants.empty(); }
   /// As get_status(), but without the other runs of a verified program.
   catalog::ProgramStatus get_attempt_status() const;
@@ -141,6 +142,7 @@ class ProgramCoordinator final : private CheckpointHost {
   void roll_back_program(const std::string& reason);
   /// Returns false if the attempt starts from the entry frame instead.
   bool load_checkpoint();
+  void handle_archive_progress() override;
   /// Forgets the lost participants that had no state, and returns whether a lost one remains.
   bool retire_lost_participants();
   void reset_detector();

@@ -17,12 +17,13 @@ constexpr uint32_t kMaxUndecidedCount = 3;
 void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   // The results of an earlier attempt live on in a checkpoint.
   if (report.attempt_number < checkpointer_.get_state().first_attempt_number ||
-      report.attempt_number > get_attempt().number || record_.stop) {
+      report.attempt_number > get_attempt().number || (record_.stop && !is_closing())) {
     return;
   }
   const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;
-  if (has_ended()) {
-    if (is_suspect && record_.status.phase == ProgramPhase::kSucceeded && !get_status().verification->is_confirmed) {
+  if (has_ended() || is_closing()) {
+    if (is_suspect && (record_.stop ? record_.stop->phase : record_.status.phase) == ProgramPhase::kSucceeded &&
+        !get_status().verification->is_confirmed) {
       context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(report.program),
                                      report.description);
       record_.log.add_line("an audit after the program's end shows that its output may be wrong: " +

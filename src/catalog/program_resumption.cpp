@@ -10,7 +10,30 @@ AttemptId ProgramCoordinator::get_attempt() const {
 }
 
 ProgramManifest ProgramCoordinator::make_manifest(const CheckpointState& state) const {
-  return {encode(record_), output_.list_checkpoint_entries(state.checkpoint ? state.checkpoint->number : 0), state};
+  if (!*state.has_result) {
+    return {encode(record_), output_.list_checkpoint_entries(state.checkpoint ? state.checkpoint->number : 0), state};
+  }
+  // The shard that loads a result publishes it again.
+  Record record = record_;
+  if (has_ended()) {
+    record.stop = {std::exchange(record.status.phase, catalog::ProgramPhase::kRunning),
+                   std::exchange(record.status.error, {})};
+    record.status.end_unix_ms = 0;
+  }
+  const bool has_output = record.stop && record.stop->phase == catalog::ProgramPhase::kSucceeded;
+  ProgramManifest manifest{encode(record), output_.list_checkpoint_entries(has_output ? UINT64_MAX : 0), state};
+  if (has_ended()) {
+    *manifest.state.end_unix_ms = record_.status.end_unix_ms;  // The state of an earlier release lacks it.
+  }
+  return manifest;
+}
+
+void ProgramCoordinator::handle_archive_progress() {
+  for (auto next = pending_requests_.begin(); next != pending_requests_.end();) {
+    if (const auto request = next++; request->awaits_archive && !checkpointer_.awaits_archive()) {
+      answer_request(request);
+    }
+  }
 }
 
 void ProgramCoordinator::reset_detector() {
@@ -91,6 +114,11 @@ void ProgramCoordinator::resume_relocated_program(const std::vector<AttemptOutpu
   for (const AttemptOutput& output : outputs) {
     output_.add_entry(output);
   }
+  if (*checkpointer_.get_state().has_result) {
+    save_record();
+    return handle_view_change();
+  }
+  record_.stop.reset();
   roll_back_program("its record or its inputs were in a catalog shard that is unavailable");
 }
 

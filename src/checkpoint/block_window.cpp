@@ -43,6 +43,7 @@ void BlockWindow::send_requests() {
       total_requested_bytes_ += key.block.byte_count;
     }
     request.state = Request::State::kSent;
+    request.number = ++last_request_number_;
     request.probe_time = context_.platform.loop.get_time() + kProbeInterval;
     context_.send_payload(key.peer, key.program, BlockRequest{key.block});
     return true;
@@ -68,9 +69,9 @@ void BlockWindow::handle_reply(const BlockTransferKey& key) {
   }
 }
 
-void BlockWindow::handle_unqueued_block(const BlockTransferKey& key) {
+void BlockWindow::handle_unqueued_block(const BlockTransferKey& key, uint64_t request_number) {
   if (const auto entry = requests_.find(key);
-      entry != requests_.end() && entry->second.state == Request::State::kSent) {
+      entry != requests_.end() && entry->second.state == Request::State::kSent && (request_number == 0 || request_number == entry->second.number)) {
     release_bytes(key);
     entry->second.state = Request::State::kDeferred;
     send_requests();
@@ -97,7 +98,7 @@ void BlockWindow::handle_tick() {
       requests_.erase(entry);
     } else if (now >= request.probe_time) {
       request.probe_time = now + kProbeInterval;
-      context_.send_payload(key.peer, key.program, BlockProbe{key.block});
+      context_.send_payload(key.peer, key.program, BlockProbe{key.block, request.number});
     }
   }
   send_requests();

@@ -36,7 +36,7 @@ class BlockWindow {
   [[nodiscard]] RequestHandle request_block(const BlockTransferKey& key);
   void handle_reply(const BlockTransferKey& key);
   /// Takes the request out of the window, and repeats it later.
-  void handle_unqueued_block(const BlockTransferKey& key);
+  void handle_unqueued_block(const BlockTransferKey& key, uint64_t request_number);
 
  private:
   struct Request {
@@ -45,6 +45,7 @@ class BlockWindow {
     std::weak_ptr<void> handle;
     State state = State::kQueued;
     TimePoint probe_time;
+    uint64_t number = 0;  ///< Changes each time the request is sent.
   };
   using Requests = std::map<BlockTransferKey, Request>;
 
@@ -59,6 +60,7 @@ class BlockWindow {
   /// The bytes of the sent requests to each other site that has some, and their sum.
   std::map<SiteId, uint64_t> requested_bytes_;
   uint64_t total_requested_bytes_ = 0;
+  uint64_t last_request_number_ = 0;
   Timer tick_timer_;
 };
 

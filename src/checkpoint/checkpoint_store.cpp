@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "checkpoint/file_removal.h"
 #include "checkpoint/intervals.h"
 #include "membership/program_homes.h"
 
@@ -11,6 +12,10 @@ namespace {
 using checkpoint::BlockReply;
 
 constexpr Duration kHandoverQueryInterval = std::chrono::milliseconds(500);
+/// The time for the first retention replies, which spare a leaver the copies of obsolete objects.
+constexpr Duration kHandoverDelay = std::chrono::milliseconds(40);
+/// A site may hold thousands of results, whose removal it normally learns of at once.
+constexpr size_t kMaxResultQueryCount = 64;
 
 class ObjectLoader final : public checkpoint::ObjectDownload {
  public:
@@ -19,6 +24,8 @@ class ObjectLoader final : public checkpoint::ObjectDownload {
       : ObjectDownload(context, program, object), on_end_(std::move(on_end)) {}
 
  private:
+  bool may_have_moved() const override { return true; }
+
   void handle_block(const BlockId& block, const Buffer& contents) override {
     blocks_[block] = contents;
     finish_block(block);
@@ -54,10 +61,13 @@ CheckpointStore::CheckpointStore(Platform& platform, const Membership& membershi
 CheckpointStore::Handle CheckpointStore::store_object(const Uid& program, const Message& contents,
                                                       checkpoint::ObjectLabel label,
                                                       checkpoint::ReplicaRange replica_range,
-                                                      checkpoint::ObjectUpload::Handler on_end,
-                                                      std::function<bool()> is_urgent) {
-  return std::make_unique<checkpoint::ObjectUpload>(context_, program, contents, label, std::move(replica_range),
-                                                    std::move(on_end), std::move(is_urgent));
+                                                      checkpoint::UploadPolicy policy,
+                                                      checkpoint::ObjectUpload::Handler on_end) {
+  checkpoint::BlockMap blocks;
+  const BlockId root = checkpoint::split_object(contents, blocks);
+  return std::make_unique<checkpoint::ObjectUpload>(context_, program, std::move(blocks),
+                                                    checkpoint::StoreRequest{root, label, std::move(replica_range)},
+                                                    std::move(policy), std::move(on_end));
 }
 
 bool CheckpointStore::may_delay_move(ShardId shard) {
@@ -75,47 +85,64 @@ CheckpointStore::Handle CheckpointStore::find_manifest(const Uid& program, check
   return std::make_unique<checkpoint::ManifestSearch>(context_, program, std::move(on_end));
 }
 
+CheckpointStore::Handle CheckpointStore::remove_program(const Uid& program, std::set<SiteId> holders, Callback on_end) {
+  return std::make_unique<checkpoint::FileRemoval>(context_, program, std::move(holders), std::move(on_end));
+}
+
+CheckpointStore::Handle CheckpointStore::find_shard_manifests(ShardId shard,
+                                                              checkpoint::ManifestSearch::Handler on_end) {
+  return std::make_unique<checkpoint::ManifestSearch>(context_, shard, std::move(on_end));
+}
+
+void CheckpointStore::send_shard_manifests(SiteId receiver, ShardId shard) {
+  checkpoint::ShardManifestReply reply{shard};
+  for (const auto& [program, files] : programs_) {
+    if (get_home_shard(context_.membership.get_view(), program) == shard) {
+      reply.manifests[program] = files.find_newest_manifest();
+    }
+  }
+  context_.send_payload(receiver, {}, std::move(reply));
+}
+
 checkpoint::ProgramFiles& CheckpointStore::open_program(const Uid& program) {
   schedule_retention_queries();
   return programs_.try_emplace(program, context_.platform.storage.get_file_store(), program).first->second;
 }
 
-/// A relocated program is in the view until it is removed. Later queries would go to its first home, which is absent.
-void CheckpointStore::release_removed_programs() {
-  const View& view = context_.membership.get_view();
-  const std::set<Uid> previous_programs = std::exchange(relocated_programs_, {});
-  for (auto& [program, files] : programs_) {
-    if (count_relocations(view, program) > 0) {
-      relocated_programs_.insert(program);
-    } else if (previous_programs.contains(program) && !find_program_home(view, program)) {
-      files.remove_unretained_files({});
-    }
-  }
-}
-
 void CheckpointStore::send_retention_query(const Uid& program) {
   const View& view = context_.membership.get_view();
   if (const auto home = view.shards.find(get_home_shard(view, program)); home != view.shards.end()) {
-    context_.send_payload(home->second.primary.site, program, checkpoint::RetentionQuery{view.number});
+    checkpoint::RetentionQuery query{view.number};
+    for (const auto& [root, info] : programs_.at(program).list_objects()) {
+      query.roots.insert(root);
+    }
+    context_.send_payload(home->second.primary.site, program, std::move(query));
   }
 }
 
-bool CheckpointStore::poll_handover() {
+bool CheckpointStore::poll_handover(bool has_no_replicas) {
   const TimePoint now = context_.platform.loop.get_time();
-  handover_deadline_ = handover_deadline_.value_or(now + kMaxHandoverTime);
-  const bool is_query_due = now >= handover_query_time_;
-  bool is_complete = true;
-  for (const auto& [program, files] : programs_) {
-    const std::optional<ProgramHome> home = find_program_home(context_.membership.get_view(), program);
-    if (home && home->is_running && !handed_over_programs_.contains(program)) {
-      is_complete = false;
-      if (is_query_due) {
-        handover_query_time_ = now + kHandoverQueryInterval;
+  if (!handover_) {
+    handover_.emplace(context_);
+    handover_start_time_ = now + kHandoverDelay;
+  }
+  if (!needs_file_handover(context_.membership.get_view())) {
+    return has_no_replicas;
+  }
+  if (now >= handover_query_time_) {
+    handover_query_time_ = now + kHandoverQueryInterval;
+    for (const auto& [program, files] : programs_) {
+      if (!files.get_retention().is_result) {
         send_retention_query(program);
       }
     }
   }
-  return is_complete || now >= *handover_deadline_;
+  if (now < handover_start_time_) {
+    return false;
+  }
+  const auto [object_count, required_count] = handover_->advance_copies(programs_);
+  return has_no_replicas && required_count == 0 &&
+         ((object_count == 0 && receivers_.empty()) || now - handover_start_time_ >= kMaxOptionalHandoverTime);
 }
 
 void CheckpointStore::schedule_retention_queries() {
@@ -123,12 +150,19 @@ void CheckpointStore::schedule_retention_queries() {
     return;
   }
   retention_timer_.start(CheckpointIntervals(*context_.platform.limits).retention_query_interval, [this] {
-    release_removed_programs();
     std::erase_if(programs_, [](const auto& entry) { return entry.second.is_unused(); });
-    std::erase_if(handed_over_programs_, [this](const Uid& program) { return !programs_.contains(program); });
+    const Uid previous_result = last_queried_result_;
+    size_t result_count = 0;
     for (const auto& [program, files] : programs_) {
-      send_retention_query(program);
+      if (!files.get_retention().is_result) {
+        send_retention_query(program);
+      } else if (program > previous_result && ++result_count <= kMaxResultQueryCount) {
+        send_retention_query(last_queried_result_ = program);
+      }
       schedule_retention_queries();
+    }
+    if (result_count <= kMaxResultQueryCount) {
+      last_queried_result_ = {};
     }
   });
 }
@@ -138,42 +172,41 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
   if (const auto* reply = std::get_if<BlockReply>(&envelope.payload)) {
     context_.block_window.handle_reply({sender, program, reply->block});
   }
-  std::visit(Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
-                        [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
-                        [&](const checkpoint::BlockProbe& probe) {
-                          if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
-                            context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block},
-                                                  Priority::kBackground);
-                          }
-                        },
-                        [&](const checkpoint::BlockNotQueued& notice) {
-                          context_.block_window.handle_unqueued_block({sender, program, notice.block});
-                        },
-                        [&](const checkpoint::RetentionQuery& query) {
-                          if (query.view_number <= context_.membership.get_view().number) {
-                            retention_handler_(sender, program);
-                          }
-                        },
-                        [&](const checkpoint::RetentionReply& reply) {
-                          open_program(program).remove_unretained_files(reply);
-                          if (reply.permits_leave) {
-                            handed_over_programs_.insert(program);
-                          } else {
-                            handed_over_programs_.erase(program);
-                          }
-                        },
-                        [&](const checkpoint::ManifestQuery& /*query*/) {
-                          context_.send_payload(sender, program, open_program(program).find_newest_manifest());
-                        },
-                        [&](const auto& /*reply*/) {
-                          // A transfer ends only from a timer, so this removes none.
-                          for (const auto& [id, transfer] : context_.transfers) {
-                            if (transfer->get_program() == program) {
-                              transfer->handle_payload(sender, envelope.payload);
-                            }
-                          }
-                        }},
-             envelope.payload);
+  std::visit(
+      Overloaded{[&](const checkpoint::StoreRequest& request) { receive_object(sender, program, request); },
+                 [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
+                 [&](const checkpoint::BlockProbe& probe) {
+                   if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
+                     context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block, probe.request_number},
+                                           Priority::kBackground);
+                   }
+                 },
+                 [&](const checkpoint::BlockNotQueued& notice) {
+                   context_.block_window.handle_unqueued_block({sender, program, notice.block}, notice.request_number);
+                 },
+                 [&](const checkpoint::RetentionQuery& query) {
+                   if (query.view_number <= context_.membership.get_view().number) {
+                     retention_handler_(sender, program, query.roots);
+                   }
+                 },
+                 [&](const checkpoint::RetentionReply& reply) { open_program(program).remove_unretained_files(reply); },
+                 [&](const checkpoint::ShardManifestQuery& query) {
+                   if (query.view_number <= context_.membership.get_view().number) {
+                     send_shard_manifests(sender, query.shard);
+                   }
+                 },
+                 [&](const checkpoint::ManifestQuery& /*query*/) {
+                   context_.send_payload(sender, program, open_program(program).find_newest_manifest());
+                 },
+                 [&](const auto& /*reply*/) {
+                   // A transfer ends only from a timer, so this removes none.
+                   for (const auto& [id, transfer] : context_.transfers) {
+                     if (transfer->get_program() == program) {
+                       transfer->handle_payload(sender, envelope.payload);
+                     }
+                   }
+                 }},
+      envelope.payload);
 }
 
 void CheckpointStore::receive_object(SiteId sender, const Uid& program, const checkpoint::StoreRequest& request) {
@@ -183,6 +216,15 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
   const ReceiverKey key(program, sender, request.root, request.label.number);
   checkpoint::BlockMap local_blocks;
   if (!receivers_.contains(key)) {
+    const auto has_same_object = [&](const auto& entry) {
+      return std::get<Uid>(entry.first) == program && std::get<BlockId>(entry.first) == request.root;
+    };
+    if (handover_ || (request.is_handover && (open_program(program).list_objects().contains(request.root) ||
+                                              std::ranges::any_of(receivers_, has_same_object)))) {
+      return context_.send_payload(
+          sender, program,
+          checkpoint::StoreReply{request.root, request.label.number, checkpoint::StoreReply::State::kRefused});
+    }
     scan_replica_(request.replica_range, [&local_blocks](std::string_view /*key*/, const Message& value) {
       for (const Buffer& attachment : value.attachments) {
         for (const Buffer& block : checkpoint::slice_buffer(attachment)) {
@@ -193,7 +235,12 @@ void CheckpointStore::receive_object(SiteId sender, const Uid& program, const ch
   }
   receivers_
       .try_emplace(key, context_, program, open_program(program), sender, request, std::move(local_blocks),
-                   [this, key] { receivers_.erase(key); })
+                   [this, key, is_handover = request.is_handover] {
+                     if (is_handover) {
+                       send_retention_query(std::get<Uid>(key));
+                     }
+                     receivers_.erase(key);
+                   })
       .first->second.report_progress();
 }
 

@@ -8,9 +8,10 @@
 //   BlockProbe     -> BlockNotQueued  Detects the loss of a request or a reply: see block_window.h.
 //   RetentionQuery -> RetentionReply  Each holder periodically asks the program's catalog shard what to keep, so a site
 //                                     that was away removes its files too.
-//   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone.
+//   ManifestQuery  -> ManifestReply   Finds a program whose catalog shard is gone. ShardManifestQuery finds all.
 #pragma once
 
+#include "checkpoint/file_handover.h"
 #include "checkpoint/manifest_search.h"
 #include "checkpoint/object_receiver.h"
 #include "checkpoint/object_upload.h"
@@ -21,19 +22,21 @@ class CheckpointStore {
  public:
   /// Cancels its operation when destroyed, which the operation's handler may do. It must not outlive the store.
   using Handle = std::unique_ptr<checkpoint::Transfer>;
-  /// `contents` is empty if some block is on no holder that is still a member.
+  /// `contents` is empty if some block is on no live site, and on no holder that may return.
   using LoadHandler = absl::AnyInvocable<void(std::optional<Message> contents)>;
   using ReplicaScanner = std::function<void(const checkpoint::ReplicaRange& range, const Storage::Visitor& visitor)>;
-  using RetentionHandler = std::function<void(SiteId holder, const Uid& program)>;
+  using RetentionHandler = std::function<void(SiteId holder, const Uid& program, const std::set<BlockId>& roots)>;
 
   CheckpointStore(Platform& platform, const Membership& membership, Messenger& messenger, ReplicaScanner scan_replica);
 
   [[nodiscard]] Handle store_object(const Uid& program, const Message& contents, checkpoint::ObjectLabel label,
-                                    checkpoint::ReplicaRange replica_range, checkpoint::ObjectUpload::Handler on_end,
-                                    std::function<bool()> is_urgent = std::false_type());
+                                    checkpoint::ReplicaRange replica_range, checkpoint::UploadPolicy policy,
+                                    checkpoint::ObjectUpload::Handler on_end);
   /// Waits for absent holders if the live ones lack a block.
   [[nodiscard]] Handle load_object(const Uid& program, const StoredObject& object, LoadHandler on_end);
   [[nodiscard]] Handle find_manifest(const Uid& program, checkpoint::ManifestSearch::Handler on_end);
+  [[nodiscard]] Handle find_shard_manifests(ShardId shard, checkpoint::ManifestSearch::Handler on_end);
+  [[nodiscard]] Handle remove_program(const Uid& program, std::set<SiteId> holders, Callback on_end);
 
   /// `handler` may answer with send_retention(). It runs only if the local view is as new as the holder's.
   void set_retention_handler(RetentionHandler handler) { retention_handler_ = std::move(handler); }
@@ -41,10 +44,10 @@ class CheckpointStore {
     context_.send_payload(holder, program, std::move(reply));
   }
 
-  /// A leaving site that has nothing else to hand over polls this. Returns whether no checkpoint depends on its files,
-  /// or kMaxHandoverTime has passed.
-  bool poll_handover();
-  static constexpr Duration kMaxHandoverTime = std::chrono::seconds(2);
+  /// A leaving site polls this, and from then on stores no new object. Returns whether it may exit. An object that
+  /// another active site has too prolongs the leave to at most kMaxOptionalHandoverTime.
+  bool poll_handover(bool has_no_replicas);
+  static constexpr Duration kMaxOptionalHandoverTime = std::chrono::seconds(2);
 
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
   /// together delay a move by at most kMaxMoveDelay.
@@ -61,17 +64,17 @@ class CheckpointStore {
   void serve_block(SiteId requester, const Uid& program, const BlockId& block);
   void send_retention_query(const Uid& program);
   void schedule_retention_queries();
-  void release_removed_programs();
+  void send_shard_manifests(SiteId receiver, ShardId shard);
 
   checkpoint::SiteContext context_;
   ReplicaScanner scan_replica_;
   RetentionHandler retention_handler_;
   std::map<Uid, checkpoint::ProgramFiles> programs_;
   std::map<ReceiverKey, checkpoint::ObjectReceiver> receivers_;
-  std::set<Uid> relocated_programs_;
+  Uid last_queried_result_;
   std::map<ShardId, TimePoint> move_due_times_;
-  std::set<Uid> handed_over_programs_;
-  std::optional<TimePoint> handover_deadline_;
+  std::optional<checkpoint::FileHandover> handover_;
+  TimePoint handover_start_time_;
   TimePoint handover_query_time_ = TimePoint::min();
   Timer retention_timer_{context_.platform.loop};
 };

@@ -25,6 +25,22 @@ FailureDomains list_domains(const View& view, const auto& sites) {
   return domains;
 }
 
+/// Returns the active site with the least rank, or null.
+const SiteInfo* find_best_site(const View& view, const auto& is_excluded, const auto& rank_site) {
+  const SiteInfo* best = nullptr;
+  for (const auto& [site, info] : view.sites) {
+    if (info.state == SiteState::kActive && !is_excluded(site) &&
+        (best == nullptr || rank_site(info) < rank_site(*best))) {
+      best = &info;
+    }
+  }
+  return best;
+}
+
+auto rank_extra_domain(const FailureDomains& used, const SiteInfo& info) {
+  return std::pair(used.zones.size() == 1 && used.zones.contains(info.zone), used.hosts.contains(info.get_host()));
+}
+
 }  // namespace
 
 SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const std::vector<SiteId>& holders,
@@ -37,14 +53,34 @@ SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const s
     return std::tuple(needs_other_zone && used.zones.contains(info.zone), used.hosts.contains(info.get_host()),
                       site != local_site && site != backup_site, site - local_site);
   };
-  const SiteInfo* best = nullptr;
-  for (const auto& [site, info] : view.sites) {
-    if (info.state == SiteState::kActive && !excluded_sites.contains(site) &&
-        (best == nullptr || rank_site(info) < rank_site(*best))) {
-      best = &info;
-    }
-  }
+  const SiteInfo* best = find_best_site(
+      view, [&](SiteId site) { return excluded_sites.contains(site); }, rank_site);
   return best == nullptr ? kNoSite : best->process.site;
+}
+
+SiteId select_extra_holder(const View& view, const ExtraCopy& copy, const std::set<SiteId>& excluded_sites) {
+  const FailureDomains used = list_domains(view, copy.other_holders);
+  const SiteInfo* best = find_best_site(
+      view,
+      [&](SiteId site) { return excluded_sites.contains(site) || std::ranges::count(copy.other_holders, site) > 0; },
+      [&](const SiteInfo& info) {
+        return std::tuple(rank_extra_domain(used, info), copy.prefers_always_on && !info.is_always_on,
+                          derive_uid({copy.seed, info.process.site}, 0).low);
+      });
+  return best == nullptr ? kNoSite : best->process.site;
+}
+
+bool lacks_extra_copy(const View& view, const ExtraCopy& copy, const std::vector<SiteId>& holders) {
+  const FailureDomains used = list_domains(view, copy.other_holders);
+  const auto is_other_holder = [&](SiteId site) { return std::ranges::count(copy.other_holders, site) > 0; };
+  const auto is_useful = [&](SiteId site) { return is_site_active(view, site) && !is_other_holder(site); };
+  const auto rank_site = [&](const SiteInfo& info) { return rank_extra_domain(used, info); };
+  const auto holder = std::ranges::find_if(holders, is_useful);
+  if (holder != holders.end() && rank_site(view.sites.at(*holder)) == std::pair(false, false)) {
+    return false;
+  }
+  const SiteInfo* best = find_best_site(view, is_other_holder, rank_site);
+  return best != nullptr && (holder == holders.end() || rank_site(*best) < rank_site(view.sites.at(*holder)));
 }
 
 bool lacks_copies(const View& view, const StoredObject& object) {

@@ -10,6 +10,19 @@ namespace neap::checkpoint {
 SiteId select_holder(const View& view, ShardId shard, SiteId local_site, const std::vector<SiteId>& holders,
                      const std::set<SiteId>& excluded_sites);
 
+/// How a single further copy of an object is placed.
+struct ExtraCopy {
+  std::vector<SiteId> other_holders;
+  uint64_t seed = 0;  ///< Spreads the copies over the sites, in no relation to the order in which sites leave.
+  bool prefers_always_on = false;
+};
+
+/// As select_holder(), for an extra copy.
+SiteId select_extra_holder(const View& view, const ExtraCopy& copy, const std::set<SiteId>& excluded_sites);
+
+/// Returns whether select_extra_holder() would now find a site, host or zone that none of `holders` adds.
+bool lacks_extra_copy(const View& view, const ExtraCopy& copy, const std::vector<SiteId>& holders);
+
 /// Returns whether the live copies of `object` are on fewer sites, hosts or zones than select_holder() would give it
 /// now.
 bool lacks_copies(const View& view, const StoredObject& object);

@@ -16,12 +16,16 @@ struct CheckpointIntervals {
   Duration base_loss;
   /// 1 s: the resolution of a program's schedule, and its shortest interval.
   Duration tick_interval = base_loss / 60;
-  /// 10 s: a shorter program pays nothing, and a longer one soon has a third copy of its record and inputs.
+  /// 10 s: a shorter program takes no checkpoint, and needs no entry in the view.
   Duration first_checkpoint_delay = base_loss / 6;
   /// 5 s: about what any rollback costs, and so the shortest wait for an absent machine.
   Duration min_wait = base_loss / 12;
   /// 10 s: the programs of an unavailable catalog shard take no checkpoints, and would soon exceed their loss bound.
   Duration relocation_delay = base_loss / 6;
+  /// 30 s: an outcome is published after this long even if its third copy is still incomplete.
+  Duration max_result_delay = base_loss / 2;
+  /// 30 s: a leaver waits this long for a checkpoint that is being stored, and that would replace its files.
+  Duration max_handover_delay = base_loss / 2;
   /// 5 s: obsolete files remain for this long.
   Duration retention_query_interval = base_loss / 12;
 };

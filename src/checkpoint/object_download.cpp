@@ -48,9 +48,19 @@ void ObjectDownload::request_block(const BlockId& block) {
     }
     may_exist |= info != nullptr && !info->is_replaced;
   }
-  if (!may_exist) {
+  if (const SiteId site = may_have_moved() ? find_unasked_site() : kNoSite; site != kNoSite) {
+    object_.holders.insert(object_.holders.begin(), site);
+    request.handle = get_context().block_window.request_block({site, get_program(), block});
+  } else if (!may_exist) {
     end_download(false);
   }
+}
+
+SiteId ObjectDownload::find_unasked_site() const {
+  const std::set holders(object_.holders.begin(), object_.holders.end());
+  const auto entry = std::ranges::find_if(
+      get_view().sites, [&](const auto& site) { return site.second.is_live() && !holders.contains(site.first); });
+  return entry == get_view().sites.end() ? kNoSite : entry->first;
 }
 
 bool ObjectDownload::is_waiting_for_source() const {
@@ -67,7 +77,10 @@ void ObjectDownload::start_timeout(Duration timeout) {
       return;
     }
     // Requests to a live holder may only be slow, and each further holder sends the blocks again.
-    start_timeout(object_.count_live_holders(get_view()) == 0 ? kMinTimeout : std::min(2 * timeout, kMaxTimeout));
+    const bool is_requested = std::ranges::any_of(object_.holders, [this](SiteId site) {
+      return get_view().is_site_live(site) && !requests_.begin()->second.lacking_sites.contains(site);
+    });
+    start_timeout(is_requested ? std::min(2 * timeout, kMaxTimeout) : kMinTimeout);
     std::ranges::rotate(object_.holders, object_.holders.begin() + 1);
     for (const auto& [block, request] : requests_) {
       request_block(block);

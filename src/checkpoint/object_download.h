@@ -16,6 +16,8 @@ class ObjectDownload : public Transfer {
   void handle_payload(SiteId sender, const Payload& payload) override;
 
  protected:
+  /// Returns whether to ask all other live sites for a block that no holder can send.
+  virtual bool may_have_moved() const { return false; }
   virtual bool is_block_needed(const BlockId& /*block*/) { return true; }
   virtual std::optional<Buffer> take_local_block(const BlockId& /*block*/) { return std::nullopt; }
   /// The block stays in the window until finish_block() is called, which may be inside this call.
@@ -38,6 +40,8 @@ class ObjectDownload : public Transfer {
 
   void fill_window();
   void request_block(const BlockId& block);
+  /// Returns a live site that is not among the holders, or kNoSite.
+  SiteId find_unasked_site() const;
   void accept_block(const BlockId& block, const Buffer& contents);
   void start_timeout(Duration timeout);
 

@@ -1,5 +1,5 @@
 #include "checkpoint/object_upload.h"
-#include "checkpoint/holder_selection.h"
+
 #include "replication/shard_health.h"
 
 namespace neap::checkpoint {
@@ -13,7 +13,12 @@ constexpr Duration kStallTimeout = 10s;
 constexpr Duration kLinkStallTimeout = 60s;
 constexpr Duration kSubstitutionDelay = 8s;
 constexpr Duration kMaxPause = 20s;
+constexpr Duration kMaxUrgentPause = 5s;
+/// An object of this size does not delay a repair.
+constexpr uint64_t kMaxUnpausedBytes = uint64_t{1} << 20U;
 constexpr size_t kMinCopyCount = 2;
+/// If so many sites refuse an extra copy, the cause is probably here.
+constexpr size_t kMaxExtraCopyAttemptCount = 8;
 
 bool is_copying_large_shard(const View& view, SiteId site, bool counts_leaves) {
   const auto is_leaving = [&](const ProcessId& replica) {
@@ -33,20 +38,32 @@ bool is_copying_large_shard(const View& view, SiteId site, bool counts_leaves) {
 
 }  // namespace
 
-ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, const Message& contents, ObjectLabel label,
-                           ReplicaRange replica_range, Handler on_end, std::function<bool()> is_urgent)
+ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, BlockMap blocks, StoreRequest request,
+                           UploadPolicy policy, Handler on_end)
     : Transfer(context, program),
-      request_{split_object(contents, blocks_), label, std::move(replica_range)},
+      blocks_(std::move(blocks)),
+      request_(std::move(request)),
       on_end_(std::move(on_end)),
       substitution_time_(get_platform().loop.get_time() + kSubstitutionDelay),
-      is_urgent_(std::move(is_urgent)) {
+      policy_(std::move(policy)) {
+  uint64_t byte_count = 0;
+  for (const auto& [block, contents] : blocks_) {
+    byte_count += block.byte_count;
+  }
+  if (byte_count <= kMaxUnpausedBytes) {
+    policy_.is_urgent = nullptr;
+  }
   poll_holders();
 }
 
 bool ObjectUpload::is_paused(SiteId holder) const {
-  return holder != get_local_site() && get_platform().loop.get_time() - start_time_ < kMaxPause &&
-         (is_copying_large_shard(get_view(), get_local_site(), !is_urgent_()) ||
-          is_copying_large_shard(get_view(), holder, !is_urgent_()));
+  if (holder == get_local_site() || !policy_.is_urgent) {
+    return false;
+  }
+  const bool is_urgent = policy_.is_urgent();
+  return get_platform().loop.get_time() - start_time_ < (is_urgent ? kMaxUrgentPause : kMaxPause) &&
+         (is_copying_large_shard(get_view(), get_local_site(), !is_urgent) ||
+          is_copying_large_shard(get_view(), holder, !is_urgent));
 }
 
 bool ObjectUpload::is_stalled(const Progress& progress) const {
@@ -83,7 +100,7 @@ void ObjectUpload::poll_holders() {
     }
   }
   // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
-  if (unfinished_holders_.size() == 1 && holders_.size() == StoredObject::kCopyCount &&
+  if (unfinished_holders_.size() == 1 && holders_.size() == copy_count_ && !request_.is_handover &&
       get_platform().loop.get_time() > deferral_time_ + 2 * kPollInterval &&
       get_platform().loop.get_time() >= substitution_time_) {
     substitution_time_ = TimePoint::max();
@@ -101,9 +118,10 @@ void ObjectUpload::drop_holder(SiteId site) {
 }
 
 bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
-  const SiteId site =
-      select_holder(get_view(), request_.replica_range.shard, get_local_site(), other_holders, asked_sites_);
-  if (site == kNoSite) {
+  const SiteId site = policy_.extra_copy ? select_extra_holder(get_view(), *policy_.extra_copy, asked_sites_)
+                                         : select_holder(get_view(), request_.replica_range.shard, get_local_site(),
+                                                         other_holders, asked_sites_);
+  if (site == kNoSite || (policy_.extra_copy && asked_sites_.size() >= kMaxExtraCopyAttemptCount)) {
     return false;
   }
   asked_sites_.insert(site);
@@ -114,15 +132,16 @@ bool ObjectUpload::add_holder(const std::vector<SiteId>& other_holders) {
 }
 
 void ObjectUpload::add_holders() {
-  while (holders_.size() < StoredObject::kCopyCount && add_holder(holders_)) {
+  while (holders_.size() < copy_count_ && add_holder(holders_)) {
   }
-  if (holders_.size() > StoredObject::kCopyCount && unfinished_holders_.size() == 1) {
+  if (holders_.size() > copy_count_ && unfinished_holders_.size() == 1) {
     drop_holder(unfinished_holders_.begin()->first);
   }
   if (unfinished_holders_.empty()) {
     timer_.start({}, [this] {
-      std::exchange(on_end_, nullptr)(
-          holders_.size() >= kMinCopyCount ? std::optional(StoredObject{request_.root, holders_}) : std::nullopt);
+      std::exchange(on_end_, nullptr)(holders_.size() >= std::min(copy_count_, kMinCopyCount)
+                                          ? std::optional(StoredObject{request_.root, holders_})
+                                          : std::nullopt);
     });
   }
 }

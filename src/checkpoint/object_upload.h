@@ -1,25 +1,35 @@
 #pragma once
 
+#include "checkpoint/holder_selection.h"
 #include "checkpoint/object_blocks.h"
 #include "checkpoint/transfer.h"
 
 namespace neap::checkpoint {
 
-/// Has an object stored by StoredObject::kCopyCount sites, and replaces those that fail, refuse or stall.
+struct UploadPolicy {
+  /// Returns whether a deadline is near. If it is null, the upload never pauses.
+  std::function<bool()> is_urgent;
+  /// If set, one site stores the object, and not StoredObject::kCopyCount.
+  std::optional<ExtraCopy> extra_copy;
+};
+
+/// Has an object stored by other sites, and replaces those that fail, refuse or stall.
 ///
-/// It pauses while either end copies a large shard after a failure or, unless the upload is urgent, for a leave.
-/// Sharing the link would prolong the time in which one more crash loses that shard.
+/// It pauses for a limited time while either end copies a large shard after a failure or, unless the upload is urgent,
+/// for a leave. Sharing the link would prolong the time in which one more crash loses that shard.
 class ObjectUpload final : public Transfer {
  public:
-  /// `object` is empty if fewer than two sites have stored it, or if the contents are damaged. The handler may destroy
-  /// the upload.
+  /// `object` is empty if fewer than two sites, or none for an extra copy, have stored it, or if the contents are
+  /// damaged. The handler may destroy the upload.
   using Handler = absl::AnyInvocable<void(std::optional<StoredObject> object)>;
 
-  ObjectUpload(SiteContext& context, const Uid& program, const Message& contents, ObjectLabel label,
-               ReplicaRange replica_range, Handler on_end, std::function<bool()> is_urgent);
+  /// The blocks of the object that are not in `blocks` are in the files of this site.
+  ObjectUpload(SiteContext& context, const Uid& program, BlockMap blocks, StoreRequest request, UploadPolicy policy,
+               Handler on_end);
 
   void handle_payload(SiteId sender, const Payload& payload) override;
   bool serve_block(SiteId requester, const BlockId& block) override;
+  std::set<SiteId> list_receivers() const override { return asked_sites_; }
 
  private:
   struct Progress {
@@ -41,7 +51,8 @@ class ObjectUpload final : public Transfer {
   StoreRequest request_;
   Handler on_end_;
   TimePoint substitution_time_;
-  std::function<bool()> is_urgent_;
+  UploadPolicy policy_;
+  size_t copy_count_ = policy_.extra_copy ? 1 : StoredObject::kCopyCount;
   TimePoint start_time_ = get_platform().loop.get_time();
   TimePoint deferral_time_ = TimePoint::min();  ///< Of the last request that arrived during a pause.
   std::vector<SiteId> holders_;

@@ -77,6 +77,17 @@ void ProgramFiles::add_object(const BlockId& root, ObjectLabel label, const Obje
   files_.write_file(format_name(root, label), encode(index).header, std::move(on_written));
 }
 
+std::map<BlockId, ProgramFiles::ObjectInfo> ProgramFiles::list_objects() const {
+  std::map<BlockId, ObjectInfo> infos;
+  for (const auto& [key, object] : objects_) {
+    ObjectInfo& info = infos[key.second] = {{key.first, object.is_manifest}};
+    for (const BlockId& block : object.blocks) {
+      info.byte_count += block.byte_count;
+    }
+  }
+  return infos;
+}
+
 ManifestReply ProgramFiles::find_newest_manifest() const {
   ManifestReply newest;
   for (const auto& [key, object] : objects_) {
@@ -86,10 +97,12 @@ ManifestReply ProgramFiles::find_newest_manifest() const {
 }
 
 void ProgramFiles::remove_unretained_files(const RetentionReply& retention) {
+  retention_ = retention;
   std::set<BlockId> used_blocks;
   std::erase_if(objects_, [&](const auto& entry) {
     const auto& [number, root] = entry.first;
-    if (number < retention.min_open_number && !retention.roots.contains(root)) {
+    if (number < retention.min_open_number && !retention.retained_objects.contains(root) &&
+        (!retention.queried_roots || retention.queried_roots->contains(root))) {
       files_.remove_file(format_name(root, ObjectLabel{number, entry.second.is_manifest}));
       return true;
     }

@@ -25,6 +25,11 @@ class ProgramFiles {
   /// No block is removed while one exists.
   using BlockLease = std::shared_ptr<const void>;
 
+  struct ObjectInfo {
+    ObjectLabel label;
+    uint64_t byte_count = 0;
+  };
+
   ProgramFiles(FileStore& files, const Uid& program) : files_(files), program_(program) {}
   ProgramFiles(const ProgramFiles&) = delete;
   ProgramFiles& operator=(const ProgramFiles&) = delete;
@@ -42,8 +47,12 @@ class ProgramFiles {
   void read_block(const BlockId& block, FileStore::ReadHandler on_read);
   /// All blocks of `index` and `root` have been written.
   void add_object(const BlockId& root, ObjectLabel label, const ObjectIndex& index, FileStore::WriteHandler on_written);
+  /// Returns each root, with its newest label.
+  std::map<BlockId, ObjectInfo> list_objects() const;
   ManifestReply find_newest_manifest() const;
   void remove_unretained_files(const RetentionReply& retention);
+  /// Returns the last argument of remove_unretained_files().
+  const RetentionReply& get_retention() const { return retention_; }
 
  private:
   struct Object {
@@ -58,6 +67,7 @@ class ProgramFiles {
   Uid program_;
   std::set<BlockId> blocks_;
   std::map<ObjectKey, Object> objects_;
+  RetentionReply retention_;
   BlockLease lease_ = std::make_shared<bool>();
 };
 

@@ -26,6 +26,7 @@ struct StoreRequest {
   BlockId root;
   ObjectLabel label;
   ReplicaRange replica_range;
+  bool is_handover = false;  ///< The sender leaves, so a site that already has the object refuses it.
 };
 
 struct StoreReply {
@@ -50,24 +51,29 @@ struct BlockReply {
 /// Answered with BlockNotQueued, unless the reply to the request for `block` has yet to be sent.
 struct BlockProbe {
   BlockId block;
+  uint64_t request_number = 0;
 };
 
 /// No BlockReply follows unless the request is repeated.
 struct BlockNotQueued {
   BlockId block;
+  uint64_t request_number = 0;  ///< Of the probe that it answers, or 0. A later request is not affected.
 };
 
 /// To the primary of the program's catalog shard.
 struct RetentionQuery {
   uint64_t view_number = 0;
+  std::set<BlockId> roots;  ///< Of the sender's objects.
 };
 
-/// The holder keeps `roots`, and the objects whose number is at least `min_open_number`. No other is ever needed again,
-/// so a late reply is harmless.
+/// The holder keeps `retained_objects`, and the objects whose number is at least `min_open_number`.
 struct RetentionReply {
   uint64_t min_open_number = UINT64_MAX;
-  std::set<BlockId> roots;
-  bool permits_leave = true;  ///< The holder is leaving, and each of `roots` is also on an active site.
+  std::map<BlockId, std::vector<SiteId>> retained_objects;  ///< The holders of each root.
+  /// If set, the reply says nothing about other objects, which a leaver may have handed over since the query.
+  std::optional<std::set<BlockId>> queried_roots;
+  bool is_being_replaced = false;  ///< A checkpoint is being stored.
+  bool is_result = false;          ///< The program has ended, and its catalog shard can store the object again.
 };
 
 struct ManifestQuery {};
@@ -78,8 +84,20 @@ struct ManifestReply {
   BlockId root;
 };
 
-using Payload = std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply,
-                             ManifestQuery, ManifestReply, BlockProbe, BlockNotQueued>;
+/// Asks for the newest manifests of all programs whose home is `shard`.
+struct ShardManifestQuery {
+  ShardId shard = kNoShard;
+  uint64_t view_number = 0;
+};
+
+struct ShardManifestReply {
+  ShardId shard = kNoShard;
+  std::map<Uid, ManifestReply> manifests;
+};
+
+using Payload =
+    std::variant<StoreRequest, StoreReply, BlockRequest, BlockReply, RetentionQuery, RetentionReply, ManifestQuery,
+                 ManifestReply, BlockProbe, BlockNotQueued, ShardManifestQuery, ShardManifestReply>;
 
 struct Envelope {
   Uid program;

@@ -12,6 +12,10 @@ struct BlockId {
   auto operator<=>(const BlockId&) const = default;
 };
 
+inline bool is_site_active(const View& view, SiteId site) {
+  return view.sites.contains(site) && view.sites.at(site).state == SiteState::kActive;
+}
+
 /// An immutable value on the disks of several sites: see checkpoint_store.h.
 struct StoredObject {
   /// So many copies survive the loss of any two machines.

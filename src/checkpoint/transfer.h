@@ -38,6 +38,8 @@ class Transfer {
   virtual void handle_payload(SiteId sender, const Payload& payload) = 0;
   /// Returns whether this transfer answers the request.
   virtual bool serve_block(SiteId /*requester*/, const BlockId& /*block*/) { return false; }
+  /// Returns the sites that may get files from this transfer.
+  virtual std::set<SiteId> list_receivers() const { return {}; }
 
  protected:
   SiteContext& get_context() const { return context_; }

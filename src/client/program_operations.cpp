@@ -179,6 +179,7 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
                         0);
   creation.finish_uploads();
   catalog::StartProgram start{program};
+  const TimePoint upload_start_time = channel.get_time();
   try {
     upload_inputs(channel, program, module_code, submission.inputs);
     WorkDeclaration work = declare_work ? declare_work() : WorkDeclaration{};
@@ -191,8 +192,11 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
     discard_submission(channel, program);
     throw;
   }
+  // The third copy of the inputs takes about as long as the first.
+  const Duration copy_time = channel.get_time() - upload_start_time;
+  start.max_wait_ms = std::min<int64_t>((channel.get_default_timeout() / 2 + copy_time) / milliseconds(1), INT32_MAX);
   try {
-    channel.run_request<catalog::ProgramStatus>(start);
+    await_success(channel.start_timed_request(start, channel.get_default_timeout() + copy_time));
   } catch (const ClientError& error) {
     // The request may have been repeated after the program had run, and its record was removed or lost.
     const bool is_record_gone = error.get_code() == Code::kNotFound || error.get_code() == Code::kLost;

@@ -3,6 +3,7 @@
 // That is the shard of the program's id, unless it was relocated: another shard has taken it over from its checkpoint,
 // and then has all its inputs too. A program has an entry in the view before its first checkpoint, and publishes its
 // outcome only after closing the entry. Both that and a relocation are a compare-and-swap, so at most one of them wins.
+// The closed entry of a relocated program stays until the program is removed and every catalog shard knows that.
 #pragma once
 
 #include "membership/view.h"
@@ -31,9 +32,17 @@ inline ShardId get_home_shard(const View& view, const Uid& program) {
   return follow_relocation(view, program, get_catalog_shard(program));
 }
 
-/// While this holds, a leaving site may have the last copy of a checkpoint, so it stays until it announces kOffline.
-inline bool has_checkpointed_program(const View& view) {
-  return std::ranges::any_of(*view.program_homes, [](const auto& entry) { return entry.second.is_running; });
+inline bool has_live_replica(const View& view, const ShardConfig& config) {
+  return view.is_site_live(config.primary.site) || view.is_site_live(config.backup.site);
+}
+
+/// While this holds, a leaving site may have files that no catalog shard can store again, so it stays until it
+/// announces kOffline.
+inline bool needs_file_handover(const View& view) {
+  return std::ranges::any_of(*view.program_homes, [](const auto& entry) { return entry.second.is_running; }) ||
+         std::any_of(view.shards.begin(), view.shards.upper_bound(kCatalogShardCount), [&view](const auto& entry) {
+           return entry.second.epoch > 0 && !has_live_replica(view, entry.second);
+         });
 }
 
 }  // namespace neap

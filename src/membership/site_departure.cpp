@@ -74,7 +74,7 @@ bool SiteDeparture::is_leave_blocked() const {
 bool SiteDeparture::awaits_checkpoint_handover() const {
   const ProcessId& process = replica_.get_process();
   return view_.has_process(process) && view_.sites.at(process.site).state == SiteState::kLeaving &&
-         has_checkpointed_program(view_) && count_replicas() == 0 &&
+         needs_file_handover(view_) && count_replicas() == 0 &&
          (!view_.is_voter(process.site) || plan_voter_change(view_) == VoterChange{});
 }
 

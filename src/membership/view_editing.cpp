@@ -241,7 +241,7 @@ void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, boo
       replica_sites.insert(lender.site);
     }
   }
-  const bool releases_leavers = !has_checkpointed_program(draft);
+  const bool releases_leavers = !needs_file_handover(draft);
   std::erase_if(draft.sites, [&](const auto& entry) {
     const auto& [site, info] = entry;
     const bool has_ended = (releases_leavers && info.state == SiteState::kLeaving) ||

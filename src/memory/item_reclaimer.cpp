@@ -65,6 +65,16 @@ void ItemReclaimer::forget_program(const ProgramUid& program) {
   }
 }
 
+std::set<ProgramUid> ItemReclaimer::list_input_programs() {
+  std::set<ProgramUid> programs;
+  for (const ItemId& id : entries_.list_ids()) {
+    if (id.kind == ItemKind::kInput) {
+      programs.insert({id.high, id.low});
+    }
+  }
+  return programs;
+}
+
 void ItemReclaimer::set_has_programs(bool has_programs) {
   has_programs_ = has_programs;
   if (!has_programs) {

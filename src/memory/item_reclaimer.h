@@ -27,6 +27,7 @@ class ItemReclaimer {
   void forget_lost_shards();
   /// Drops the inputs and depth marks of a program that has ended here, and evicts unused copies of named items.
   void forget_program(const ProgramUid& program);
+  std::set<ProgramUid> list_input_programs();
   /// A work shard with no program gives back each named item or copy that it has, or that it receives late.
   void set_has_programs(bool has_programs);
   /// Gives back a scheduled item or copy if the shard has no program.

@@ -261,11 +261,25 @@ struct PartLoadReport {
   bool is_loaded = false;  ///< Otherwise the part is gone.
 };
 
+/// From the last home of a removed program to every catalog shard, which drops an older record and answers.
+struct RelocationEnd {
+  ProgramUid program;
+  uint64_t relocation_count = 0;
+  bool is_answer = false;
+};
+
+/// From a catalog shard with inputs of `program` to its home, which answers only if they will never be needed.
+struct InputsCheck {
+  ProgramUid program;
+  bool is_answer = false;
+};
+
 /// A bare ItemMessage concerns a shared item.
-using ShardMessage = std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure,
-                                  NameRegistration, AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped,
-                                  ProgramEnd, ChunkDeletion, AttemptLoss, CutRequest, CutReport, PartReport,
-                                  InputsRequest, InputsReport, PartLoadRequest, PartLoadReport, AttemptFilter>;
+using ShardMessage =
+    std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
+                 AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
+                 AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, PartLoadRequest,
+                 PartLoadReport, AttemptFilter, RelocationEnd, InputsCheck>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

@@ -102,12 +102,13 @@ class SiteEngine final : public Engine {
                               : serving_executor_.handle_message(sender, std::move(envelope));
     });
     if (checkpoint_store != nullptr) {
-      checkpoint_store->set_retention_handler([this](SiteId holder, const ProgramUid& program) {
-        if (const auto home = catalog_shards_.find(get_home_shard(membership_.get_view(), program));
-            home != catalog_shards_.end()) {
-          home->second->answer_retention_query(holder, program);
-        }
-      });
+      checkpoint_store->set_retention_handler(
+          [this](SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots) {
+            if (const auto home = catalog_shards_.find(get_home_shard(membership_.get_view(), program));
+                home != catalog_shards_.end()) {
+              home->second->answer_retention_query(holder, program, roots);
+            }
+          });
     }
     messenger.add_interruption_handler([this](SiteId peer) {
       thief_.handle_interruption(peer);

@@ -93,8 +93,8 @@ void Site::set_disk_stalled(bool is_stalled) {
 }
 
 void Site::poll_leave() {
-  if (membership_service_.is_leave_blocked() ||
-      (membership_service_.awaits_checkpoint_handover() && checkpoint_store_.poll_handover())) {
+  if (checkpoint_store_.poll_handover(membership_service_.awaits_checkpoint_handover()) ||
+      membership_service_.is_leave_blocked()) {
     close_replicas();
   } else {
     leave_timer_.start(kLeavePollInterval, [this] { poll_leave(); });

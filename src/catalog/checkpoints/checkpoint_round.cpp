@@ -29,11 +29,7 @@ void CheckpointRound::add_receiver(ShardId shard) {
   add_participant(shard);
 }
 
-void CheckpointRound::add_input_shard(ShardId shard) {
-  if (const View& view = services_.get_view(); !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
-    send_request(shard);
-  }
-}
+void CheckpointRound::add_input_shard(ShardId shard) { send_request(shard); }
 
 void CheckpointRound::handle_report(ShardId sender, const CutReport& report) {
   if (is_cut_complete_ || !awaited_epochs_.contains(sender)) {

@@ -20,6 +20,15 @@ class CheckpointRound {
   CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, CutId cut,
                   const ShardCounts& base_counts, bool is_urgent);
 
+  /// A round with no cut, which stores only inputs.
+  CheckpointRound(const CheckpointServices& services, const AttemptId& attempt, uint64_t number)
+      : services_(services),
+        attempt_(attempt),
+        cut_{number, false},
+        is_urgent_(false),
+        is_cut_complete_(true),
+        has_cut_(false) {}
+
   void add_participant(ShardId shard);
   /// Notes that `shard` may have been sent a message after the cut.
   void add_receiver(ShardId shard);
@@ -33,6 +42,7 @@ class CheckpointRound {
   CutId get_cut() const { return cut_; }
   TimePoint get_start_time() const { return start_time_; }
   bool is_urgent() const { return is_urgent_; }
+  bool has_cut() const { return has_cut_; }
   bool has_failed() const { return has_failed_; }
   bool is_finished() const { return is_cut_complete_ && awaited_epochs_.empty(); }
 
@@ -62,6 +72,7 @@ class CheckpointRound {
   std::map<ShardId, std::optional<StoredObject>> inputs_;
   size_t participant_count_ = 0;
   bool is_cut_complete_ = false;
+  bool has_cut_ = true;
   bool has_failed_ = false;
 };
 

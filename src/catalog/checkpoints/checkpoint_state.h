@@ -46,6 +46,9 @@ struct CheckpointState {
   uint32_t resumed_attempt_count = 0;
   /// If not 0, it shortens the interval after a rollback. It doubles with each checkpoint.
   int64_t max_interval_ns = 0;
+
+  AppendedField<bool> has_result;      ///< `manifest` has the outcome and the whole output.
+  AppendedField<int64_t> end_unix_ms;  ///< When the outcome was decided, or 0.
 };
 
 struct StoredInput {
@@ -53,7 +56,8 @@ struct StoredInput {
   Buffer value;
 };
 
-/// The root of a checkpoint: with the objects that it names, enough to resume a program whose catalog shard is gone.
+/// With the objects that it names, enough to resume a program whose catalog shard is gone: from its start, from a
+/// checkpoint, or from its result.
 struct ProgramManifest {
   Message record;  ///< An encoded ProgramCoordinator::Record.
   std::vector<AttemptOutput> outputs;

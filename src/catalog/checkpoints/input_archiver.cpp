@@ -33,9 +33,9 @@ void InputArchiver::handle_request(ShardId sender, const InputsRequest& request)
   if (inputs.empty()) {
     return send_report(std::nullopt);
   }
-  uploads_[program] = {request.number,
-                       services_.store->store_object(program, contents, {request.number},
-                                                     {services_.shard.get_id(), key_prefix}, send_report)};
+  uploads_[program] = {request.number, services_.store->store_object(program, contents, {request.number},
+                                                                     {services_.shard.get_id(), key_prefix},
+                                                                     {std::true_type()}, send_report)};
   services_.platform.reach_fault_point("checkpoint.inputs_requested");
 }
 

@@ -11,6 +11,7 @@ class InputArchiver {
   InputArchiver(const CheckpointServices& services, ItemSpace& items) : services_(services), items_(items) {}
 
   void handle_request(ShardId sender, const InputsRequest& request);
+  void cancel_upload(const ProgramUid& program) { uploads_.erase(program); }
 
  private:
   CheckpointServices services_;

@@ -33,6 +33,7 @@ void ProgramAdopter::handle_view_change() {
     const bool is_current = home == adoption.home && (adoption.is_proposed || should_adopt(program, adoption.home));
     entry = is_current ? std::next(entry) : adoptions_.erase(entry);
   }
+  std::erase_if(informed_shards_, [&view](const auto& entry) { return !find_program_home(view, entry.first); });
   const CheckpointIntervals intervals = services_.get_intervals();
   for (const auto& [program, home] : *view.program_homes) {
     const bool is_local = home.shard == services_.shard.get_id();
@@ -43,11 +44,30 @@ void ProgramAdopter::handle_view_change() {
         start_adoption(program, adoption);
       }
     } else if (is_local && (host_.get_presence(program) == Presence::kRemoved ||
-                            host_.get_presence(program) == Presence::kUnknown)) {
-      services_.propose_home(program, home, std::nullopt);
+                            (host_.get_presence(program) == Presence::kUnknown && !host_.is_restoring_programs()))) {
+      remove_home(program, home);
     }
     if (((is_local && home.is_running) || !adoptions_.empty()) && !timer_.is_pending()) {
       timer_.start(intervals.tick_interval, [this] { handle_view_change(); });
+    }
+  }
+}
+
+void ProgramAdopter::remove_home(const ProgramUid& program, const ProgramHome& home) {
+  const auto [entry, is_new] = informed_shards_.try_emplace(program);
+  for (ShardId shard = 1; is_new && shard <= kCatalogShardCount; ++shard) {
+    services_.shard.send_message(shard, encode_shard_message(RelocationEnd{program, home.relocation_count}));
+  }
+  if (entry->second.size() == kCatalogShardCount) {
+    services_.propose_home(program, home, std::nullopt);
+  }
+}
+
+void ProgramAdopter::handle_answer(ShardId sender, const RelocationEnd& answer) {
+  if (const auto entry = informed_shards_.find(answer.program); entry != informed_shards_.end()) {
+    entry->second.insert(sender);
+    if (entry->second.size() == kCatalogShardCount) {
+      handle_view_change();
     }
   }
 }
@@ -66,9 +86,10 @@ void ProgramAdopter::start_adoption(const ProgramUid& program, Adoption& adoptio
     adoption.manifest = host_.make_manifest(program);
     return load_inputs(program, adoption, kNoShard);
   }
-  adoption.transfer =
-      services_.store->find_manifest(program, [this, program, &adoption](std::optional<StoredObject> manifest) {
-        manifest ? load_manifest(program, adoption, *manifest) : fail_adoption(program, adoption);
+  adoption.transfer = services_.store->find_manifest(
+      program, [this, program, &adoption](const checkpoint::ManifestSearch::Manifests& manifests) {
+        manifests.contains(program) ? load_manifest(program, adoption, manifests.at(program))
+                                    : fail_adoption(program, adoption);
       });
 }
 
@@ -79,18 +100,25 @@ void ProgramAdopter::load_manifest(const ProgramUid& program, Adoption& adoption
           return fail_adoption(program, adoption);
         }
         adoption.manifest = decode<ProgramManifest>(*contents);
-        adoption.manifest.state.manifest = manifest;
+        CheckpointState& state = adoption.manifest.state;
+        state.manifest = manifest;
+        if (*state.has_result && state.last_cut_number < adoption.home.min_checkpoint_number) {
+          // A former home stored it behind a partition, and a later one has learned of a wrong result.
+          *state.has_result = false;
+          *state.end_unix_ms = 0;
+          state.manifest.reset();
+        }
         load_inputs(program, adoption, kNoShard);
       });
 }
 
 void ProgramAdopter::load_inputs(const ProgramUid& program, Adoption& adoption, ShardId previous_shard) {
   const CheckpointState& state = adoption.manifest.state;
-  if (state.archived_shards.size() < kCatalogShardCount) {
+  if (!*state.has_result && state.archived_shards.size() < kCatalogShardCount) {
     return fail_adoption(program, adoption);
   }
   const auto next = state.inputs.upper_bound(previous_shard);
-  if (next == state.inputs.end()) {
+  if (*state.has_result || next == state.inputs.end()) {
     adoption.is_proposed = true;
     services_.propose_home(program, adoption.home, make_next_home(adoption.home));
     return services_.platform.reach_fault_point("relocation.proposed");

@@ -18,10 +18,12 @@ class AdoptionHost {
   virtual ~AdoptionHost() = default;
 
   virtual Presence get_presence(const ProgramUid& program) const = 0;
+  /// Returns whether a ProgramRestorer may still find programs that are unknown now.
+  virtual bool is_restoring_programs() const = 0;
   // These two are called only if the shard has the record of `program`.
   virtual ProgramManifest make_manifest(const ProgramUid& program) const = 0;
   virtual void handle_lost_inputs(const ProgramUid& program) = 0;
-  /// Replaces any record of the program, and rolls it back.
+  /// Replaces any record of the program, and rolls it back or publishes its result.
   virtual void adopt_program(const ProgramUid& program, const ProgramManifest& manifest,
                              std::span<const StoredInput> inputs) = 0;
 };
@@ -33,6 +35,7 @@ class ProgramAdopter {
   void handle_view_change();
   /// Returns whether a list of the shard's programs would be incomplete for a moment.
   bool is_restoring_records() const;
+  void handle_answer(ShardId sender, const RelocationEnd& answer);
 
  private:
   struct Adoption {
@@ -52,10 +55,13 @@ class ProgramAdopter {
   void load_inputs(const ProgramUid& program, Adoption& adoption, ShardId previous_shard);
   void fail_adoption(const ProgramUid& program, Adoption& adoption);
   void finish_adoption(const ProgramUid& program, Adoption& adoption);
+  /// Removes the entry of a program that this shard no longer has, once no earlier home can have its record.
+  void remove_home(const ProgramUid& program, const ProgramHome& home);
 
   CheckpointServices services_;
   AdoptionHost& host_;
   std::map<ProgramUid, Adoption> adoptions_;
+  std::map<ProgramUid, std::set<ShardId>> informed_shards_;  ///< Those that have answered a RelocationEnd.
   Timer timer_{services_.platform.loop};
 };
 

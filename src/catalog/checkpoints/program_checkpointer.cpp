@@ -6,6 +6,7 @@
 #include "checkpoint/holder_selection.h"
 #include "membership/program_homes.h"
 #include "memory/record_key.h"
+#include "replication/shard_health.h"
 
 namespace neap {
 namespace {
@@ -25,7 +26,8 @@ ProgramCheckpointer::ProgramCheckpointer(const CheckpointServices& services, Che
       host_(host),
       program_(status.program),
       is_enabled_(services.store != nullptr && !is_durable),
-      is_closing_(status.phase > catalog::ProgramPhase::kRunning),
+      is_ending_(status.phase > catalog::ProgramPhase::kRunning),
+      is_closing_(is_ending_),
       state_(load_state(status, records)) {
   if (status.phase == catalog::ProgramPhase::kRunning) {
     schedule_tick();
@@ -51,23 +53,37 @@ void ProgramCheckpointer::schedule_tick() {
       round_->make_urgent();
     }
     recheck_delayed_move();
-    advance_handover();
-    if (!round_ && !handover_transfer_ && is_attempt_running() && host_.is_attempt_open()) {
+    repair_inputs();
+    if (!round_ && !input_repair_ && is_attempt_running() && host_.is_attempt_open()) {
       start_due_round();
     }
+    if (!round_ && !input_repair_ && host_.is_attempt_open() && is_archive_due()) {
+      start_archive_round();
+    }
+    // A program that waits for workers can then be relocated too.
+    if (state_.manifest && host_.is_attempt_open() &&
+        services_.get_time() - start_time_ >= services_.get_intervals().first_checkpoint_delay) {
+      update_home(true);
+    }
+    host_.handle_archive_progress();
   });
 }
 
-void ProgramCheckpointer::set_input_shards(const std::set<ShardId>& shards) {
-  if (!is_enabled_ || shards.empty()) {
+void ProgramCheckpointer::start_program(const std::set<ShardId>& input_shards) {
+  if (!is_enabled_) {
     return;
   }
-  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-    if (!shards.contains(shard)) {
+  for (ShardId shard = 1; shard <= kCatalogShardCount && !input_shards.empty(); ++shard) {
+    if (!input_shards.contains(shard)) {
       state_.archived_shards.insert(shard);
     }
   }
+  start_time_ = services_.get_time();
   save_state();
+  schedule_tick();
+  if (is_archive_due()) {
+    start_archive_round();
+  }
 }
 
 void ProgramCheckpointer::begin_attempt(const ElementDirectory& directory) {
@@ -83,7 +99,8 @@ bool ProgramCheckpointer::update_home(bool is_needed) {
   const std::optional<ProgramHome> current = find_program_home(services_.get_view(), program_);
   std::optional<ProgramHome> home;
   // An entry that has been proposed must appear before it can be closed.
-  is_registering_ = !current && (is_registering_ || (!is_closing_ && (is_needed || state_.manifest)));
+  is_registering_ =
+      !current && (is_registering_ || (!is_ending_ && (is_needed || state_.checkpoint || state_.is_relocation_due)));
   if (state_.relocation_count > 0 || is_registering_ || (current && !is_closing_)) {
     home = {services_.shard.get_id(), state_.relocation_count, state_.min_checkpoint_number, !is_closing_};
   }
@@ -91,22 +108,6 @@ bool ProgramCheckpointer::update_home(bool is_needed) {
     services_.propose_home(program_, current, home);
   }
   return home == current;
-}
-
-bool ProgramCheckpointer::close_home() {
-  is_closing_ = true;
-  tick_timer_.cancel();
-  handover_transfer_.reset();
-  return update_home(false);
-}
-
-void ProgramCheckpointer::end_program() {
-  state_ = {.status = state_.status,
-            .last_cut_number = state_.last_cut_number,
-            .min_checkpoint_number = state_.min_checkpoint_number,
-            .relocation_count = state_.relocation_count,
-            .first_attempt_number = state_.first_attempt_number};
-  save_state();
 }
 
 void ProgramCheckpointer::handle_view_change() {
@@ -155,27 +156,37 @@ void ProgramCheckpointer::start_round(bool is_stored) {
   for (const ShardId shard : host_.get_participants()) {
     round_->add_participant(shard);
   }
+  for (const ShardId shard : is_stored ? list_due_input_shards() : std::vector<ShardId>()) {
+    round_->add_input_shard(shard);
+  }
+  services_.platform.reach_fault_point(is_stored ? "checkpoint.started" : "checkpoint.unstored_cut_started");
+}
+
+std::vector<ShardId> ProgramCheckpointer::list_due_input_shards() const {
   const View& view = services_.get_view();
   const auto lacks_copy = [&view](const StoredObject& object) { return checkpoint::lacks_copies(view, object); };
-  for (ShardId shard = 1; is_stored && shard <= kCatalogShardCount; ++shard) {
+  std::vector<ShardId> shards;
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
     const bool is_due =
         state_.relocation_count > 0
             ? shard == services_.shard.get_id() && std::ranges::any_of(std::views::values(state_.inputs), lacks_copy)
             : !state_.archived_shards.contains(shard) ||
                   (state_.inputs.contains(shard) && lacks_copy(state_.inputs.at(shard)));
-    if (is_due) {
-      round_->add_input_shard(shard);
+    if (is_due && !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
+      shards.push_back(shard);
     }
   }
-  services_.platform.reach_fault_point(is_stored ? "checkpoint.started" : "checkpoint.unstored_cut_started");
+  return shards;
 }
 
 void ProgramCheckpointer::advance_round() {
   if (round_->has_failed()) {
-    schedule_.record_failure();
-    end_round();
+    fail_round();
     services_.platform.reach_fault_point("checkpoint.failed");
   } else if (round_->is_finished() && !std::exchange(is_round_finished_, true)) {
+    if (!round_->has_cut()) {
+      return store_manifest();
+    }
     services_.membership.synchronize_view([this, round = std::weak_ptr(round_)] {
       if (!round.expired()) {
         host_.handle_view_change();
@@ -195,18 +206,13 @@ void ProgramCheckpointer::confirm_round() {
   } else if (std::ranges::any_of(round_->get_parts(), [this](const auto& part) {
                return part.second.count_live_holders(services_.get_view()) == 0;
              })) {
-    schedule_.record_failure();
-    end_round();
+    fail_round();
   } else {
     store_manifest();
   }
 }
 
 void ProgramCheckpointer::apply_round(CheckpointState& state) const {
-  const TimePoint cut_time = round_->get_start_time();
-  state.checkpoint = {round_->get_cut().number, schedule_.get_elapsed_time(cut_time).count(), round_->get_totals(),
-                      round_->get_parts()};
-  state.used_shards.insert(host_.get_participants().begin(), host_.get_participants().end());
   for (const auto& [shard, inputs] : round_->get_inputs()) {
     state.archived_shards.insert(shard);
     if (inputs && state.relocation_count > 0) {
@@ -216,6 +222,13 @@ void ProgramCheckpointer::apply_round(CheckpointState& state) const {
       state.inputs[shard] = *inputs;
     }
   }
+  if (!round_->has_cut()) {
+    return;
+  }
+  const TimePoint cut_time = round_->get_start_time();
+  state.checkpoint = {round_->get_cut().number, schedule_.get_elapsed_time(cut_time).count(), round_->get_totals(),
+                      round_->get_parts()};
+  state.used_shards.insert(host_.get_participants().begin(), host_.get_participants().end());
   state.status.unix_ms =
       services_.platform.loop.get_unix_time_ms() - (services_.get_time() - cut_time) / std::chrono::milliseconds(1);
   state.status.task_count = round_->get_totals().task_count;
@@ -226,23 +239,37 @@ void ProgramCheckpointer::store_manifest() {
   apply_round(next_state);
   manifest_upload_ = services_.store->store_object(
       program_, encode(host_.make_manifest(next_state)), {round_->get_cut().number, true},
-      {services_.shard.get_id(), ProgramOutput::make_key_prefix(program_)},
+      {services_.shard.get_id(), ProgramOutput::make_key_prefix(program_)}, {},
       [this](std::optional<StoredObject> manifest) {
-        if (manifest) {
-          apply_round(state_);
-          state_.manifest = std::move(manifest);
+        if (!manifest) {
+          return fail_round();
+        }
+        apply_round(state_);
+        state_.manifest = std::move(manifest);
+        if (round_->has_cut()) {
           schedule_.record_checkpoint(round_->get_start_time());
-          save_state();
           services_.platform.logger.debug(
               "program {} has a checkpoint of {} tasks and {} ms, which took {} ms", format_uid(program_),
               state_.status.task_count, Duration(state_.checkpoint->elapsed_ns) / std::chrono::milliseconds(1),
               (services_.get_time() - round_->get_start_time()) / std::chrono::milliseconds(1));
           services_.platform.reach_fault_point("checkpoint.committed");
         } else {
-          schedule_.record_failure();
+          archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;
+          services_.platform.reach_fault_point("archive.committed");
         }
+        save_state();
         end_round();
+        host_.handle_archive_progress();
       });
+}
+
+void ProgramCheckpointer::fail_round() {
+  if (round_->has_cut()) {
+    schedule_.record_failure();
+  } else {
+    archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;
+  }
+  end_round();
 }
 
 void ProgramCheckpointer::recheck_delayed_move() {
@@ -256,24 +283,6 @@ void ProgramCheckpointer::end_round() {
   round_.reset();
   is_round_finished_ = false;
   manifest_upload_.reset();
-}
-
-checkpoint::RetentionReply ProgramCheckpointer::list_retained_objects(SiteId holder) const {
-  checkpoint::RetentionReply reply{.min_open_number = state_.last_cut_number + (round_ || handover_transfer_ ? 0 : 1),
-                                   .permits_leave = permits_leave(holder)};
-  const auto retain_object = [&](const StoredObject& object) {
-    if (std::ranges::count(object.holders, holder) > 0) {
-      reply.roots.insert(object.root);
-    }
-  };
-  std::ranges::for_each(std::views::values(state_.inputs), retain_object);
-  if (state_.checkpoint) {
-    std::ranges::for_each(std::views::values(state_.checkpoint->parts), retain_object);
-  }
-  if (state_.manifest) {
-    reply.roots.insert(state_.manifest->root);  // After a relocation, its absent holders are unknown.
-  }
-  return reply;
 }
 
 }  // namespace neap

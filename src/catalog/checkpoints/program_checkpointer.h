@@ -5,6 +5,10 @@
 //
 // Resuming from one: lost shards get successors, every shard with a part loads it (PartLoadRequest -> PartLoadReport),
 // and then all of them resume. That is a new attempt, so no message of the previous one reaches it.
+//
+// Before its first checkpoint, a program has an *archive*: its inputs and a manifest with no parts. Before its outcome
+// is published, a manifest with that outcome and the output goes to one site besides the shard's replicas. A durable
+// program has only that manifest.
 #pragma once
 
 #include "catalog/checkpoints/checkpoint_round.h"
@@ -22,9 +26,11 @@ class CheckpointHost {
   virtual uint64_t get_task_count() const = 0;
   /// Returns false once the attempt has terminated or failed.
   virtual bool is_attempt_open() const = 0;
-  /// Returns the record, and the outputs that the checkpoint of `state` includes.
+  /// Returns the record, and the outputs that the checkpoint or the result of `state` includes.
   virtual ProgramManifest make_manifest(const CheckpointState& state) const = 0;
   virtual void handle_view_change() = 0;
+  /// ProgramCheckpointer::awaits_archive() may have become false.
+  virtual void handle_archive_progress() = 0;
   /// Starts a new attempt from the checkpoint, or from the entry frame if there is none. `shard_state` completes the
   /// message "attempt N used a shard that ...".
   virtual void restart_program(std::string_view shard_state) = 0;
@@ -57,7 +63,9 @@ class ProgramCheckpointer {
 
   // The life cycle, in order.
   /// See StartProgram::input_shards.
-  void set_input_shards(const std::set<ShardId>& shards);
+  void start_program(const std::set<ShardId>& input_shards);
+  /// Returns whether the program is on two sites only, and is about to get a third copy.
+  bool awaits_archive() const;
   /// The entry frame was sent.
   void begin_attempt(const ElementDirectory& directory);
   void handle_attempt_report(ShardId sender, const AttemptReport& report);
@@ -83,12 +91,20 @@ class ProgramCheckpointer {
   std::set<ShardId> start_loading();
   /// No attempt starts until the program has been relocated.
   void demand_relocation();
-  /// Returns whether no other shard can take the program over any more, so that its outcome may be published.
-  bool close_home();
-  /// Releases all stored objects, and keeps the status.
+  /// Returns whether the outcome may be published: it has its third copy, and no other shard can take the program over
+  /// any more. Otherwise the host records the outcome, and repeats the call when it handles a view change.
+  bool close_program();
+  /// Releases all stored objects but the result, and keeps the status.
   void end_program();
+  bool lacks_result_copy() const;
+  bool is_storing_result() const { return result_token_ != nullptr; }
+  /// Replaces the third copy of the result. `on_end` is not called once the checkpointer is destroyed.
+  void store_result(bool may_pause, Callback on_end);
+  /// Returns the sites that are known to have, or to have had, files of the program.
+  std::set<SiteId> list_holders();
 
-  checkpoint::RetentionReply list_retained_objects(SiteId holder) const;
+  /// Returns which of `roots` the site `holder` must keep, and records it as a holder of those.
+  checkpoint::RetentionReply retain_objects(SiteId holder, const std::set<BlockId>& roots);
 
  private:
   bool is_attempt_running() const { return !host_.get_participants().empty() && !state_.attempt.is_loading; }
@@ -100,19 +116,25 @@ class ProgramCheckpointer {
 
   void start_due_round();
   void start_round(bool is_stored);
+  /// Returns the available catalog shards whose inputs have not been stored, or lack copies.
+  std::vector<ShardId> list_due_input_shards() const;
   void advance_round();
   void confirm_round();
   void store_manifest();
   void apply_round(CheckpointState& state) const;
+  void fail_round();
   void end_round();
   void recheck_delayed_move();
 
-  // checkpoint_handover.cpp
-  bool permits_leave(SiteId holder) const;
-  void advance_handover();
-  /// An empty `replaced_root` stands for the manifest.
-  void store_handover_object(const Message& contents, std::optional<BlockId> replaced_root);
-  void finish_handover(const std::optional<StoredObject>& copy, std::optional<BlockId> replaced_root);
+  // program_archive.cpp
+  bool is_archive_due() const;
+  void start_archive_round();
+  checkpoint::ExtraCopy describe_result_copy() const;
+
+  // checkpoint_retention.cpp
+  uint64_t get_min_open_number() const;
+  /// Copies the inputs of unavailable shards that lack copies, since no round can store them again.
+  void repair_inputs();
 
   // program_rollback.cpp
   /// Returns the shards whose absence stalls the program.
@@ -126,7 +148,8 @@ class ProgramCheckpointer {
   CheckpointHost& host_;
   ProgramUid program_;
   bool is_enabled_;
-  bool is_closing_;
+  bool is_ending_;   ///< The outcome is decided.
+  bool is_closing_;  ///< It no longer waits for its third copy either.
   bool is_registering_ = false;
   CheckpointState state_;
   CheckpointSchedule schedule_{services_, state_};
@@ -134,9 +157,14 @@ class ProgramCheckpointer {
   std::shared_ptr<CheckpointRound> round_;
   bool is_round_finished_ = false;
   CheckpointStore::Handle manifest_upload_;
-  CheckpointStore::Handle handover_transfer_;
-  TimePoint handover_retry_time_ = TimePoint::min();
-  bool has_outdated_manifest_ = false;  ///< It names earlier holders of an object.
+  CheckpointStore::Handle input_repair_;
+  TimePoint input_repair_time_ = TimePoint::min();
+  TimePoint archive_retry_time_ = TimePoint::min();
+  TimePoint start_time_ = services_.get_time();
+  /// Set while the result is being stored, to the handler of the end.
+  std::shared_ptr<Callback> result_token_;
+  CheckpointStore::Handle result_upload_;
+  std::set<SiteId> former_holders_;  ///< Of the objects that the result replaces.
   /// The participants that are known to have no state, and their counts. Their loss needs no rollback.
   std::map<ShardId, ShardCounts> empty_shards_;
   /// When other participants ran out of frames, if that was after the last cut.

@@ -73,10 +73,10 @@ void ProgramCheckpointer::demand_relocation() {
 
 bool ProgramCheckpointer::needs_relocation() const {
   const TimePoint limit = services_.get_time() - services_.get_intervals().relocation_delay;
-  return !is_closing_ && (state_.is_relocation_due ||
-                          (progress_time_ <= limit && std::ranges::any_of(absence_times_, [&](const auto& entry) {
-                             return entry.first <= kCatalogShardCount && entry.second <= limit;
-                           })));
+  return !is_ending_ && (state_.is_relocation_due ||
+                         (progress_time_ <= limit && std::ranges::any_of(absence_times_, [&](const auto& entry) {
+                            return entry.first <= kCatalogShardCount && entry.second <= limit;
+                          })));
 }
 
 std::set<ShardId> ProgramCheckpointer::list_required_shards() const {
@@ -194,10 +194,13 @@ void ProgramCheckpointer::check_absent_holders() {
 }
 
 std::string ProgramCheckpointer::describe_rollback() const {
+  if (is_ending_) {
+    return is_closing_ ? "" : "the program has ended, and its outcome waits for a third site to store it";
+  }
   if (state_.is_relocation_due) {
     return "the program loads its inputs from its checkpoint";
   }
-  if (!state_.checkpoint || is_attempt_running() || is_closing_) {
+  if (!state_.checkpoint || is_attempt_running()) {
     return "";
   }
   std::vector<std::string> addresses;

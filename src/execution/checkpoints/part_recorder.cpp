@@ -162,16 +162,15 @@ void PartRecorder::start_upload() {
   part.info = link_.get_info();
   part.site_filter = link_.get_site_filter();
   const Message contents = encode(part);
-  capture_->upload = store_->store_object(
-      link_.get_id().program, contents, {link_.get_last_cut().number},
-      {link_.get_shard().get_id(), key_prefix_ + kBodyKeyByte},
-      [this, contents](std::optional<StoredObject> object) {
-        if (!object && !contents.is_intact()) {
-          repair_value(link_, "a checkpoint");
-        }
-        end_capture(std::move(object));
-      },
-      [this] { return urgency_timer_.is_pending(); });
+  capture_->upload = store_->store_object(link_.get_id().program, contents, {link_.get_last_cut().number},
+                                          {link_.get_shard().get_id(), key_prefix_ + kBodyKeyByte},
+                                          {[this] { return urgency_timer_.is_pending(); }},
+                                          [this, contents](std::optional<StoredObject> object) {
+                                            if (!object && !contents.is_intact()) {
+                                              repair_value(link_, "a checkpoint");
+                                            }
+                                            end_capture(std::move(object));
+                                          });
   link_.get_platform().reach_fault_point("checkpoint.upload_started");
 }
 

@@ -120,7 +120,26 @@ class CheckpointFixture : public DataflowFixture {
     return byte_count;
   }
 
-  /// Checks the output and the task count against an undisturbed run, and that no file remains.
+  /// Returns a site once for each of its complete objects whose file name ends with `suffix`.
+  std::vector<size_t> list_object_holders(std::string_view suffix) {
+    std::vector<size_t> indexes;
+    for (const size_t index : list_running_sites()) {
+      for (const auto& [name, contents] : cluster.get_host(index).get_disk().files) {
+        if (name.ends_with(suffix)) {
+          indexes.push_back(index);
+        }
+      }
+    }
+    return indexes;
+  }
+
+  /// Checks that the only files are those of one manifest: its label, its root and one block.
+  void expect_only_result_files() {
+    EXPECT_LE(list_object_holders(".manifest").size(), 1);
+    EXPECT_EQ(list_object_holders("").size(), 3 * list_object_holders(".manifest").size());
+  }
+
+  /// Checks the output and the task count against an undisturbed run, and that no file but the result remains.
   void expect_undisturbed_result() {
     SimulatedClusterOptions options = make_options(2);
     options.executor = {.max_task_duration = 1ms};
@@ -129,7 +148,7 @@ class CheckpointFixture : public DataflowFixture {
     EXPECT_EQ(client.wait_for_program(program, 5h).task_count, shape.count_tasks());
     EXPECT_EQ(wait_for_output(program), reference.wait_for_output(reference.program));
     run_for(11s);
-    EXPECT_EQ(count_file_bytes(), 0);
+    expect_only_result_files();
   }
 
   ChainShape shape;

@@ -34,11 +34,35 @@ TEST_P(CheckpointHandover, PowerCutAfterAllHoldersHaveLeftResumesFromTheCheckpoi
   EXPECT_GT(fixture.count_fault_point("rollback.resumed"), 0);
 }
 
+TEST_P(CheckpointHandover, PartsThatTakeLongToCopyOutliveTheirHolders) {
+  SimulatedClusterOptions options = CheckpointFixture::make_options(3, GetParam());
+  options.host.disk_bytes_per_s = 1e6;
+  CheckpointFixture fixture(options);
+  fixture.submit_chains({.chain_count = 3, .duration = 100s, .item_bytes = 3 << 20, .input_count = 0});
+  fixture.run_until_fault_point("checkpoint.committed");
+  replace_running_sites(fixture);
+  fixture.interrupt_power(fixture.list_running_sites());
+  EXPECT_EQ(fixture.cluster.add_client().wait_for_program(fixture.program, 1h).task_count, fixture.shape.count_tasks());
+  EXPECT_EQ(fixture.count_fault_point("rollback.checkpoint_lost"), 0);
+  EXPECT_GT(fixture.count_fault_point("rollback.resumed"), 0);
+}
+
+TEST_P(CheckpointHandover, SmallObjectsKeepThreeCopies) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(3, GetParam()));
+  fixture.submit_chains({.chain_count = 3, .duration = 100s});
+  fixture.run_until_fault_point("checkpoint.committed");
+  fixture.run_for(6s);
+  const size_t copy_count = fixture.list_object_holders(".object").size();
+  replace_running_sites(fixture);
+  EXPECT_EQ(fixture.count_fault_point("checkpoint.committed"), 1);
+  EXPECT_EQ(fixture.list_object_holders(".object").size(), copy_count);
+  EXPECT_EQ(fixture.list_object_holders(".manifest").size(), 3);
+}
+
 TEST_P(CheckpointHandover, InputsOfALostShardOutliveTheirLastHolder) {
   CheckpointFixture fixture(CheckpointFixture::make_options(7, GetParam()));
   fixture.submit_chains({.chain_count = 2, .duration = 200s, .input_count = 1});
   fixture.run_until_fault_point("checkpoint.committed");
-  fixture.run_for(1s);
   fixture.cut_power(fixture.find_replicas(make_input_item_id(fixture.program, "").directory_shard));
   fixture.run_for(60s);
   replace_running_sites(fixture);

@@ -64,6 +64,19 @@ TEST_P(MachineLoss, RelocatedProgramThatIsRemovedAtOnceLeavesNoFile) {
   EXPECT_EQ(count_file_bytes(), 0);
 }
 
+TEST_P(MachineLoss, RemovedProgramIsNotListedWhenItsFormerHomeReturns) {
+  const std::vector<size_t> sites = find_replicas(get_catalog_shard(program));
+  cut_power(sites);
+  client.wait_for_program(program, 1h);
+  remove_program(client, program);
+  run_for(5s);
+  cluster.get_simulator().add_host("operator").start_process().loop.schedule_timer(1s, [&] { restart_sites(sites); });
+  EXPECT_THAT(list_programs(client), testing::IsEmpty());
+  run_for(10s);
+  EXPECT_THAT(list_programs(client), testing::IsEmpty());
+  EXPECT_TRUE(get_view().program_homes->empty());
+}
+
 TEST_P(MachineLoss, ProgramOutlivesBothReplicasOfAnInputThatItHasNotReadYet) {
   cut_power(find_replicas(make_input_item_id(program, "7").directory_shard));
   expect_resumption();

@@ -230,6 +230,7 @@ TEST(Checkpoints, SendOneCopyOfTheTilesAndUseBoundedSpace) {
       0.1);
   EXPECT_EQ(fixture.count_fault_point("checkpoint.inputs_requested"), 1);
   cancel_program(fixture.client, fixture.program);
+  remove_program(fixture.client, fixture.program);
   fixture.run_for(6s);
   EXPECT_EQ(fixture.count_file_bytes(), 0);
 }

@@ -1,0 +1,110 @@
+// The part of ProgramCheckpointer that tracks the holders of stored objects.
+#include <ranges>
+
+#include "catalog/checkpoints/program_checkpointer.h"
+#include "replication/shard_health.h"
+
+namespace neap {
+namespace {
+
+std::vector<StoredObject*> list_objects(CheckpointState& state) {
+  std::vector<StoredObject*> objects;
+  const auto get_object = [](auto& entry) { return &entry.second; };
+  std::ranges::transform(state.inputs, std::back_inserter(objects), get_object);
+  if (state.checkpoint) {
+    std::ranges::transform(state.checkpoint->parts, std::back_inserter(objects), get_object);
+  }
+  if (state.manifest) {
+    objects.push_back(&*state.manifest);
+  }
+  return objects;
+}
+
+void replace_inactive_holder(const View& view, StoredObject& object, SiteId new_holder) {
+  if (const auto holder =
+          std::ranges::find_if(object.holders, [&](SiteId site) { return !is_site_active(view, site); });
+      holder != object.holders.end()) {
+    object.holders.erase(holder);
+  }
+  object.holders.push_back(new_holder);
+}
+
+}  // namespace
+
+uint64_t ProgramCheckpointer::get_min_open_number() const {
+  return state_.last_cut_number + (round_ || input_repair_ || result_token_ ? 0 : 1);
+}
+
+checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, const std::set<BlockId>& roots) {
+  const View& view = services_.get_view();
+  checkpoint::RetentionReply reply{.min_open_number = get_min_open_number(),
+                                   .queried_roots = roots,
+                                   .is_being_replaced = round_ && round_->get_cut().is_stored};
+  for (StoredObject* object : list_objects(state_)) {
+    if (!roots.contains(object->root)) {
+      continue;
+    }
+    const bool is_manifest = state_.manifest && object == &*state_.manifest;
+    const bool is_result = is_manifest && *state_.has_result;
+    const bool is_listed = std::ranges::count(object->holders, holder) > 0;
+    const bool is_needed = is_listed || (is_result ? lacks_result_copy() : checkpoint::lacks_copies(view, *object));
+    if (is_needed && !is_listed && is_site_active(view, holder)) {
+      replace_inactive_holder(view, *object, holder);
+      save_state();
+    }
+    // After a relocation, the absent holders of the manifest are unknown.
+    if (is_needed || (is_manifest && !is_result)) {
+      reply.retained_objects[object->root] = object->holders;
+    }
+  }
+  reply.is_result = *state_.has_result && state_.inputs.empty() && !reply.retained_objects.empty();
+  return reply;
+}
+
+std::set<SiteId> ProgramCheckpointer::list_holders() {
+  std::set<SiteId> holders = former_holders_;
+  for (const auto* upload : {manifest_upload_.get(), result_upload_.get()}) {
+    holders.merge(upload != nullptr ? upload->list_receivers() : std::set<SiteId>());
+  }
+  for (const StoredObject* object : list_objects(state_)) {
+    holders.insert(object->holders.begin(), object->holders.end());
+  }
+  return holders;
+}
+
+void ProgramCheckpointer::repair_inputs() {
+  const View& view = services_.get_view();
+  const auto entry = std::ranges::find_if(state_.inputs, [&view](const auto& input) {
+    return get_shard_health(view, view.shards.at(input.first)).is_unavailable &&
+           input.second.count_live_holders(view) > 0 && checkpoint::lacks_copies(view, input.second);
+  });
+  if (input_repair_ || entry == state_.inputs.end() || services_.get_time() < input_repair_time_) {
+    return;
+  }
+  const auto finish_repair = [this, shard = entry->first](const std::optional<StoredObject>& copy) {
+    if (copy && state_.inputs.contains(shard) && state_.inputs.at(shard).root == copy->root) {
+      state_.inputs.at(shard) = *copy;
+      save_state();
+    }
+    if (!copy || checkpoint::lacks_copies(services_.get_view(), *copy)) {
+      input_repair_time_ = services_.get_time() + services_.get_intervals().min_wait;
+    }
+    input_repair_.reset();
+    repair_inputs();
+  };
+  input_repair_ =
+      services_.store->load_object(program_, entry->second, [this, finish_repair](std::optional<Message> contents) {
+        if (!contents) {
+          return finish_repair(std::nullopt);
+        }
+        // No round starts meanwhile, so the holders retain the objects with this number.
+        if (!round_) {
+          ++state_.last_cut_number;
+          save_state();
+        }
+        input_repair_ = services_.store->store_object(program_, *contents, {state_.last_cut_number}, {},
+                                                      {std::true_type()}, finish_repair);
+      });
+}
+
+}  // namespace neap

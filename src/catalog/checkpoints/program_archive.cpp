@@ -1,0 +1,118 @@
+// The part of ProgramCheckpointer that gives a third site a program with no checkpoint, and every result.
+#include <ranges>
+
+#include "catalog/checkpoints/program_checkpointer.h"
+#include "catalog/program_output.h"
+
+namespace neap {
+
+bool ProgramCheckpointer::is_archive_due() const {
+  const View& view = services_.get_view();
+  if (!is_enabled_ || state_.checkpoint || state_.is_relocation_due || services_.get_time() < archive_retry_time_ ||
+      (state_.manifest && !checkpoint::lacks_copies(view, *state_.manifest) && list_due_input_shards().empty())) {
+    return false;
+  }
+  return std::cmp_greater_equal(
+      std::ranges::count(std::views::values(view.sites), SiteState::kActive, &SiteInfo::state),
+      StoredObject::kCopyCount);
+}
+
+bool ProgramCheckpointer::awaits_archive() const { return !state_.manifest && (round_ || is_archive_due()); }
+
+void ProgramCheckpointer::start_archive_round() {
+  round_ = std::make_shared<CheckpointRound>(services_, host_.get_attempt(), ++state_.last_cut_number);
+  save_state();
+  for (const ShardId shard : list_due_input_shards()) {
+    round_->add_input_shard(shard);
+  }
+  services_.platform.reach_fault_point("archive.started");
+  advance_round();
+}
+
+checkpoint::ExtraCopy ProgramCheckpointer::describe_result_copy() const {
+  const ShardConfig& config = services_.get_view().shards.at(services_.shard.get_id());
+  return {{config.primary.site, config.backup.site}, program_.low, true};
+}
+
+bool ProgramCheckpointer::lacks_result_copy() const {
+  return services_.store != nullptr && host_.get_attempt().number > 0 &&
+         checkpoint::lacks_extra_copy(services_.get_view(), describe_result_copy(),
+                                      *state_.has_result ? state_.manifest->holders : std::vector<SiteId>());
+}
+
+void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
+  ++state_.last_cut_number;
+  save_state();
+  result_token_ = std::make_shared<Callback>(std::move(on_end));
+  // The outcome and the number must not change in a failover once a site has them.
+  services_.shard.call_when_saved([this, may_pause, token = std::weak_ptr(result_token_)] {
+    if (token.expired()) {
+      return;
+    }
+    CheckpointState state = state_;
+    *state.has_result = true;
+    result_upload_ = services_.store->store_object(
+        program_, encode(host_.make_manifest(state)), {state_.last_cut_number, true}, {},
+        {may_pause ? std::function<bool()>(std::false_type()) : nullptr, describe_result_copy()},
+        [this](std::optional<StoredObject> manifest) {
+          if (manifest) {
+            state_.manifest = std::move(manifest);
+            *state_.has_result = true;
+            save_state();
+            services_.platform.reach_fault_point("result.stored");
+          }
+          result_upload_.reset();
+          (*std::exchange(result_token_, nullptr))();
+        });
+  });
+}
+
+bool ProgramCheckpointer::close_program() {
+  if (!std::exchange(is_ending_, true)) {
+    tick_timer_.cancel();
+    input_repair_.reset();
+    former_holders_ = list_holders();
+    end_round();
+    if (*state_.end_unix_ms == 0) {
+      *state_.end_unix_ms = services_.platform.loop.get_unix_time_ms();
+    }
+    is_closing_ = *state_.has_result || !lacks_result_copy();
+    if (!is_closing_) {
+      const auto end_wait = [this] {
+        tick_timer_.cancel();
+        is_closing_ = true;
+        host_.handle_view_change();
+      };
+      tick_timer_.start(services_.get_intervals().max_result_delay, end_wait);
+      store_result(false, end_wait);
+    }
+  }
+  return is_closing_ && update_home(false);
+}
+
+void ProgramCheckpointer::end_program() {
+  state_ = {.status = state_.status,
+            .manifest = *state_.has_result ? state_.manifest : std::nullopt,
+            .last_cut_number = state_.last_cut_number,
+            .min_checkpoint_number = state_.min_checkpoint_number,
+            .relocation_count = state_.relocation_count,
+            .first_attempt_number = state_.first_attempt_number,
+            .has_result = state_.has_result,
+            .end_unix_ms = state_.end_unix_ms};
+  save_state();
+  // A later result has a greater number, and so outlasts a late message.
+  checkpoint::RetentionReply retention{.min_open_number = get_min_open_number()};
+  if (state_.manifest) {
+    retention.retained_objects[state_.manifest->root] = state_.manifest->holders;
+  }
+  if (!former_holders_.empty()) {
+    services_.shard.call_when_saved(
+        [store = services_.store, program = program_, holders = former_holders_, retention] {
+          for (const SiteId holder : holders) {
+            store->send_retention(holder, program, retention);
+          }
+        });
+  }
+}
+
+}  // namespace neap
