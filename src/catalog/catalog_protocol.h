@@ -17,6 +17,7 @@
 namespace neap::catalog {
 
 inline constexpr size_t kMaxArgumentBytes = size_t{1} << 20;
+inline constexpr size_t kMaxDeclaredPartCount = 256;
 inline constexpr size_t kMaxEventErrorBytes = size_t{16} << 10;
 
 /// Identifies a write across retries. A client has at most one write in flight for each name.
@@ -198,6 +199,7 @@ struct ItemListEntry {
 struct ItemList {
   std::vector<ItemListEntry> entries;  ///< In name order.
   bool has_more = false;
+  AppendedField<std::set<ShardId>> emptied_shards;  ///< The catalog shards that a recovery has emptied.
 };
 
 enum class ProgramPhase : uint8_t { kUploading, kRunning, kSucceeded, kFailed, kCancelled };

@@ -64,6 +64,7 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
                           records);
   }
   if (records.contains(kResetMarkerKey)) {
+    resend_dropped_messages(shard, records);
     begin_salvage();
   }
   handle_view_change();
@@ -169,6 +170,9 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  },
                  [&](NameRegistration& registration) {
                    names_.register_name(registration.name);
+                   if (registration.attempt == AttemptId()) {
+                     return;  // See resend_dropped_messages().
+                   }
                    const AttemptEnvelope answer{registration.attempt, std::nullopt, std::vector<ReadyFrame>()};
                    context_.shard.send_message(sender, encode_shard_message(answer));
                  },
@@ -303,7 +307,11 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::DeleteItem& deletion) { names_.delete_item(deletion, std::move(responder)); },
                         [&](catalog::OpenUpload& open) { responder(names_.open_upload(open)); },
                         [&](catalog::GetItem& get) { names_.read_item(get, std::move(responder)); },
-                        [&](catalog::ListItems& list) { responder(names_.list_items(list.start_after)); },
+                        [&](catalog::ListItems& list) {
+                          catalog::ItemList page = names_.list_items(list.start_after);
+                          *page.emptied_shards = context_.membership.get_view().recovery.emptied_catalog_shards;
+                          responder(std::move(page));
+                        },
                         [&](catalog::CreateProgram& create) { responder(create_program(create)); },
                         [&](catalog::PutInput& put) { responder(put_input(put)); },
                         [&](catalog::GetModule& get) { responder(read_module(get.program)); },
@@ -311,7 +319,9 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                           const View& view = context_.membership.get_view();
                           catalog::ProgramList list{.relocations = AppendedField(list_relocations(view))};
                           for (const auto& [program, coordinator] : programs_) {
-                            list.programs.push_back(coordinator.get_status());
+                            if (coordinator.has_started()) {
+                              list.programs.push_back(coordinator.get_status());
+                            }
                           }
                           for (const auto& [program, home] : *view.program_homes) {
                             if (home.shard == context_.shard.get_id() && is_record_absent(program)) {
@@ -340,7 +350,7 @@ catalog::Reply CatalogShard::create_program(const catalog::CreateProgram& reques
 catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {
   std::vector<catalog::ProgramStatus> open_programs;
   for (const auto& [program, coordinator] : programs_) {
-    if (!coordinator.has_ended()) {
+    if (coordinator.has_started() && !coordinator.has_ended()) {
       open_programs.push_back(coordinator.get_status());
     }
   }

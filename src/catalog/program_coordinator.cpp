@@ -372,7 +372,9 @@ void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) 
   record_.age_ns = 0;
   record_.status.error = std::move(error);
   record_.status.end_unix_ms = *checkpointer_.get_state().end_unix_ms;
-  context_.history.add_program_event(catalog::EventKind::kProgramEnded, get_status());
+  if (has_started()) {
+    context_.history.add_program_event(catalog::EventKind::kProgramEnded, get_status());
+  }
   end_attempt();
   checkpointer_.end_program();
   if (phase != ProgramPhase::kSucceeded) {

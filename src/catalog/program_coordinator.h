@@ -69,6 +69,8 @@ class ProgramCoordinator final : private CheckpointHost {
 
   catalog::ProgramStatus get_status() const;
   bool has_ended() const { return record_.status.phase > catalog::ProgramPhase::kRunning; }
+  /// Until then it is not listed, since its submission may have failed.
+  bool has_started() const { return record_.status.attempt_number > 0; }
   bool is_current(const AttemptId& attempt) const { return !has_ended() && !is_closing() && attempt == get_attempt(); }
 
   /// Adds `elapsed` to the age of the upload or of the result, and returns the age before that.

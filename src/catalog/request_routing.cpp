@@ -47,6 +47,12 @@ std::optional<catalog::Failure> validate_request(const catalog::Request& request
                    check_size("the argument list", byte_count, 0, catalog::kMaxArgumentBytes);
                    check_size("the program name", create.spec.name.size(), 0, abi::kMaxNameBytes);
                  },
+                 [&](const catalog::StartProgram& start) {
+                   if (start.declared_round_counts.size() > catalog::kMaxDeclaredPartCount) {
+                     error = fmt::format("round_counts has {} elements, but the limit is {}",
+                                         start.declared_round_counts.size(), catalog::kMaxDeclaredPartCount);
+                   }
+                 },
                  [&](const catalog::ReportFailure& report) {
                    check_size("the program name", report.program_name.size(), 0, abi::kMaxNameBytes);
                  },

@@ -27,7 +27,7 @@ struct CheckpointIntervals {
   /// 30 s: a leaver waits this long for a checkpoint that is being stored, and that would replace its files.
   Duration max_handover_delay = base_loss / 2;
   /// 5 s: obsolete files remain for this long.
-  Duration retention_query_interval = base_loss / 12;
+  Duration retention_query_interval = std::min(base_loss, kDefaultSiteLimits.max_progress_loss) / 12;
 };
 
 }  // namespace neap

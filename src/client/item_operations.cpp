@@ -111,16 +111,43 @@ catalog::ItemReply download_item(RequestChannel& channel, const std::string& nam
   return item;
 }
 
+/// Waits for the reply to a GetItem. Returns nothing if the item is absent or lost, and sets `is_lost` for the latter.
+std::optional<catalog::ItemReply> await_item(ReplyFuture future, bool& is_lost) {
+  try {
+    return await_optional_result<catalog::ItemReply>(std::move(future));
+  } catch (const ClientError& error) {
+    if (error.get_code() != Code::kLost) {
+      throw;
+    }
+    is_lost = true;
+    return std::nullopt;
+  }
+}
+
+ReplyFuture start_lookup(RequestChannel& channel, const std::string& name) {
+  return channel.start_request(catalog::GetItem{.name = name, .max_byte_count = 0});
+}
+
+bool has_lost_chunk(RequestChannel& channel, const ChunkManifest& manifest, const std::set<ShardId>& emptied_shards) {
+  bool is_lost = false;
+  for (uint64_t index = 0; index < get_chunk_count(manifest) && !is_lost && !emptied_shards.empty(); ++index) {
+    if (const std::string name = get_chunk_name(manifest, index);
+        emptied_shards.contains(make_named_item_id(name).directory_shard)) {
+      await_item(start_lookup(channel, name), is_lost);
+    }
+  }
+  return is_lost;
+}
+
 /// Returns false if a chunk no longer exists.
-bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, ValueSink& sink) {
+bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, ValueSink& sink, bool& is_lost) {
   sink.begin_value(manifest.byte_count);
   std::deque<ReplyFuture> downloads;
   for (uint64_t index = 0; index < get_chunk_count(manifest); ++index) {
     while (downloads.size() < kReadAheadChunkCount && index + downloads.size() < get_chunk_count(manifest)) {
       downloads.push_back(channel.start_request(catalog::GetItem{get_chunk_name(manifest, index + downloads.size())}));
     }
-    const std::optional<catalog::ItemReply> chunk =
-        await_optional_result<catalog::ItemReply>(std::move(downloads.front()));
+    const std::optional<catalog::ItemReply> chunk = await_item(std::move(downloads.front()), is_lost);
     downloads.pop_front();
     if (!chunk) {
       return false;
@@ -130,27 +157,28 @@ bool download_chunks(RequestChannel& channel, const ChunkManifest& manifest, Val
   return true;
 }
 
-NamedItemInfo make_item_info(const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
-  const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
-  return {name, manifest ? manifest->byte_count : stored_byte_count};
-}
-
 void append_list_page(RequestChannel& channel, const catalog::ItemList& page, std::vector<NamedItemInfo>& items) {
+  const auto append_item = [&](const std::string& name, uint64_t stored_byte_count, const std::string& metadata) {
+    const std::optional<ChunkManifest> manifest = parse_manifest(metadata);
+    if (!manifest || !has_lost_chunk(channel, *manifest, *page.emptied_shards)) {
+      items.push_back({name, manifest ? manifest->byte_count : stored_byte_count});
+    }
+  };
   std::vector<std::pair<std::string, ReplyFuture>> lookups;
   for (const catalog::ItemListEntry& entry : page.entries) {
     if (entry.name.starts_with(kReservedNamePrefix)) {
       continue;
     }
     if (entry.is_remote) {
-      lookups.emplace_back(entry.name,
-                           channel.start_request(catalog::GetItem{.name = entry.name, .max_byte_count = 0}));
+      lookups.emplace_back(entry.name, start_lookup(channel, entry.name));
     } else {
-      items.push_back(make_item_info(entry.name, entry.byte_count, entry.metadata));
+      append_item(entry.name, entry.byte_count, entry.metadata);
     }
   }
   for (auto& [name, lookup] : lookups) {
-    if (const std::optional<catalog::ItemReply> item = await_optional_result<catalog::ItemReply>(std::move(lookup))) {
-      items.push_back(make_item_info(name, item->byte_count, item->metadata));
+    bool is_lost = false;
+    if (const std::optional<catalog::ItemReply> item = await_item(std::move(lookup), is_lost)) {
+      append_item(name, item->byte_count, item->metadata);
     }
   }
 }
@@ -198,6 +226,7 @@ void put_item(RequestChannel& channel, std::string_view name, std::string_view v
 void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
   check_item_name(name);
   std::optional<Uid> incomplete_upload_id;
+  bool is_chunk_lost = false;
   std::optional<TimePoint> first_retry_time;
   while (!first_retry_time || channel.get_time() - *first_retry_time < channel.get_default_timeout()) {
     const catalog::ItemReply item = download_item(channel, std::string(name));
@@ -207,10 +236,14 @@ void get_item(RequestChannel& channel, std::string_view name, ValueSink& sink) {
       sink.append_part(item.value.as_string_view());
       return;
     }
+    if (manifest->upload_id == incomplete_upload_id && is_chunk_lost) {
+      throw ClientError(Code::kLost, fmt::format("item '{}' was lost in a recovery: put or delete it", name));
+    }
     if (manifest->upload_id == incomplete_upload_id) {
       throw ClientError(Code::kUnavailable, fmt::format("a chunk of item '{}' is missing", name));
     }
-    if (download_chunks(channel, *manifest, sink)) {
+    is_chunk_lost = false;
+    if (download_chunks(channel, *manifest, sink, is_chunk_lost)) {
       return;
     }
     incomplete_upload_id = manifest->upload_id;

@@ -28,6 +28,8 @@ constexpr size_t kMinPartedInputBytes = size_t{8} << 20;
 /// One thread packs about as fast as a link of 1 Gbit/s sends.
 constexpr size_t kPackingThreadCount = 4;
 
+static_assert(WorkDeclaration::kMaxPartCount == catalog::kMaxDeclaredPartCount);
+
 void check_size(std::string_view subject, size_t byte_count, size_t max_byte_count) {
   if (byte_count > max_byte_count) {
     throw ClientError(Code::kInvalid,

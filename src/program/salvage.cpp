@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "program/shared_items.h"
+#include "replication/shard_reset.h"
 
 namespace neap {
 namespace {
@@ -10,7 +11,23 @@ constexpr const char* kBarrierKey = "!salvage";
 
 }  // namespace
 
+void resend_dropped_messages(Shard& shard, const RecordMap& records) {
+  const Message& marker = records.find(kResetMarkerKey)->second;
+  if (marker.header.empty()) {
+    return;  // An earlier release has written it.
+  }
+  for (const auto& [receiver, message] : decode<DroppedMessages>(marker)) {
+    const ShardMessage content = decode_shard_message(message);
+    if (const auto* registration = std::get_if<NameRegistration>(&content)) {
+      shard.send_message(receiver, encode_shard_message(NameRegistration{.name = registration->name}));
+    } else if (std::holds_alternative<ChunkDeletion>(content) || std::holds_alternative<ProgramEnd>(content)) {
+      shard.send_message(receiver, message);
+    }
+  }
+}
+
 std::vector<Mutation> salvage_work_shard(MemoryServices& services, Shard& shard, const RecordMap& records) {
+  resend_dropped_messages(shard, records);
   RecordJournal journal(shard);
   const TombstoneSet tombstones(journal, {});
   SharedItems(services, shard, tombstones, records).get_space().get_salvager().reset_coherence();

@@ -16,6 +16,7 @@ constexpr std::string_view kErasedCountPrefix = "\xffs";
 static_assert(kPacketPrefix.starts_with(kReservedKeyByte) && kErasedCountPrefix.starts_with(kReservedKeyByte));
 /// A channel that holds more is limited by its link or its receiver, and not by the time of a save.
 constexpr size_t kMaxPreviewedChannelBytes = kWindowBytes / 2;
+constexpr size_t kMaxSmallMessageBytes = 1024;
 
 }  // namespace
 
@@ -69,6 +70,23 @@ Outbox::Outbox(const ShardContext& context, const ReplicaStore& store,
           {parse_key_number<ShardId>(key), std::move(value), !contents.stub_indexes.empty(), channel->written_count++});
     }
   });
+}
+
+DroppedMessages Outbox::list_small_messages(const ReplicaStore& store) {
+  DroppedMessages messages;
+  size_t byte_count = 0;
+  store.scan_prefix(kPacketPrefix, [&](std::string_view key, const Message& value) {
+    const auto contents = decode<PacketContents>(value);
+    for (uint32_t index = 0; index < contents.messages.size(); ++index) {
+      const Message& message = contents.messages[index];
+      if (message.get_byte_count() <= kMaxSmallMessageBytes && byte_count < kMaxRecordBytes / 2 &&
+          std::ranges::count(contents.stub_indexes, index) == 0) {
+        messages.emplace_back(parse_key_number<ShardId>(key), message);
+        byte_count += sizeof message + message.get_byte_count();
+      }
+    }
+  });
+  return messages;
 }
 
 Outbox::Channel& Outbox::open_channel(ShardId receiver, uint64_t first_index) {

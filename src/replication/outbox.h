@@ -16,6 +16,7 @@
 
 #include "replication/body_pusher.h"
 #include "replication/replica_store.h"
+#include "replication/shard_reset.h"
 #include "replication/sliding_window.h"
 
 namespace neap::replication {
@@ -33,6 +34,9 @@ class Outbox {
   /// `state_machine` is null while the primary has none.
   Outbox(const ShardContext& context, const ReplicaStore& store, const std::unique_ptr<StateMachine>& state_machine,
          uint64_t first_preview_id);
+
+  /// Returns the saved messages that are unacknowledged and small enough for one record.
+  static DroppedMessages list_small_messages(const ReplicaStore& store);
 
   void add_message(ShardId receiver, Message message);
   void push_body(ShardId receiver, const Buffer& body, Callback on_ended);

@@ -1,6 +1,7 @@
 #include "replication/replica.h"
 
 #include "base/assert.h"
+#include "base/codec.h"
 #include "replication/shard_health.h"
 #include "replication/shard_reset.h"
 
@@ -117,7 +118,7 @@ void Replica::reset_copy() {
   const uint64_t version = context_.get_platform().loop.generate_random();
   const uint64_t sequence = store_.get_position().value_or(LogPosition{}).sequence;
   store_.apply_batch({{{Mutation::Kind::kErasePrefix, std::string(1, kReservedKeyByte)}},
-                      {{Mutation::Kind::kPut, kResetMarkerKey}, version}},
+                      {{Mutation::Kind::kPut, kResetMarkerKey, encode(Outbox::list_small_messages(store_))}, version}},
                      {context_.get_config().epoch, sequence + 1});
 }
 

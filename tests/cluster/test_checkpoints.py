@@ -53,4 +53,5 @@ def test_program_resumes_from_its_checkpoint(start_cluster, tmp_path, outage):
     expected_output = cluster.run_neap("run", "--local", *options).stdout
     assert cluster.run_json("wait", program_id)["task_count"] == 2 * 1200 + 3
     assert cluster.run_neap("result", program_id).stdout == expected_output
+    cluster.run_neap("remove", program_id)
     wait_until(lambda: not list_checkpoint_files(cluster, remaining_indices), "the removal of the checkpoint")

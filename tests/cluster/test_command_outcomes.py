@@ -18,7 +18,9 @@ def list_program_states(cluster):
 def test_interrupt_during_the_upload_starts_no_program(cluster):
     arguments = ("--durable", "--input", "data=/dev/stdin", NAMED_ITEM_MODULE, "--", "store", "written")
     command = cluster.start_command(NEAP, "run", *arguments)
-    wait_until(lambda: list_program_states(cluster) == ["uploading"], "the upload has begun")
+    command.stdin.write(bytes(1 << 20))  # More than a pipe holds, so the upload has begun when this returns.
+    command.stdin.flush()
+    assert list_program_states(cluster) == []
     command.send_signal(signal.SIGINT)
     wait_until(lambda: b"stopping" in command.stderr.readline(), "the signal is handled")
     assert "not started" in finish_command(command, expected_exit_code=130, stdin=b"first half").stderr

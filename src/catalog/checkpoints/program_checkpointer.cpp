@@ -254,7 +254,9 @@ void ProgramCheckpointer::store_manifest() {
               (services_.get_time() - round_->get_start_time()) / std::chrono::milliseconds(1));
           services_.platform.reach_fault_point("checkpoint.committed");
         } else {
-          archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;
+          if (is_archive_due()) {
+            archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;
+          }
           services_.platform.reach_fault_point("archive.committed");
         }
         save_state();

@@ -102,9 +102,16 @@ TEST_P(TransferTest, AClientWhosePartsExpireSendsTheValueWhole) {
 TEST_P(TransferTest, ALargeInputUsesTheWholeLinkSurvivesRestartsAndEndsWithItsProgram) {
   const std::string value = make_value(32'000'001, 'a');
   const TimePoint start_time = client.get_time();
+  uint64_t start_count = 0;
+  cluster.get_simulator()
+      .add_host("observer")
+      .start_process()
+      .loop.schedule_timer(get_time_limit(value.size()) + 20ms,  // For its creation and start.
+                           [&] { start_count = cluster.get_simulator().get_fault_point_count("attempt.started"); });
   const ProgramUid program = client.submit_program(
       {.module_path = ECHO_INPUTS_MODULE, .arguments = {"key"}, .inputs = {{.key = "key", .value = value}}});
-  EXPECT_LT(client.get_time() - start_time, get_time_limit(value.size()) + 20ms);  // For its creation and start.
+  EXPECT_EQ(start_count, 1);
+  EXPECT_LT(client.get_time() - start_time, 4 * get_time_limit(value.size()));  // It awaits three more copies.
   for (size_t index = 0; index < kSiteCount; ++index) {
     cluster.restart_site(index);
   }

@@ -86,6 +86,7 @@ class Recovery : public testing::TestWithParam<uint64_t>, public DataflowFixture
           EXPECT_THAT(wait_for_output(submit_module("named_item_programs", {action, name}, true)),
                       HasSubstr("was lost in a recovery"));
         }
+        EXPECT_THAT(list_items(client), testing::Not(testing::Contains(testing::Field(&NamedItemInfo::name, name))));
         EXPECT_TRUE(delete_item(client, name)) << "a lost item may have existed";
         EXPECT_THAT(read_item(name), HasSubstr("no item is named"));
       }

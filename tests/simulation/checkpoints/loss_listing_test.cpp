@@ -1,0 +1,54 @@
+// After a loss, listings agree with reads.
+#include "checkpoint_fixture.h"
+#include "client/recovery_operations.h"
+
+namespace neap {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+TEST(ListingAfterALoss, OmitsAnItemWithALostChunk) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(7));
+  const Uid upload_id{1, 2};
+  put_item(fixture.client, "large", std::string(abi::kMaxItemBytes + 1, 'x'), upload_id);
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  std::vector<size_t> sites;
+  for (int index = 0; sites.empty() || sites == fixture.find_replicas(make_named_item_id("large").directory_shard);
+       ++index) {
+    sites = fixture.find_replicas(
+        make_named_item_id(fmt::format(".neap/chunk/{}/{}", format_uid(upload_id), index)).directory_shard);
+  }
+  fixture.cut_power(sites);
+  fixture.run_for(5s);
+  recover_cluster(fixture.client, plan_recovery(fixture.client));
+  EXPECT_THAT(list_items(fixture.client), IsEmpty());
+  EXPECT_THAT([&] { get_item(fixture.client, "large"); },
+              ThrowsMessage<ClientError>(HasSubstr("item 'large' was lost")));
+}
+
+TEST(ListingAfterALoss, OmitsASubmissionThatHasFailed) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(3));
+  SimulatedClient& client = fixture.cluster.add_client({0}, 1s);
+  fixture.cluster.get_host(1).pause_process();
+  fixture.cluster.get_host(2).pause_process();
+  for (int count = 0; count < 12; ++count) {
+    EXPECT_THROW(client.submit_program({.module_path = NEAP_MODULE_DIRECTORY "/long_chains.so"}), ClientError);
+  }
+  fixture.cluster.get_host(1).resume_process();
+  fixture.cluster.get_host(2).resume_process();
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  EXPECT_THAT(list_programs(fixture.client), IsEmpty());
+}
+
+TEST(WorkDeclarations, SiteRefusesTooManyRoundCounts) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(2));
+  const catalog::StartProgram start{{1, 2}, 1, std::vector<float>(catalog::kMaxDeclaredPartCount + 1, 1)};
+  fixture.client.run_request<catalog::ProgramStatus>(catalog::CreateProgram{start.program});
+  EXPECT_THAT([&] { fixture.client.run_request<catalog::ProgramStatus>(start); },
+              ThrowsMessage<ClientError>(HasSubstr("round_counts has 257 elements")));
+}
+
+}  // namespace
+}  // namespace neap
