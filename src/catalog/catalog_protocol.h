@@ -25,7 +25,7 @@ struct WriteId {
   Uid client;
   uint64_t sequence_number = 0;  ///< Increases with each new write of the client.
   /// A site's wall clock when the write was first sent. An item remembers a bounded number of clients, and answers
-  /// kOutcomeUnknown to a write that is as old as one it has forgotten.
+  /// OutdatedWrite to a write that is as old as one it has forgotten.
   int64_t unix_time_ms = 0;
 };
 
@@ -181,6 +181,13 @@ struct WriteReply {
   bool did_exist = false;
 };
 
+/// The write is dated before one that the shard has forgotten, so this copy of it was not applied. If no other copy was
+/// sent, the client may repeat it as a new write, dated `min_unix_time_ms` or later.
+struct OutdatedWrite {
+  int64_t min_unix_time_ms = 0;
+  bool has_other_copy = false;  ///< The gateway has sent it more than once.
+};
+
 struct ItemReply {
   uint64_t byte_count = 0;
   Buffer value;
@@ -307,6 +314,6 @@ struct History {
 };
 
 using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,
-                           ProgramList, History>;
+                           ProgramList, History, OutdatedWrite>;
 
 }  // namespace neap::catalog

@@ -90,6 +90,7 @@ void Gateway::send_request(OutgoingRequest& request) {
   request.timer.cancel();
   const Priority priority = select_priority(request.message);
   request.pending_send = await_send_capacity(messenger_, request.receiver.site, priority, [this, &request, priority] {
+    ++request.send_count;
     messenger_.send_message(request.receiver.site, Service::kGateway, priority, request.message);
     schedule_poll(request, kFirstPollDelay);
   });
@@ -177,6 +178,9 @@ void Gateway::handle_reply(ForwardedReply& reply) {
   const auto found = outgoing_requests_.find(reply.id);
   if (found == outgoing_requests_.end() || reply.incarnation != membership_.get_local_process().incarnation) {
     return;
+  }
+  if (reply.reply && std::holds_alternative<catalog::OutdatedWrite>(*reply.reply)) {
+    std::get<catalog::OutdatedWrite>(*reply.reply).has_other_copy = found->second.send_count > 1;
   }
   if (reply.reply) {
     complete_request(reply.id, *std::move(reply.reply));

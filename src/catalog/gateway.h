@@ -70,6 +70,7 @@ class Gateway {
     ProcessId receiver;
     uint64_t epoch = 0;
     uint32_t retry_count = 0;
+    uint32_t send_count = 0;
     PendingSend pending_send;
     Timer timer;
   };

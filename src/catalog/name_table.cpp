@@ -74,7 +74,7 @@ void NameTable::write_item(const std::string& name, const catalog::WriteId& writ
       reply = apply_write(item);
       write_history_.add_write(name, write_id, *reply);
     }
-    responder(*std::move(reply));
+    responder(write_history_.add_accepted_date(*std::move(reply), write_id));
   };
   run_with_permission(name, Permission::kWrite, std::move(apply_once));
 }
@@ -107,7 +107,7 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
 catalog::Reply NameTable::open_upload(const catalog::OpenUpload& request) {
   // A late copy must not reopen the upload, whose expiry would then delete the chunks of a stored value.
   if (auto reply = write_history_.find_reply(request.name, request.write_id)) {
-    return *std::move(reply);
+    return write_history_.add_accepted_date(*std::move(reply), request.write_id);
   }
   uploads_.open_upload(request.upload_id);
   write_history_.add_write(request.name, request.write_id, catalog::Done{});

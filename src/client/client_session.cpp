@@ -159,9 +159,21 @@ void ClientSession::handle_answer(const Address& sender, client_protocol::Answer
   if (entry == calls_.end()) {
     return;
   }
-  const PendingCall& call = entry->second;
+  PendingCall& call = entry->second;
   if (sender != call.site && !call.site.empty()) {
     send_release(call.site, answer.id);
+  }
+  if (const auto* outdated = std::get_if<catalog::OutdatedWrite>(std::get_if<catalog::Reply>(&answer.reply));
+      outdated != nullptr && call.locked_name) {
+    min_write_times_unix_ms_[find_routed_shard(call.request)] = outdated->min_unix_time_ms;
+    if (call.unrefused_copy_count == 1 && !outdated->has_other_copy && sender == call.site) {
+      call.unrefused_copy_count = 0;
+      locked_names_.erase(*std::exchange(call.locked_name, std::nullopt));
+      requeue_call(answer.id, call);
+      return send_queued_calls();
+    }
+    answer.reply = client_protocol::Error{
+        Code::kOutcomeUnknown, "the write is too old for the cluster to tell whether it was already applied"};
   }
   // A removal leaves no record by which the cluster could recognize its repetition.
   auto* error = std::get_if<client_protocol::Error>(&answer.reply);
@@ -296,6 +308,10 @@ bool ClientSession::assign_write_id(PendingCall& call) {
   }
   call.locked_name = *name;
   *write_id = {client_id_, ++last_sequence_number_, selector_.get_site_unix_time_ms()};
+  if (const auto min_time = min_write_times_unix_ms_.find(find_routed_shard(call.request));
+      min_time != min_write_times_unix_ms_.end()) {
+    write_id->unix_time_ms = std::max(write_id->unix_time_ms, min_time->second);
+  }
   return true;
 }
 

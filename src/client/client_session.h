@@ -2,7 +2,8 @@
 //
 // A call is queued, then open on its primary or else on the selected site. It is queued again when that site is given
 // up or refuses it. It ends with the first answer or at its deadline. Invariants:
-// - A write gets its WriteId when it is first sent and keeps it, so that the cluster applies it once.
+// - A write gets its WriteId when it is first sent and keeps it, so that the cluster applies it once. It gets a new
+//   one only if its only copy was refused as outdated.
 // - At most one write for each name has been sent and has not ended.
 // - A call ends as kOutcomeUnknown only if it changes state and a copy of it was sent and not refused.
 // - No call goes to a site that knows of fewer forced recoveries than the session does.
@@ -93,6 +94,7 @@ class ClientSession {
   std::set<CallId> queued_calls_;
   size_t open_bytes_ = 0;
   std::set<std::string> locked_names_;
+  std::map<ShardId, int64_t> min_write_times_unix_ms_;  ///< From OutdatedWrite replies.
 };
 
 }  // namespace neap
