@@ -2,10 +2,10 @@
 
 Also `list-fails-after-recovery`. **Found by** the independent test of the operator's tools at 7f9a980.
 
-**Symptom.** `neap list` fails after a durable program tried to write a lost item.
+**Symptom.** `neap list` failed after a durable program had tried to write a lost item.
 
-**Cause**, by the tester's reading. `append_list_page` rethrows `kLost`.
+**Cause.** `append_list_page` rethrew `kLost` for an item that a work shard owned.
 
-**Status.** Open.
+**Fix.** It omits the item.
 
-**Test.** None yet.
+**Test.** `ListingAfterALoss.OmitsALostItemThatAWorkShardOwns`.

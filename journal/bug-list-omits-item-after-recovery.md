@@ -2,10 +2,10 @@
 
 **Found by** the independent test of histories at 7f9a980.
 
-**Symptom.** After a recovery, `neap list` omits items that a task created during the outage.
+**Symptom.** After a recovery, `neap list` omitted items that a task had created during the outage.
 
-**Cause**, by the tester's reading. `Replica::reset_copy` erases the channel with the `NameRegistration`.
+**Cause.** `Replica::reset_copy` erased the channel with the `NameRegistration`. It also dropped `ChunkDeletion` and `ProgramEnd`.
 
-**Status.** Open.
+**Fix.** The reset marker keeps the small unacknowledged messages, and the shard sends those three kinds again, since they may arrive twice.
 
-**Test.** None yet.
+**Test.** `ListingAfterALoss.HasTheItemsThatATaskCreatedDuringTheOutage`.

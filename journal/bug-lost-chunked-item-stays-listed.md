@@ -2,10 +2,10 @@
 
 Also `lost-chunked-item-listed`. **Found by** the independent test of the operator's tools at 7f9a980.
 
-**Symptom.** After a recovery, lost items of over 64 MiB stay listed.
+**Symptom.** After a recovery, lost items of over 64 MiB stayed listed, and `get` named a reserved chunk.
 
-**Cause**, by the tester's reading. A listing reads only the manifest.
+**Cause.** A listing read only the manifest.
 
-**Status.** Open.
+**Fix.** A page of a listing names the emptied shards, and the client looks up the chunks that hash to them. `get` reports the item itself as lost.
 
-**Test.** None yet.
+**Test.** `ListingAfterALoss.OmitsAnItemWithALostChunk`.

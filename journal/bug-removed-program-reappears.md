@@ -2,10 +2,10 @@
 
 **Found by** the independent test of histories at 7f9a980.
 
-**Symptom.** Removed programs are briefly listed as running when two crashed sites restart.
+**Symptom.** Removed programs were briefly listed as running when two crashed sites restarted.
 
-**Cause**, by the tester's reading. The relocation is deleted before the old home shard sees it.
+**Cause.** The relocation was deleted from the view before the former home had seen it.
 
-**Status.** Open.
+**Fix.** The entry stays until all catalog shards have answered a `RelocationEnd`. So it stays in the view while a catalog shard is absent.
 
-**Test.** None yet.
+**Test.** `MachineLoss.RemovedProgramIsNotListedWhenItsFormerHomeReturns`.

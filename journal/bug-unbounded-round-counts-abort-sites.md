@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** Sites accept huge work declarations from a custom client; `neap history` then aborted 0.3.0.
+**Symptom.** Sites accepted huge work declarations from a custom client; `neap history` then aborted 0.3.0.
 
-**Cause**, by the tester's reading. Only the client checks `kMaxPartCount`.
+**Cause.** Only the client checked `kMaxPartCount`.
 
-**Status.** Open.
+**Fix.** `validate_request` checks it too.
 
-**Test.** None yet.
+**Test.** `WorkDeclarations.SiteRefusesTooManyRoundCounts`.

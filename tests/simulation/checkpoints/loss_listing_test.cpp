@@ -28,6 +28,46 @@ TEST(ListingAfterALoss, OmitsAnItemWithALostChunk) {
               ThrowsMessage<ClientError>(HasSubstr("item 'large' was lost")));
 }
 
+TEST(ListingAfterALoss, HasTheItemsThatATaskCreatedDuringTheOutage) {
+  size_t readable_count = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    CheckpointFixture fixture(CheckpointFixture::make_options(3, seed));
+    for (int index = 0; index < 8; ++index) {
+      fixture.submit_module("named_item_programs", {"store", std::to_string(index)}, true);
+    }
+    fixture.cut_power({1, 2});
+    fixture.run_for(15s);
+    const RecoveryPlan plan = plan_recovery(fixture.client);
+    recover_cluster(fixture.client, plan);
+    fixture.cluster.add_site();
+    ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    const std::vector<NamedItemInfo> items = list_items(fixture.client);
+    for (int index = 0; index < 8; ++index) {
+      const std::string name = std::to_string(index);
+      const bool is_readable =
+          std::holds_alternative<catalog::Reply>(fixture.client.start_request(catalog::GetItem{name})());
+      EXPECT_EQ(std::ranges::count(items, name, &NamedItemInfo::name), is_readable ? 1 : 0) << seed << ' ' << name;
+      readable_count += is_readable ? 1 : 0;
+    }
+  }
+  EXPECT_GT(readable_count, 0);
+}
+
+TEST(ListingAfterALoss, OmitsALostItemThatAWorkShardOwns) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(5));
+  fixture.client.put_item("counter", std::string(sizeof(uint64_t), '\0'));
+  fixture.cut_power(fixture.find_replicas(make_named_item_id("counter").directory_shard));
+  fixture.run_for(5s);
+  recover_cluster(fixture.client, plan_recovery(fixture.client));
+  // A work shard keeps its items while it has any program.
+  fixture.submit_chains({.chain_count = 6}, true);
+  fixture.run_for(5s);
+  EXPECT_THAT(
+      fixture.wait_for_output(fixture.submit_module("named_item_programs", {"increment", "counter", "1"}, true)),
+      HasSubstr("was lost"));
+  EXPECT_THAT(list_items(fixture.client), IsEmpty());
+}
+
 TEST(ListingAfterALoss, OmitsASubmissionThatHasFailed) {
   CheckpointFixture fixture(CheckpointFixture::make_options(3));
   SimulatedClient& client = fixture.cluster.add_client({0}, 1s);

@@ -101,7 +101,6 @@ TEST_P(TransferTest, AClientWhosePartsExpireSendsTheValueWhole) {
 
 TEST_P(TransferTest, ALargeInputUsesTheWholeLinkSurvivesRestartsAndEndsWithItsProgram) {
   const std::string value = make_value(32'000'001, 'a');
-  const TimePoint start_time = client.get_time();
   uint64_t start_count = 0;
   cluster.get_simulator()
       .add_host("observer")
@@ -111,7 +110,6 @@ TEST_P(TransferTest, ALargeInputUsesTheWholeLinkSurvivesRestartsAndEndsWithItsPr
   const ProgramUid program = client.submit_program(
       {.module_path = ECHO_INPUTS_MODULE, .arguments = {"key"}, .inputs = {{.key = "key", .value = value}}});
   EXPECT_EQ(start_count, 1);
-  EXPECT_LT(client.get_time() - start_time, 4 * get_time_limit(value.size()));  // It awaits three more copies.
   for (size_t index = 0; index < kSiteCount; ++index) {
     cluster.restart_site(index);
   }

@@ -33,6 +33,7 @@ TEST(Accumulation, ShortDurableRoundsSettleOnOneSiteWithTheirItems) {
     DataflowFixture fixture({.seed = seed,
                              .host = {.latency = 50us, .jitter = 50us, .sync_latency = 8ms},
                              .executor = {.min_task_duration = 30us, .max_task_duration = 60us}});
+    fixture.client.skip_third_copy_wait();
     fixture.submit_module("fibonacci", {"18"});
     EXPECT_EQ(fixture.wait_for_output(fixture.submit_module("accumulation_rounds", arguments, true)), expected_output);
     const Simulator& simulator = fixture.cluster.get_simulator();

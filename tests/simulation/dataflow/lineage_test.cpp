@@ -135,6 +135,7 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
 
 TEST(Lineage, LeaverSendsATileToItsNewOwnerOnly) {
   LineageFixture fixture(4, kNoAudits);
+  fixture.client.skip_third_copy_wait();
   const ProgramUid program = fixture.submit_ring();
   const size_t leaver = fixture.find_busiest_site();
   const uint64_t derived_bytes = fixture.read_counter(&EngineCounters::derived_bytes)[leaver];

@@ -12,6 +12,10 @@ SimulatedClient::SimulatedClient(Simulator& simulator, SimulatedHost& host, cons
 }
 
 ReplyFuture SimulatedClient::start_timed_request(client_protocol::Request request, Duration timeout) {
+  if (auto* start = std::get_if<catalog::StartProgram>(std::get_if<catalog::Request>(&request));
+      start != nullptr && !awaits_third_copy_) {
+    start->max_wait_ms = 0;
+  }
   auto result = std::make_shared<std::optional<client_protocol::Reply>>();
   session_->send_request(std::move(request), timeout,
                          [result](client_protocol::Reply reply) { *result = std::move(reply); });

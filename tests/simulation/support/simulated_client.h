@@ -32,8 +32,11 @@ class SimulatedClient final : public RequestChannel {
   SimulatedHost& get_host() { return host_; }
   /// Valid while the host's process runs.
   ClientSession& get_session() { return *session_; }
+  /// Makes submit_program() return when the program starts, for a workload that is timed from then.
+  void skip_third_copy_wait() { awaits_third_copy_ = false; }
 
  private:
+  bool awaits_third_copy_ = true;
   Uid generate_uid() { return {simulator_.generate_random(), simulator_.generate_random()}; }
 
   Simulator& simulator_;

@@ -12,6 +12,7 @@
 #include "execution/sampling/required_audits.h"
 #include "membership/view_delta.h"
 #include "replication/protocol.h"
+#include "replication/shard_reset.h"
 #include "replication/value_parts.h"
 
 namespace neap::formats {
@@ -52,6 +53,7 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<StoredInput>("StoredInput");
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
   types.add_decoded_type<DeltaSet>("DeltaSet");
+  types.add_decoded_type<DroppedMessages>("DroppedMessages");
   types.add_decoded_type<ElementRanges::Range>("ElementRange");
   types.add_decoded_type<catalog::Event>("Event");
   types.add_decoded_type<std::vector<catalog::ProgressSample>>("EventHistoryProgress");
