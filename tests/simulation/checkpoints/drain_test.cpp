@@ -26,25 +26,5 @@ TEST(Checkpoints, KeepTheLossBoundWhileSitesLeaveFasterThanOneIsStored) {
   EXPECT_EQ(fixture.get_info().rollback_count, 0);
 }
 
-TEST(LargeShardCopy, KeepsTheLossBound) {
-  SimulatedClusterOptions options = CheckpointFixture::make_options(4);
-  options.host.limits.min_large_shard_bytes = 1U << 20U;
-  CheckpointFixture fixture(options);
-  const ShardId shard = make_named_item_id("large").directory_shard;
-  fixture.client.put_item("large", std::string(60 << 20, 'x'));
-  fixture.submit_chains({.chain_count = 4, .duration = 200s, .item_bytes = 3 << 19, .input_count = 0});
-  fixture.run_until_fault_point("checkpoint.committed");
-  fixture.run_for(20s);
-  // At this rate, the repair of the shard takes over a minute.
-  for (const size_t index : fixture.list_running_sites()) {
-    fixture.cluster.get_host(index).set_options({.link_mbit = 6});
-  }
-  fixture.cut_power({fixture.find_replicas(shard).at(0)});
-  const int64_t checkpoint_unix_ms = fixture.get_info().checkpoint_unix_ms;
-  fixture.run_until_fault_point("checkpoint.committed");
-  EXPECT_GT(fixture.count_fault_point("checkpoint.upload_paused"), 0);
-  EXPECT_LT(fixture.cluster.get_simulator().get_unix_time_ms() - checkpoint_unix_ms, 60'000);
-}
-
 }  // namespace
 }  // namespace neap

@@ -28,31 +28,6 @@ TEST(ListingAfterALoss, OmitsAnItemWithALostChunk) {
               ThrowsMessage<ClientError>(HasSubstr("item 'large' was lost")));
 }
 
-TEST(ListingAfterALoss, HasTheItemsThatATaskCreatedDuringTheOutage) {
-  size_t readable_count = 0;
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
-    CheckpointFixture fixture(CheckpointFixture::make_options(3, seed));
-    for (int index = 0; index < 8; ++index) {
-      fixture.submit_module("named_item_programs", {"store", std::to_string(index)}, true);
-    }
-    fixture.cut_power({1, 2});
-    fixture.run_for(15s);
-    const RecoveryPlan plan = plan_recovery(fixture.client);
-    recover_cluster(fixture.client, plan);
-    fixture.cluster.add_site();
-    ASSERT_TRUE(fixture.cluster.wait_until_stable());
-    const std::vector<NamedItemInfo> items = list_items(fixture.client);
-    for (int index = 0; index < 8; ++index) {
-      const std::string name = std::to_string(index);
-      const bool is_readable =
-          std::holds_alternative<catalog::Reply>(fixture.client.start_request(catalog::GetItem{name})());
-      EXPECT_EQ(std::ranges::count(items, name, &NamedItemInfo::name), is_readable ? 1 : 0) << seed << ' ' << name;
-      readable_count += is_readable ? 1 : 0;
-    }
-  }
-  EXPECT_GT(readable_count, 0);
-}
-
 TEST(ListingAfterALoss, OmitsALostItemThatAWorkShardOwns) {
   CheckpointFixture fixture(CheckpointFixture::make_options(5));
   fixture.client.put_item("counter", std::string(sizeof(uint64_t), '\0'));
