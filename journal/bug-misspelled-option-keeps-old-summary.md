@@ -2,10 +2,11 @@
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** A misspelled option with a value leaves the earlier `summary.json`.
+**Symptom.** `collect river --max-age 5 --output-dir DIR` left the earlier `summary.json`.
 
-**Cause**, by the tester's reading. `parse_invalid_command` counts the value as an argument.
+**Cause.** The unknown option's value counted as a second argument, which selects `DIR/river`.
 
-**Status.** Open.
+**Fix.** A word after an unknown option may be either, so the directories of each possible count are withdrawn. The valid options
+come from the real parser. Misspellings of `--output-dir` that start with `o` or `dir`, and of `--detach` with `det`, are recognized.
 
-**Test.** None yet.
+**Test.** `test_misspelled_option_withdraws_*` in tests/cluster/test_flood_publication.py.

@@ -11,3 +11,4 @@ rasters over the old ones.
 **Test.** `test_kill_at_any_rename_mixes_no_forecasts` in tests/cluster/test_flood_publication.py. The original script
 no longer reaches its kill point, because strace counts calls for each thread and the withdrawal has moved to the main
 thread.
+The project test still reaches every rename: it asserts that more runs were killed than a forecast has files.

@@ -2,10 +2,12 @@
 
 **Found by** the independent test of the dashboard at 7f9a980.
 
-**Symptom.** A `run --detach` with a usage error raises no alert.
+**Symptom.** A `run --detach` with a usage error raised no alert, and exited with 105.
 
-**Cause**, by the tester's reading. `record_invalid_command` does not call `report_failure`.
+**Cause.** Only the failures of single jobs were reported.
 
-**Status.** Open.
+**Fix.** Both exits of a `run` or `collect` that fails as a whole call `report_command_failure`. Usage errors exit with 2.
 
-**Test.** `test_refused_detached_run_is_listed_as_failed` in tests/cluster/test_known_flood.py, expected to fail.
+**Cost.** Such a command waits up to 2 s longer for an unreachable cluster.
+
+**Test.** `test_refused_command_is_listed_as_failed` in tests/cluster/test_flood_alerts.py.

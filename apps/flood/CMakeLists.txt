@@ -46,7 +46,7 @@ endfunction()
 flood_add_kernel_variant(v3 kAvx2Kernels)
 flood_add_kernel_variant(v4 kAvx512Kernels)
 
-add_executable(neap-flood main.cpp)
+add_executable(neap-flood main.cpp invalid_command.cpp)
 target_compile_definitions(neap-flood PRIVATE FLOOD_MODULE_PATH="${module_directory}/flood.so"
                                               FLOOD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(neap-flood PRIVATE flood_tool CLI11::CLI11)

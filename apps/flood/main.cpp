@@ -1,5 +1,4 @@
 // The neap-flood command.
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
@@ -7,10 +6,13 @@
 #include <map>
 #include <sstream>
 
+#include "invalid_command.h"
 #include "tool/commands.h"
 #include "tool/standard_streams.h"
 
 namespace {
+
+constexpr int kUsageExitCode = 2;
 
 flood::CommandOptions command_options;
 
@@ -92,54 +94,38 @@ std::unique_ptr<flood::Backend> make_backend(const BackendOptions& options) {
       !options.is_local);
 }
 
-/// Takes from an invalid command line what identifies its forecasts, because CLI11 may have assigned none of it. Any
-/// option may lack its value. Returns whether it has --detach.
-bool parse_invalid_command(int argc, char** argv, bool is_collect, BackendOptions& backend) {
-  CLI::App app;
-  app.set_help_flag();
-  app.allow_extras();
-  const CLI::Option* detach = app.add_flag("--detach");
-  for (const char* name : {"--connect", "--key-file", "--timeout", "--output-dir", "--max-age-hours"}) {
-    app.add_option(name)->expected(0, 1)->take_all();
-  }
-  app.parse(argc, argv);
-  const auto get_value = [&](const char* name) { return app[name]->empty() ? "" : app[name]->results().back(); };
-  backend.connection.addresses = app["--connect"]->results();
-  std::erase(backend.connection.addresses, "");
-  backend.connection.key_file = get_value("--key-file");
-  command_options.output_directory = get_value("--output-dir");
-  std::vector<std::string>& arguments = command_options.arguments = app.remaining();
-  if (const auto subcommand = std::ranges::find(arguments, is_collect ? "collect" : "run");
-      subcommand != arguments.end()) {
-    arguments.erase(subcommand);
-  }
-  if (double timeout_s = 0; absl::SimpleAtod(get_value("--timeout"), &timeout_s)) {
-    backend.timeout_s = timeout_s > 0 && timeout_s <= 1e9 ? timeout_s : backend.timeout_s;
-  } else if (!is_collect) {
-    arguments.push_back(get_value("--timeout"));
-  }
-  // The values of other options remain too.
-  std::erase_if(arguments, [&](const std::string& argument) {
-    std::error_code ignored_error;
-    return argument.starts_with('-') ||
-           !(is_collect || argument.ends_with(".toml") || std::filesystem::is_regular_file(argument, ignored_error));
-  });
-  return !detach->empty();
+/// Shows the failure of a command as a whole to the cluster's operators, if it can reach the cluster.
+void report_command_failure(const BackendOptions& backend, const CLI::App& subcommand, const std::string& error) try {
+  flood::report_command_failure(command_options, connect_client(backend), subcommand.get_name(), error);
+} catch (const neap::ClientError&) {
+  return;  // The command has printed its own error, and its exit code reports the failure.
 }
 
 /// A `run` or `collect` with an invalid option has failed too, so no earlier forecast may pass for its result.
-void record_usage_error(int argc, char** argv, bool is_collect, const std::string& usage_error) {
-  try {
-    BackendOptions backend;
-    const bool is_detached = parse_invalid_command(argc, argv, is_collect, backend);
-    flood::withdraw_forecasts(command_options, is_collect, true);
-    if (is_detached && !is_collect) {
-      flood::record_invalid_command(command_options, connect_client(backend), usage_error);
-    }
-  } catch (const std::exception& error) {
-    flood::print_text(stderr,
-                      fmt::format("neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what()));
+void record_usage_error(int argc, char** argv, const CLI::App& subcommand, const std::string& usage_error) try {
+  const flood::InvalidCommand command = flood::parse_invalid_command(argc, argv, subcommand);
+  command_options.output_directory = command.output_directory;
+  // The directories depend on the number of arguments, so each possible number applies.
+  for (size_t count = command.certain_argument_count; count <= command.arguments.size(); ++count) {
+    command_options.arguments.assign(command.arguments.begin(),
+                                     command.arguments.begin() + static_cast<ptrdiff_t>(count));
+    flood::withdraw_forecasts(command_options, subcommand.get_name() == "collect", true);
   }
+  BackendOptions backend{.connection = command.connection};
+  backend.timeout_s = command.timeout_s.value_or(backend.timeout_s);
+  if (command.is_detached) {
+    const flood::PendingAttempts pending(backend.connection);
+    flood::AttemptRecord attempt = flood::start_attempts(command_options, pending);
+    attempt.error = usage_error;
+    neap::Client client = connect_client(backend);
+    flood::write_attempt_records(command_options, client, pending, attempt);
+  }
+  if (command.uses_cluster || command.is_detached) {
+    report_command_failure(backend, subcommand, usage_error);
+  }
+} catch (const std::exception& error) {
+  flood::print_text(stderr,
+                    fmt::format("neap-flood: warning: cannot record the failure on the cluster: {}\n", error.what()));
 }
 
 int run_command(int argc, char** argv) {
@@ -150,7 +136,7 @@ int run_command(int argc, char** argv) {
   BackendOptions backend;
   run.add_option("scenarios", command_options.arguments, "TOML scenario files, which are submitted together")
       ->required();
-  add_common_options(run, backend);  // Options are assigned in this order, and record_usage_error needs these.
+  add_common_options(run, backend);
   CLI::Option* output = run.add_option("--output-dir", command_options.output_directory,
                                        "The results; with several scenarios, DIR/<scenario name>");
   run.add_option_function<std::string>("--deadline", set_deadline,
@@ -201,25 +187,32 @@ int run_command(int argc, char** argv) {
     const int exit_code = app.exit(error, help_text);
     flood::print_text(stdout, help_text.view());
     if (exit_code != EXIT_SUCCESS && (run || collect)) {
-      record_usage_error(argc, argv, collect.parsed(), error.what());
+      record_usage_error(argc, argv, run ? run : collect, error.what());
     }
-    return exit_code;
+    return exit_code == EXIT_SUCCESS ? EXIT_SUCCESS : kUsageExitCode;
   }
 
   install_signal_handlers();
   try {
     flood::withdraw_forecasts(command_options, collect.parsed(), false);
+    const flood::PendingAttempts pending(backend.connection);
     if (remove) {
-      return flood::remove_forecasts(command_options, connect_client(backend));
+      return flood::remove_forecasts(command_options, connect_client(backend), pending);
     }
     if (collect) {
-      return flood::collect_forecasts(command_options, connect_client(backend));
+      return flood::collect_forecasts(command_options, connect_client(backend), pending);
     }
-    return detach->empty() ? flood::run_forecasts(command_options, *make_backend(backend))
-                           : flood::detach_forecasts(command_options, connect_client(backend), get_module_path());
+    if (detach->empty()) {
+      return flood::run_forecasts(command_options, *make_backend(backend));
+    }
+    const flood::AttemptRecord attempt = flood::start_attempts(command_options, pending);
+    return flood::detach_forecasts(command_options, connect_client(backend), pending, attempt, get_module_path());
   } catch (const std::exception& error) {
     flood::print_text(stderr, fmt::format("neap-flood: {}\n", error.what()));
     flood::withdraw_forecasts(command_options, collect.parsed(), true);
+    if (!remove && !backend.is_local && !backend.is_sequential) {
+      report_command_failure(backend, run ? run : collect, error.what());
+    }
     return EXIT_FAILURE;
   }
 }

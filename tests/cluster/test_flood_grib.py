@@ -53,6 +53,12 @@ GRID_CASES = {f"{name}_{edition}": (edition, GRIDS[name]) for name, edition in i
     ),
     # ecCodes 2.28 spaces the rows of a Mercator grid like its columns.
     "mercator_1": (1, {"dataRepresentationType": 1} | PROJECTED | {"DyInMetres": 9000, "LaDInDegrees": 30.0}),
+    "mercator_date_line_1": (
+        1,
+        {"dataRepresentationType": 1}
+        | PROJECTED
+        | {"DyInMetres": 9000, "LaDInDegrees": 30.0, "longitudeOfFirstGridPointInDegrees": 179.8},
+    ),
     "polar_1": (1, POLAR),
     "polar_2": (2, POLAR | {"LaDInDegrees": 70.0}),
     "south_polar_2": (2, SOUTH_POLAR | {"LaDInDegrees": -70.0}),
@@ -291,3 +297,8 @@ def test_ensemble_needs_each_member_once_with_all_times(tmp_path):
         ([first, earlier_run], ""),
     ]:
         assert measure_files(tmp_path, contents, settings) == pytest.approx([4], abs=0.02)
+
+
+def test_length_of_a_bulletin_may_contain_the_end_marker(tmp_path):
+    message = encode_message(2, {"hour": 4, "forecastTime": -4}, values=30)
+    assert measure_files(tmp_path, [b"****0000077777****\n" + message]) == pytest.approx([30], abs=0.02)

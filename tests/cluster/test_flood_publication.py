@@ -1,6 +1,7 @@
 """An output directory never presents an old or mixed forecast as the current one, and keeps the user's files."""
 
 import itertools
+import json
 import shutil
 import signal
 from pathlib import Path
@@ -157,3 +158,67 @@ def test_program_id_is_collected_while_other_shards_are_unavailable(tmp_path, st
 
     collect_forecasts(cluster, tmp_path / "single", wait_until(find_available_program, "a result is available"))
     assert (tmp_path / "single" / "summary.json").exists()
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "collect river --max-age 5 --output-dir output",
+        "collect --max-age 5 river --output-dir output",
+        "collect --remov river --output-dir output",
+        "collect river --ouput-dir output",
+        "run river.toml --keyfile river.csv --output-dir output",
+        "run river.toml --sequential --outdir=output",
+    ],
+)
+def test_misspelled_option_withdraws_the_only_forecast(tmp_path, arguments):
+    run_forecasts([write_tiny_scenario(tmp_path)], tmp_path / "output", *SEQUENTIAL)
+    run_command(NEAP_FLOOD, *arguments.split(), cwd=tmp_path, expected_exit_code=2)
+    assert not (tmp_path / "output" / "summary.json").exists()
+    assert (tmp_path / "output" / ".previous" / "summary.json").exists()
+
+
+def test_misspelled_option_withdraws_all_collected_forecasts(tmp_path, cluster):
+    detach_forecasts(cluster, write_tiny_scenario(tmp_path))
+    collect_forecasts(cluster, tmp_path / "output")
+    collect_forecasts(cluster, tmp_path / "output", "--max-age", 5, expected_exit_code=2)
+    assert list_published_names(tmp_path / "output") == []
+
+
+def detach_without_cluster(cluster, scenario, state_directory):
+    """Port 1 of this host has no listener."""
+    arguments = ("run", "--detach", scenario, "--connect", "127.0.0.1:1", "--timeout", 0.2)
+    environment = {"XDG_STATE_HOME": str(state_directory), "NEAP_KEY_FILE": str(cluster.key_file)}
+    assert run_command(NEAP_FLOOD, *arguments, environment=environment, expected_exit_code=None).returncode > 0
+
+
+def test_collect_refuses_a_name_whose_latest_attempt_did_not_reach_the_cluster(tmp_path, cluster):
+    environment = {"XDG_STATE_HOME": str(tmp_path / "state")}
+    scenario = write_tiny_scenario(tmp_path)
+    detach_forecasts(cluster, scenario)
+    collect_forecasts(cluster, tmp_path / "output")
+    detach_without_cluster(cluster, scenario, tmp_path / "state")
+    result = collect_forecasts(cluster, tmp_path / "output", environment=environment, expected_exit_code=1)
+    assert "has not reached the cluster" in result.stderr
+    assert list_published_names(tmp_path / "output") == []
+    other_machine = {"XDG_STATE_HOME": str(tmp_path / "other-state")}
+    cluster.run_command(NEAP_FLOOD, "run", "--detach", scenario, environment=other_machine)
+    collect_forecasts(cluster, tmp_path / "output", environment=environment)
+
+
+def test_outcome_of_a_paused_submitter_does_not_replace_a_later_attempt(tmp_path, cluster):
+    """The test repeats the first submitter's last write after the second has finished."""
+    scenario = write_tiny_scenario(tmp_path)
+    [program_id] = detach_forecasts(cluster, scenario)
+    items = {name: cluster.get_item(name) for name in ("flood/attempt/river", "flood/outcome/river")}
+    [name] = [name for name, value in items.items() if program_id.encode() in value]
+    detach_forecasts(cluster, scenario)
+    cluster.run_neap("put", name, "-", stdin=items[name])
+    collect_forecasts(cluster, tmp_path / "output", expected_exit_code=1)
+
+
+def test_forecast_from_the_future_is_refused(tmp_path, cluster):
+    [program_id] = detach_forecasts(cluster, write_tiny_scenario(tmp_path))
+    record = {"start_time": "2100-01-01T00:00:00Z", "program_id": program_id, "error": ""}
+    cluster.run_neap("put", "flood/attempt/river", "-", stdin=json.dumps(record).encode())
+    assert "in the future" in collect_forecasts(cluster, tmp_path / "output", expected_exit_code=1).stderr

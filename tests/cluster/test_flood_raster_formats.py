@@ -7,7 +7,7 @@ import numpy
 import pytest
 from osgeo import gdal
 
-from flood_files import parse_system, run_basin, write_level_terrain
+from flood_files import parse_system, project_point, run_basin, write_level_terrain
 from test_flood_rasters import run_terrain
 
 ELEVATIONS = numpy.random.default_rng(1).integers(1, 200, (121, 121))
@@ -188,3 +188,93 @@ def test_loss_raster_is_read_in_its_unit(tmp_path):
         assert run_basin(tmp_path, settings)["max_depth_m"] == pytest.approx(0.02 - 0.1 / 12, abs=1e-4)
     write_tile(tmp_path / "loss.tif", "percent")
     assert "the unit is percent" in run_basin(tmp_path, settings, exit_code=1)["error"]
+
+
+@pytest.mark.parametrize("data_type", ["Byte", "Int16", "Float32", "Float64"])
+def test_ilwis_map_that_lacks_its_last_byte_is_refused(tmp_path, data_type):
+    gdal.Translate(str(tmp_path / "a.mpr"), write_tile(tmp_path / "a.tif"), options=f"-of ILWIS -ot {data_type}")
+    assert read_elevations_m(tmp_path, "a.mpr") == [100]
+    (tmp_path / "a.mp#").write_bytes((tmp_path / "a.mp#").read_bytes()[:-1])
+    assert "truncated" in run_terrain(tmp_path, "a.mpr", 1)["error"]
+
+
+def read_nodata_mask(directory):
+    return gdal.Open(str(directory / "output" / "depth_max.tif")).ReadAsArray() < 0
+
+
+@pytest.mark.parametrize("driver, name", [("GTiff", "a.tif"), ("EHdr", "a.bil"), ("HFA", "a.img")])
+def test_signed_bytes_are_read_as_signed_or_refused_in_a_mosaic(tmp_path, driver, name):
+    values = numpy.full((20, 20), -3, numpy.int8)
+    values[-1] = -128
+    raster = gdal.GetDriverByName(driver).Create(str(tmp_path / name), 20, 20, options=["PIXELTYPE=SIGNEDBYTE"])
+    raster.SetGeoTransform([500_000, 10, 0, 4_400_000, 0, -10])
+    raster.GetRasterBand(1).SetNoDataValue(-128)
+    raster.WriteRaster(0, 0, 20, 20, values.tobytes())
+    del raster
+    assert read_elevations_m(tmp_path, name) == [-3]
+    assert (read_nodata_mask(tmp_path) == (values == -128)).all()
+    gdal.Translate(str(tmp_path / "wide.vrt"), str(tmp_path / name), options="-ot Int16")
+    assert "signed bytes" in run_terrain(tmp_path, "wide.vrt", 1)["error"]
+
+
+def test_signed_bytes_of_saga_are_refused(tmp_path):
+    gdal.Translate(str(tmp_path / "a.sdat"), write_tile(tmp_path / "a.tif"), options="-of SAGA -ot Byte")
+    (tmp_path / "a.sgrd").write_text((tmp_path / "a.sgrd").read_text().replace("BYTE_UNSIGNED", "BYTE"))
+    assert "the SAGA type BYTE" in run_terrain(tmp_path, "a.sdat", 1)["error"]
+
+
+@pytest.mark.parametrize("data_type", ["Int16", "Float32"])
+def test_area_that_a_vrt_does_not_cover_is_nodata(tmp_path, data_type):
+    """The tile's own elevation of 0 is not."""
+    tile = str(tmp_path / "0.tif")
+    gdal.Translate(tile, write_tile(tmp_path / "a.tif"), options=f"-ot {data_type} -scale 100 101 0 1")
+    bounds = [500_000, 4_399_800, 500_300, 4_400_000]
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), [tile], outputBounds=bounds)
+    gdal.Warp(str(tmp_path / "warped.vrt"), tile, outputBounds=bounds, xRes=10, yRes=10)
+    for name in ("mosaic.vrt", "warped.vrt"):
+        content = (tmp_path / name).read_bytes()
+        assert read_elevations_m(tmp_path, name) == [0]
+        assert (read_nodata_mask(tmp_path) == (numpy.arange(30) >= 20)).all()
+        assert (tmp_path / name).read_bytes() == content
+    gdal.BuildVRT(str(tmp_path / "nested.vrt"), [str(tmp_path / "mosaic.vrt")])
+    assert "do not cover it" in run_terrain(tmp_path, "nested.vrt", 1)["error"]
+
+
+def test_xyz_grid_of_integers_that_ends_within_a_value_is_refused(tmp_path):
+    text = "\n".join(f"{500_005 + 10 * x} {4_399_995 - 10 * y} {120 + x}" for y in range(5) for x in range(5))
+    (tmp_path / "a.xyz").write_text(text)
+    assert read_elevations_m(tmp_path, "a.xyz") == [120]
+    (tmp_path / "a.xyz").write_text(text[:-1])
+    assert "truncated within its last value" in run_terrain(tmp_path, "a.xyz", 1)["error"]
+
+
+@pytest.mark.parametrize("system, axis_signs", [("EPSG:2053", (-1, -1)), ("EPSG:32735", (1, 1))])
+def test_edges_are_named_by_the_compass(tmp_path, system, axis_signs):
+    x, y = project_point(system, 29, -26)
+    write_level_terrain(tmp_path / "terrain.tif", system, (x - 100, y + 100))
+    (tmp_path / "inflow.csv").write_text("time_s,discharge_m3_per_s\n0,0.5\n7200,0.5\n")
+    for edge, axis, sign in [("east", 1, axis_signs[0]), ("south", 0, axis_signs[1])]:
+        run_basin(tmp_path, f"arrival_depth_m = 0.002\ninflow = [{{edge = '{edge}', file = 'inflow.csv'}}]")
+        times_s = gdal.Open(str(tmp_path / "output" / "arrival_time.tif")).ReadAsArray().mean(1 - axis)
+        assert numpy.sign(times_s[0] - times_s[-1]) == sign
+
+
+@pytest.mark.parametrize(
+    "system, longitude, latitude, driver, name",
+    [
+        ("EPSG:4326", 5, 50, "AAIGrid", "a.asc"),
+        ("EPSG:3035", 10, 52, "EHdr", "a.bil"),
+        ("EPSG:31467", 9, 50, "AAIGrid", "a.asc"),
+        ("EPSG:2193", 174, -40, "HFA", "a.img"),
+        ("EPSG:2263", -74, 41, "ENVI", "a.dat"),
+    ],
+)
+def test_raster_may_spell_the_projection_differently(tmp_path, system, longitude, latitude, driver, name):
+    origin, cell_size = project_point(system, longitude, latitude), 1e-4 if system == "EPSG:4326" else 10
+    write_level_terrain(tmp_path / "terrain.tif", system, origin, cell_size)
+    (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,110\n")
+    settings = f"rainfall = 'rain.csv'\nvertical_unit = 'metre'\ndrainage_mm_per_h = '{name}'"
+    write_level_terrain(tmp_path / name, system, origin, cell_size, driver)
+    assert run_basin(tmp_path, settings)["max_depth_m"] == pytest.approx(0.02, abs=1e-4)
+    write_level_terrain(tmp_path / name, "EPSG:32632", origin, cell_size, driver)
+    assert "the projection is" in run_basin(tmp_path, settings, exit_code=1)["error"]

@@ -7,6 +7,7 @@ from osgeo import gdal
 from selenium.webdriver.common.by import By
 
 from browser import emulate_phone, list_clipped_texts
+from flood_files import write_level_terrain
 from test_flood import SEQUENTIAL, compare_local_with_sequential, run_forecasts, write_scenario
 from test_flood_inputs import GAUGE_NAME, read_rows
 
@@ -82,3 +83,59 @@ def test_gauge_netcdf_has_the_series_with_timestamps_and_unchanged_ids(tmp_path)
     for name, column in [("water_depth", "depth_m"), ("water_level", "level_m"), ("discharge", "discharge_m3_per_s")]:
         numpy.testing.assert_allclose(table[name], [float(row[column] or "nan") for row in rows], atol=1e-4)
     assert table.discharge.max() > 1
+
+
+def open_report(directory, browser, scenario):
+    run_forecasts([scenario], directory / "output", *SEQUENTIAL)
+    emulate_phone(browser)
+    browser.get((directory / "output" / "report.html").as_uri())
+
+
+def test_plot_and_times_agree_with_the_warnings_at_a_long_output_interval(tmp_path, browser):
+    scenario = write_valley_scenario(tmp_path)
+    scenario.write_text(scenario.read_text() + "\noutflow_interval_s = 5400")
+    open_report(tmp_path, browser, scenario)
+    warning = read_rows(tmp_path / "output" / "warnings.csv")[0]
+    samples_m = [float(row["depth_m"]) for row in read_rows(tmp_path / "output" / "gauges.csv")]
+    assert max(samples_m) < 0.8 * float(warning["max_depth_m"])
+    plot = browser.find_element(By.CLASS_NAME, "plot")
+    ticks = [(float(text.get_attribute("y")), float(text.text)) for text in plot.find_elements(By.CSS_SELECTOR, "[dx]")]
+    top = min(
+        browser.execute_script("return arguments[0].getBBox().y", line)
+        for line in plot.find_elements(By.TAG_NAME, "polyline")
+    )
+    assert numpy.interp(top, *zip(*sorted(ticks))) == pytest.approx(float(warning["max_depth_m"]), abs=0.005)
+    assert "08 Jan 2027 23:10 UTC to 09 Jan 2027 00:40 UTC" in browser.find_element(By.TAG_NAME, "table").text
+    assert list_clipped_texts(browser, "th, td") == []
+
+
+def test_marker_leaves_the_map_under_it_visible(tmp_path, browser):
+    open_report(tmp_path, browser, write_valley_scenario(tmp_path))
+    image = browser.find_element(By.CLASS_NAME, "map")
+    marker = image.find_element(By.CLASS_NAME, "marker")
+    x, y = (
+        marker.rect[start] + marker.rect[size] / 2 - image.rect[start]
+        for start, size in [("x", "width"), ("y", "height")]
+    )
+
+    def read_pixels_at_gauge():
+        image.screenshot(str(tmp_path / "map.png"))
+        screenshot = gdal.Open(str(tmp_path / "map.png"))
+        scale = screenshot.RasterXSize / image.rect["width"]
+        return screenshot.ReadRaster(*(round(scale * value) for value in (x - 3, y - 3, 6, 6)))
+
+    pixels = read_pixels_at_gauge()
+    browser.execute_script("arguments[0].remove()", marker)
+    assert pixels == read_pixels_at_gauge()
+
+
+def test_label_of_a_flat_map_stays_below_its_caption(tmp_path, browser):
+    write_level_terrain(tmp_path / "tile.tif", origin=(WEST_M, SOUTH_M))
+    bounds = [WEST_M, SOUTH_M + 400, WEST_M + 15_000, SOUTH_M]
+    gdal.Translate(str(tmp_path / "flat.tif"), str(tmp_path / "tile.tif"), outputBounds=bounds)
+    open_report(tmp_path, browser, write_scenario(tmp_path, "flat", terrain=tmp_path / "flat.tif"))
+    caption, label = (
+        browser.execute_script("return document.querySelector(arguments[0]).getBoundingClientRect()", selector)
+        for selector in ("figcaption", ".from-bottom span")
+    )
+    assert label["top"] >= caption["bottom"]

@@ -70,11 +70,12 @@ def test_collect_refuses_a_name_whose_latest_attempt_failed(tmp_path, cluster):
 
 def test_collect_refuses_a_name_whose_submitter_was_killed(tmp_path, cluster):
     scenario = write_small_scenario(tmp_path)
-    [program_id] = detach_forecasts(cluster, scenario)
+    detach_forecasts(cluster, scenario)
+    record = cluster.get_item("flood/attempt/river")
     scenario.unlink()
     os.mkfifo(scenario)  # Opening it blocks, as a file on a stalled network mount does.
     process = cluster.start_command(NEAP_FLOOD, "run", "--detach", scenario)
-    wait_until(lambda: program_id.encode() not in cluster.get_item("flood/attempt/river"), "the attempt is recorded")
+    wait_until(lambda: cluster.get_item("flood/attempt/river") != record, "the attempt is recorded")
     process.kill()
     result = collect_forecasts(cluster, tmp_path / "output", expected_exit_code=1)
     assert "the latest submission" in result.stderr and list_published_names(tmp_path / "output") == []

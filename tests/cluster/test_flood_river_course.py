@@ -141,6 +141,17 @@ def test_inflows_near_both_ends_of_a_level_channel_are_refused(tmp_path, rows):
     assert "which end is upstream" in str(run_inflows(tmp_path, make_plain(0), rows))
 
 
+@pytest.mark.parametrize("seed", range(16))
+def test_lateral_inflow_on_a_nearly_level_reach_leaves_the_outlet_open(tmp_path, seed):
+    random = numpy.random.RandomState(seed)
+    elevations = make_plain(0.00005)
+    undulations = numpy.convolve(random.normal(size=97), numpy.ones(8), "valid")
+    elevations[:, CHANNEL] += 0.1 * undulations[:, None] / undulations.std()
+    elevations[:3, 2:5] -= 4 * (seed % 4 // 2)  # A lower point of the outline, outside the channel.
+    rows = [0, random.randint(50, 75)]
+    assert run_inflows(tmp_path, elevations, rows[:: 1 - 2 * (seed % 2)]) == pytest.approx(40, rel=0.1)
+
+
 def test_stage_edge_that_omits_a_low_coast_is_refused(tmp_path):
     elevations = numpy.ones((30, 30))
     elevations[-2:] = elevations[-8:, 12:] = numpy.nan
@@ -149,3 +160,56 @@ def test_stage_edge_that_omits_a_low_coast_is_refused(tmp_path):
     assert "omits the terrain below the stage" in str(run_terrain(tmp_path, elevations, settings))
     elevations[:, 12:] += 2
     assert run_terrain(tmp_path, elevations, settings) is None
+
+
+def test_pool_and_mound_do_not_reverse_a_river(tmp_path):
+    elevations = make_plain()
+    elevations[:, CHANNEL] -= numpy.linspace(0.5, 0, 90)[:, None]
+    elevations[43:46, 27:30] += 1
+    assert "which end is upstream" in str(run_river(tmp_path, elevations, 12))
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_path, seed):
+    """Only a river with long pools and rough banks may be refused."""
+    random = numpy.random.RandomState(seed)
+    rows, columns = numpy.mgrid[:90, :70]
+    inflow_row, half_width = random.randint(5, 50), random.choice([2, 6, 16])
+    centres = 25 + random.choice([0, 20]) * numpy.exp(-(((rows - inflow_row) / 12) ** 2))
+    offsets = (columns - centres) / (half_width * numpy.hypot(1, numpy.gradient(centres, axis=0)))
+    # The thalweg moves from one bank to the other.
+    depths_m = 4 + 0.2 * offsets * numpy.cos((rows - inflow_row) / 15)
+    banks_m = numpy.zeros(rows.shape)
+    if has_pools := seed % 2:
+        depths_m += 0.4 * numpy.sin(rows / 30 + random.uniform(0, 7))
+        banks_m = numpy.kron(random.normal(0, 0.15, (9, 7)), numpy.ones((10, 10)))
+    elevations = 50 - 0.002 * rows + numpy.where(abs(offsets) < 1, -depths_m, banks_m)
+    line = [[10.0 * (centres[inflow_row, 0] + sign * (half_width + 2)), 895 - 10 * inflow_row] for sign in (-1, 1)]
+    settings = (
+        f"inflow = [{{line = {line}, file = 'series.csv'}}]\ngauge = [{{name = 'a', line = [[695, 100], [5, 100]]}}]"
+    )
+    assert run_terrain(tmp_path, elevations, f"{settings}\nclosed_edges = ['north']") is None
+    expected = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
+    if error := run_terrain(tmp_path, elevations, settings):
+        assert has_pools and "which end is upstream" in error
+    else:
+        actual = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
+        assert actual == pytest.approx(expected, rel=0.01)
+
+
+def test_edge_inflow_across_a_valley_with_a_ditch_is_refused(tmp_path):
+    elevations = make_leveed_plain()
+    elevations[:, [0, 1, 42, 43]] += 8
+    assert run_river(tmp_path, elevations) == DISCHARGE
+    elevations[:, 6] -= 3.5
+    assert "the inflow crosses a channel at" in str(run_river(tmp_path, elevations))
+
+
+def test_stage_edge_that_omits_a_second_bay_is_refused(tmp_path):
+    elevations = numpy.ones((30, 30))
+    elevations[-8:, 12:] = numpy.nan
+    (tmp_path / "tide.csv").write_text("time_s,level_m\n0,0\n12000,2\n")
+    settings = "stage = [{edge = 'south', file = 'tide.csv'}]"
+    assert run_terrain(tmp_path, elevations, settings) is None
+    elevations[:, 11] = 5
+    assert "omits the terrain below the stage" in str(run_terrain(tmp_path, elevations, settings))

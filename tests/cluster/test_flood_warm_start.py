@@ -31,15 +31,16 @@ def write_stage(directory, levels_m):
     return "[{edge = 'west', file = 'stage.csv'}]"
 
 
-def convert_to_format_1(path):
+def convert_state(path, format_version):
+    """Format 1 has the sections of the header and of the one member, and each later format one more."""
     content, offset = path.read_bytes(), 14
-    for _ in ("header", "member"):
+    for _ in range(1 + format_version):
         offset += 16 + struct.unpack_from("<Q", content, offset)[0]
-    path.write_bytes(b"flood state 1\n" + content[14:offset])
+    path.write_bytes(b"flood state %d\n" % format_version + content[14:offset])
 
 
-@pytest.mark.parametrize("has_format_1", [False, True])
-def test_polder_behind_an_overtopped_levee_is_never_permanent_water(tmp_path, has_format_1):
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+def test_polder_behind_an_overtopped_levee_is_never_permanent_water(tmp_path, format_version):
     settings = {
         "terrain": write_terrain(
             tmp_path / "a.asc", 30, 10, lambda column, _: 0 if column < 4 else 4 if column == 4 else 3
@@ -50,8 +51,7 @@ def test_polder_behind_an_overtopped_levee_is_never_permanent_water(tmp_path, ha
         "drainage_mm_per_h": 10,
     }
     output = run_period(tmp_path, "0", 0, 1, **settings)
-    if has_format_1:
-        convert_to_format_1(*output.glob("state_*"))
+    convert_state(*output.glob("state_*"), format_version)
     for hour in (1, 2):
         output = run_period(tmp_path, str(hour), hour, 1, initial_state=output, **settings)
         assert json.loads((output / "summary.json").read_text())["permanent_water_area_m2"] == 4000

@@ -1,71 +1,69 @@
 """Open bugs of neap-flood."""
 
 import numpy
-from osgeo import gdal
 
-from commands import NEAP_FLOOD
-from known_bugs import mark_known_bug, poll_condition, verify_promise
-from test_flood import SEQUENTIAL, format_generated_terrain, run_forecasts, write_scenario
-
-
-def write_elevations(directory, elevations_m, cell_size_m):
-    row_count, column_count = elevations_m.shape
-    path = str(directory / "terrain.tif")
-    raster = gdal.GetDriverByName("GTiff").Create(path, column_count, row_count, 1, gdal.GDT_Float32)
-    raster.SetGeoTransform([0, cell_size_m, 0, row_count * cell_size_m, 0, -cell_size_m])
-    raster.GetRasterBand(1).WriteArray(elevations_m)
+from flood_files import run_basin, write_level_terrain
+from known_bugs import mark_known_bug, verify_promise
+from test_flood import SEQUENTIAL, run_forecasts, write_terrain
+from test_flood_inputs import read_rows
+from test_flood_publication import detach_without_cluster, write_tiny_scenario
+from test_flood_results import collect_forecasts, detach_forecasts, read_raster
 
 
-def run_scenario(directory, name, settings):
-    """Returns the output directory."""
-    scenario = directory / f"{name}.toml"
-    scenario.write_text(f"terrain = 'terrain.tif'\n{settings}")
-    run_forecasts([scenario], directory / name, *SEQUENTIAL)
-    return directory / name
+@mark_known_bug("known-n18-unknown-later-run")
+def test_collect_refuses_a_forecast_whose_successor_failed_on_another_machine(cluster, tmp_path):
+    scenario = write_tiny_scenario(tmp_path)
+    detach_forecasts(cluster, scenario)
+    detach_without_cluster(cluster, scenario, tmp_path / "other-machine")
+    result = collect_forecasts(cluster, tmp_path / "output", expected_exit_code=None)
+    verify_promise(result.returncode == 1, "collect published the earlier forecast")
 
 
-@mark_known_bug("split-forecast-rain-only")
-def test_split_forecast_on_steep_terrain_has_the_same_peaks(tmp_path):
-    rows, columns = numpy.mgrid[:120, :120]
-    roughness_m = numpy.random.RandomState(0).normal(size=rows.shape)
-    for axis in (0, 0, 1, 1):
-        roughness_m = numpy.roll(roughness_m, 1, axis) + 2 * roughness_m + numpy.roll(roughness_m, -1, axis)
-    roughness_m = numpy.round(3 * roughness_m / roughness_m.std())
-    write_elevations(tmp_path, 1000.0 - 5 * rows + 5 * abs(columns - 60) + roughness_m, 90)
-    rates = {"00:00": 20, "00:30": 100, "01:00": 40, "01:30": 0}
-    series = "".join(f"2027-01-01T{time}Z,{rate}\n" for time, rate in rates.items())
-    (tmp_path / "rain.csv").write_text(f"timestamp,rain_mm_per_h\n{series}")
-
-    def compute_peaks_m(name, start_time, settings):
-        settings = f"rainfall = 'rain.csv'\nstart_time = 2027-01-01T{start_time}:00Z\n{settings}"
-        return gdal.Open(str(run_scenario(tmp_path, name, settings) / "depth_max.tif")).ReadAsArray()
-
-    expected_m = compute_peaks_m("whole", "00:00", "duration_s = 7200")
-    first_m = compute_peaks_m("first", "00:00", "duration_s = 4200\nsave_state_at = 4200")
-    second_m = compute_peaks_m("second", "01:10", "duration_s = 3000\ninitial_state = 'first'")
-    difference_m = abs(numpy.maximum(first_m, second_m) - expected_m).max()
-    verify_promise(difference_m <= 0.01, f"peak depths differ by {difference_m} m")
+@mark_known_bug("known-n15-undetectable-damage")
+def test_xyz_grid_that_lacks_its_last_rows_is_refused(tmp_path):
+    write_level_terrain(tmp_path / "terrain.xyz", driver="XYZ")
+    (tmp_path / "terrain.xyz").write_text("".join((tmp_path / "terrain.xyz").read_text().splitlines(True)[:300]))
+    (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,10\n")
+    report = run_basin(tmp_path, "rainfall = 'rain.csv'", "terrain.xyz", None)
+    verify_promise("error" in report, "15 of 20 rows were accepted")
 
 
-def verify_failure_is_listed(cluster):
-    is_listed = poll_condition(lambda: b"1 failed" in cluster.run_neap("status").stdout, 5)
-    verify_promise(is_listed, f"status counts no failed forecast: {cluster.run_neap('status').stdout}")
+def compute_peaks_m(directory, settings):
+    (directory / "a.toml").write_text(f"terrain = 'terrain.asc'\n{settings}")
+    run_forecasts([directory / "a.toml"], directory / "output", *SEQUENTIAL)
+    return read_raster(directory / "output" / "depth_max.tif")
 
 
-@mark_known_bug("refused-detach-is-invisible")
-def test_refused_detached_run_is_listed_as_failed(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(16, 16))
-    result = cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach", "--deadline", "x", expected_exit_code=None)
-    assert result.returncode != 0 and "deadline" in result.stderr
-    verify_failure_is_listed(cluster)
+@mark_known_bug("known-n16-oblique-channels")
+def test_oblique_channel_near_critical_flow_has_normal_depth(tmp_path):
+    """The channel is 35 m wide at 35 degrees, and its normal depth of 3 m has a Froude number of 0.86."""
+    angle, slope = numpy.radians(35), 0.0005
+
+    def get_elevation_m(column, row):
+        is_bank = abs((row - 10) * numpy.cos(angle) - column * numpy.sin(angle)) > 1.75
+        return 100 - 10 * slope * (column * numpy.cos(angle) + (row - 10) * numpy.sin(angle)) + 8 * is_bank
+
+    write_terrain(tmp_path / "terrain.asc", 300, 230, get_elevation_m)
+    discharge, level_m = 35 * 3 ** (5 / 3) * slope**0.5 / 0.01, get_elevation_m(299, 219)
+    rows = f"0,0,{level_m - 0.1}\n1800,{discharge},{level_m + 3}\n9000,{discharge},{level_m + 3}\n"
+    (tmp_path / "river.csv").write_text(f"time_s,discharge_m3_per_s,level_m\n{rows}")
+    settings = "duration_s = 6000\nmanning_n = 0.01\nclosed_edges = ['west', 'east', 'north', 'south']\n"
+    settings += "inflow = [{line = [[5, 2175], [5, 2215]], file = 'river.csv'}]\n"
+    settings += "stage = [{line = [[2995, 65], [2995, 145]], file = 'river.csv'}]\n"
+    compute_peaks_m(tmp_path, settings + "gauge = [{name = 'upper reach', point = [605, 1775]}]")
+    depth_m = float(read_rows(tmp_path / "output" / "gauges.csv")[-1]["depth_m"])
+    assert depth_m > 2.7
+    verify_promise(depth_m < 3.3, f"the depth is {depth_m} m")
 
 
-@mark_known_bug("failed-collect-shown-as-succeeded")
-def test_forecast_that_collect_cannot_write_is_listed_as_failed(start_cluster, tmp_path):
-    cluster = start_cluster(2)
-    scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(16, 16))
-    cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach")
-    result = cluster.run_command(NEAP_FLOOD, "collect", "--output-dir", scenario / "output", expected_exit_code=1)
-    assert "Not a directory" in result.stderr
-    verify_failure_is_listed(cluster)
+@mark_known_bug("known-n17-wave-front")
+def test_slow_wave_over_a_rough_plane_has_its_front_within_30_m(tmp_path):
+    write_terrain(tmp_path / "terrain.asc", 250, 3, lambda *_: 0)
+    rows = (f"{time_s},{(7 / 3 * 0.025**2 * 0.25 * time_s) ** (3 / 7):.6f}\n" for time_s in range(0, 7201, 10))
+    (tmp_path / "stage.csv").write_text(f"time_s,level_m\n{''.join(rows)}")
+    settings = "duration_s = 7200\nmanning_n = 0.1\nclosed_edges = ['north', 'south']\n"
+    front_m = (
+        10 * (compute_peaks_m(tmp_path, settings + "stage = [{edge = 'west', file = 'stage.csv'}]")[1] > 0.01).sum()
+    )
+    assert front_m >= 1770
+    verify_promise(front_m <= 1830, f"the front is at {front_m} m instead of 1800 m")

@@ -63,10 +63,7 @@ def test_history_lists_a_failure_on_a_site_with_a_wrong_date(correct_site):
     verify_promise(is_listed, "the history omits the failed program")
 
 
-@mark_known_bug("collect-age-uses-site-clock")
 def test_collect_accepts_a_new_forecast_from_a_site_with_a_wrong_date(correct_site, tmp_path):
     scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(16, 16))
     correct_site.run_command(NEAP_FLOOD, "run", scenario, "--detach")
-    result = correct_site.run_command(NEAP_FLOOD, "collect", "--output-dir", tmp_path / "out", expected_exit_code=None)
-    verify_promise("--max-age" not in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
+    correct_site.run_command(NEAP_FLOOD, "collect", "--output-dir", tmp_path / "out")

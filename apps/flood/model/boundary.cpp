@@ -73,9 +73,9 @@ BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Mem
   volume_m3 *= member.inflow_factor;
   const int cell_count = count_inflow_cells(boundary, volume_m3 / (end_s - start_s));
   const double area_m2 = cell_count * grid.cell_width_m * grid.cell_height_m;
-  return {
-      .inflow_cell_count = cell_count,
-      .cell_inflow = static_cast<int64_t>(volume_m3 / area_m2 * kQuantaPerMetre + compute_rounding_offset(start_s))};
+  return {.inflow_cell_count = cell_count,
+          .cell_inflow = static_cast<int64_t>(volume_m3 / area_m2 * kQuantaPerMetre +
+                                              compute_rounding_offset(member.origin_s + start_s))};
 }
 
 double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,

@@ -44,7 +44,7 @@ struct BoundarySample {
 struct Boundary {
   bool is_stage = false;
   Box box;                                          ///< Contains the cells, and a stage's initial water.
-  double min_bed_m = 0;                             ///< Of the same cells.
+  double min_bed_m = 0;                             ///< Of the cells.
   std::vector<std::vector<BoundarySample>> series;  ///< One for all members, or several that they take in turn.
   /// For each cell of an inflow, the discharge from which it gets an equal share. They increase from 0.
   std::vector<float> min_discharges_m3_per_s;

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <stdexcept>
 #include <string>
+
+#include "model/random.h"
 
 namespace flood {
 namespace {
@@ -24,43 +27,53 @@ double compute_stable_step_s(const Forecast& forecast, double depth_m) {
   return kMaxCourantNumber * forecast.grid.get_wave_spacing_m() / std::sqrt(kGravityMPerS2 * depth_m);
 }
 
-/// Rounds the totals and not their difference, so that rounding errors do not add up over rounds.
-double compute_rain_quanta(RainSeries rain, const Member& member, TimeWindow window) {
-  const double scale = member.rain_factor * kQuantaPerMetre;
-  return std::floor(get_cumulative_rain_m(rain, window.end_s) * scale) -
-         std::floor(get_cumulative_rain_m(rain, window.start_s) * scale);
+/// Returns `get_value` of each of the series in `rain`.
+std::vector<float> transform_series(const Forecast& forecast, RainSeries rain, const auto& get_value) {
+  std::vector<float> values(std::max(forecast.rain_cell_count, 1));
+  const size_t length = rain.size() / values.size();
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = static_cast<float>(get_value(rain.subspan(index * length, length)));
+  }
+  return values;
 }
 
-/// Returns the rain of each of the series in `rain`.
+/// Rounds the totals since the last limit (find_next_limit_s), and not their difference, so that rounding errors do not
+/// add up over rounds. Evenly distributed offsets cancel the errors of successive limits.
 std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, const Member& member,
                                     TimeWindow window) {
-  std::vector<float> quanta(std::max(forecast.rain_cell_count, 1));
-  const size_t length = rain.size() / quanta.size();
-  for (size_t index = 0; index < quanta.size(); ++index) {
-    quanta[index] = static_cast<float>(compute_rain_quanta(rain.subspan(index * length, length), member, window));
-  }
-  return quanta;
+  const double index = std::floor((member.origin_s + window.start_s) / kAlignmentS);
+  const double save_time_s = forecast.cycle.save_time_s;
+  const double limit_s =
+      std::max(index * kAlignmentS - member.origin_s, save_time_s <= window.start_s ? save_time_s : 0);
+  const double offset = std::fmod(0.5 + index * std::numbers::phi, 1);
+  return transform_series(forecast, rain, [&](RainSeries series) {
+    const double earlier_m = get_cumulative_rain_m(series, limit_s);
+    const auto round_total = [&](double time_s) {
+      return std::floor((get_cumulative_rain_m(series, time_s) - earlier_m) * member.rain_factor * kQuantaPerMetre +
+                        offset);
+    };
+    return round_total(window.end_s) - round_total(window.start_s);
+  });
 }
 
-TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double depth_m) {
-  double step_s = std::min(compute_stable_step_s(forecast, kDepthFactor * depth_m + kDepthMarginM), kMaxStepS);
+/// Returns the first time after `time_s` at which a round must end.
+double find_next_limit_s(const Forecast& forecast, const Member& member, double time_s) {
+  const double aligned_s = (std::floor((member.origin_s + time_s) / kAlignmentS) + 1) * kAlignmentS - member.origin_s;
+  return std::min(aligned_s, time_s < forecast.cycle.save_time_s ? forecast.cycle.save_time_s : forecast.duration_s);
+}
+
+TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double limit_s, double depth_m) {
+  double max_length_s = compute_max_round_s(forecast, depth_m);
   if (previous.step_count > 0) {
-    step_s = std::min(step_s, kMaxStepGrowth * previous.get_length_s() / previous.step_count);
+    max_length_s = std::min(max_length_s,
+                            kMaxStepGrowth * previous.get_length_s() / previous.step_count * forecast.steps_per_round);
   }
-  double max_length_s = kMaxRoundS;
-  if (forecast.storms.count > 0 && forecast.storms.speed_m_per_s > 0) {
-    max_length_s =
-        std::min(max_length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
-  }
-  const double end_s = previous.end_s < forecast.cycle.save_time_s ? forecast.cycle.save_time_s : forecast.duration_s;
-  const double remaining_s = end_s - previous.end_s;
   const int step_count = forecast.steps_per_round;
-  const double length_s = std::min(step_count * step_s, max_length_s);
-  if (remaining_s <= length_s) {
-    return {previous.end_s, end_s, step_count};
-  }
-  // Halving the last two rounds avoids a last step of almost zero.
-  return {previous.end_s, previous.end_s + std::min(length_s, remaining_s / 2), step_count};
+  // Equal rounds up to the limit avoid a last step of almost zero.
+  const double remaining_s = limit_s - previous.end_s;
+  const double round_count = std::ceil(remaining_s / max_length_s);
+  const double length_s = std::ceil(remaining_s / round_count / kTimeResolutionS) * kTimeResolutionS;
+  return {previous.end_s, round_count == 1 ? limit_s : std::min(previous.end_s + length_s, limit_s), step_count};
 }
 
 Interval bound_segment(double centre_m, double radius_m, double cell_size_m, int cell_count) {
@@ -89,19 +102,29 @@ double get_cumulative_rain_m(RainSeries rain, double time_s) {
   return std::lerp(last.cumulative_m, next->cumulative_m, (time_s - last.time_s) / (next->time_s - last.time_s));
 }
 
+double compute_max_round_s(const Forecast& forecast, double depth_m) {
+  const double step_s = std::min(compute_stable_step_s(forecast, kDepthFactor * depth_m + kDepthMarginM), kMaxStepS);
+  double length_s = std::min(forecast.steps_per_round * step_s, kMaxRoundS);
+  if (forecast.storms.count > 0 && forecast.storms.speed_m_per_s > 0) {
+    length_s = std::min(length_s, kMaxStormTravelRadii * forecast.storms.radius_m / forecast.storms.speed_m_per_s);
+  }
+  return length_s;
+}
+
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors) {
   double depth_m = convert_to_metres(observed_depth);
   for (const DepthFloor& floor : floors) {
-    if (floor.start_s <= previous.end_s) {
+    if (floor.start_s <= previous.end_s && previous.end_s < floor.start_s + kDepthFloorDurationS) {
       depth_m = std::max(depth_m, floor.depth_m);
     }
   }
+  const double limit_s = find_next_limit_s(forecast, member, previous.end_s);
   for (const Boundary& boundary : forecast.boundaries) {
     depth_m = std::max(depth_m, estimate_boundary_depth_m(forecast.grid, boundary, member, previous.end_s,
-                                                          previous.end_s + kMaxRoundS));
+                                                          std::min(previous.end_s + kMaxRoundS, limit_s)));
   }
-  const TimeWindow window = plan_window(forecast, previous, depth_m);
+  const TimeWindow window = plan_window(forecast, previous, limit_s, depth_m);
   std::vector<float> rain_quanta = list_rain_quanta(forecast, rain, member, window);
   RoundPlan plan{.grid = forecast.grid,
                  .window = window,
@@ -111,7 +134,8 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
                  .storm_radius_m = forecast.storms.radius_m,
                  .arrival_depth = static_cast<Depth>(forecast.arrival_depth_m * kQuantaPerMetre),
                  .is_last = window.end_s == forecast.duration_s,
-                 .saves_flow = window.end_s == forecast.cycle.save_time_s};
+                 .saves_flow = window.end_s == forecast.cycle.save_time_s,
+                 .rounding_offset = compute_rounding_offset(member.origin_s + window.start_s)};
   if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
     plan.grid_rain = std::move(rain_quanta);
   }
@@ -146,7 +170,7 @@ double bound_end_of_next_rounds(TimeWindow window) {
   double end_s = window.end_s;
   double length_s = window.get_length_s();
   for (int round = 0; round < kPlanLag; ++round) {
-    length_s = std::min(kMaxStepGrowth * length_s, kMaxRoundS);
+    length_s = std::min(kMaxStepGrowth * length_s, kMaxRoundS) + kTimeResolutionS;
     end_s += length_s;
   }
   // One more step covers the rounding errors.
@@ -163,7 +187,10 @@ std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const 
   if (window.start_s == 0) {
     boxes.push_back(forecast.cycle.initial_wet_box);
   }
-  if (std::ranges::max(list_rain_quanta(forecast, rain, member, window)) == 0) {
+  const auto has_rain = [&](RainSeries series) {
+    return get_cumulative_rain_m(series, window.end_s) > get_cumulative_rain_m(series, window.start_s);
+  };
+  if (std::ranges::max(transform_series(forecast, rain, has_rain)) == 0) {
     return boxes;
   }
   if (member.storms.empty()) {

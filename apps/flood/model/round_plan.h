@@ -5,6 +5,9 @@
 // stability limit. If the check fails, the member restarts from time 0 with a DepthFloor: it repeats the earlier rounds
 // exactly, and takes smaller steps from the failed round on. This gives the result of a rollback without the memory of
 // a checkpoint.
+//
+// The steps decide the last centimetres of a depth, so a continued forecast must take those of an unsplit one. A round
+// therefore ends at each multiple of kAlignmentS, no plan depends on later inputs, and a state has the StepHistory.
 #pragma once
 
 #include <cstdint>
@@ -40,9 +43,10 @@ struct RoundPlan {
   Depth arrival_depth = 0;
   bool is_last = false;
   bool saves_flow = false;
+  double rounding_offset = 0;  ///< From compute_rounding_offset.
 };
 
-/// From `start_s` on, steps are planned as if a depth of `depth_m` had been observed.
+/// For kDepthFloorDurationS from `start_s`, steps are planned as if a depth of `depth_m` had been observed.
 struct DepthFloor {
   double start_s = 0;
   double depth_m = 0;
@@ -51,9 +55,17 @@ struct DepthFloor {
 inline constexpr int kMaxStepsPerRound = 64;
 /// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
 inline constexpr int kPlanLag = 4;
+inline constexpr double kAlignmentS = 300;
+/// The times of rounds are multiples of this, so that a change of their origin is exact.
+inline constexpr double kTimeResolutionS = 0x1p-20;
+/// Without a limit, one flood would shorten the steps of all the forecasts that continue it.
+inline constexpr double kDepthFloorDurationS = 86400;
 
 /// `rain` is one series.
 double get_cumulative_rain_m(RainSeries rain, double time_s);
+
+/// Returns the limit of a round's length if the largest observed depth is `depth_m`.
+double compute_max_round_s(const Forecast& forecast, double depth_m);
 
 /// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,

@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/random.h"
 #include "model/strip_pass.h"
 
 namespace flood {
@@ -83,7 +82,7 @@ void StripPass::set_rain_weights(int row) {
 void StripPass::subtract_losses_from_rain(int row) {
   const Interval columns = get_row(row).active_columns;
   const auto length_s = static_cast<float>(round_.plan.window.get_length_s());
-  const auto rounding_offset = static_cast<float>(compute_rounding_offset(round_.plan.window.start_s));
+  const auto rounding_offset = static_cast<float>(round_.plan.rounding_offset);
   remaining_losses_.resize(buffers_.size() * kRowCapacity);
   const float* __restrict rates = &round_.input.loss_rates[bed_box_.get_offset(columns.begin, row)];
   int32_t* __restrict rain = &get_row(row).buffer->rain[get_index(columns.begin)];
@@ -124,7 +123,7 @@ void StripPass::load_terrain(int row) {
   set_rain_weights(row);
   round_.kernels.prepare_row(buffer, get_indexes(columns), &input.bed_m[offset], bed_box_.columns.get_length(),
                              rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1,
-                             static_cast<float>(compute_rounding_offset(plan.window.start_s)));
+                             static_cast<float>(plan.rounding_offset));
   if (plan.window.start_s == 0) {  // Steps record only the depths at their ends.
     std::copy_n(&buffer.depth[get_index(columns.begin)], columns.get_length(),
                 &buffer.peak_depth[get_index(columns.begin)]);

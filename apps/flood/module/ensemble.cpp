@@ -41,7 +41,8 @@ void start_attempt(neap::Context& context, neap::Read<std::byte> forecast_input,
   if (job.completed_units > 0) {
     context.add_progress(0, std::exchange(job.completed_units, 0));  // The attempt repeats that work.
   }
-  job.progress = MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors);
+  job.progress =
+      MemberProgress::start_attempt(draw_member(forecast, job.member_index), job.progress.floors, job.initial_history);
   job.existing_tiles.clear();
   job.update_counts = {};
   if (tiling.get_tile_count() == 1) {
@@ -150,13 +151,16 @@ void start_statistics(neap::Context& context, const ForecastInput& input, neap::
       peaks_by_tile[tile].push_back(member.tiles[tile]);
     }
   }
+  uint64_t part_count = 0;
   for (TileIndex tile = 0; tile < peaks_by_tile.size(); ++tile) {
     if (std::vector<neap::Item<Word>>& items = peaks_by_tile[tile]; !items.empty()) {
       const neap::Item<Word> local_item = std::exchange(items[tile % items.size()], items.back());
       items.pop_back();
       context.update<compute_statistics>(local_item, items, input, tile);
+      part_count += list_bands(input.tiling.get_cells(tile).rows).size();
     }
   }
+  context.emit_value(kPartCountKey, part_count);
 }
 
 }  // namespace
@@ -169,6 +173,9 @@ void end_attempt(neap::Context& context, const Forecast& forecast, const MemberI
     }
     context.update<free_item<int64_t>>(items.series);
     return context.spawn<start_attempt>(context.get_input<std::byte>(kForecastInputKey), job);
+  }
+  if (job.progress.saved_history) {
+    context.emit_value({kHistoryOutputPrefix, job.member_index}, *job.progress.saved_history);
   }
   const auto tile_slots = context.create_frame<emit_member_totals>(
       job.result, job.member_index, job.progress.totals, MemberPeaks{items.tiles, job.existing_tiles},
@@ -194,8 +201,10 @@ void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
   const int member_count = input.forecast.member_count;
   context.add_progress(0, member_count * input.cost_profile.unit_count);
   const auto member_slots = context.create_frame<flood::start_statistics>(input, neap::SlotCount(member_count));
+  const auto histories = context.read_input<std::vector<flood::StepHistory>>(flood::kHistoryInputKey);
   for (int index = 0; index < member_count; ++index) {
-    context.spawn<flood::start_attempt>(context.get_input<std::byte>(flood::kForecastInputKey),
-                                        flood::MemberJob{index, member_slots[index]});
+    context.spawn<flood::start_attempt>(
+        context.get_input<std::byte>(flood::kForecastInputKey),
+        flood::MemberJob{index, member_slots[index], histories[index % histories.size()]});
   }
 }

@@ -71,6 +71,7 @@ struct MemberPeaks {
 struct MemberJob {
   int member_index = 0;
   neap::Slot<MemberPeaks> result;
+  StepHistory initial_history;
   CostProfile cost_profile;
   MemberProgress progress;
   uint64_t completed_units = 0;           ///< By the current attempt.

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "model/cost_profile.h"
+#include "model/member_progress.h"
 #include "model/packed_flow.h"
 #include "model/packed_raster.h"
 #include "model/results.h"
@@ -20,6 +21,8 @@ struct ForecastInput {
 
 /// Holds an encoded ForecastInput.
 inline constexpr std::string_view kForecastInputKey = "forecast";
+/// Holds a vector of StepHistory. Member i starts with element i modulo its size.
+inline constexpr std::string_view kHistoryInputKey = "history";
 /// Returns the key of a RainSeries.
 inline std::string get_rain_input_key(int rain_index) { return "rain/" + std::to_string(rain_index); }
 /// Returns the key of an encoded PatchInput.
@@ -36,12 +39,16 @@ inline constexpr std::string_view kDescriptionKey = "description";
 inline constexpr std::string_view kMeasurementOutputPrefix = "measurement";
 /// Starts the key of each member's MemberTotals. The keys sort by member.
 inline constexpr std::string_view kMemberOutputPrefix = "member";
+/// Holds the number of PartOutput values, as a uint64_t. It sorts just before them.
+inline constexpr std::string_view kPartCountKey = "number of parts";
 /// Starts the key of a PartOutput. The keys sort after those of the members, and by band. Tiles that were never active
 /// have no output.
 inline constexpr std::string_view kPartOutputPrefix = "part";
 
-/// Starts the key of a StateOutput. The keys sort last.
+/// Starts the key of a StateOutput. The keys sort after those of the parts.
 inline constexpr std::string_view kStateOutputPrefix = "state";
+/// Starts the key of each member's saved StepHistory. The keys sort last, and by member.
+inline constexpr std::string_view kHistoryOutputPrefix = "steps";
 
 /// A tile's saved flow. Those of an attempt that became unstable later are void.
 struct StateOutput {

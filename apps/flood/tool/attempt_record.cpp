@@ -9,41 +9,59 @@ namespace flood {
 namespace {
 
 constexpr std::string_view kItemPrefix = "flood/attempt/";
-
-std::string get_item_name(const std::string& name) { return std::string(kItemPrefix) + name; }
+constexpr std::string_view kOutcomePrefix = "flood/outcome/";
 
 }  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptRecord, start_time, program_id, error)
 
-AttemptRecord make_attempt_record() { return {.start_time = absl::FormatTime(absl::Now(), absl::UTCTimeZone())}; }
+namespace {
 
-void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
-  client.put_item(get_item_name(name),
-                  nlohmann::json(record).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+void write_record(neap::Client& client, const std::string& item_name, const AttemptRecord& record) {
+  client.put_item(item_name, nlohmann::json(record).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
-  if (const auto stored = read_attempt_record(client, name); !stored || stored->start_time == record.start_time) {
-    write_attempt_record(client, name, record);
-  }
-}
-
-std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name) {
+std::optional<AttemptRecord> read_record(neap::Client& client, const std::string& item_name) {
   try {
-    return nlohmann::json::parse(client.get_item(get_item_name(name))).get<AttemptRecord>();
+    return nlohmann::json::parse(client.get_item(item_name)).get<AttemptRecord>();
   } catch (const neap::ClientError& error) {
     if (error.get_code() != neap::ClientError::Code::kNotFound) {
       throw;
     }
     return std::nullopt;
   } catch (const nlohmann::json::exception& error) {
-    throw_error("the item {} is not the record of a submission: {}", get_item_name(name), error.what());
+    throw_error("the item {} is not the record of a submission: {}", item_name, error.what());
   }
 }
 
+}  // namespace
+
+AttemptRecord make_attempt_record() { return {.start_time = absl::FormatTime(absl::Now(), absl::UTCTimeZone())}; }
+
+void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
+  write_record(client, std::string(kItemPrefix) + name, record);
+}
+
+void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
+  if (const auto stored = read_record(client, std::string(kItemPrefix) + name);
+      stored && stored->start_time == record.start_time) {
+    write_record(client, std::string(kOutcomePrefix) + name, record);
+  }
+}
+
+std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name) {
+  std::optional<AttemptRecord> attempt = read_record(client, std::string(kItemPrefix) + name);
+  // Releases up to 0.4.0 store the outcome in the attempt's item.
+  if (!attempt || !attempt->program_id.empty() || !attempt->error.empty()) {
+    return attempt;
+  }
+  const std::optional<AttemptRecord> outcome = read_record(client, std::string(kOutcomePrefix) + name);
+  return outcome && outcome->start_time == attempt->start_time ? outcome : attempt;
+}
+
 bool delete_attempt_record(neap::Client& client, const std::string& name) {
-  return client.delete_item(get_item_name(name));
+  client.delete_item(std::string(kOutcomePrefix) + name);
+  return client.delete_item(std::string(kItemPrefix) + name);
 }
 
 std::vector<std::string> list_attempted_names(neap::Client& client) {

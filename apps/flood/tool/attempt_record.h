@@ -1,7 +1,8 @@
 // The latest attempt to submit each detached forecast, as the named item "flood/attempt/<name>".
 //
-// The item is written before the scenario is read, and again with the outcome. Without it, `collect` could not tell
-// that a later submission has failed, and would publish an earlier forecast of that name.
+// The item is written before the scenario is read. Without it, `collect` could not tell that a later submission has
+// failed, and would publish an earlier forecast of that name. The outcome is the item "flood/outcome/<name>", so a
+// submitter that has paused cannot replace a later attempt with its own.
 #pragma once
 
 #include <neap/client.h>
@@ -24,7 +25,7 @@ struct AttemptRecord {
 
 AttemptRecord make_attempt_record();
 void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
-/// Does nothing if another attempt has replaced the record.
+/// Adds the outcome. It has no effect if another attempt has replaced the record.
 void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
 std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name);
 /// Returns whether there was one.

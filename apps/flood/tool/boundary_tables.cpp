@@ -89,8 +89,13 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
       reader.reject_value("file", fmt::format("one path, or {} as another boundary has", count));
     }
   }
-  for (const Cell cell : location.omitted_cells) {
-    if (is_stage && terrain.get_bed_m(cell) < boundary.get_max_value()) {
+  std::vector<Cell> omitted_cells = location.omitted_cells;
+  if (is_stage && !omitted_cells.empty() && !location.is_behind_nodata) {
+    // These may be the sides of the stage's own estuary.
+    remove_reached_cells(terrain, {.cells = cells}, boundary.get_max_value(), omitted_cells);
+  }
+  for (const Cell cell : omitted_cells) {
+    if (is_stage && boundary.get_max_value() - terrain.get_bed_m(cell) > convert_to_metres(kDryDepth)) {
       throw_error(
           "{}: the edge is behind an uneven NODATA border, and omits the terrain below the stage at {}; "
           "replace edge with a line along the coast",
@@ -180,10 +185,11 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
   Outline outline(scenario.terrain);
   close_faces_behind_nodata(scenario.terrain, closed_edges, outline);
   const std::vector<Boundary>& boundaries = scenario.forecast.boundaries;
-  const std::vector<const toml::table*> inflow_tables = reader.list_tables("inflow", kMaxBoundaryCount);
-  std::vector<Cell> lowest_cells(inflow_tables.size());
-  for (size_t index = 0; index < inflow_tables.size(); ++index) {
-    lowest_cells[index] = add_boundary(*inflow_tables[index], false, axis, outline, scenario).front();
+  std::vector<Inflow> inflows;
+  for (const toml::table* table : reader.list_tables("inflow", kMaxBoundaryCount)) {
+    const auto index = static_cast<uint32_t>(boundaries.size());
+    inflows.push_back({index, add_boundary(*table, false, axis, outline, scenario).front(),
+                       TomlReader::describe_source(table->source())});
   }
   std::vector<Stage> stages;
   for (const toml::table* table : reader.list_tables("stage", kMaxBoundaryCount)) {
@@ -191,23 +197,13 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
     stages.push_back(
         {index, add_boundary(*table, true, axis, outline, scenario), TomlReader::describe_source(table->source())});
   }
-  for (size_t index = 0; index < inflow_tables.size(); ++index) {
-    // An inflow on the outline is itself the upstream end.
-    const bool is_on_outline = std::ranges::any_of(kDirections, [&](Cell direction) {
-      return !is_domain_bed(sample_bed_m(scenario.terrain, move_cell(lowest_cells[index], direction)));
-    });
-    const RiverEnds ends = is_on_outline
-                               ? RiverEnds{}
-                               : find_river_ends(scenario.terrain, lowest_cells[index], lowest_cells, stages, outline,
-                                                 TomlReader::describe_source(inflow_tables[index]->source()));
-    close_upstream_faces(boundaries[index], boundaries, ends, outline);
-  }
+  close_river_entries(scenario.terrain, inflows, boundaries, stages, outline);
   add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);
-  for (size_t index = 0; index < inflow_tables.size(); ++index) {
-    if (const OutlineFace* face = find_adjacent_outlet(boundaries[index], outline)) {
+  for (const Inflow& inflow : inflows) {
+    if (const OutlineFace* face = find_adjacent_outlet(boundaries[inflow.boundary_index], outline)) {
       scenario.warnings.push_back(fmt::format(
           "{}: the terrain beside the inflow drains across the open edge at {}, so some water leaves at once",
-          TomlReader::describe_source(inflow_tables[index]->source()), describe_cell(scenario.terrain, face->cell)));
+          inflow.source, describe_cell(scenario.terrain, face->cell)));
     }
   }
   scenario.features.outlets = outline.list_outlets();

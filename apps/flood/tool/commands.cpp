@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "tool/attempt_record.h"
 #include "tool/batch.h"
 #include "tool/description.h"
 #include "tool/error.h"
@@ -110,30 +109,14 @@ int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, 
   return batch.run_jobs(jobs);
 }
 
-/// Records `attempt` for each of the command's scenarios, also if the command as a whole is invalid.
-void write_attempt_records(const CommandOptions& options, neap::Client& client, const AttemptRecord& attempt) {
-  constexpr size_t kConcurrentWriteCount = 32;
-  const auto write_record = [&](const std::string& name) {
-    try {
-      write_attempt_record(client, name, attempt);
-    } catch (const neap::ClientError& error) {
-      // A name that no item can have fails only its own scenario.
-      if (error.get_code() != neap::ClientError::Code::kInvalid) {
-        throw;
-      }
-    }
-  };
-  std::deque<std::future<void>> writes;
+std::set<std::string> list_scenario_names(const CommandOptions& options) {
+  std::set<std::string> names;
   for (const std::string& path : options.arguments) {
     if (const std::string name = fs::path(path).stem(); is_scenario_name(name)) {
-      writes.push_back(std::async(std::launch::async, write_record, name));
-    }
-    if (writes.size() == kConcurrentWriteCount) {
-      writes.front().get();
-      writes.pop_front();
+      names.insert(name);
     }
   }
-  std::ranges::for_each(writes, [](std::future<void>& write) { write.get(); });
+  return names;
 }
 
 Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch& batch,
@@ -163,7 +146,8 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   if (program.deadline_unix_ms != 0) {
     scenario.deadline = Deadline(std::chrono::milliseconds(program.deadline_unix_ms));
   }
-  const std::string submit_time = format_submit_time(program);
+  const std::string submit_time =
+      format_whole_seconds(selected.submit_time.value_or(absl::FromUnixMillis(program.submit_unix_ms)));
   batch.print_result(stderr, scenario.name, fmt::format("program {}, submitted at {}", program.id, submit_time));
   Json report = {{"program_id", program.id}, {"submit_time", submit_time}};
   report.update(
@@ -254,9 +238,42 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
   return run_scenario_jobs(options, configure_job, run_scenario);
 }
 
-int detach_forecasts(const CommandOptions& options, neap::Client client, const fs::path& module_path) {
-  const AttemptRecord attempt = make_attempt_record();
-  write_attempt_records(options, client, attempt);
+AttemptRecord start_attempts(const CommandOptions& options, const PendingAttempts& pending) {
+  AttemptRecord attempt = make_attempt_record();
+  for (const std::string& name : list_scenario_names(options)) {
+    pending.add_attempt(name, attempt.start_time);
+  }
+  return attempt;
+}
+
+void write_attempt_records(const CommandOptions& options, neap::Client& client, const PendingAttempts& pending,
+                           const AttemptRecord& attempt) {
+  constexpr size_t kConcurrentWriteCount = 32;
+  const auto write_record = [&](const std::string& name) {
+    try {
+      write_attempt_record(client, name, attempt);
+    } catch (const neap::ClientError& error) {
+      // A name that no item can have fails only its own scenario.
+      if (error.get_code() != neap::ClientError::Code::kInvalid) {
+        throw;
+      }
+    }
+    pending.remove_attempt(name);
+  };
+  std::deque<std::future<void>> writes;
+  for (const std::string& name : list_scenario_names(options)) {
+    writes.push_back(std::async(std::launch::async, write_record, name));
+    if (writes.size() == kConcurrentWriteCount) {
+      writes.front().get();
+      writes.pop_front();
+    }
+  }
+  std::ranges::for_each(writes, [](std::future<void>& write) { write.get(); });
+}
+
+int detach_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending,
+                     AttemptRecord attempt, const fs::path& module_path) {
+  write_attempt_records(options, client, pending, attempt);
   const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
     const std::string program_id =
         make_submission(module_path, std::string(kDetachedPrefix) + scenario.name, scenario).submit_program(client);
@@ -275,19 +292,26 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const f
   try {
     return run_scenario_jobs(options, record_failure, submit_scenario);
   } catch (const std::exception& error) {  // No job has started.
-    record_invalid_command(options, std::move(client), error.what());
+    attempt.error = error.what();
+    write_attempt_records(options, client, pending, attempt);
     throw;
   }
 }
 
-void record_invalid_command(const CommandOptions& options, neap::Client client, const std::string& error) {
-  AttemptRecord attempt = make_attempt_record();
-  attempt.error = error;
-  write_attempt_records(options, client, attempt);
+void report_command_failure(const CommandOptions& options, neap::Client client, const std::string& subcommand,
+                            const std::string& error) {
+  const std::set<std::string> names =
+      subcommand == "run" ? list_scenario_names(options) : std::set(options.arguments.begin(), options.arguments.end());
+  for (const std::string& name : names) {
+    client.report_failure(std::string(kDetachedPrefix) + name, error);
+  }
+  if (names.empty()) {
+    client.report_failure("neap-flood " + subcommand, error);
+  }
 }
 
-int collect_forecasts(const CommandOptions& options, neap::Client client) {
-  std::vector<SelectedForecast> forecasts = select_forecasts(client, options.arguments, options.max_age_hours);
+int collect_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending) {
+  std::vector<SelectedForecast> forecasts = select_forecasts(client, pending, options.arguments, options.max_age_hours);
   if (options.arguments.empty()) {
     // A repeated `collect --remove` keeps the forecasts that it has already written.
     std::set<std::string> current_names;
@@ -302,8 +326,10 @@ int collect_forecasts(const CommandOptions& options, neap::Client client) {
                                  [&](const fs::path& path) { return !current_names.contains(path.filename()); });
   }
   if (forecasts.empty()) {
-    print_text(stderr,
-               "neap-flood: the cluster has no detached forecast; submit some with `neap-flood run --detach`\n");
+    constexpr std::string_view kMessage =
+        "the cluster has no detached forecast; submit some with `neap-flood run --detach`";
+    print_text(stderr, fmt::format("neap-flood: {}\n", kMessage));
+    client.report_failure("neap-flood collect", kMessage);
     return EXIT_FAILURE;
   }
   Batch batch(forecasts.size(), options.prints_json, options.is_interrupted);
@@ -313,7 +339,12 @@ int collect_forecasts(const CommandOptions& options, neap::Client client) {
       steps.on_submitted();
       return collect_forecast(options, client, batch, forecast);
     };
-    jobs.push_back({.name = forecast.name, .execute = execute});
+    const auto report_failure = [&](const std::string& error) {
+      if (!options.is_interrupted) {
+        client.report_failure(std::string(kDetachedPrefix) + forecast.name, "not collected: " + error);
+      }
+    };
+    jobs.push_back({.name = forecast.name, .execute = execute, .on_failure = report_failure});
   }
   const int exit_code = batch.run_jobs(jobs);
   if (options.arguments.empty() && !std::ranges::all_of(forecasts, &std::string::empty, &SelectedForecast::error)) {
@@ -323,7 +354,7 @@ int collect_forecasts(const CommandOptions& options, neap::Client client) {
   return exit_code;
 }
 
-int remove_forecasts(const CommandOptions& options, neap::Client client) {
+int remove_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending) {
   const std::vector<neap::ProgramInfo> programs = client.list_programs();
   int exit_code = EXIT_SUCCESS;
   for (const std::string& name : options.arguments) {
@@ -335,7 +366,8 @@ int remove_forecasts(const CommandOptions& options, neap::Client client) {
         ++program_count;
       }
     }
-    if (delete_attempt_record(client, name) || program_count > 0) {
+    const bool is_pending = is_scenario_name(name) && pending.remove_attempt(name);
+    if (delete_attempt_record(client, name) || is_pending || program_count > 0) {
       print_text(stdout,
                  fmt::format("{}: removed, with {} program{}\n", name, program_count, program_count == 1 ? "" : "s"));
     } else {

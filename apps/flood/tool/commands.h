@@ -5,7 +5,9 @@
 #include <filesystem>
 #include <vector>
 
+#include "tool/attempt_record.h"
 #include "tool/backend.h"
+#include "tool/pending_attempts.h"
 
 namespace flood {
 
@@ -31,16 +33,25 @@ void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has
 /// An interrupt cancels the unfinished forecasts.
 int run_forecasts(const CommandOptions& options, Backend& backend);
 
-/// Submits the forecasts, which then run without this process.
-int detach_forecasts(const CommandOptions& options, neap::Client client, const std::filesystem::path& module_path);
+/// Starts a `run --detach`. Its names are pending until write_attempt_records has reached the cluster.
+AttemptRecord start_attempts(const CommandOptions& options, const PendingAttempts& pending);
 
-/// Records that the forecasts of a `run --detach` were not submitted, because of `error` in the command as a whole.
-void record_invalid_command(const CommandOptions& options, neap::Client client, const std::string& error);
+/// Records `attempt` for each of the command's scenarios, also if the command as a whole is invalid.
+void write_attempt_records(const CommandOptions& options, neap::Client& client, const PendingAttempts& pending,
+                           const AttemptRecord& attempt);
+
+/// Submits the forecasts, which then run without this process.
+int detach_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending,
+                     AttemptRecord attempt, const std::filesystem::path& module_path);
+
+/// Adds a failed program to the cluster's history for each argument, or one for `subcommand` if there is none.
+void report_command_failure(const CommandOptions& options, neap::Client client, const std::string& subcommand,
+                            const std::string& error);
 
 /// Waits for the forecasts of select_forecasts and writes their files. An interrupt leaves them running.
-int collect_forecasts(const CommandOptions& options, neap::Client client);
+int collect_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending);
 
 /// Cancels and deletes all detached forecasts of the given names, and their attempt records.
-int remove_forecasts(const CommandOptions& options, neap::Client client);
+int remove_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending);
 
 }  // namespace flood

@@ -48,4 +48,21 @@ std::optional<double> get_coordinate_unit_m(const Georeference& georeference) {
   return system.IsProjected() != 0 ? std::optional(system.GetLinearUnits()) : std::nullopt;
 }
 
+std::array<std::string_view, 2> get_axis_directions(const Georeference& georeference) {
+  std::array<OGRAxisOrientation, 2> orientations = {OAO_East, OAO_North};
+  if (!georeference.projection_wkt.empty()) {
+    OGRSpatialReference system(georeference.projection_wkt.c_str());
+    system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+    const std::vector<int>& mapping = system.GetDataAxisToSRSAxisMapping();
+    for (size_t index = 0; system.IsProjected() != 0 && index < std::min(mapping.size(), orientations.size());
+         ++index) {
+      system.GetAxis(nullptr, std::abs(mapping[index]) - 1, &orientations[index]);
+    }
+  }
+  using Directions = std::array<std::string_view, 2>;
+  return orientations == std::array{OAO_West, OAO_South}   ? Directions{"west", "south"}
+         : orientations == std::array{OAO_South, OAO_West} ? Directions{"south", "west"}
+                                                           : Directions{"east", "north"};
+}
+
 }  // namespace flood

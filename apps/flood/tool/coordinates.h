@@ -29,4 +29,8 @@ std::string get_coordinate_system_name(const Georeference& georeference);
 /// Returns the length of a unit of the coordinates, or nothing unless the terrain has a projected system.
 std::optional<double> get_coordinate_unit_m(const Georeference& georeference);
 
+/// Returns the compass direction in which x increases, and that of y: "east" and "north", except in systems with a
+/// westing and a southing.
+std::array<std::string_view, 2> get_axis_directions(const Georeference& georeference);
+
 }  // namespace flood

@@ -37,11 +37,9 @@ using PartCosts = std::vector<PartCost>;
 
 /// Returns the steps that `forecast` takes in a simulated second while its largest depth is `max_depth`.
 double compute_step_rate(const Forecast& forecast, Depth max_depth) {
-  const Forecast timing{.grid = forecast.grid,
-                        .duration_s = INFINITY,
-                        .storms = forecast.storms,
-                        .steps_per_round = forecast.steps_per_round};
-  return timing.steps_per_round / plan_round(timing, {}, {}, {}, max_depth, {}).window.get_length_s();
+  // The alignment adds half a round on average. `max_depth` is too uncertain to predict when it adds one.
+  return forecast.steps_per_round *
+         (1 / compute_max_round_s(forecast, convert_to_metres(max_depth)) + 0.5 / kAlignmentS);
 }
 
 int select_scale_factor(const Forecast& forecast, int member_count) {
@@ -191,7 +189,9 @@ PartCosts predict_member_costs(const Scenario& scenario, const ScaleModel& model
   try {
     do {
       costs.clear();
-      progress = MemberProgress::start_attempt(model.scale_member(member_index), progress.floors);
+      progress = MemberProgress::start_attempt(
+          model.scale_member(member_index), progress.floors,
+          StepHistory::make_steady(scenario.get_initial_history(member_index).last_depth));
     } while (!ModelRun(scenario, model, factor).run_rounds(progress, costs));
   } catch (const std::runtime_error&) {
     // The model has exceeded kMaxDepthM. Only the forecast itself can tell whether that is real.

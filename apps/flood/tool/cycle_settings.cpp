@@ -121,6 +121,19 @@ PackedFlow pack_still_water(const Scenario& scenario, std::span<const float> dep
   return parts;
 }
 
+/// Returns the largest depth of `scenario.features.initial_water`.
+Depth find_max_initial_depth(const Scenario& scenario) {
+  double max_depth_m = 0;
+  for (const WaterRun& run : scenario.features.initial_water) {
+    const double level_m =
+        clip_series(scenario.forecast.boundaries[run.boundary_index].get_series(0), 0, 0).front().value;
+    for (int column = run.columns.begin; column < run.columns.end; ++column) {
+      max_depth_m = std::max(max_depth_m, level_m - scenario.terrain.get_bed_m({column, run.row}));
+    }
+  }
+  return static_cast<Depth>(std::min(max_depth_m, kMaxDepthM) * kQuantaPerMetre);
+}
+
 /// Returns the parts of `runs` that are also in `others`.
 std::vector<WaterRun> intersect_runs(std::span<const WaterRun> runs, std::span<const WaterRun> others) {
   std::vector<WaterRun> parts;
@@ -173,7 +186,8 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
     const std::filesystem::path path = reader.get_path("initial_state");
     SavedState state =
         read_state_file(is_directory(path) ? path / get_state_file_name(start, 0) : path, start, scenario.terrain);
-    scenario.initial_flows = std::move(state.members);
+    scenario.initial_flows = std::move(state.members.flows);
+    scenario.initial_histories = std::move(state.members.histories);
     if (state.permanent_water) {
       scenario.forecast.permanent_water = intersect_runs(scenario.forecast.permanent_water, *state.permanent_water);
       return;
@@ -186,6 +200,7 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
     }
   } else {
     scenario.features.initial_water = scenario.stage_water.front();
+    scenario.initial_histories = {StepHistory::make_steady(find_max_initial_depth(scenario))};
   }
   for (const PackedFlow& flow : scenario.initial_flows) {
     scenario.forecast.permanent_water = select_submerged_runs(scenario, flow);
@@ -212,9 +227,13 @@ void read_cycle_settings(const TomlReader& reader, Scenario& scenario) {
     cycle.save_time_s = read_save_time_s(reader, scenario);
     cycle.terrain_checksum = compute_terrain_checksum(scenario.terrain);
   }
+  scenario.initial_histories.clear();
   read_initial_flows(reader, scenario);
   for (const PackedFlow& parts : scenario.initial_flows) {
     summarize_initial_flow(parts, cycle);
+    if (scenario.initial_histories.size() < cycle.initial_states.size()) {
+      scenario.initial_histories.push_back(StepHistory::make_steady(cycle.initial_states.back().max_depth));
+    }
   }
   add_loss_rates(reader, "infiltration_mm_per_h", scenario);
   add_loss_rates(reader, "drainage_mm_per_h", scenario);

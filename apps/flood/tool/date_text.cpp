@@ -1,6 +1,7 @@
 #include "tool/date_text.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -48,9 +49,9 @@ int parse_month(const std::string& field) {
 
 std::optional<std::string> convert_time_of_day(const std::string& text) {
   static const std::regex kPattern(
-      R"((\d\d?)(?:[:.]?(\d\d)(?:[:.]?(\d\d(?:[.,]\d+)?))?)? ?(?:([ap])\.?m\.?)? ?(z|utc|gmt)?([-+]\d\d(?::?\d\d)?)?)");
+      R"((\d\d?)(?:[:.]?(\d\d)(?:[:.]?(\d\d(?:[.,]\d+)?))?)? ?(?:([ap])\.?m\.?)? ?(z|utc|gmt)?([-+]\d(?:\d(?::?\d\d)?)?)?)");
   std::smatch match;
-  if (!std::regex_match(text, match, kPattern) || !(match[2].matched || match[4].matched)) {
+  if (!std::regex_match(text, match, kPattern) || !(match[2].matched || match[4].matched || match[5].matched)) {
     return std::nullopt;
   }
   int hour = std::stoi(match[1]);
@@ -62,8 +63,14 @@ std::optional<std::string> convert_time_of_day(const std::string& text) {
   }
   std::string seconds = match[3];
   std::ranges::replace(seconds, ',', '.');
-  return fmt::format("{:02}:{:0>2}:{:0>2}{}", hour, match.str(2), seconds,
-                     match[5].matched && !match[6].matched ? "Z" : match.str(6));
+  std::string offset = match[5].matched && !match[6].matched ? "Z" : match.str(6);
+  if (offset.size() == 2) {
+    if (!match[5].matched) {
+      return std::nullopt;  // It may be the end of a range of hours.
+    }
+    offset.insert(1, "0");
+  }
+  return fmt::format("{:02}:{:0>2}:{:0>2}{}", hour, match.str(2), seconds, offset);
 }
 
 }  // namespace
@@ -99,7 +106,11 @@ std::optional<std::string> convert_to_iso_8601(const std::string& text, DateOrde
   if (!time || !is_year(year) || !is_number(day)) {
     return std::nullopt;
   }
-  return fmt::format("{}-{:02}-{:0>2}T{}", year, parse_month(month), day, *time);
+  const std::string date = fmt::format("{}-{:02}-{:0>2}", year, parse_month(month), day);
+  if (absl::CivilDay civil_day; time->starts_with("24:00:00") && absl::ParseCivilTime(date, &civil_day)) {
+    return fmt::format("{}T00{}", absl::FormatCivilTime(civil_day + 1), time->substr(2));
+  }
+  return fmt::format("{}T{}", date, *time);
 }
 
 }  // namespace flood

@@ -9,7 +9,8 @@
 namespace flood {
 namespace {
 
-constexpr int kFormatVersion = 4;
+/// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix.
+constexpr int kFormatVersion = 5;
 constexpr int kOldestFormatVersion = 3;
 constexpr size_t kWordBits = 32;
 

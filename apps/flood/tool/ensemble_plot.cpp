@@ -110,7 +110,8 @@ double round_up_to_tick(double value) {
 }
 
 std::string render_ensemble_plot(const Forecast& forecast, const std::optional<Timestamp>& start_time,
-                                 const EnsembleSeries& series, std::span<const double> thresholds) {
+                                 const EnsembleSeries& series, std::span<const double> thresholds,
+                                 std::span<const double> peaks) {
   std::vector<double> minima;
   std::vector<double> medians;
   std::vector<double> maxima;
@@ -123,7 +124,7 @@ std::string render_ensemble_plot(const Forecast& forecast, const std::optional<T
     maxima.push_back(values.back());
   }
   const double minimum = std::min(std::ranges::min(minima), 0.0);
-  double maximum = std::max(std::ranges::max(maxima), 0.01);
+  double maximum = std::max({std::ranges::max(maxima), peaks.empty() ? 0 : peaks.back(), 0.01});
   if (const auto next = std::ranges::upper_bound(thresholds, maximum);
       next != thresholds.end() && *next < 3 * maximum) {
     maximum = *next;
@@ -146,6 +147,9 @@ std::string render_ensemble_plot(const Forecast& forecast, const std::optional<T
     add_line("member", series[member]);
   }
   add_line("median", medians);
+  if (!peaks.empty()) {
+    add_line("peak", peaks);
+  }
   for (const double threshold : thresholds) {
     if (threshold <= maximum) {
       svg += fmt::format(R"(<path class="threshold" d="M{} {:.1f}H{}"/>)", kLeft, axes.get_y(threshold), kRight);

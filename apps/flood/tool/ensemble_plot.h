@@ -21,8 +21,9 @@ double round_up_to_tick(double value);
 
 /// Returns an SVG element with the members' range and median, the members themselves if they are few, and a line at
 /// each of `thresholds` that is near the values. With `start_time`, it shows clock times. The report's style sheet
-/// styles it.
+/// styles it. `peaks` is empty, or the largest value of any member up to the end of each interval.
 std::string render_ensemble_plot(const Forecast& forecast, const std::optional<Timestamp>& start_time,
-                                 const EnsembleSeries& series, std::span<const double> thresholds);
+                                 const EnsembleSeries& series, std::span<const double> thresholds,
+                                 std::span<const double> peaks);
 
 }  // namespace flood

@@ -1,10 +1,14 @@
 #include "tool/file_integrity.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <rawdataset.h>
 #include <vrtdataset.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "tool/binary_file.h"
@@ -151,6 +155,57 @@ void check_pcraster_size(GDALDataset& dataset) {
                    (uint64_t{1} << (representation & 3)) * dataset.GetRasterXSize() * dataset.GetRasterYSize());
 }
 
+/// Returns the value of `key` in a text file with lines of the form "key = value", or an empty string.
+std::string read_header_value(const std::filesystem::path& path, const std::string& section, const char* key) {
+  const CPLStringList lines(CSLLoad(path.c_str()));
+  std::string current_section;
+  for (int index = 0; index < lines.size(); ++index) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(lines[index], absl::MaxSplits('=', 1));
+    if (const std::string name(absl::StripAsciiWhitespace(entry.first)); name.starts_with('[')) {
+      current_section = name;
+    } else if (current_section == section && absl::EqualsIgnoreCase(name, key)) {
+      return absl::AsciiStrToLower(absl::StripAsciiWhitespace(entry.second));
+    }
+  }
+  return "";
+}
+
+/// GDAL's ILWIS driver ignores a short read of the last row. A band's type may differ from the stored one.
+void check_ilwis_size(GDALDataset& dataset) {
+  static const std::map<std::string, uint64_t> kCellSizes = {
+      {"byte", 1}, {"int", 2}, {"long", 4}, {"float", 4}, {"real", 8}};
+  std::filesystem::path path = dataset.GetDescription();
+  const auto cell_size = kCellSizes.find(read_header_value(path, "[MapStore]", "Type"));
+  if (cell_size == kCellSizes.end()) {
+    throw_error("the file is not a single ILWIS raster map; name its .mpr file");
+  }
+  BinaryFile(path.replace_extension(".mp#"))
+      .check_range(0, cell_size->second * dataset.GetRasterXSize() * dataset.GetRasterYSize());
+}
+
+/// GDAL reads these as unsigned, and does not mark the band.
+void check_saga_type(GDALDataset& dataset) {
+  const std::filesystem::path path = std::filesystem::path(dataset.GetDescription()).replace_extension(".sgrd");
+  if (exists(path) && read_header_value(path, "", "DATAFORMAT") == "byte") {
+    throw_error("the SAGA type BYTE is not supported; store the grid as 2-byte integers");
+  }
+}
+
+/// A mosaic passes on the bytes of a source without its type, and 0 where a nested mosaic has no source.
+void check_vrt_source_values(GDALDataset& mosaic, GDALDataset& source) {
+  if (source.GetRasterCount() == 0) {
+    return;
+  }
+  GDALRasterBand& band = *source.GetRasterBand(1);
+  if (has_signed_bytes(band) != has_signed_bytes(*mosaic.GetRasterBand(1))) {
+    throw_error(
+        "only one of the source and the mosaic has signed bytes; convert the source to Int16 with gdal_calc.py");
+  }
+  if (!list_uncovered_cells(band, {{0, band.GetXSize()}, {0, band.GetYSize()}}).empty()) {
+    throw_error("its own sources do not cover it, and it has no NODATA value; rebuild it with gdalbuildvrt -vrtnodata");
+  }
+}
+
 /// The tests show for these drivers that values and positions are right, and that a truncated file is refused.
 void check_format(const std::string& format) {
   static const std::set<std::string> kFormats = {
@@ -207,6 +262,10 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
     }
   } else if (format == "PCRaster") {
     check_pcraster_size(dataset);
+  } else if (format == "ILWIS") {
+    check_ilwis_size(dataset);
+  } else if (format == "SAGA") {
+    check_saga_type(dataset);
   } else if (format == "XYZ") {
     check_xyz_grid(dataset);
   }
@@ -218,6 +277,7 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
   }
   visit_vrt_sources(dataset, visited_paths, [&](GDALDataset& source) {
     check_files_recursively(source, visited_paths);
+    check_vrt_source_values(dataset, source);
     if (is_ascii_grid(source)) {
       read_ascii_grid(source, false);
     }

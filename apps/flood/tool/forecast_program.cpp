@@ -15,6 +15,9 @@
 namespace flood {
 namespace {
 
+/// While no site answers, the client does not call the progress handler, which throws after an interrupt.
+constexpr std::chrono::seconds kInterruptCheckInterval(10);
+
 /// Receives a program's output in key order.
 class ResultReceiver {
  public:
@@ -31,13 +34,13 @@ class ResultReceiver {
       if (!has_all_members_) {
         throw_error("program {} returned an incomplete forecast, with {} members", program_id_, result_.members.size());
       }
-      finish_bands_before(INT_MAX);
-      saved_flows_promise_.set_value(std::move(saved_flows_));
+      finish_all_bands();
+      saved_members_promise_.set_value(std::move(saved_members_));
     } catch (...) {
       if (!has_all_members_) {
         return promise_.set_exception(std::current_exception());
       }
-      saved_flows_promise_.set_exception(std::current_exception());
+      saved_members_promise_.set_exception(std::current_exception());
       for (auto& [key, band] : pending_bands_) {
         band.promise.set_exception(std::current_exception());
       }
@@ -52,12 +55,17 @@ class ResultReceiver {
 
   void add_output(std::string_view key, std::string_view value) {
     if (has_all_members_ && key.starts_with(kStateOutputPrefix)) {
-      finish_bands_before(INT_MAX);
+      finish_all_bands();
       if (auto output = neap::decode_value<StateOutput>(value);
           output.restart_count == restart_counts_.at(output.member_index)) {
-        std::ranges::move(output.flow, std::back_inserter(saved_flows_[output.member_index]));
+        std::ranges::move(output.flow, std::back_inserter(saved_members_.flows[output.member_index]));
       }
+    } else if (has_all_members_ && key.starts_with(kHistoryOutputPrefix)) {
+      saved_members_.histories.push_back(neap::decode_value<StepHistory>(value));
+    } else if (has_all_members_ && key == kPartCountKey) {
+      expected_part_count_ = neap::decode_value<uint64_t>(value);
     } else if (has_all_members_) {
+      ++part_count_;
       auto [cells, packed_layers] = neap::decode_value<PartOutput>(value);
       finish_bands_before(cells.rows.begin);
       for (size_t layer = 0; layer < packed_layers.size(); ++layer) {
@@ -73,8 +81,8 @@ class ResultReceiver {
       const Scenario& scenario = get_scenario_(value);
       member_count_ = scenario.forecast.member_count;
       create_layers(scenario);
-      saved_flows_.resize(member_count_);
-      result_.saved_flows = saved_flows_promise_.get_future();
+      saved_members_.flows.resize(member_count_);
+      result_.saved_members = saved_members_promise_.get_future();
     } else if (member_count_ > 0 && key.starts_with(kMeasurementOutputPrefix)) {
       const auto measurement = neap::decode_value<Measurement>(value);
       result_.measurement.update_counts.add_counts(measurement.update_counts);
@@ -103,6 +111,15 @@ class ResultReceiver {
     }
   }
 
+  /// A missing part would pass for dry land.
+  void finish_all_bands() {
+    constexpr int kFirstCountedFormatVersion = 5;
+    if (format_version_ >= kFirstCountedFormatVersion && expected_part_count_ != part_count_) {
+      throw_error("program {} returned an incomplete forecast, with {} parts of its rasters", program_id_, part_count_);
+    }
+    finish_bands_before(INT_MAX);
+  }
+
   void finish_bands_before(int row) {
     while (!pending_bands_.empty() && pending_bands_.begin()->first.first < row) {
       auto [parts, promise] = std::move(pending_bands_.extract(pending_bands_.begin()).mapped());
@@ -114,12 +131,14 @@ class ResultReceiver {
   ScenarioProvider get_scenario_;
   int format_version_ = 0;
   int member_count_ = 0;
+  uint64_t part_count_ = 0;
+  std::optional<uint64_t> expected_part_count_;
   bool has_all_members_ = false;
   ForecastResult result_;
   std::promise<ForecastResult> promise_;
-  std::vector<uint64_t> restart_counts_;  ///< By member, as is the next.
-  std::vector<PackedFlow> saved_flows_;
-  std::promise<std::vector<PackedFlow>> saved_flows_promise_;
+  std::vector<uint64_t> restart_counts_;  ///< By member.
+  SavedMembers saved_members_;
+  std::promise<SavedMembers> saved_members_promise_;
   std::map<std::pair<int, size_t>, PendingBand> pending_bands_;  ///< By first row and layer.
 };
 
@@ -134,7 +153,9 @@ std::string encode_overlapping_parts(const PackedFlow& flow, const Box& box) {
 
 ForecastSubmission make_submission(const std::filesystem::path& module_path, const std::string& program_name,
                                    const Scenario& scenario) {
-  std::vector<neap::SubmissionInput> inputs = {{std::string(kDescriptionKey), encode_description(scenario)}};
+  std::vector<neap::SubmissionInput> inputs = {
+      {std::string(kDescriptionKey), encode_description(scenario)},
+      {std::string(kHistoryInputKey), neap::encode_value(scenario.initial_histories)}};
   for (int index = 0; index < scenario.forecast.rain_member_count; ++index) {
     inputs.push_back({.key = get_rain_input_key(index),
                       .produce_value = [&, index] { return neap::encode_value(scenario.rain[index]); }});
@@ -174,11 +195,22 @@ ForecastSubmission make_submission(const std::filesystem::path& module_path, con
 neap::ProgramInfo wait_for_success(neap::Client& client, const std::string& program_id,
                                    const ProgressCallback& on_progress) {
   double reported_fraction = 0;
-  neap::ProgramInfo program = client.wait_for_program(program_id, [&](const neap::ProgramInfo& running) {
+  const auto report_progress = [&](const neap::ProgramInfo& running) {
     const double fraction =
         static_cast<double>(running.completed_units) / static_cast<double>(std::max<uint64_t>(running.total_units, 1));
     on_progress(fraction - std::exchange(reported_fraction, fraction));
-  });
+  };
+  neap::ProgramInfo program;
+  while (!program.has_ended()) {
+    try {
+      program = client.wait_for_program(program_id, report_progress, kInterruptCheckInterval);
+    } catch (const neap::ClientError& error) {
+      if (error.get_code() != neap::ClientError::Code::kUnavailable) {
+        throw;
+      }
+      on_progress(0);
+    }
+  }
   if (program.state != neap::ProgramInfo::State::kSucceeded) {
     throw_error("program {} {}{}{}", program_id, neap::get_state_name(program.state), program.error.empty() ? "" : ": ",
                 program.error);

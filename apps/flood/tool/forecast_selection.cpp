@@ -30,21 +30,39 @@ void check_age(absl::Time submit_time, double max_age_hours, const std::string& 
   const double age_hours = absl::ToDoubleHours(absl::Now() - submit_time);
   if (age_hours > max_age_hours) {
     throw_error("the latest submission, at {}, is {:.1f} hours old, but --max-age-hours is {}{}",
-                format_timestamp({absl::FromUnixSeconds(absl::ToUnixSeconds(submit_time)), true}), age_hours,
-                max_age_hours, remedy);
+                format_whole_seconds(submit_time), age_hours, max_age_hours, remedy);
+  }
+  constexpr double kMaxClockDifferenceHours = 1;
+  if (age_hours < -kMaxClockDifferenceHours) {
+    throw_error(
+        "the latest submission, at {}, is {:.1f} hours in the future, so its age is unknown; correct the clock of "
+        "this machine or of the submitter{}",
+        format_whole_seconds(submit_time), -age_hours, remedy);
   }
 }
 
-SelectedForecast select_recent_program(const std::string& name, const neap::ProgramInfo& program,
+SelectedForecast select_recent_program(const std::string& name, const std::string& program_id, absl::Time submit_time,
                                        double max_age_hours) {
-  check_age(absl::FromUnixMillis(program.submit_unix_ms), max_age_hours,
-            "; to collect it anyway, pass its program id " + program.id);
-  return {name, program.id};
+  check_age(submit_time, max_age_hours, "; to collect it anyway, pass its program id " + program_id);
+  return {.name = name, .program_id = program_id, .submit_time = submit_time};
+}
+
+/// Throws if this user has started a later attempt than `attempt`, which did not reach the cluster.
+void check_pending_attempt(const PendingAttempts& pending, const std::string& name,
+                           const std::optional<AttemptRecord>& attempt) {
+  const auto parse_time = [](const std::string& text) { return parse_timestamp(text).value_or(Timestamp{}).time; };
+  if (const std::optional<std::string> start_time = pending.find_start_time(name);
+      start_time && (!attempt || parse_time(*start_time) > parse_time(attempt->start_time))) {
+    throw_error("the latest submission, at {}, has not reached the cluster",
+                format_whole_seconds(parse_time(*start_time)));
+  }
 }
 
 /// Throws if the name's latest attempt submitted no program, or is too old.
-SelectedForecast select_latest_attempt(neap::Client& client, const std::string& name, double max_age_hours) {
+SelectedForecast select_latest_attempt(neap::Client& client, const PendingAttempts& pending, const std::string& name,
+                                       double max_age_hours) {
   const std::optional<AttemptRecord> attempt = read_attempt_record(client, name);
+  check_pending_attempt(pending, name, attempt);
   if (!attempt) {  // The first release recorded no attempts.
     const std::vector<neap::ProgramInfo> programs = client.list_programs();
     const auto latest = std::ranges::find(programs.rbegin(), programs.rend(), std::string(kDetachedPrefix) + name,
@@ -52,7 +70,7 @@ SelectedForecast select_latest_attempt(neap::Client& client, const std::string& 
     if (latest == programs.rend()) {
       throw_error("no detached forecast has the name or program id \"{}\"; `neap programs` lists them", name);
     }
-    return select_recent_program(name, *latest, max_age_hours);
+    return select_recent_program(name, latest->id, absl::FromUnixMillis(latest->submit_unix_ms), max_age_hours);
   }
   const Timestamp start = parse_timestamp(attempt->start_time).value_or(Timestamp{});
   if (attempt->program_id.empty()) {
@@ -60,8 +78,9 @@ SelectedForecast select_latest_attempt(neap::Client& client, const std::string& 
                 attempt->error.empty() ? "has not finished: `neap-flood run --detach` is still running or was killed"
                                        : "failed: " + attempt->error);
   }
-  if (const std::optional<neap::ProgramInfo> program = find_program(client, attempt->program_id)) {
-    return select_recent_program(name, *program, max_age_hours);
+  // A site's clock may be wrong without any other effect, so the age does not depend on the program's submit time.
+  if (find_program(client, attempt->program_id)) {
+    return select_recent_program(name, attempt->program_id, start.time, max_age_hours);
   }
   check_age(start.time, max_age_hours, "");
   return {name, attempt->program_id,
@@ -81,12 +100,12 @@ std::vector<std::string> list_detached_names(neap::Client& client) {
 
 }  // namespace
 
-std::string format_submit_time(const neap::ProgramInfo& program) {
-  return format_timestamp({absl::FromUnixSeconds(program.submit_unix_ms / 1000), true});
+std::string format_whole_seconds(absl::Time time) {
+  return format_timestamp({absl::FromUnixSeconds(absl::ToUnixSeconds(time)), true});
 }
 
-std::vector<SelectedForecast> select_forecasts(neap::Client& client, const std::vector<std::string>& arguments,
-                                               double max_age_hours) {
+std::vector<SelectedForecast> select_forecasts(neap::Client& client, const PendingAttempts& pending,
+                                               const std::vector<std::string>& arguments, double max_age_hours) {
   std::vector<SelectedForecast> selected;
   // A list needs every shard of the catalog, so an argument is looked up without one.
   for (const std::string& argument : arguments.empty() ? list_detached_names(client) : arguments) {
@@ -94,7 +113,7 @@ std::vector<SelectedForecast> select_forecasts(neap::Client& client, const std::
       const std::optional<neap::ProgramInfo> program =
           arguments.empty() ? std::nullopt : find_program(client, argument);
       selected.push_back(program ? SelectedForecast{get_scenario_name(*program), program->id}
-                                 : select_latest_attempt(client, argument, max_age_hours));
+                                 : select_latest_attempt(client, pending, argument, max_age_hours));
     } catch (const std::runtime_error& error) {
       const auto* client_error = dynamic_cast<const neap::ClientError*>(&error);
       if (client_error != nullptr && client_error->get_code() == neap::ClientError::Code::kUnavailable) {

@@ -37,6 +37,23 @@ std::set<std::string> list_vrt_sources(GDALDataset& dataset) {
   return names;
 }
 
+/// Returns a copy of the VRT of `band` that reads 1 in the cells that no source supplies.
+GDALDatasetUniquePtr open_with_background(VRTRasterBand& band) {
+  GDALDataset& mosaic = *band.GetDataset();
+  const std::string directory = std::filesystem::path(mosaic.GetDescription()).parent_path();
+  const CPLXMLTreeCloser xml(CPLParseXMLString(CSLGetField(mosaic.GetMetadata("xml:VRT"), 0)));
+  check_gdal(xml != nullptr);
+  CPLSetXMLValue(xml.get(), "VRTRasterBand.NoDataValue", "1");
+  if (CPLXMLNode* options = CPLGetXMLNode(xml.get(), "GDALWarpOptions")) {
+    // Of options with one name, the last applies.
+    CPLAddXMLAttributeAndValue(CPLCreateXMLElementAndValue(options, "Option", "1"), "name", "INIT_DEST");
+  }
+  const std::unique_ptr<char, void (*)(void*)> text(CPLSerializeXMLTree(xml.get()), VSIFree);
+  GDALDatasetUniquePtr copy(VRTDataset::OpenXML(text.get(), directory.c_str()));
+  check_gdal(copy != nullptr);
+  return copy;
+}
+
 }  // namespace
 
 void initialize_gdal() {
@@ -132,6 +149,31 @@ std::string format_wkt(const OGRSpatialReference& system) {
   return text;
 }
 
+bool has_signed_bytes(GDALRasterBand& band) {
+  return band.GetRasterDataType() == GDT_Byte &&
+         std::string_view(CSLFetchNameValueDef(band.GetMetadata("IMAGE_STRUCTURE"), "PIXELTYPE", "")) == "SIGNEDBYTE";
+}
+
+std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box) {
+  auto* mosaic_band = dynamic_cast<VRTRasterBand*>(&band);
+  std::vector<size_t> offsets;
+  if (mosaic_band == nullptr || band.GetMaskFlags() != GMF_ALL_VALID) {
+    return offsets;
+  }
+  const std::vector<float> values = read_box<float>(band, box, GDT_Float32);
+  if (std::ranges::count(values, 0) == 0) {
+    return offsets;
+  }
+  const std::vector<float> others =
+      read_box<float>(*open_with_background(*mosaic_band)->GetRasterBand(1), box, GDT_Float32);
+  for (size_t offset = 0; offset < values.size(); ++offset) {
+    if (values[offset] == 0 && others[offset] == 1) {
+      offsets.push_back(offset);
+    }
+  }
+  return offsets;
+}
+
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
   const double scale = band.GetScale();
   const double offset = band.GetOffset();
@@ -146,6 +188,17 @@ std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
   const std::vector<uint8_t> mask = read_box<uint8_t>(mask_band, box, GDT_Byte);
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = mask[index] == 0 ? NAN : values[index];
+  }
+  for (const size_t offset : list_uncovered_cells(band, box)) {
+    values[offset] = NAN;
+  }
+  if (has_signed_bytes(band)) {
+    int has_nodata = 0;
+    const double nodata = band.GetNoDataValue(&has_nodata);
+    for (double& value : values) {
+      value -= value > INT8_MAX ? 256 : 0;
+      value = has_nodata != 0 && value == nodata ? NAN : value;
+    }
   }
   apply_scale_and_offset(band, values);
   return values;

@@ -31,6 +31,10 @@ std::array<double, 6> get_transform(GDALDataset& dataset);
 /// Returns an empty string for an empty system.
 std::string format_wkt(const OGRSpatialReference& system);
 
+bool has_signed_bytes(GDALRasterBand& band);
+/// Returns the offsets in `box` of the cells of a VRT with no NODATA value that no source supplies. GDAL reads 0 there.
+std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box);
+
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values);
 /// Returns the row-major values of `box`, with the band's scale and offset applied, and NaN for NODATA.
 std::vector<double> read_values(GDALRasterBand& band, const Box& box);

@@ -150,6 +150,18 @@ GridGeometry read_projected_geometry(const GribField& field, GridKind kind, GDAL
   if (!(width > 0 && height > 0)) {
     reject_grid(fmt::format("a cell size of {} x {} m", width, height));
   }
+  if (const char* name = system.GetAttrValue("PROJECTION");
+      name != nullptr && std::string_view(name).starts_with("Mercator")) {
+    // With GDAL's central meridian of 0, x would jump within a grid that crosses 180 degrees.
+    OGRSpatialReference degrees;
+    degrees.CopyGeogCSFrom(&system);
+    degrees.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+    const std::unique_ptr<OGRCoordinateTransformation> inverse(OGRCreateCoordinateTransformation(&system, &degrees));
+    std::array centre = {first[0] + width * (dataset.GetRasterXSize() - 1) / 2, first[1]};
+    check_gdal(inverse != nullptr && inverse->Transform(1, &centre.front(), &centre.back()) != FALSE);
+    system.SetProjParm(SRS_PP_CENTRAL_MERIDIAN, centre.front());
+    first = project_first_point(field, system);
+  }
   const double north = first[1] + (scans_northward(field) ? (dataset.GetRasterYSize() - 1) * height : 0);
   return {make_even_axis(first[0] - width / 2, width, dataset.GetRasterXSize()),
           make_even_axis(-north - height / 2, height, dataset.GetRasterYSize()), system};

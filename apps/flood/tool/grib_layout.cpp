@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <regex>
 #include <utility>
 
 #include "tool/error.h"
@@ -13,14 +14,23 @@ namespace {
 constexpr std::string_view kGribStart = "GRIB";
 constexpr std::string_view kGribEnd = "7777";
 
+/// Returns whether the digits at `offset` are part of the length that precedes a bulletin, as in ****0000017777****.
+bool is_in_bulletin_length(const BinaryFile& file, uint64_t offset) {
+  static const std::regex kPattern(R"(\*{4}\d{10}\*{4})");
+  const uint64_t start = offset - std::min<uint64_t>(offset, 10);
+  return std::regex_search(file.read_bytes(start, std::min(offset + 14, file.get_size()) - start), kPattern);
+}
+
 /// Skips the padding or bulletin header before a message. Returns the file's size if there is no further message.
 uint64_t find_grib_message(const BinaryFile& file, uint64_t offset) {
   constexpr uint64_t kBlockSize = 256;
   for (; offset < file.get_size(); offset += kBlockSize) {
     const std::string block = file.read_bytes(offset, std::min(kBlockSize + 3, file.get_size() - offset));
     const size_t start = block.find(kGribStart);
-    if (const size_t end = block.find(kGribEnd); end < start) {
-      throw_error("the GRIB message that ends at offset {} is damaged: it has no start marker", offset + end);
+    for (size_t end = block.find(kGribEnd); end < start; end = block.find(kGribEnd, end + 1)) {
+      if (!is_in_bulletin_length(file, offset + end)) {
+        throw_error("the GRIB message that ends at offset {} is damaged: it has no start marker", offset + end);
+      }
     }
     if (start != std::string::npos) {
       return offset + start;

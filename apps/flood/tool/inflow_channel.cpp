@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "model/units.h"
 #include "tool/error.h"
@@ -57,9 +58,13 @@ std::vector<float> compute_wetting_levels_m(const Terrain& terrain, std::span<co
     const bool is_other_channel = levels_m[index] >= bed_m[index] + kMinBankHeightM &&
                                   bed_m[index] < bed_m[lowest] + kMaxFloodHeightM &&
                                   get_bank_height_m(index) > kMinBankHeightM;
-    if (is_other_channel && (get_bank_height_m(index) > get_bank_height_m(lowest) || is_level_channel(index) ||
-                             (is_closed_depression(terrain, path[lowest], bed_m[index] + kMinBankHeightM) &&
-                              !is_closed_depression(terrain, path[index], bed_m[index] + kMinBankHeightM)))) {
+    // In a valley, the sides are higher than any bank, so the ridge between the two cells is the measure of both.
+    const float depth_m = std::min(bank_levels_m[index], levels_m[index]) - bed_m[index];
+    const bool has_similar_depth = depth_m > kMaxBarHeightM && depth_m > 2 * (bed_m[index] - bed_m[lowest]);
+    if (is_other_channel &&
+        (has_similar_depth || get_bank_height_m(index) > get_bank_height_m(lowest) || is_level_channel(index) ||
+         (is_closed_depression(terrain, path[lowest], bed_m[index] + kMinBankHeightM) &&
+          !is_closed_depression(terrain, path[index], bed_m[index] + kMinBankHeightM)))) {
       throw_error(
           "{}: the inflow crosses a channel at {}, but its lowest cell is beyond that channel's bank, at {}; draw its "
           "line across one channel only",
@@ -71,6 +76,70 @@ std::vector<float> compute_wetting_levels_m(const Terrain& terrain, std::span<co
 
 /// A slope this small may be the noise of a bed that is level or rises.
 bool is_falling_clearly(const OutlineFace& face) { return face.terrain_slope > kAssumedOutletSlope; }
+
+bool is_on_outline(const Terrain& terrain, Cell cell) {
+  return std::ranges::any_of(
+      kDirections, [&](Cell direction) { return !is_domain_bed(sample_bed_m(terrain, move_cell(cell, direction))); });
+}
+
+/// `outlets` has the sections through which any river is known to leave.
+void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, const RiverEnds& ends,
+                          const std::set<size_t>& outlets, Outline& outline) {
+  const std::span<OutlineFace> faces = outline.get_faces();
+  struct Exit {
+    double bed_m = 0;
+    int distance = 0;
+  };
+  std::vector<Exit> exits;
+  std::vector<size_t> low_points;
+  // A river cannot leave where another inflow enters.
+  std::vector<float> open_levels_m(faces.size(), kWallBed);
+  for (const OutlineFace& face : faces) {
+    if (face.outlet_slope > 0) {
+      open_levels_m[face.low_point_index] = std::min(open_levels_m[face.low_point_index], face.bed_m);
+    }
+  }
+  for (size_t index = 0; index < faces.size(); ++index) {
+    if (const OutlineFace& face = faces[index];
+        face.low_point_index == index && face.bed_m < inflow.min_bed_m + kMaxFloodHeightM) {
+      low_points.push_back(index);
+      exits.push_back({open_levels_m[index], measure_distance(face.cell, inflow.box)});
+    }
+  }
+  for (const Boundary& stage : boundaries) {
+    if (stage.is_stage) {
+      exits.push_back({stage.min_bed_m, measure_distance({stage.box.columns.begin, stage.box.rows.begin}, inflow.box)});
+    }
+  }
+  // A low point is upstream if it is not below the inflow, and the river has a farther exit that is not above either.
+  std::vector<bool> is_upstream(faces.size());
+  for (const size_t index : low_points) {
+    const OutlineFace& face = faces[index];
+    is_upstream[index] = face.bed_m > inflow.min_bed_m - kBedNoiseM && std::ranges::any_of(exits, [&](Exit exit) {
+                           return exit.bed_m <= std::min<double>(face.bed_m, inflow.min_bed_m + kBedNoiseM) &&
+                                  exit.distance > measure_distance(face.cell, inflow.box);
+                         });
+  }
+  for (const size_t index : ends.upstream) {
+    is_upstream[index] = true;
+  }
+  const auto is_adjacent = [&](const OutlineFace& face) {
+    return measure_distance(face.cell, inflow.box) <= kAdjacentDistance;
+  };
+  // On a plain, the upstream and the downstream edge are one section.
+  const bool has_distant_outlet = std::ranges::any_of(faces, [&](const OutlineFace& face) {
+    return face.outlet_slope > 0 && face.bed_m <= inflow.min_bed_m &&
+           measure_distance(face.cell, inflow.box) > 4 * kAdjacentDistance;
+  });
+  for (OutlineFace& face : faces) {
+    // The bed falls towards an upstream end that has a pool.
+    if ((!ends.upstream.empty() && face.low_point_index == ends.upstream.front()) ||
+        (!outlets.contains(face.low_point_index) && !is_falling_clearly(face) &&
+         (is_upstream[face.low_point_index] || (has_distant_outlet && is_adjacent(face))))) {
+      face.outlet_slope = 0;
+    }
+  }
+}
 
 }  // namespace
 
@@ -105,57 +174,37 @@ std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Ce
   return cells;
 }
 
-void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, const RiverEnds& ends,
-                          Outline& outline) {
-  const std::span<OutlineFace> faces = outline.get_faces();
-  struct Exit {
-    double bed_m = 0;
-    int distance = 0;
-  };
-  std::vector<Exit> exits;
-  std::vector<size_t> low_points;
-  for (size_t index = 0; index < faces.size(); ++index) {
-    if (const OutlineFace& face = faces[index];
-        face.low_point_index == index && face.bed_m < inflow.min_bed_m + kMaxFloodHeightM) {
-      low_points.push_back(index);
-      exits.push_back({face.bed_m, measure_distance(face.cell, inflow.box)});
+void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows, std::span<const Boundary> boundaries,
+                         std::span<const Stage> stages, Outline& outline) {
+  std::vector<Cell> lowest_cells(inflows.size());
+  std::ranges::transform(inflows, lowest_cells.begin(), &Inflow::lowest_cell);
+  // The channels that can be traced come first, so that no other inflow takes their outlets for its upstream end.
+  std::set<size_t> outlets;
+  std::vector<const Inflow*> remaining_inflows;
+  for (const Inflow& inflow : inflows) {
+    // An inflow on the outline is itself the upstream end.
+    const RiverEnds ends =
+        is_on_outline(terrain, inflow.lowest_cell)
+            ? RiverEnds{}
+            : find_river_ends(terrain, inflow.lowest_cell, lowest_cells, stages, outline, inflow.source);
+    if (!ends.downstream.empty()) {
+      outlets.insert(ends.downstream.front());
+    }
+    if (ends.upstream.empty()) {
+      remaining_inflows.push_back(&inflow);
+    } else {
+      close_upstream_faces(boundaries[inflow.boundary_index], boundaries, ends, outlets, outline);
     }
   }
-  for (const Boundary& stage : boundaries) {
-    if (stage.is_stage) {
-      exits.push_back({stage.min_bed_m, measure_distance({stage.box.columns.begin, stage.box.rows.begin}, inflow.box)});
+  for (const Inflow* inflow : remaining_inflows) {
+    if (inflows.size() > 1 && is_on_outline(terrain, inflow->lowest_cell)) {
+      if (const std::optional<size_t> outlet = find_only_outlet(terrain, inflow->lowest_cell, stages, outline)) {
+        outlets.insert(*outlet);
+      }
     }
   }
-  // A low point is upstream if it is not below the inflow, and the river has a farther exit that is not above either.
-  std::vector<bool> is_upstream(faces.size());
-  for (const size_t index : low_points) {
-    const OutlineFace& face = faces[index];
-    is_upstream[index] = face.bed_m > inflow.min_bed_m - kBedNoiseM && std::ranges::any_of(exits, [&](Exit exit) {
-                           return exit.bed_m <= std::min<double>(face.bed_m, inflow.min_bed_m + kBedNoiseM) &&
-                                  exit.distance > measure_distance(face.cell, inflow.box);
-                         });
-  }
-  for (const size_t index : ends.upstream) {
-    is_upstream[index] = true;
-  }
-  const auto is_in_lowest_end = [](const OutlineFace& face, const std::vector<size_t>& side) {
-    return !side.empty() && face.low_point_index == side.front();
-  };
-  const auto is_adjacent = [&](const OutlineFace& face) {
-    return measure_distance(face.cell, inflow.box) <= kAdjacentDistance;
-  };
-  // On a plain, the upstream and the downstream edge are one section.
-  const bool has_distant_outlet = std::ranges::any_of(faces, [&](const OutlineFace& face) {
-    return face.outlet_slope > 0 && face.bed_m <= inflow.min_bed_m &&
-           measure_distance(face.cell, inflow.box) > 4 * kAdjacentDistance;
-  });
-  for (OutlineFace& face : faces) {
-    // The bed falls towards an upstream end that has a pool.
-    if (is_in_lowest_end(face, ends.upstream) ||
-        (!is_in_lowest_end(face, ends.downstream) && !is_falling_clearly(face) &&
-         (is_upstream[face.low_point_index] || (has_distant_outlet && is_adjacent(face))))) {
-      face.outlet_slope = 0;
-    }
+  for (const Inflow* inflow : remaining_inflows) {
+    close_upstream_faces(boundaries[inflow->boundary_index], boundaries, {}, outlets, outline);
   }
 }
 

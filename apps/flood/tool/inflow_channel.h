@@ -11,9 +11,16 @@ namespace flood {
 std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Cell> path, const std::string& source,
                                       Boundary& inflow);
 
-/// Closes the low points of the outline through which the river of `inflow` enters. `boundaries` has all stages.
-void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boundaries, const RiverEnds& ends,
-                          Outline& outline);
+struct Inflow {
+  uint32_t boundary_index = 0;
+  Cell lowest_cell;
+  std::string source;  ///< The file and line of its table.
+};
+
+/// Closes the low points of the outline through which the rivers of `inflows` enter. `boundaries` has all stages.
+/// Throws if the terrain does not determine the direction of a river.
+void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows, std::span<const Boundary> boundaries,
+                         std::span<const Stage> stages, Outline& outline);
 
 /// Returns an open face beside the inflow that its water can reach, or null.
 const OutlineFace* find_adjacent_outlet(const Boundary& inflow, Outline& outline);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "model/units.h"
+#include "tool/coordinates.h"
 #include "tool/outline.h"
 
 namespace flood {
@@ -62,7 +63,10 @@ std::vector<Cell> trace_path(std::span<const Cell> vertices) {
 
 /// `corners` is a path over the first corners of cells.
 std::vector<Probe> list_section_faces(const Terrain& terrain, std::span<const Cell> corners) {
-  const double orientation = terrain.georeference.transform[1] * terrain.georeference.transform[5] < 0 ? 1 : -1;
+  // A southing followed by a westing is a left-handed system.
+  const bool is_mirrored = get_axis_directions(terrain.georeference)[0] == "south";
+  const double orientation =
+      (terrain.georeference.transform[1] * terrain.georeference.transform[5] < 0) != is_mirrored ? 1 : -1;
   std::vector<Probe> faces;
   for (size_t index = 1; index < corners.size(); ++index) {
     const Cell start = corners[index - 1];
@@ -136,8 +140,11 @@ std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int 
   if (std::ranges::count(kEdgeNames, name) == 0) {
     return std::nullopt;
   }
-  const bool is_column = name == "west" || name == "east";
-  const bool is_first = (name == "west" || name == "south") == (terrain.georeference.transform[is_column ? 1 : 5] > 0);
+  const auto is_zonal = [](std::string_view direction) { return direction == "west" || direction == "east"; };
+  const auto [x_direction, y_direction] = get_axis_directions(terrain.georeference);
+  const bool is_column = is_zonal(name) == is_zonal(x_direction);
+  const bool is_first =
+      (name != (is_column ? x_direction : y_direction)) == (terrain.georeference.transform[is_column ? 1 : 5] > 0);
   Box box = terrain.grid.get_raster_box();
   Interval& across = is_column ? box.columns : box.rows;
   across.begin = is_first ? -distance : across.end - 1 + distance;
@@ -180,11 +187,11 @@ Location trace_edge(const Terrain& terrain, std::string_view name) {
       }
     }
   }
-  Location location;
+  Location location{.is_behind_nodata = min_offset > 0};
   for (size_t index = 0; index < cells.size(); ++index) {
     if (is_on_edge[index]) {
       location.cells.push_back(cells[index]);
-    } else if (min_offset > 0 && offsets[index] < max_offset) {
+    } else if (offsets[index] < max_offset) {
       location.omitted_cells.push_back(cells[index]);
     }
   }

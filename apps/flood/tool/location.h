@@ -15,8 +15,9 @@ struct Location {
   std::vector<Cell> cells;  ///< Distinct, in the domain, and in their order along a line. There is at least one.
   /// For a line, the faces along it. Discharge is positive if the line runs from the left bank to the right bank.
   std::vector<Probe> section;
-  /// Of an edge that is wholly behind NODATA: the outermost cells that are too far from it to be in `cells`.
+  /// Of an edge: the outermost cells that are too far from it to be in `cells`.
   std::vector<Cell> omitted_cells;
+  bool is_behind_nodata = false;  ///< Of an edge: whether the domain touches it nowhere.
 };
 
 /// Reads whichever of the keys `point`, `line` and `edge` the table has.

@@ -79,7 +79,10 @@ MapFrame make_map_frame(const Scenario& scenario) {
   const Coordinates last = get_coordinates(georeference, grid.column_count, grid.row_count);
   const auto [min_x, max_x] = std::minmax(first.x, last.x);
   const auto [min_y, max_y] = std::minmax(first.y, last.y);
-  MapFrame frame{.size_style = fmt::format("aspect-ratio:{:.5f};max-width:{:.0f}px", aspect, kMaxHeightPx * aspect),
+  // The label of a y coordinate can be longer than a flat map is high.
+  const double label_margin_px = std::max(kLabelSpacingPx - width_px / aspect, 0.0);
+  MapFrame frame{.size_style = fmt::format("aspect-ratio:{:.5f};max-width:{:.0f}px;margin-top:{:.0f}px", aspect,
+                                           kMaxHeightPx * aspect, label_margin_px),
                  .image_style = fmt::format("scale:{} {}", first.x < last.x ? 1 : -1, first.y > last.y ? 1 : -1),
                  .overlay = format_coordinate_lines("left", min_x, max_x, width_px) +
                             format_coordinate_lines("bottom", min_y, max_y, width_px / aspect),
@@ -90,7 +93,7 @@ MapFrame make_map_frame(const Scenario& scenario) {
   for (size_t index = 0; index < scenario.gauges.size(); ++index) {
     const Gauge& gauge = scenario.gauges[index];
     const auto [x, y] = get_coordinates(georeference, gauge.cell.column + 0.5, gauge.cell.row + 0.5);
-    frame.overlay += fmt::format(R"(<b class="marker" style="left:{:.2f}%;top:{:.2f}%" title="{}">{}</b>)",
+    frame.overlay += fmt::format(R"(<b class="marker" style="left:{:.2f}%;top:{:.2f}%" title="{}"><span>{}</span></b>)",
                                  100 * (x - min_x) / (max_x - min_x), 100 * (max_y - y) / (max_y - min_y),
                                  escape_html(gauge.name), index + 1);
   }

@@ -1,5 +1,6 @@
 #include "tool/projection_file.h"
 
+#include <cmath>
 #include <set>
 
 #include "tool/error.h"
@@ -22,6 +23,7 @@ std::optional<OGRSpatialReference> read_system_recursively(GDALDataset& dataset,
     }
     system->SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   } else if (std::string_view(dataset.GetDriverName()) == "VRT") {
+    const std::array<double, 6> transform = get_transform(dataset);
     visit_vrt_sources(dataset, visited_paths, [&](GDALDataset& source) {
       std::optional<OGRSpatialReference> source_system = read_system_recursively(source, visited_paths);
       if (!source_system) {
@@ -29,7 +31,7 @@ std::optional<OGRSpatialReference> read_system_recursively(GDALDataset& dataset,
       }
       // The mosaic may rescale the values, which read_raster_unit takes into account.
       source_system->StripVertical();
-      if (system && system->IsSame(&*source_system) == 0) {
+      if (system && !is_same_projection(*system, *source_system, transform[0], transform[3])) {
         throw_error("the projection is {}, but that of another source is {}; reproject it with gdalwarp -t_srs",
                     source_system->GetName(), system->GetName());
       }
@@ -54,6 +56,30 @@ std::optional<std::filesystem::path> find_unread_projection_file(GDALDataset& da
     }
   }
   return std::nullopt;
+}
+
+bool is_same_projection(OGRSpatialReference first, OGRSpatialReference second, double x, double y) {
+  for (OGRSpatialReference* system : {&first, &second}) {
+    system->StripVertical();
+    system->SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
+  }
+  if (first.IsSame(&second) != 0) {
+    return true;
+  }
+  const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
+  const CPLErrorStateBackuper error_state;
+  const std::unique_ptr<OGRCoordinateTransformation> transformation(OGRCreateCoordinateTransformation(&first, &second));
+  // About 1 cm, at the point and about 10 km from it.
+  const double step = first.IsGeographic() != 0 ? 1e-7 : 0.01;
+  // An ENVI header has one name for both kinds of foot, which differ by two parts in a million.
+  const bool is_in_feet = first.IsProjected() != 0 && first.GetLinearUnits() < 1;
+  const double tolerance = step + (is_in_feet ? 3e-6 * (std::hypot(x, y) + 2e6 * step) : 0);
+  return transformation != nullptr && std::ranges::all_of(std::array{0.0, 1e6 * step}, [&](double offset) {
+           double other_x = x + offset;
+           double other_y = y - offset;
+           return transformation->Transform(1, &other_x, &other_y) != FALSE &&
+                  std::hypot(other_x - x - offset, other_y - y + offset) < tolerance;
+         });
 }
 
 std::optional<OGRSpatialReference> read_reference_system(GDALDataset& dataset) {

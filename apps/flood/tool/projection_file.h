@@ -15,4 +15,8 @@ std::optional<std::filesystem::path> find_unread_projection_file(GDALDataset& da
 /// .prj file is unreadable, or if the sources have different systems.
 std::optional<OGRSpatialReference> read_reference_system(GDALDataset& dataset);
 
+/// Returns whether the two systems put the grid at the same positions. Their names, their axis order and their vertical
+/// systems may differ, as those of an Esri .prj file and of a GeoTIFF file do. `x` and `y` are a point of the grid.
+bool is_same_projection(OGRSpatialReference first, OGRSpatialReference second, double x, double y);
+
 }  // namespace flood

@@ -34,7 +34,7 @@ std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxi
                                       std::vector<std::string>& warnings) {
   const SeriesFile file(path, {"rain_mm_per_h", "rain (mm/h)"}, 0, kMaxRainMmPerH, axis, Interpolation::kConstant);
   constexpr double kMaxRateJumpMmPerH = 500;
-  file.check_missing_markers(kMaxRateJumpMmPerH);
+  file.check_missing_markers(kMaxRateJumpMmPerH, kMinCertainMarker);
   const std::vector<double>& times_s = file.get_times_s();
   const std::vector<double>& rates_mm_per_h = file.get_values();
   const size_t last_index = times_s.size() - 1;
@@ -47,6 +47,10 @@ std::vector<RainSample> read_rainfall(const std::filesystem::path& path, TimeAxi
     throw_error("{} is the {} time, so the series does not cover the start time {}; check start_time",
                 file.describe_time(end_s <= 0 ? last_index : 0), end_s <= 0 ? "last" : "first",
                 format_timestamp(*axis.start));
+  }
+  if (times_s.front() > 0) {
+    warnings.push_back(
+        fmt::format("{} is the first time, so no rain falls before it; start the series at 0", file.describe_time(0)));
   }
   if (ends_early(file, axis.duration_s)) {
     const bool is_dry = rates_mm_per_h.back() == 0;

@@ -11,6 +11,7 @@
 #include "tool/rainfall_bands.h"
 #include "tool/rainfall_file.h"
 #include "tool/rainfall_intervals.h"
+#include "tool/series_file.h"
 
 namespace flood {
 namespace {
@@ -132,10 +133,20 @@ std::vector<RainSample> read_member(std::span<const RainInterval> intervals, con
       const double rate_mm_per_h = encoding.is_rate
                                        ? values[index] * encoding.scale + increase * baseline_length_h / length_h
                                        : increase / length_h;
-      if (rate_mm_per_h * (encoding.is_rate ? 1 : length_h) < -kPackingErrorMm || rate_mm_per_h > kMaxRainMmPerH) {
+      // The values may have been rounded to float32.
+      const double max_decrease_mm = kPackingErrorMm + 1e-6 * (1 + std::abs(values[index] * encoding.scale));
+      if (rate_mm_per_h * (encoding.is_rate ? 1 : length_h) < -max_decrease_mm || rate_mm_per_h > kMaxRainMmPerH) {
         reject_cell(*interval.band, window.box, index,
                     fmt::format("the rate of {:.6g} mm/h is {}; check unit and accumulation", rate_mm_per_h,
                                 rate_mm_per_h < 0 ? "negative" : "too large"));
+      }
+      // A running total may pass such a value.
+      if (values[index] >= kMinCertainMarker && 2 * baseline[index] < values[index] && has_only_nines(values[index])) {
+        reject_cell(
+            *interval.band, window.box, index,
+            fmt::format(
+                "{:.6g} appears to mark a missing value; supply the value, or change its last digit if it is correct",
+                values[index]));
       }
       const double net_rate_mm_per_h =
           rate_mm_per_h - (interval.baseline == nullptr ? 0 : deficits_mm[index] / length_h);

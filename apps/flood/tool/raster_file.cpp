@@ -7,6 +7,7 @@
 #include "tool/gdal_support.h"
 #include "tool/input_raster.h"
 #include "tool/input_sandbox.h"
+#include "tool/projection_file.h"
 #include "tool/rain_unit.h"
 
 namespace flood {
@@ -55,14 +56,10 @@ void check_same_grid(const InputRaster& raster, const Terrain& terrain) {
   }
   if (raster.reference_system && raster.reference_system->IsLocal() == 0 &&
       !terrain.georeference.projection_wkt.empty()) {
-    std::array systems = {*raster.reference_system, OGRSpatialReference(terrain.georeference.projection_wkt.c_str())};
-    for (OGRSpatialReference& system : systems) {
-      system.StripVertical();
-      system.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
-    }
-    if (systems[0].IsSame(&systems[1]) == 0) {
+    const OGRSpatialReference terrain_system(terrain.georeference.projection_wkt.c_str());
+    if (!is_same_projection(*raster.reference_system, terrain_system, expected[0], expected[3])) {
       throw_error("the projection is {}, but the terrain's is {}; reproject it with gdalwarp -t_srs",
-                  systems[0].GetName(), systems[1].GetName());
+                  raster.reference_system->GetName(), terrain_system.GetName());
     }
   }
 }

@@ -37,7 +37,8 @@ figcaption { font-weight: 600; margin-bottom: 6px }
 .map img { position: absolute; width: 100%; height: 100%; image-rendering: pixelated }
 .marker { display: inline-block; width: 18px; font: 600 11px/18px sans-serif; text-align: center; color: #1c2733;
   background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
-.map .marker { position: absolute; transform: translate(-50%, -50%) }
+.map .marker { position: absolute; transform: translate(-50%, -50%); width: 14px; height: 14px; background: none }
+.map .marker span { position: absolute; left: 15px; bottom: 8px; line-height: 1; text-shadow: 0 0 2px #fff }
 .coordinate, .coordinate span { position: absolute; font-size: 11px; color: #4a5866; white-space: nowrap }
 .from-left { left: var(--position); height: 100%; border-left: 1px solid #0002 }
 .from-left span { top: 100%; translate: calc(-1 * var(--position)) }
@@ -55,6 +56,7 @@ figcaption { font-weight: 600; margin-bottom: 6px }
 .range { fill: #6baed6; opacity: .3 }
 .member { fill: none; stroke: #4292c6; stroke-width: .6 }
 .median { fill: none; stroke: #08306b; stroke-width: 2 }
+.peak { fill: none; stroke: #1c2733; stroke-width: 1.5; stroke-dasharray: 1 3; stroke-linecap: round }
 .threshold { stroke: #c2261d; stroke-dasharray: 5 4 }
 @media (max-width: 520px) {
   h1 { font-size: 24px }
@@ -72,12 +74,25 @@ std::string format_clock_time(const Timestamp& start, double elapsed_s) {
                           start.time + absl::Seconds(elapsed_s), absl::UTCTimeZone());
 }
 
-std::string format_time(const Scenario& scenario, double time_s) {
-  const auto minutes = static_cast<int>(time_s / 60);
-  const std::string elapsed = fmt::format("{} h {:02} min", minutes / 60, minutes % 60);
-  return scenario.start_time
-             ? fmt::format("{} <small>after {}</small>", format_clock_time(*scenario.start_time, time_s), elapsed)
-             : elapsed;
+/// A gauge records only the output interval of an event. One of over a minute is shown with its end.
+std::string format_interval(const Scenario& scenario, double start_s) {
+  const Forecast& forecast = scenario.forecast;
+  const auto format_range = [&](const auto& format_time) {
+    const double end_s = std::min(start_s + forecast.outflow_interval_s, forecast.duration_s);
+    return forecast.outflow_interval_s <= 60
+               ? format_time(start_s)
+               : fmt::format("{} to {}", format_time(start_s), format_time(60 * std::ceil(end_s / 60)));
+  };
+  std::string elapsed = format_range([](double time_s) {
+    const auto minutes = static_cast<int>(time_s / 60);
+    return fmt::format("{} h {:02} min", minutes / 60, minutes % 60);
+  });
+  if (!scenario.start_time) {
+    return elapsed;
+  }
+  return fmt::format("{} <small>after {}</small>",
+                     format_range([&](double time_s) { return format_clock_time(*scenario.start_time, time_s); }),
+                     elapsed);
 }
 
 std::string format_quality_warnings(std::span<const std::string> warnings) {
@@ -102,7 +117,7 @@ std::string format_warnings(const Scenario& scenario, std::span<const FloodWarni
     } else {
       gauge_rows += fmt::format("<tr><td>{}<td>{} m<td>{:.3g}%<td>{:.2f} m<td>{}\n", escape_html(warning.gauge_name),
                                 warning.warning_depth_m, 100 * warning.probability, warning.max_depth_m,
-                                format_time(scenario, warning.earliest_time_s.value_or(0)));
+                                format_interval(scenario, warning.earliest_time_s.value_or(0)));
     }
   }
   const auto format_table = [](std::string_view header, const std::string& rows) {
@@ -160,24 +175,35 @@ std::string format_maps(const Scenario& scenario, const ForecastResult& result) 
   return html;
 }
 
+/// Returns the largest depth of any member at any step up to the end of each interval.
+std::vector<double> list_peak_depths_m(const Forecast& forecast, const ForecastResult& result, size_t gauge_index) {
+  std::vector<double> peaks_m(forecast.get_outflow_interval_count());
+  for (const std::vector<double>& member_m :
+       list_gauge_values(forecast, result, gauge_index, GaugeQuantity::kPeakRise)) {
+    std::ranges::transform(peaks_m, member_m, peaks_m.begin(), std::ranges::max);
+  }
+  return peaks_m;
+}
+
 std::string format_plots(const Scenario& scenario, const ForecastResult& result) {
   const Forecast& forecast = scenario.forecast;
   std::string html;
   const auto add_plot = [&](const std::string& caption, const EnsembleSeries& series,
-                            std::span<const double> thresholds) {
+                            std::span<const double> thresholds = {}, std::span<const double> peaks = {}) {
     html += fmt::format("<figure><figcaption>{}</figcaption>{}</figure>\n", escape_html(caption),
-                        render_ensemble_plot(forecast, scenario.start_time, series, thresholds));
+                        render_ensemble_plot(forecast, scenario.start_time, series, thresholds, peaks));
   };
   for (size_t index = 0; index < scenario.gauges.size(); ++index) {
     const Gauge& gauge = scenario.gauges[index];
     add_plot(fmt::format("{}. {}: depth (m)", index + 1, gauge.name),
-             list_gauge_values(forecast, result, index, GaugeQuantity::kDepth), gauge.warning_depths_m);
+             list_gauge_values(forecast, result, index, GaugeQuantity::kDepth), gauge.warning_depths_m,
+             list_peak_depths_m(forecast, result, index));
     if (gauge.has_discharge) {
       add_plot(fmt::format("{}. {}: discharge (m³/s)", index + 1, gauge.name),
-               list_gauge_values(forecast, result, index, GaugeQuantity::kDischarge), {});
+               list_gauge_values(forecast, result, index, GaugeQuantity::kDischarge));
     }
   }
-  add_plot("Outflow from the terrain (m³/s)", list_outflows(forecast, result), {});
+  add_plot("Outflow from the terrain (m³/s)", list_outflows(forecast, result));
   return html;
 }
 
@@ -209,9 +235,11 @@ std::string format_report(const Scenario& scenario, const ForecastResult& result
                       system_name.empty() ? "The terrain names no coordinate system, so its y axis is taken as north"
                                           : "The coordinates are in " + escape_html(system_name),
                       maps);
-  html +=
-      "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median. Dashed lines "
-      "are warning depths.</p>\n";
+  html += fmt::format(
+      "<h2>Hydrographs</h2>\n<p>The band is the range of the members, and the thick line their median, with a value "
+      "every {:g} s. The dotted line is the largest depth so far in any member, including peaks between those values. "
+      "Dashed lines are warning depths.</p>\n",
+      forecast.outflow_interval_s);
   html += "<section>\n" + format_plots(scenario, result) + "</section>\n";
   const auto has_volume = [&](auto volume) { return std::ranges::any_of(result.members, volume); };
   return html + fmt::format(

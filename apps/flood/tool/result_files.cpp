@@ -152,7 +152,7 @@ void write_result_files(const std::filesystem::path& directory, const Scenario& 
     }
   }
   if (scenario.forecast.cycle.save_time_s > 0) {
-    write_state_file(directory, scenario, result.saved_flows.get());
+    write_state_file(directory, scenario, result.saved_members.get());
   }
   layer_writes.get();
   write_text(directory / "outflow.csv", format_outflow_csv(scenario.forecast, result));

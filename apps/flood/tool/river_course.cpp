@@ -15,13 +15,18 @@ namespace {
 
 /// The depths above the inflow's bed at which the channel is traced, until it has ends on both sides.
 constexpr std::array kTraceDepthsM = {0.25F, 0.5F, 1.0F, 1.5F, 2.0F, 3.0F};
+/// The bed has lower undulations.
+constexpr float kMinBankDepthM = 1;
+constexpr float kMinBasinDepthM = 2;
 // In cells.
 constexpr int kBedRadius = 2;
-constexpr int kBankRadius = 8;
-constexpr size_t kHeadingLength = 16;
+constexpr int kBankWidth = 8;
+constexpr size_t kMinOutletDistance = 16;
 constexpr int kMaxDepressionLength = 36;
 /// A profile has a direction if its fall is this many times the RMS of its undulations.
 constexpr double kMinSignalToNoiseRatio = 3;
+/// Undulations that are longer than the profile can reach that ratio, but hardly this one.
+constexpr double kCertainSignalToNoiseRatio = 10;
 
 /// The cells below a level that are connected to a start cell, and the shortest paths to them.
 class SubmergedRegion {
@@ -71,16 +76,40 @@ struct ChannelEnd {
   std::optional<size_t> low_point_index;  ///< Empty for a stage.
 };
 
-/// Returns whether the terrain reaches `level_m` on both sides of `cell`, along a row or a column.
-bool has_banks(const Terrain& terrain, Cell cell, float level_m) {
-  const auto has_bank = [&](Cell direction) {
-    float bed_m = terrain.get_bed_m(cell);
-    for (int distance = 1; bed_m != kOutsideBed && bed_m < level_m; ++distance) {
-      bed_m = sample_bed_m(terrain, move_cell(cell, direction, distance));
+/// A part of a row or a column, from bank to bank.
+struct CrossSection {
+  Cell direction;
+  Cell first_bank;
+  Cell last_bank;
+
+  [[nodiscard]] Box get_box() const { return enclose(first_bank.get_box(), last_bank.get_box()); }
+
+  /// Returns whether `path`, which starts in the section, finally leaves it towards the lower rows or columns.
+  [[nodiscard]] bool is_left_backwards(std::span<const Cell> path) const {
+    const auto last =
+        std::find_if(path.rbegin(), path.rend(), [&](Cell cell) { return measure_distance(cell, get_box()) == 0; });
+    return last != path.rbegin() && last[-1].column + last[-1].row < last->column + last->row;
+  }
+};
+
+/// Returns the sections through `cell` in which the terrain reaches `level_m` on both sides, the shorter first.
+std::vector<CrossSection> list_cross_sections(const Terrain& terrain, Cell cell, float level_m) {
+  const auto find_bank = [&](Cell direction, int sign) -> std::optional<Cell> {
+    Cell bank = cell;
+    while (sample_bed_m(terrain, bank) != kOutsideBed && sample_bed_m(terrain, bank) < level_m) {
+      bank = move_cell(bank, direction, sign);
     }
-    return bed_m != kOutsideBed;
+    return sample_bed_m(terrain, bank) == kOutsideBed ? std::nullopt : std::optional(bank);
   };
-  return (has_bank({-1, 0}) && has_bank({1, 0})) || (has_bank({0, -1}) && has_bank({0, 1}));
+  std::vector<CrossSection> sections;
+  for (const Cell direction : {Cell{1, 0}, Cell{0, 1}}) {
+    if (const auto first = find_bank(direction, -1), last = find_bank(direction, 1); first && last) {
+      sections.push_back({direction, *first, *last});
+    }
+  }
+  std::ranges::stable_sort(sections, {},
+                           [](const CrossSection& section) { return section.get_box().get_cell_count(); });
+  return sections;
 }
 
 /// Returns the stages in `region`, and then its sections with open faces from the lowest to the highest.
@@ -105,23 +134,17 @@ std::vector<ChannelEnd> list_channel_ends(const SubmergedRegion& region, std::sp
   return ends;
 }
 
-/// Returns whether the two paths leave the inflow at an obtuse angle.
-bool are_opposite(const ChannelEnd& first, const ChannelEnd& second) {
-  const auto get_heading = [](const std::vector<Cell>& path) {
-    return move_cell(path[std::min(kHeadingLength, path.size() - 1)], path.front(), -1);
-  };
-  const Cell left = get_heading(first.path);
-  const Cell right = get_heading(second.path);
-  return left.column * right.column + left.row * right.row < 0;
-}
-
 /// The least-squares line through a profile.
 struct Trend {
   double fall_m = 0;  ///< From the first sample to the last.
   int direction = 0;  ///< The sign of `fall_m`, or 0 if undulations may account for it.
+  bool is_certain = false;
 };
 
 Trend fit_trend(std::span<const double> levels_m) {
+  if (levels_m.size() < 3) {
+    return {};
+  }
   const auto count = static_cast<double>(levels_m.size());
   const double mean_m = std::accumulate(levels_m.begin(), levels_m.end(), 0.0) / count;
   double covariance = 0;
@@ -136,30 +159,52 @@ Trend fit_trend(std::span<const double> levels_m) {
   const double slope = covariance / position_variance;
   const double noise_m = std::sqrt(std::max(level_variance - slope * covariance, 0.0));
   const double fall_m = slope * (1 - count);
-  const bool is_significant = std::abs(fall_m) > kMinSignalToNoiseRatio * noise_m + convert_to_metres(kDryDepth);
-  return {fall_m, is_significant ? static_cast<int>(std::copysign(1, fall_m)) : 0};
+  const auto exceeds_noise = [&](double ratio) {
+    return std::abs(fall_m) > ratio * noise_m + convert_to_metres(kDryDepth);
+  };
+  return {fall_m, exceeds_noise(kMinSignalToNoiseRatio) ? static_cast<int>(std::copysign(1, fall_m)) : 0,
+          exceeds_noise(kCertainSignalToNoiseRatio)};
 }
 
-/// Returns the lowest and the highest bed level within `radius` of `centre`.
-std::pair<float, float> measure_relief_m(const Terrain& terrain, Cell centre, int radius) {
-  std::vector<float> bed_m = extract_bed(terrain, dilate(centre.get_box(), radius));
+/// Returns the lowest and the highest bed level in `box`.
+std::pair<float, float> measure_relief_m(const Terrain& terrain, const Box& box) {
+  std::vector<float> bed_m = extract_bed(terrain, box);
   std::erase_if(bed_m, [](float level_m) { return !is_domain_bed(level_m); });
-  return {std::ranges::min(bed_m), std::ranges::max(bed_m)};
+  return bed_m.empty() ? std::pair(kWallBed, kWallBed) : std::pair(std::ranges::min(bed_m), std::ranges::max(bed_m));
 }
 
-/// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined.
+/// Returns the top of the lower of the two banks of `cell`, which a building on one of them does not affect, or
+/// kWallBed.
+float measure_bank_level_m(const Terrain& terrain, Cell cell, float depth_m) {
+  const std::vector<CrossSection> sections = list_cross_sections(terrain, cell, terrain.get_bed_m(cell) + depth_m);
+  if (sections.empty()) {
+    return kWallBed;
+  }
+  const auto measure_top_m = [&, direction = sections.front().direction](Cell bank, int width) {
+    return measure_relief_m(terrain, enclose(bank.get_box(), move_cell(bank, direction, width).get_box())).second;
+  };
+  return std::min(measure_top_m(sections.front().first_bank, -kBankWidth),
+                  measure_top_m(sections.front().last_bank, kBankWidth));
+}
+
+/// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined. `section` is at the
+/// inflow, and `depth_m` is the depth at which the channel was traced.
 std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
-                                   std::span<const ChannelEnd> other_inflows) {
+                                   std::span<const ChannelEnd> other_inflows, const CrossSection& section,
+                                   float depth_m) {
   std::vector<Cell> course(first.path.rbegin(), first.path.rend());
   course.insert(course.end(), second.path.begin() + 1, second.path.end());
   std::vector<double> bed_m;
   std::vector<double> banks_m;
   for (const Cell cell : course) {
-    bed_m.push_back(measure_relief_m(terrain, cell, kBedRadius).first);
-    banks_m.push_back(measure_relief_m(terrain, cell, kBankRadius).second);
+    bed_m.push_back(measure_relief_m(terrain, dilate(cell.get_box(), kBedRadius)).first);
+    if (const float level_m = measure_bank_level_m(terrain, cell, std::max(depth_m, kMinBankDepthM));
+        level_m != kWallBed) {
+      banks_m.push_back(level_m);
+    }
   }
   const Trend bed = fit_trend(bed_m);
-  const Trend banks = fit_trend(banks_m);
+  const Trend banks = 2 * banks_m.size() > course.size() ? fit_trend(banks_m) : Trend{};
   // No pool accounts for a fall that exceeds the channel's depth.
   if (bed.direction != 0 && std::abs(bed.fall_m) > kTraceDepthsM.back()) {
     return bed.direction > 0;
@@ -168,7 +213,13 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
     return std::nullopt;
   }
   if (bed.direction + banks.direction != 0) {
-    return bed.direction + banks.direction > 0;
+    const bool is_ordered = bed.direction + banks.direction > 0;
+    const size_t upstream_length = (is_ordered ? first : second).path.size();
+    // A long pool looks like a fall of the bed. So the farther downstream a trend puts the inflow, the more it needs.
+    const bool is_confirmed = 3 * upstream_length < course.size() || banks.is_certain ||
+                              (3 * upstream_length < 2 * course.size() && bed.fall_m * banks.fall_m > 0 &&
+                               (banks.direction != 0 || bed.is_certain));
+    return is_confirmed ? std::optional(is_ordered) : std::nullopt;
   }
   // A reach with no trend runs towards its only stage, or away from an inflow in its first third.
   if (first.low_point_index.has_value() != second.low_point_index.has_value()) {
@@ -176,7 +227,8 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
   }
   const ChannelEnd& far_end = first.path.size() < second.path.size() ? second : first;
   if (std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
-        return !are_opposite(other, far_end) && 3 * far_end.path.size() < 3 * other.path.size() + course.size();
+        return section.is_left_backwards(other.path) == section.is_left_backwards(far_end.path) &&
+               3 * far_end.path.size() < 3 * other.path.size() + course.size();
       })) {
     return std::nullopt;  // Another inflow is in the last third.
   }
@@ -205,21 +257,34 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
                           std::span<const Stage> stages, Outline& outline, const std::string& source) {
   for (const float depth_m : kTraceDepthsM) {
     const float level_m = terrain.get_bed_m(inflow_cell) + depth_m;
-    if (!has_banks(terrain, inflow_cell, level_m)) {
+    const std::vector<CrossSection> sections = list_cross_sections(terrain, inflow_cell, level_m);
+    if (sections.empty()) {
       break;
     }
     const SubmergedRegion region(terrain, inflow_cell, level_m, terrain.grid.get_raster_box());
-    std::vector<ChannelEnd> downstream;
-    std::vector<ChannelEnd> upstream;
-    for (ChannelEnd& end : list_channel_ends(region, stages, outline.get_faces())) {
-      auto& side = !downstream.empty() && are_opposite(downstream.front(), end) ? upstream : downstream;
-      side.push_back(std::move(end));
-    }
-    if (upstream.empty()) {
+    const std::vector<ChannelEnd> ends = list_channel_ends(region, stages, outline.get_faces());
+    const auto is_opposite = [&](const CrossSection& section, const ChannelEnd& first, const ChannelEnd& second) {
+      return section.is_left_backwards(first.path) != section.is_left_backwards(second.path);
+    };
+    // At the outer bank of a bend, one of the sections does not cross the channel.
+    const auto section = std::ranges::find_if(sections, [&](const CrossSection& candidate) {
+      return std::ranges::any_of(ends,
+                                 [&](const ChannelEnd& end) { return is_opposite(candidate, ends.front(), end); });
+    });
+    if (section == sections.end()) {
       continue;
     }
+    std::vector<ChannelEnd> downstream;
+    std::vector<ChannelEnd> upstream;
+    std::ranges::partition_copy(ends, std::back_inserter(upstream), std::back_inserter(downstream),
+                                [&](const ChannelEnd& end) { return is_opposite(*section, ends.front(), end); });
     if (!upstream.front().low_point_index) {
       break;  // Stages control both sides.
+    }
+    const size_t course_length = upstream.front().path.size() + downstream.front().path.size();
+    if (depth_m == kTraceDepthsM.back() && 2 * section->get_box().get_cell_count() > course_length &&
+        terrain.get_bed_m(downstream.front().path.back()) > terrain.get_bed_m(inflow_cell) + kMinBasinDepthM) {
+      break;  // The inflow is in a basin, which overflows at both ends.
     }
     std::vector<ChannelEnd> other_inflows;
     for (const Cell cell : all_inflow_cells) {
@@ -229,7 +294,8 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
         other_inflows.push_back({reach.trace_path(cell), std::nullopt});
       }
     }
-    const std::optional<bool> is_ordered = is_upstream_of(terrain, upstream.front(), downstream.front(), other_inflows);
+    const std::optional<bool> is_ordered =
+        is_upstream_of(terrain, upstream.front(), downstream.front(), other_inflows, *section, depth_m);
     if (!is_ordered) {
       throw_error(
           "{}: the inflow's channel ends at {} and at {}, and the terrain does not determine which end is upstream; "
@@ -243,13 +309,27 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
     // An end to which the bed falls from another inflow upstream is the outlet of a distributary.
     std::erase_if(upstream, [&](const ChannelEnd& end) {
       return std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
-        return are_opposite(other, downstream.front()) &&
+        return is_opposite(*section, other, downstream.front()) &&
                terrain.get_bed_m(end.path.back()) < terrain.get_bed_m(other.path.back());
       });
     });
     return {list_low_points(upstream), list_low_points(downstream)};
   }
   return {};
+}
+
+std::optional<size_t> find_only_outlet(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages,
+                                       Outline& outline) {
+  for (const float depth_m : kTraceDepthsM) {
+    const SubmergedRegion region(terrain, inflow_cell, terrain.get_bed_m(inflow_cell) + depth_m,
+                                 terrain.grid.get_raster_box());
+    std::vector<ChannelEnd> ends = list_channel_ends(region, stages, outline.get_faces());
+    std::erase_if(ends, [](const ChannelEnd& end) { return end.path.size() < kMinOutletDistance; });
+    if (!ends.empty()) {
+      return ends.size() == 1 ? ends.front().low_point_index : std::nullopt;
+    }
+  }
+  return std::nullopt;
 }
 
 bool is_closed_depression(const Terrain& terrain, Cell cell, float level_m) {

@@ -17,6 +17,11 @@ struct RiverEnds {
 RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Cell> all_inflow_cells,
                           std::span<const Stage> stages, Outline& outline, const std::string& source);
 
+/// Returns the section through which the channel of an inflow on the outline drains, if it has only one open end beyond
+/// the inflow's vicinity.
+std::optional<size_t> find_only_outlet(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages,
+                                       Outline& outline);
+
 /// Returns whether water at `level_m` in `cell` is confined to the cell's vicinity, as in a pit and unlike in a
 /// channel.
 bool is_closed_depression(const Terrain& terrain, Cell cell, float level_m);

@@ -30,6 +30,7 @@ class RuntimeBackend : public Backend {
       if (discard_unless_succeeded(client_, program_id)) {
         throw;
       }
+      report_lost_result(scenario.name, error);
       throw_with_program_id(error, program_id);
     }
   }
@@ -48,6 +49,13 @@ class RuntimeBackend : public Backend {
   }
 
  private:
+  /// The program has succeeded, or the cluster does not answer.
+  void report_lost_result(const std::string& name, const std::exception& error) try {
+    client_.report_failure(name, error.what());
+  } catch (const neap::ClientError&) {
+    return;  // The caller's error must reach the user, because it has the program id.
+  }
+
   [[noreturn]] void throw_with_program_id(const std::exception& error, const std::string& program_id) const {
     throw_error("{}{}", error.what(),
                 is_persistent_

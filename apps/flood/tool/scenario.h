@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/forecast.h"
+#include "model/member_progress.h"
 #include "model/packed_flow.h"
 #include "model/results.h"
 #include "model/tiling.h"
@@ -43,13 +44,24 @@ struct Scenario {
   /// The water below the stages at time 0: one list, or one for each of their series if those start at different
   /// levels.
   std::vector<std::vector<WaterRun>> stage_water = {{}};
-  std::vector<PackedFlow> initial_flows;  ///< One for each of `forecast.cycle.initial_states`.
+  std::vector<PackedFlow> initial_flows;                         ///< One for each of `forecast.cycle.initial_states`.
+  std::vector<StepHistory> initial_histories = {StepHistory{}};  ///< One for each of those, and at least one.
+
+  [[nodiscard]] const StepHistory& get_initial_history(size_t member_index) const {
+    return initial_histories[member_index % initial_histories.size()];
+  }
+};
+
+/// What the members leave for the next forecast.
+struct SavedMembers {
+  std::vector<PackedFlow> flows;
+  std::vector<StepHistory> histories;  ///< Empty if a release before 0.5.0 computed the flows.
 };
 
 struct ForecastResult {
   std::vector<ResultRaster> layers;  ///< See Layer.
   std::vector<MemberTotals> members;
-  std::shared_future<std::vector<PackedFlow>> saved_flows;  ///< By member. Each is empty unless the forecast saves one.
+  std::shared_future<SavedMembers> saved_members;  ///< Each flow is empty unless the forecast saves a state.
   std::future<void> download;  ///< Of the layers, if they come from a program. Its destructor waits for it.
   Measurement measurement;     ///< Summed over the members, if they come from a program.
 };

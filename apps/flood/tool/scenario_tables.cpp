@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "tool/location.h"
+#include "tool/outline.h"
 #include "tool/rainfall_ensemble.h"
 #include "tool/rainfall_file.h"
 #include "tool/rainfall_grid.h"
@@ -66,6 +67,28 @@ void read_rainfall_grids(const toml::table& table, TimeAxis& axis, Scenario& sce
   }
 }
 
+/// Water enters a boundary's cell without crossing the outline. So the section goes around such a cell, on its inner
+/// side, instead of along its outer face.
+void divert_section(const Scenario& scenario, std::vector<Probe>& probes) {
+  const Terrain& terrain = scenario.terrain;
+  const auto width_m = static_cast<float>(terrain.grid.cell_width_m);
+  const auto height_m = static_cast<float>(terrain.grid.cell_height_m);
+  for (const Probe& probe : std::vector(probes)) {
+    const Cell before = move_cell(probe.cell, probe.x_face_length_m != 0 ? Cell{1, 0} : Cell{0, 1}, -1);
+    const bool is_before_inside = is_domain_bed(sample_bed_m(terrain, before));
+    const Cell cell = is_before_inside ? before : probe.cell;
+    if (is_before_inside == is_domain_bed(sample_bed_m(terrain, probe.cell)) ||
+        std::ranges::count(scenario.features.boundary_cells, cell, &BoundaryCell::cell) == 0) {
+      continue;
+    }
+    // The cell's net outflow, with the sign that cancels the outer face.
+    const float sign = (probe.x_face_length_m + probe.y_face_length_m > 0) == is_before_inside ? -1 : 1;
+    probes.push_back({cell, 0, probe.quantity, -sign * height_m, -sign * width_m});
+    probes.push_back({move_cell(cell, {1, 0}), 0, probe.quantity, sign * height_m, 0});
+    probes.push_back({move_cell(cell, {0, 1}), 0, probe.quantity, 0, sign * width_m});
+  }
+}
+
 void add_gauge(const toml::table& table, Scenario& scenario) {
   const TomlReader reader(table, {"name"}, {"point", "line", "warning_depths_m"});
   Gauge gauge{.name = *reader.get_string("name"), .warning_depths_m = scenario.forecast.warning_depths_m};
@@ -75,13 +98,14 @@ void add_gauge(const toml::table& table, Scenario& scenario) {
     reader.reject_value("name", fmt::format("one line of 1 to {} bytes that no other gauge has", kMaxGaugeNameBytes));
   }
   reader.read_numbers("warning_depths_m", 0.001, kMaxDepthM, kMaxListLength, gauge.warning_depths_m);
-  auto [cells, probes, omitted_cells] = read_location(reader, scenario.terrain);
+  auto [cells, probes, omitted_cells, is_behind_nodata] = read_location(reader, scenario.terrain);
   if (table.contains("line") && probes.empty()) {
     reader.reject_value("line", "at least one cell long");
   }
   gauge.cell = std::ranges::min(cells, {}, [&](Cell cell) { return scenario.terrain.get_bed_m(cell); });
   gauge.elevation_m = scenario.terrain.datum_m + scenario.terrain.get_bed_m(gauge.cell);
   gauge.has_discharge = !probes.empty();
+  divert_section(scenario, probes);
   probes.push_back({.cell = gauge.cell, .quantity = GaugeQuantity::kDepth});
   probes.push_back({.cell = gauge.cell, .quantity = GaugeQuantity::kPeakRise});
   for (Probe& probe : probes) {

@@ -53,6 +53,7 @@ std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, 
   }
   run.useful_cpu_s = (get_thread_cpu_s() - start_s) * (1 - run.update_counts.get_halo_fraction());
   run.totals = progress.totals;
+  run.saved_history = progress.saved_history.value_or(StepHistory{});
   assign_series(series, forecast.get_outflow_interval_count(), run.totals);
   read_final_state(forecast, patch.get_state(), run);
   return run;
@@ -96,7 +97,8 @@ MemberRun run_member(const Scenario& scenario, int member_index, const RowKernel
   MemberProgress progress;
   std::optional<MemberRun> run;
   while (!run) {
-    progress = MemberProgress::start_attempt(draw_member(scenario.forecast, member_index), progress.floors);
+    progress = MemberProgress::start_attempt(draw_member(scenario.forecast, member_index), progress.floors,
+                                             scenario.get_initial_history(member_index));
     run = run_attempt(scenario.forecast, rain, initial_flow, progress, {scenario, kernels}, on_progress);
   }
   return std::move(*run);
@@ -105,15 +107,16 @@ MemberRun run_member(const Scenario& scenario, int member_index, const RowKernel
 ForecastResult combine_members(const Forecast& forecast, std::span<const MemberRun> members) {
   ForecastResult result;
   std::vector<std::span<const Depth>> member_peaks;
-  std::vector<PackedFlow> saved_flows;
+  SavedMembers saved_members;
   for (const MemberRun& member : members) {
-    saved_flows.push_back(member.saved_flow);
+    saved_members.flows.push_back(member.saved_flow);
+    saved_members.histories.push_back(member.saved_history);
     result.members.push_back(member.totals);
     member_peaks.emplace_back(member.peak_depths);
   }
-  std::promise<std::vector<PackedFlow>> promise;
-  promise.set_value(std::move(saved_flows));
-  result.saved_flows = promise.get_future();
+  std::promise<SavedMembers> promise;
+  promise.set_value(std::move(saved_members));
+  result.saved_members = promise.get_future();
   const Box raster = forecast.grid.get_raster_box();
   std::vector<Layer> layers = compute_layers(forecast, member_peaks, raster.get_cell_count());
   for (const MemberRun& member : members) {

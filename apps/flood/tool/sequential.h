@@ -48,6 +48,7 @@ struct MemberRun {
   /// Of those rounds, less the share of the halo cells that the strips of a wide terrain repeat.
   double useful_cpu_s = 0;
   PackedFlow saved_flow;
+  StepHistory saved_history;
 };
 
 MemberRun run_member(const Scenario& scenario, int member_index, const RowKernels& kernels,

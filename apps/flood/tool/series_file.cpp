@@ -29,6 +29,12 @@ CsvTable read_table(const std::filesystem::path& path, const CsvTable::ColumnNam
 
 }  // namespace
 
+bool has_only_nines(double value) {
+  std::string digits = fmt::format("{:.6g}", std::abs(value));
+  const size_t point_count = std::erase(digits, '.');
+  return digits.size() >= 2 + point_count && digits.find_first_not_of('9') == std::string::npos;
+}
+
 SeriesFile::SeriesFile(const std::filesystem::path& path, const CsvTable::ColumnNames& value_column, double minimum,
                        double maximum, TimeAxis& axis, Interpolation interpolation)
     : table_(read_table(path, value_column)) {
@@ -91,14 +97,18 @@ void SeriesFile::check_time_ranges() const {
   }
 }
 
-void SeriesFile::check_missing_markers(double min_distance) const {
-  const auto is_marker = [](double value) {
-    std::string digits = fmt::format("{:.6g}", std::abs(value));
-    const size_t point_count = std::erase(digits, '.');
-    return digits.size() >= 2 + point_count && digits.find_first_not_of('9') == std::string::npos;
-  };
+void SeriesFile::check_missing_markers(double min_distance, double min_certain_value) const {
   std::vector<double> others = values_;
-  if (std::erase_if(others, is_marker) == 0 || others.empty()) {
+  if (std::erase_if(others, has_only_nines) == 0) {
+    return;
+  }
+  for (size_t index = 0; index < values_.size(); ++index) {
+    if (values_[index] >= (others.empty() ? kMinCertainMarker : min_certain_value) && has_only_nines(values_[index])) {
+      throw_error("{} appears to mark a missing value; supply the value, or change its last digit if it is correct",
+                  describe_value(index));
+    }
+  }
+  if (others.empty()) {
     return;
   }
   const auto [minimum, maximum] = std::ranges::minmax(others);

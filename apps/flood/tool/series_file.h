@@ -1,6 +1,8 @@
 // A time series in a CSV file.
 #pragma once
 
+#include <cmath>
+
 #include "tool/csv_table.h"
 #include "tool/time_axis.h"
 
@@ -11,6 +13,12 @@ enum class Interpolation : uint8_t {
   kTidal,  ///< Linear, but the series has no base flow.
   kConstant,
 };
+
+/// Returns whether `value` has only nines, as -99 and 999.9 have, with which gauges mark a missing value.
+bool has_only_nines(double value);
+
+/// No rain is measured as such a value of at least this, and no series consists of them.
+inline constexpr double kMinCertainMarker = 999;
 
 class SeriesFile {
  public:
@@ -24,8 +32,9 @@ class SeriesFile {
   [[nodiscard]] bool has_timestamps() const { return has_timestamps_; }
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
 
-  /// Throws if a value such as -99 or 999.9 is further from all others than `min_distance` and than their range.
-  void check_missing_markers(double min_distance) const;
+  /// Throws if a value such as -99 or 999.9 is further from all others than `min_distance` and than their range, or
+  /// is at least `min_certain_value`.
+  void check_missing_markers(double min_distance, double min_certain_value = INFINITY) const;
 
   /// These return the start of a message about a field.
   [[nodiscard]] std::string describe_time(size_t row_index) const;

@@ -255,9 +255,6 @@ void add_initial_water(std::span<const Stage> stages, Outline& outline, Scenario
     for (const auto& [row, columns, boundary_index] : water) {
       Boundary& boundary = scenario.forecast.boundaries[boundary_index];
       boundary.box = enclose(boundary.box, {columns, {row, row + 1}});
-      for (int column = columns.begin; column < columns.end; ++column) {
-        boundary.min_bed_m = std::min<double>(boundary.min_bed_m, scenario.terrain.get_bed_m({column, row}));
-      }
     }
   }
 }
@@ -271,6 +268,11 @@ std::pair<double, double> find_level_range_m(const Boundary& stage, double durat
   }
   const auto [lowest, highest] = std::ranges::minmax(samples, {}, &BoundarySample::value);
   return {lowest.value, highest.value};
+}
+
+void remove_reached_cells(const Terrain& terrain, const Stage& stage, double level_m, std::vector<Cell>& cells) {
+  const WaterBody water = fill_to_highest_level(terrain, {{&stage, level_m}});
+  std::erase_if(cells, [&](Cell cell) { return water.contains(cell); });
 }
 
 void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario) {

@@ -15,6 +15,9 @@ struct Stage {
 /// Returns the lowest and the highest level of any series within the forecast.
 std::pair<double, double> find_level_range_m(const Boundary& stage, double duration_s);
 
+/// Removes from `cells` those that the water of `stage` reaches at `level_m`.
+void remove_reached_cells(const Terrain& terrain, const Stage& stage, double level_m, std::vector<Cell>& cells);
+
 /// Sets the scenario's permanent water, and its stage water if it `starts_at_rest`, and closes the faces beyond which a
 /// stage's water continues, while it reaches them. Throws if the initial water would drain through an open face or a
 /// lower stage.

@@ -1,5 +1,6 @@
-// After kFormatTag, the file has a section with its Header, one with each member's PackedFlow, and one with the
-// permanent water. A section is a SectionHeader and an encoded value.
+// After its format tag, the file has a section with its Header, one with each member's PackedFlow, one with the
+// permanent water (from format 2) and one with the members' StepHistory (from format 3). A section is a SectionHeader
+// and an encoded value.
 #include "tool/state_file.h"
 
 #include <neap/value.h>
@@ -14,8 +15,9 @@
 namespace flood {
 namespace {
 
-constexpr std::string_view kFormatTag = "flood state 2\n";
-constexpr std::string_view kFormat1Tag = "flood state 1\n";
+constexpr int kFormatVersion = 3;
+
+std::string make_format_tag(int version) { return fmt::format("flood state {}\n", version); }
 
 struct SectionHeader {
   uint64_t byte_count = 0;
@@ -50,14 +52,16 @@ class SectionReader {
       throw_error("{}", error.message());
     }
     file_.open(path, std::ios::binary);
-    const std::string tag = read_bytes(std::min(remaining_byte_count_, kFormatTag.size()));
-    is_format_1_ = tag == kFormat1Tag;
-    if (tag != kFormatTag && !is_format_1_) {
+    const std::string tag = read_bytes(std::min(remaining_byte_count_, make_format_tag(kFormatVersion).size()));
+    while (format_version_ > 0 && tag != make_format_tag(format_version_)) {
+      --format_version_;
+    }
+    if (format_version_ == 0) {
       throw_error("it is not a state that this version of neap-flood can read");
     }
   }
 
-  [[nodiscard]] bool is_format_1() const { return is_format_1_; }
+  [[nodiscard]] int get_format_version() const { return format_version_; }
 
   template <typename Value>
   Value read_section() {
@@ -82,7 +86,7 @@ class SectionReader {
     return bytes;
   }
 
-  bool is_format_1_ = false;
+  int format_version_ = kFormatVersion;
   std::ifstream file_;
   uint64_t remaining_byte_count_ = 0;
 };
@@ -110,18 +114,19 @@ uint64_t compute_terrain_checksum(const Terrain& terrain) {
                               std::llround(1000 * terrain.datum_m));
 }
 
-void write_state_file(const std::filesystem::path& directory, const Scenario& scenario,
-                      std::span<const PackedFlow> members) {
+void write_state_file(const std::filesystem::path& directory, const Scenario& scenario, const SavedMembers& members) {
   const Timestamp start = scenario.start_time.value_or(Timestamp{});
   const double time_s = scenario.forecast.cycle.save_time_s;
   const std::filesystem::path path = directory / get_state_file_name(start, time_s);
   std::ofstream file(path, std::ios::binary);
-  write_section(file << kFormatTag, Header{format_timestamp(start, time_s), describe_grid(scenario.terrain),
-                                           scenario.forecast.cycle.terrain_checksum, members.size()});
-  for (const PackedFlow& parts : members) {
+  write_section(file << make_format_tag(kFormatVersion),
+                Header{format_timestamp(start, time_s), describe_grid(scenario.terrain),
+                       scenario.forecast.cycle.terrain_checksum, members.flows.size()});
+  for (const PackedFlow& parts : members.flows) {
     write_section(file, repack_flow(parts, scenario.forecast.grid.get_model_box()));
   }
   write_section(file, scenario.forecast.permanent_water);
+  write_section(file, members.histories);
   file.close();
   if (!file) {
     throw_error("cannot write {}: {}", path.string(), std::strerror(errno));
@@ -140,12 +145,17 @@ SavedState read_state_file(const std::filesystem::path& path, const Timestamp& t
   if (header.terrain_checksum != compute_terrain_checksum(terrain)) {
     throw_error("it was computed on a terrain with other elevations");
   }
-  std::vector<PackedFlow> members;
-  while (members.size() < header.member_count) {
-    members.push_back(reader.read_section<PackedFlow>());
+  SavedState state;
+  while (state.members.flows.size() < header.member_count) {
+    state.members.flows.push_back(reader.read_section<PackedFlow>());
   }
-  return {std::move(members),
-          reader.is_format_1() ? std::nullopt : std::optional(reader.read_section<std::vector<WaterRun>>())};
+  if (reader.get_format_version() >= 2) {
+    state.permanent_water = reader.read_section<std::vector<WaterRun>>();
+  }
+  if (reader.get_format_version() >= 3) {
+    state.members.histories = reader.read_section<std::vector<StepHistory>>();
+  }
+  return state;
 } catch (const std::exception& error) {
   throw_error("initial_state {}: {}", path.string(), error.what());
 }

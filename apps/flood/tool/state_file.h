@@ -12,12 +12,11 @@ std::string get_state_file_name(const Timestamp& start, double elapsed_s);
 
 uint64_t compute_terrain_checksum(const Terrain& terrain);
 
-/// `scenario` has a start time and saves a state. The bytes do not depend on how `members` are cut into parts.
-void write_state_file(const std::filesystem::path& directory, const Scenario& scenario,
-                      std::span<const PackedFlow> members);
+/// `scenario` has a start time and saves a state. The bytes do not depend on how the flows are cut into parts.
+void write_state_file(const std::filesystem::path& directory, const Scenario& scenario, const SavedMembers& members);
 
 struct SavedState {
-  std::vector<PackedFlow> members;
+  SavedMembers members;
   std::optional<std::vector<WaterRun>> permanent_water;  ///< Format 1 does not store it.
 };
 

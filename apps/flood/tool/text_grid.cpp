@@ -68,6 +68,23 @@ std::optional<double> parse_decimal(std::string_view token) {
   return is_number ? std::optional(value) : std::nullopt;
 }
 
+/// A file that is truncated within its last number has the right number of values. `last_lengths` are those of the text
+/// of the last two.
+void check_last_value(std::string_view text, std::span<const double> values, std::array<size_t, 2> last_lengths) {
+  if (absl::ascii_isspace(text.back()) || last_lengths[1] >= last_lengths[0]) {
+    return;
+  }
+  const auto get_step = [&](size_t index) { return std::abs(values[index] - values[index - 1]); };
+  double max_step = 0;
+  for (size_t index = 1; index + 1 < values.size(); ++index) {
+    max_step = std::fmax(max_step, get_step(index));
+  }
+  if (get_step(values.size() - 1) > 2 * max_step) {
+    throw_error("the file appears to be truncated within its last value, {}; if that is correct, add a line break",
+                values.back());
+  }
+}
+
 class AsciiGridParser {
  public:
   AsciiGridParser(GDALDataset& dataset, bool allows_text_nodata)
@@ -99,7 +116,7 @@ class AsciiGridParser {
       throw_error("the header needs either xllcorner and yllcorner, or xllcenter and yllcenter");
     }
     check_shape();
-    check_last_value();
+    check_last_value(text_, values_, last_token_lengths_);
     return std::move(values_);
   }
 
@@ -159,22 +176,6 @@ class AsciiGridParser {
     }
   }
 
-  /// A file that is truncated within its last number has the right number of values.
-  void check_last_value() const {
-    if (absl::ascii_isspace(text_.back()) || last_token_lengths_[1] >= last_token_lengths_[0]) {
-      return;
-    }
-    const auto get_step = [this](size_t index) { return std::abs(values_[index] - values_[index - 1]); };
-    double max_step = 0;
-    for (size_t index = 1; index + 1 < values_.size(); ++index) {
-      max_step = std::fmax(max_step, get_step(index));
-    }
-    if (get_step(values_.size() - 1) > 2 * max_step) {
-      throw_error("the file appears to be truncated within its last value, {}; if that is correct, add a line break",
-                  values_.back());
-    }
-  }
-
   std::string text_;
   size_t column_count_;
   size_t row_count_;
@@ -206,6 +207,8 @@ void check_xyz_grid(GDALDataset& dataset) {
   bool is_in_header = true;
   const std::string text = read_file_text(dataset);
   TruncationDetector detector;
+  std::vector<double> values;
+  std::array<size_t, 2> last_lengths{};
   std::string_view last_y;
   std::vector<int> row_lengths;  // A row is a run of points with one y.
   parse_lines(text, ",;", [&](Tokens tokens) {
@@ -217,11 +220,14 @@ void check_xyz_grid(GDALDataset& dataset) {
     }
     if (!is_in_header && tokens.size() == 3) {
       detector.add_number(tokens[2]);
+      values.push_back(parse_decimal(tokens[2]).value_or(NAN));
+      last_lengths = {last_lengths[1], tokens[2].size()};
       row_lengths.resize(row_lengths.size() + (std::exchange(last_y, tokens[1]) == tokens[1] ? 0 : 1));
       ++row_lengths.back();
     }
   });
   detector.check_end(text, "the file");
+  check_last_value(text, values, last_lengths);
   // GDAL reads omitted points as NODATA.
   const int column_count = dataset.GetRasterXSize();
   if (row_lengths.size() > 2 && row_lengths.back() < column_count &&

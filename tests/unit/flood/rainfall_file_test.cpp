@@ -38,7 +38,8 @@ TEST_F(RainfallFileTest, LastRateContinuesWithAWarning) {
   std::vector<std::string> warnings;
   const auto series = read_series(write_file("rain.csv", "time_s,rain_mm_per_h\n600,0\n900,40\n"), 3600, warnings);
   EXPECT_DOUBLE_EQ(series.back().cumulative_m, 0.03);
-  EXPECT_THAT(warnings, ElementsAre(testing::HasSubstr("remaining 2700 s")));
+  EXPECT_THAT(warnings,
+              ElementsAre(testing::HasSubstr("no rain falls before"), testing::HasSubstr("remaining 2700 s")));
 }
 
 TEST_F(RainfallFileTest, DrySeriesThatEndsEarlyHasAWarningUntilItIsExtended) {

@@ -1,0 +1,59 @@
+"""Each failure of a command that can reach the cluster is a failed program in its history."""
+
+import json
+import signal
+
+import pytest
+
+from commands import NEAP_FLOOD, finish_command, wait_until
+from test_flood import format_generated_terrain, write_scenario
+from test_flood_publication import write_tiny_scenario
+from test_flood_results import collect_forecasts, detach_forecasts
+
+
+def list_failed_names(cluster):
+    programs = cluster.run_json("history")["programs"]
+    return sorted(program["name"] for program in programs if program["state"] == "failed")
+
+
+@pytest.mark.parametrize(
+    "arguments, exit_code, expected_names",
+    [
+        ("run river.toml hills.toml --detach --deadline 6h", 2, ["flood/hills", "flood/river"]),
+        ("run river.toml --detatch", 2, ["flood/river"]),
+        ("run river.toml copy/river.toml --detach", 1, ["flood/river"]),
+        ("run river.toml copy/river.toml --output-dir output", 1, ["flood/river"]),
+        ("run river.toml --output-dir output --deadline 6h", 2, ["flood/river"]),
+        ("run river.toml --output-dir output --deadline 6h --sequential", 2, []),
+        ("collect --output-dir output", 1, ["neap-flood collect"]),
+        ("collect --output-dir output --max-age-hours 0", 2, ["neap-flood collect"]),
+        ("collect river --output-dir output", 1, ["flood/river"]),
+    ],
+)
+def test_refused_command_is_listed_as_failed(start_cluster, tmp_path, arguments, exit_code, expected_names):
+    cluster = start_cluster(2)
+    cluster.run_neap("programs")
+    write_tiny_scenario(tmp_path)
+    cluster.run_command(NEAP_FLOOD, *arguments.split(), cwd=tmp_path, expected_exit_code=exit_code)
+    assert list_failed_names(cluster) == expected_names
+
+
+def test_forecast_that_collect_cannot_write_or_refuses_is_counted_as_failed(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    scenario = write_tiny_scenario(tmp_path)
+    detach_forecasts(cluster, scenario)
+    assert "Not a directory" in collect_forecasts(cluster, scenario / "output", expected_exit_code=1).stderr
+    wait_until(lambda: b"1 failed" in cluster.run_neap("status").stdout, "status counts the failure")
+    collect_forecasts(cluster, tmp_path / "output", "--max-age-hours", 1e-9, expected_exit_code=1)
+    wait_until(lambda: b"2 failed" in cluster.run_neap("status").stdout, "status counts the refusal")
+
+
+def test_interrupt_ends_a_run_whose_cluster_is_unreachable(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(300, 300), duration_s=2_000_000)
+    process = cluster.start_command(NEAP_FLOOD, "run", scenario, "--output-dir", tmp_path / "output", "--timeout", 5)
+    wait_until(lambda: '"running"' in json.dumps(cluster.run_json("programs")), "the forecast runs")
+    for index in range(2):
+        cluster.kill_site(index)
+    process.send_signal(signal.SIGTERM)
+    assert finish_command(process, expected_exit_code=None).returncode in (1, 4)
