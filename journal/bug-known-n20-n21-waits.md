@@ -16,6 +16,9 @@ failed request name the awaited `--join` addresses. The waits themselves stay, b
 away for longer than a rollback costs, the program rolls back, with the same output. The voters see the same as after a power cut, for which they must
 not wait. With leaves alone, 60 seeds with absences of 4 minutes and more roll nothing back: the last voters stay until the other leavers are recorded.
 
-**Still open.** `neap recover` is refused if a remaining disk is newer than every remaining view. A plan that gives up such shards is possible, and was not written.
+**A disk that is newer than every view** made `neap recover` refuse, with no way out if the voters were lost. A site that is no voter stores its
+view up to 10 s late, so a power cut after a failover was enough. The plan now continues from the newest copy of each such shard, in a later
+epoch, and marks it possibly stale. Work shards that the view does not know are lost. Storing each view at once was rejected: it would cost every
+site a write of the whole view for each change of its shards, and a backup can still get a batch before its view.
 
-**Tests.** `GracefulStop.StatusNamesTheMemberThatASoleVoterAwaits`, `LeavesAndJoins.LongAbsencesRollNoProgramBack`.
+**Tests.** `StaleRecovery.ContinuesFromCopiesThatAreNewerThanEveryView`, `GracefulStop.StatusNamesTheMemberThatASoleVoterAwaits`, `LeavesAndJoins.LongAbsencesRollNoProgramBack`.

@@ -29,6 +29,21 @@ void reset_shards(View& draft, const RecoveryOrder& order) {
   }
 }
 
+/// Epochs and shard ids on the remaining disks must not be used again.
+void adopt_newer_copy(View& draft, ShardId shard, const NewerCopy& copy) {
+  draft.next_shard_id = std::max<ShardId>(draft.next_shard_id, shard + 1);
+  const auto entry = draft.shards.find(shard);
+  if (entry == draft.shards.end() || entry->second.epoch == 0) {
+    return;  // The order lists it as lost.
+  }
+  ShardConfig& config = entry->second;
+  config.epoch = copy.epoch + 1;
+  if (!config.has_holder(copy.site)) {
+    config.primary.site = copy.site;
+  }
+  config.primary.incarnation = config.backup.incarnation = kStaleCopyIncarnation;
+}
+
 }  // namespace
 
 void apply_recovery_order(View& draft, const RecoveryOrder& order) {
@@ -43,6 +58,9 @@ void apply_recovery_order(View& draft, const RecoveryOrder& order) {
     ShardConfig& config = draft.shards.at(shard);
     ++config.epoch;
     config.primary.incarnation = config.backup.incarnation = kStaleCopyIncarnation;
+  }
+  for (const auto& [shard, copy] : order.newer_copies) {
+    adopt_newer_copy(draft, shard, copy);
   }
   if (!order.lost_shards.empty()) {
     reset_shards(draft, order);

@@ -15,12 +15,21 @@ inline constexpr uint64_t kEmptyCopyIncarnation = 0;
 /// Stands for the process of a configured replica whose old copy the operator has accepted.
 inline constexpr uint64_t kStaleCopyIncarnation = 1;
 
+/// A copy from a later epoch than its shard has in the newest remaining view.
+struct NewerCopy {
+  uint64_t epoch = 0;
+  SiteId site = kNoSite;
+
+  auto operator<=>(const NewerCopy&) const = default;
+};
+
 struct RecoveryOrder {
   uint64_t view_number = 0;  ///< The view for which it was planned. It applies to no other.
   std::set<SiteId> excluded_sites;
   std::set<ShardId> lost_shards;   ///< Durable shards of which no remaining site has a replica.
   SiteId successor = kNoSite;      ///< A remaining member. It takes the lost catalog shards, and the vote if needed.
   std::set<ShardId> stale_shards;  ///< Durable shards of which both replicas have old disks.
+  std::map<ShardId, NewerCopy> newer_copies;  ///< The newest of each shard.
 };
 
 void apply_recovery_order(View& draft, const RecoveryOrder& order);

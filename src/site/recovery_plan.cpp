@@ -8,13 +8,24 @@
 namespace neap {
 namespace {
 
-void require_current_view(const View& view, const Address& address, const CopyEpochs& copies) {
-  for (const auto& [shard, epoch] : copies) {
-    if (!view.is_shard_lost(shard) && (!view.shards.contains(shard) || epoch > view.shards.at(shard).epoch)) {
+/// A site that is no voter stores its view late, so after a crash its copies can be newer than every remaining view.
+void find_newer_copies(const RecoverySurvey& survey, const SiteInfo& info, RecoveryOrder& order) {
+  const View& view = survey.view;
+  for (const auto& [shard, epoch] : survey.copies.at(info.process.site)) {
+    const auto entry = view.shards.find(shard);
+    if (view.is_shard_lost(shard) || (entry != view.shards.end() && epoch <= entry->second.epoch)) {
+      continue;
+    }
+    const bool has_replicas = entry != view.shards.end() && entry->second.epoch > 0;
+    if (survey.has_quorum || (shard <= kCatalogShardCount && !has_replicas)) {
       throw ClientError(ClientError::Code::kUnavailable,
                         fmt::format("cannot recover: shard {} on {} is newer than view {}, the newest that a running "
                                     "site has; start one of the last voters",
-                                    shard, address, view.number));
+                                    shard, info.address, view.number));
+    }
+    order.newer_copies[shard] = std::max(order.newer_copies[shard], {epoch, info.process.site});
+    if (!has_replicas || entry->second.kind == ShardKind::kRecomputable) {
+      order.lost_shards.insert(shard);
     }
   }
 }
@@ -22,8 +33,8 @@ void require_current_view(const View& view, const Address& address, const CopyEp
 void select_sites(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   auto& [plan, order] = recovery;
   for (const auto& [site, info] : survey.view.sites) {
-    if (const auto copies = survey.copies.find(site); copies != survey.copies.end()) {
-      require_current_view(survey.view, info.address, copies->second);
+    if (survey.copies.contains(site)) {
+      find_newer_copies(survey, info, order);
       // The highest id, so that concurrent recoveries agree on the site that replaces the voters.
       order.successor = site;
     } else if (survey.has_quorum && info.is_live()) {
@@ -59,9 +70,10 @@ bool can_absent_voters_commit(const RecoverySurvey& survey, const std::vector<Si
 /// replica's disk remains for a comparison.
 void count_unverified_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   const View& view = survey.view;
-  const bool may_later_views_exist = !survey.has_quorum && (can_absent_voters_commit(survey, view.voters) ||
-                                                            can_absent_voters_commit(survey, survey.committed_voters) ||
-                                                            !survey.unproven_sites.empty());
+  const bool may_later_views_exist =
+      !survey.has_quorum &&
+      (can_absent_voters_commit(survey, view.voters) || can_absent_voters_commit(survey, survey.committed_voters) ||
+       !survey.unproven_sites.empty() || !recovery.order.newer_copies.empty());
   std::set<int64_t> times_unix_ms;
   for (const auto& [shard, config] : view.shards) {
     const std::vector<ProcessId> replicas = list_remaining_replicas(survey, shard);
@@ -82,11 +94,12 @@ void count_unverified_shards(const RecoverySurvey& survey, PlannedRecovery& reco
 
 void classify_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
   auto& [plan, order] = recovery;
+  plan.lost_work_shard_count = order.lost_shards.size();
   for (const auto& [shard, config] : survey.view.shards) {
     if (config.kind == ShardKind::kRecomputable || config.epoch == 0) {
       continue;
     }
-    const size_t copy_count = list_remaining_replicas(survey, shard).size();
+    const size_t copy_count = order.newer_copies.contains(shard) ? 1 : list_remaining_replicas(survey, shard).size();
     const auto has_old_copy = [&survey, id = shard](SiteId site) {
       return survey.old_copies.contains(site) && survey.old_copies.at(site).contains(id);
     };
@@ -120,7 +133,7 @@ PlannedRecovery plan_recovery(const RecoverySurvey& survey) {
   count_unverified_shards(survey, recovery);
   const RecoveryOrder& order = recovery.order;
   const bool has_effect = !order.excluded_sites.empty() || !order.lost_shards.empty() || !order.stale_shards.empty() ||
-                          (!survey.has_quorum && !survey.unproven_sites.empty());
+                          !order.newer_copies.empty() || (!survey.has_quorum && !survey.unproven_sites.empty());
   return has_effect ? recovery : PlannedRecovery{};
 }
 

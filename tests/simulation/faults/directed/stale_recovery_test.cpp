@@ -80,6 +80,49 @@ TEST(StaleRecovery, PausedSurvivorIsDatedBeforeItsPause) {
   }
 }
 
+TEST(StaleRecovery, ContinuesFromCopiesThatAreNewerThanEveryView) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedCluster cluster({.seed = seed, .site_count = 7});
+    ASSERT_TRUE(cluster.wait_until_stable());
+    const std::vector<size_t> survivors{cluster.add_site(), cluster.add_site()};
+    ASSERT_TRUE(cluster.wait_until_stable());
+    cluster.get_simulator().run_for(seed % 2 * 15s);
+    // The survivors are no voters, so they have not stored the views of these failovers.
+    for (const size_t index : {seed % 7, (seed + 3) % 7}) {
+      cluster.kill_site(index);
+      ASSERT_TRUE(cluster.wait_until_stable());
+    }
+    SimulatedClient& writer = cluster.add_client({survivors[0]});
+    constexpr int kItemCount = 64;
+    for (int index = 0; index < kItemCount; ++index) {
+      writer.put_item(std::to_string(index), "saved");
+    }
+    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+      cluster.get_host(index).cut_power();
+    }
+    for (const size_t index : survivors) {
+      cluster.restart_site(index);
+    }
+    SimulatedClient& client = cluster.add_client(survivors);
+    const RecoveryPlan plan = plan_recovery(client);
+    EXPECT_GT(plan.unverified_shard_count, 0);
+    recover_cluster(client, plan);
+    ASSERT_TRUE(cluster.wait_until_stable());
+    int saved_count = 0;
+    for (int index = 0; index < kItemCount; ++index) {
+      try {
+        EXPECT_EQ(get_item(client, std::to_string(index)), "saved");
+        ++saved_count;
+      } catch (const ClientError& error) {
+        EXPECT_EQ(error.get_code(), ClientError::Code::kLost);
+      }
+      client.put_item(std::to_string(index), "new");
+    }
+    EXPECT_GT(saved_count, 0);
+  }
+}
+
 TEST(StaleRecovery, OnlyCopyIsVerifiedOnlyWhileItsProcessRuns) {
   MonitoredCluster cluster(make_cluster_options(2, 1ms));
   cluster.get_client().put_item("level", "value");
