@@ -4,8 +4,10 @@
 
 **Symptom.** A bearer token with an escape such as `%41` is refused.
 
-**Cause**, by the tester's reading. cpp-httplib decodes header values.
+**Cause.** cpp-httplib percent-decodes header values, so the decoded form of the token was never equal to it. The token file was
+also read only up to its first space.
 
-**Status.** Open.
+**Fix.** The server restores all header values from the received text. The token is the file's first line, without surrounding
+whitespace.
 
-**Test.** `test_bearer_token_may_contain_a_percent_escape` in tests/cluster/test_known_commands.py, expected to fail.
+**Test.** `test_bearer_token_is_compared_verbatim` in tests/cluster/test_operands.py.

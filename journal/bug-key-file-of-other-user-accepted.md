@@ -4,8 +4,10 @@
 
 **Symptom.** A site accepts a key file that another user owns.
 
-**Cause**, by the tester's reading. Only the file's mode is checked.
+**Cause.** Only the file's mode was checked.
 
-**Status.** Open.
+**Fix.** A site also requires that the file belongs to its effective user or to root.
 
-**Test.** `test_site_refuses_the_key_file_of_another_user` in tests/cluster/test_known_commands.py, expected to fail.
+**Cost.** A site that root starts with another user's key file now exits 1, and says how to fix that.
+
+**Test.** `test_site_refuses_the_key_file_of_another_user` in tests/cluster/test_operands.py.

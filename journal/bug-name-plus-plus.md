@@ -4,8 +4,8 @@
 
 **Symptom.** The item name `++` is a usage error.
 
-**Cause**, by the tester's reading. CLI11 reads it as the end of a subcommand.
+**Cause.** CLI11 reads it as the end of a subcommand, and has no setting against that.
 
-**Status.** Open.
+**Fix.** Such an argument gets a null character for the parser, which every option removes again.
 
-**Test.** `test_two_plus_signs_are_an_item_name` in tests/cluster/test_known_commands.py, expected to fail.
+**Test.** `test_two_plus_signs_are_an_item_name` in tests/cluster/test_operands.py.

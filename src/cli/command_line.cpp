@@ -1,10 +1,12 @@
 // The grammar of the `neap` command. CLI11 is slow to compile, so no other file includes it.
 #include "cli/command_line.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
+#include "base/hash.h"
 #include "cli/cluster_commands.h"
 #include "cli/item_commands.h"
 #include "cli/program_commands.h"
@@ -15,6 +17,8 @@
 #include "cli/submission_options.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_size.h"
+#include "platform/real/tcp_socket.h"
+#include "supervisor/local_time_zone.h"
 #include "supervisor/schedule.h"
 
 namespace neap::cli {
@@ -70,6 +74,41 @@ std::string check_schedule_entry(const std::string& entry) try {
   return error.what();
 }
 
+std::string check_address(const std::string& address) try {
+  if (!address.empty()) {  // An empty value stands for the option's default.
+    parse_address(address);
+  }
+  return "";
+} catch (const std::runtime_error& error) {
+  return error.what();
+}
+
+std::string check_address_list(const std::string& list) {
+  for (const absl::string_view address : absl::StrSplit(list, absl::ByAnyChar(", \n"))) {
+    if (std::string error = check_address(std::string(address)); !error.empty()) {
+      return error;
+    }
+  }
+  return "";
+}
+
+std::string check_program_id(const std::string& id) {
+  return parse_uid(id) ? "" : fmt::format("program id '{}' is not 32 hexadecimal digits", id);
+}
+
+/// CLI11 takes "++" for the end of a subcommand. This appends a null character, which no argument can contain, and
+/// makes the options of `command` and its subcommands remove it.
+void escape_subcommand_terminators(CLI::App& command, std::vector<std::string>& arguments) {
+  static const std::string kEscapedTerminator("++\0", 3);
+  std::ranges::replace(arguments, std::string("++"), kEscapedTerminator);
+  for (CLI::Option* option : command.get_options()) {
+    option->transform([](const std::string& value) { return value == kEscapedTerminator ? "++" : value; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) {
+    escape_subcommand_terminators(*subcommand, arguments);
+  }
+}
+
 /// Adds and returns the options that `site` takes and `cluster up` passes on.
 std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invocation) {
   DaemonOptions& site = invocation.site;
@@ -77,7 +116,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
   return {
       command.add_option("--join", site.join_addresses, "Any sites of the cluster, separated by commas")
           ->type_name("HOST:PORT")
-          ->delimiter(','),
+          ->delimiter(',')
+          ->check(check_address),
       command.add_option("--workers", site.worker_count, "Cores that a site uses for frames")
           ->check(make_range_validator(0, kMaxWorkerCount)),
       command
@@ -121,7 +161,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
           ->capture_default_str()
           ->check(CLI::IsMember({"text", "json"})),
       command.add_option("--http", invocation.http.listen_address, "Serve the dashboard at / and metrics at /metrics")
-          ->type_name("HOST:PORT"),
+          ->type_name("HOST:PORT")
+          ->check(check_address),
       command.add_option("--http-token-file", invocation.http.token_file, "Token for --http; required beyond loopback")
           ->type_name("FILE"),
   };
@@ -148,6 +189,12 @@ void apply_site_config(CLI::App& command) {
   }
 }
 
+void require_http_token(const HttpOptions& http) {
+  if (const std::string error = check_token_presence(http); !error.empty()) {
+    throw CLI::ValidationError(error);
+  }
+}
+
 void add_site_commands(CLI::App& app, Invocation& invocation) {
   DaemonOptions& options = invocation.site;
   CLI::App& init = *app.add_subcommand("init", "Create a cluster: its key, and its first site's data directory");
@@ -157,13 +204,16 @@ void add_site_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& site = *app.add_subcommand("site", "Run one site in the foreground; SIGTERM makes it leave gracefully");
   const std::vector<CLI::Option*> required_options = {
-      site.add_option("--listen", options.listen_address, "Address to listen on")->type_name("HOST:PORT"),
+      site.add_option("--listen", options.listen_address, "Address to listen on")
+          ->type_name("HOST:PORT")
+          ->check(check_address),
       site.add_option("--data-dir", options.data_directory, "The site's data; an empty directory makes a new site")
           ->type_name("DIR"),
       site.add_option("--key-file", options.key_file, "The cluster key")->type_name("FILE"),
   };
   site.add_option("--advertise", options.advertise_address, "Address at which others reach this site")
-      ->type_name("HOST:PORT");
+      ->type_name("HOST:PORT")
+      ->check(check_address);
   site.add_option("--counter-file", options.counter_file, "CSV file that records the site's counters")
       ->type_name("FILE");
   site.add_option("--counter-interval-ms", options.counter_interval_ms, "Interval between its lines")
@@ -183,6 +233,7 @@ void add_site_commands(CLI::App& app, Invocation& invocation) {
         throw CLI::RequiredError(option->get_name());
       }
     }
+    require_http_token(invocation.http);
     run_site_command(options, invocation.supervisor, invocation.http);
   });
 
@@ -219,6 +270,7 @@ void add_cluster_commands(CLI::App& app, Invocation& invocation) {
   up.add_option("--key-file", options.key_file, "Existing key to use; required with --join")->type_name("FILE");
   up.callback([&, site_options = add_site_options(up, invocation)] {
     apply_site_config(up);
+    require_http_token(invocation.http);
     for (const CLI::Option* option : site_options) {
       if (!option->empty()) {
         options.site_options[option->get_name()] = fmt::to_string(fmt::join(option->results(), ","));
@@ -234,6 +286,7 @@ CLI::App& add_client_command(CLI::App& app, ClientOptions& options, const std::s
   CLI::App& command = *app.add_subcommand(name, description);
   command.add_option("--connect", options.connection.addresses, "Any sites, separated by commas (or NEAP_CONNECT)")
       ->type_name("HOST:PORT")
+      ->check(check_address_list)
       ->allow_extra_args(false);
   command.add_option("--key-file", options.connection.key_file, "The cluster key (or NEAP_KEY_FILE)")
       ->type_name("FILE");
@@ -249,7 +302,7 @@ CLI::App& add_client_command(CLI::App& app, ClientOptions& options, const std::s
 
 void add_submission_options(CLI::App& command, Submission& submission) {
   const auto set_deadline = [&](const std::string& text) {
-    submission.deadline = absl::ToChronoTime(parse_deadline(text, absl::Now(), absl::LocalTimeZone()));
+    submission.deadline = absl::ToChronoTime(parse_deadline(text, absl::Now(), get_local_time_zone()));
   };
   const auto set_inputs = [&](const std::vector<std::string>& texts) {
     std::ranges::transform(texts, std::back_inserter(submission.inputs), parse_input);
@@ -297,6 +350,7 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
   const auto add_command = [&](const char* name, const char* description, const std::function<void()>& callback) {
     add_client_command(app, client, name, description, callback)
         .add_option("PROGRAM", id, "The program's id")
+        ->check(check_program_id)
         ->required();
   };
   add_command("wait", "Wait until a program ends", [&] { exit_code = wait_for_program(client, id); });
@@ -380,6 +434,7 @@ ExitCode dispatch_command_line(std::vector<std::string> arguments) {
     invocation.submission.arguments.assign(separator + 1, arguments.end());
     arguments.erase(separator, arguments.end());
   }
+  escape_subcommand_terminators(app, arguments);
   std::ranges::reverse(arguments);
   try {
     app.parse(arguments);

@@ -162,7 +162,10 @@ void cancel_program(const ClientOptions& options, const std::string& program_id)
 }
 
 void remove_program(const ClientOptions& options, const std::string& program_id) {
-  Client::connect(options.connection).remove_program(program_id);
+  Client client = Client::connect(options.connection);
+  // Throws kNotFound. The cluster confirms a second removal, which it cannot tell from a repeated request.
+  client.get_program(program_id);
+  client.remove_program(program_id);
   if (options.is_json) {
     print_json({{"id", program_id}});
   }

@@ -3,31 +3,35 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <iostream>
+
 #include "base/shard_id.h"
 #include "cli/exit_code.h"
 #include "cli/json_output.h"
+#include "cli/text_output.h"
 
 namespace neap::cli {
 namespace {
 
 void print_plan(const RecoveryPlan& plan) {
   if (plan.is_empty()) {
-    fmt::print("Nothing to recover: the cluster waits for no absent site.\n");
+    std::cout << "Nothing to recover: the cluster waits for no absent site.\n";
   }
   if (!plan.excluded_addresses.empty()) {
-    fmt::print("Excluded permanently, with their data directories: {}\n", fmt::join(plan.excluded_addresses, ", "));
+    std::cout << fmt::format("Excluded permanently, with their data directories: {}\n",
+                             fmt::join(plan.excluded_addresses, ", "));
   }
   if (plan.replaces_voters) {
-    fmt::print(
-        "The voters have no quorum and are replaced. Changes that only the excluded sites know are lost. Make sure "
-        "that those sites are stopped, and not merely unreachable.\n");
+    std::cout
+        << "The voters have no quorum and are replaced. Changes that only the excluded sites know are lost. Make sure "
+           "that those sites are stopped, and not merely unreachable.\n";
   }
   if (plan.single_copy_shard_count > 0) {
-    fmt::print("{} durable shards continue from one copy.{}\n", plan.single_copy_shard_count,
-               plan.unverified_shard_count == 0 ? " Those copies are current, and lose nothing." : "");
+    std::cout << fmt::format("{} durable shards continue from one copy.{}\n", plan.single_copy_shard_count,
+                             plan.unverified_shard_count == 0 ? " Those copies are current, and lose nothing." : "");
   }
   if (plan.unverified_shard_count > 0) {
-    fmt::print(
+    std::cout << fmt::format(
         "POSSIBLY STALE: {} durable shards. The excluded sites may have confirmed writes that the remaining copies "
         "lack, {}. "
         "Overwritten and deleted items would return with old values, and newer items and programs would not exist.\n",
@@ -37,16 +41,16 @@ void print_plan(const RecoveryPlan& plan) {
             : fmt::format("since {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(plan.unverified_since_unix_ms / 1000)));
   }
   if (plan.lost_catalog_shard_count > 0) {
-    fmt::print("LOST: {} of the {} catalog shards, with all their named items, programs and results.\n",
-               plan.lost_catalog_shard_count, kCatalogShardCount);
+    std::cout << fmt::format("LOST: {} of the {} catalog shards, with all their named items, programs and results.\n",
+                             plan.lost_catalog_shard_count, kCatalogShardCount);
   }
   if (plan.lost_work_shard_count > 0) {
-    fmt::print("LOST: {} durable work shards, with the named items that a program last wrote there.\n",
-               plan.lost_work_shard_count);
+    std::cout << fmt::format("LOST: {} durable work shards, with the named items that a program last wrote there.\n",
+                             plan.lost_work_shard_count);
   }
   if (plan.lost_catalog_shard_count + plan.lost_work_shard_count > 0) {
-    fmt::print(
-        "LOST: every unfinished program with no checkpoint, and possibly the named items that were being written.\n");
+    std::cout
+        << "LOST: every unfinished program with no checkpoint, and possibly the named items that were being written.\n";
   }
 }
 
@@ -77,17 +81,18 @@ void recover_cluster(const ClientOptions& options, const std::string& confirmati
     result["confirmation_code"] = expected_code;
     result["needs_confirmation"] = !is_confirmed && !plan.is_empty();
     print_json(result);
-    return;
+  } else {
+    print_plan(plan);
   }
-  print_plan(plan);
   if (plan.is_empty()) {
     return;
   }
   if (is_confirmed) {
-    fmt::print("The recovery is applied.\n");
-  } else {
-    fmt::print("Nothing was changed. To proceed, run: neap recover --confirm {}{}\n", expected_code,
-               plan.unverified_shard_count > 0 ? " --accept-stale-data" : "");
+    std::cout << (options.is_json ? "" : "The recovery is applied.\n");
+    flush_confirmation("the recovery is applied");
+  } else if (!options.is_json) {
+    std::cout << fmt::format("Nothing was changed. To proceed, run: neap recover --confirm {}{}\n", expected_code,
+                             plan.unverified_shard_count > 0 ? " --accept-stale-data" : "");
   }
 }
 

@@ -46,6 +46,8 @@ OptionValues read_site_config(const std::filesystem::path& path) {
     table = toml::parse(read_file(path), path.string());
   } catch (const toml::parse_error& error) {
     throw_config_error(error.source(), error.description());
+  } catch (const std::system_error& error) {
+    throw CommandError(ExitCode::kUsage, error.what());
   }
   OptionValues values;
   for (const auto& [key, node] : table) {

@@ -9,6 +9,7 @@
 #include <iostream>
 
 #include "cli/exit_code.h"
+#include "supervisor/local_time_zone.h"
 
 namespace neap::cli {
 namespace {
@@ -80,7 +81,7 @@ std::string format_progress(const ProgramInfo& program) {
 
 std::string format_time(int64_t unix_ms) {
   return unix_ms == 0 ? "-"
-                      : absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixMillis(unix_ms), absl::LocalTimeZone());
+                      : absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromUnixMillis(unix_ms), get_local_time_zone());
 }
 
 void print_message(std::string_view message) { std::cerr << fmt::format("neap: {}\n", escape_text(message)); }

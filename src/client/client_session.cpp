@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/overloaded.h"
+#include "catalog/request_routing.h"
 
 namespace neap {
 namespace {
@@ -13,6 +14,7 @@ using Code = ClientError::Code;
 
 /// Half of the site's limit, which also counts calls whose release is still on its way.
 constexpr size_t kMaxOpenCallCount = client_protocol::kMaxOpenCallCount / 2;
+constexpr size_t kMaxLongPollCount = kMaxOpenCallCount / 2;
 constexpr size_t kMaxOpenBytes = size_t{128} << 20;
 /// The site is asked why a call is stalled during this last part of the call's timeout.
 constexpr Duration kExplanationPeriod = std::chrono::seconds(1);
@@ -43,6 +45,12 @@ std::pair<const std::string*, catalog::WriteId*> find_write_fields(Request& requ
   return {};
 }
 
+/// Returns `request` if it is one that the cluster answers only after a wait, or null.
+auto* find_long_poll(auto& request) {
+  auto* poll = std::get_if<catalog::GetProgram>(std::get_if<catalog::Request>(&request));
+  return poll != nullptr && poll->wait_ms > 0 ? poll : nullptr;
+}
+
 }  // namespace
 
 ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOptions& options)
@@ -61,7 +69,10 @@ ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOpt
 
 void ClientSession::send_request(Request request, Duration timeout, ReplyHandler on_reply) {
   const CallId id = ++last_call_id_;
-  calls_.emplace(id, PendingCall{std::move(request), std::move(on_reply), loop_.get_time(), timeout});
+  PendingCall& call = calls_[id] = {std::move(request), std::move(on_reply), loop_.get_time(), timeout};
+  if (const auto* catalog_request = std::get_if<catalog::Request>(&call.request)) {
+    call.shard = get_request_shard(*catalog_request);
+  }
   queued_calls_.insert(id);
   if (!tick_timer_.is_pending()) {
     tick_timer_.start(SiteSelector::kTickInterval, [this] { handle_tick(); });
@@ -269,17 +280,24 @@ void ClientSession::send_queued_calls() {
   if (selector_.get_selected_address().empty() || selector_.awaits_unlisted_seeds()) {
     return;
   }
-  auto next = queued_calls_.begin();
-  while (next != queued_calls_.end() && calls_.size() - queued_calls_.size() < kMaxOpenCallCount &&
-         open_bytes_ < kMaxOpenBytes) {
+  OpenCalls open_calls;
+  if (!queued_calls_.empty()) {
+    for (const auto& [id, call] : calls_) {
+      if (!call.site.empty()) {
+        open_calls.add_call(call);
+      }
+    }
+  }
+  for (auto next = queued_calls_.begin(); next != queued_calls_.end();) {
     const CallId id = *next++;
     PendingCall& call = calls_.at(id);
-    if (!is_sendable(call) || !assign_write_id(call)) {
+    if (!is_sendable(call) || !admit_call(call, open_calls) || !assign_write_id(call)) {
       continue;
     }
     Message message =
         encode_client_message(client_protocol::Call{id, call.request, cluster_id_, recovery_count_.value_or(0)});
     queued_calls_.erase(id);
+    open_calls.add_call(call);
     call.open_bytes = message.get_byte_count();
     open_bytes_ += call.open_bytes;
     ++call.unrefused_copy_count;
@@ -288,6 +306,30 @@ void ClientSession::send_queued_calls() {
     call.site = primary != nullptr ? *primary : selector_.get_selected_address();
     client_protocol::send_message(network_, call.site, std::move(message));
   }
+}
+
+void ClientSession::OpenCalls::add_call(const PendingCall& call) {
+  if (find_long_poll(call.request) != nullptr) {
+    ++long_poll_count;
+  } else {
+    awaited_shards.insert(call.shard);
+  }
+}
+
+bool ClientSession::admit_call(PendingCall& call, const OpenCalls& open_calls) const {
+  const bool has_room = calls_.size() - queued_calls_.size() < kMaxOpenCallCount && open_bytes_ < kMaxOpenBytes;
+  if (catalog::GetProgram* poll = find_long_poll(call.request)) {
+    const int64_t queued_ms = (loop_.get_time() - call.start_time) / std::chrono::milliseconds(1);
+    if (queued_ms < poll->wait_ms && (!has_room || open_calls.long_poll_count >= kMaxLongPollCount)) {
+      call.was_held_back = true;
+      return false;
+    }
+    if (std::exchange(call.was_held_back, false) || open_calls.long_poll_count >= kMaxLongPollCount) {
+      poll->wait_ms -= std::min<int64_t>(queued_ms, poll->wait_ms);
+    }
+  }
+  // One call for each shard may exceed the limits, so that an unavailable shard holds back only its own calls.
+  return has_room || !open_calls.awaited_shards.contains(call.shard);
 }
 
 bool ClientSession::is_sendable(const PendingCall& call) const {

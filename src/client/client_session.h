@@ -6,6 +6,7 @@
 //   one only if its only copy was refused as outdated.
 // - At most one write for each name has been sent and has not ended.
 // - A call ends as kOutcomeUnknown only if it changes state and a copy of it was sent and not refused.
+// - Neither long polls nor the calls of an unavailable shard keep the calls of another shard queued.
 // - No call goes to a site that knows of fewer forced recoveries than the session does.
 #pragma once
 
@@ -55,6 +56,16 @@ class ClientSession {
     uint32_t unrefused_copy_count = 0;
     std::optional<std::string> locked_name;
     std::string stall_reason;
+    std::optional<ShardId> shard;  ///< Empty if a site answers the request itself.
+    bool was_held_back = false;    ///< Whether it is a long poll for which the limits had no room.
+  };
+
+  /// What the open calls use of the session's limits.
+  struct OpenCalls {
+    void add_call(const PendingCall& call);
+
+    size_t long_poll_count = 0;
+    std::set<std::optional<ShardId>> awaited_shards;  ///< Those of the calls that are not long polls.
   };
 
   void handle_message(const Address& sender, const Message& message);
@@ -70,6 +81,9 @@ class ClientSession {
 
   void send_queued_calls();
   bool is_sendable(const PendingCall& call) const;
+  /// Returns whether the limits on open calls admit `call`. A long poll for which they have no room waits in the
+  /// queue instead of on the site, and that time is subtracted from its `wait_ms`.
+  bool admit_call(PendingCall& call, const OpenCalls& open_calls) const;
   /// Returns false if `call` is a write that must wait for another write to the same name.
   bool assign_write_id(PendingCall& call);
   void requeue_call(CallId id, PendingCall& call);

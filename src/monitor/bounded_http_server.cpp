@@ -1,5 +1,7 @@
 #include "monitor/bounded_http_server.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <poll.h>
 
 #include "base/system_call.h"
@@ -37,12 +39,15 @@ class BoundedStream final : public httplib::Stream {
  public:
   explicit BoundedStream(int descriptor) : socket_(descriptor) {}
 
-  bool is_readable() const override { return remaining_bytes_ > 0 && wait_for_event(POLLIN, kRequestTimeout); }
+  bool is_readable() const override {
+    return received_text_.size() < kMaxRequestBytes && wait_for_event(POLLIN, kRequestTimeout);
+  }
   bool is_writable() const override { return wait_for_event(POLLOUT, kConnectionTimeout); }
 
   ssize_t read(char* data, size_t size) override {
-    const ssize_t count = is_readable() ? ::recv(socket(), data, std::min(size, remaining_bytes_), MSG_DONTWAIT) : -1;
-    remaining_bytes_ -= std::max<ssize_t>(count, 0);
+    size = std::min(size, kMaxRequestBytes - received_text_.size());
+    const ssize_t count = is_readable() ? ::recv(socket(), data, size, MSG_DONTWAIT) : -1;
+    received_text_.append(data, std::max<ssize_t>(count, 0));
     return count;
   }
 
@@ -53,6 +58,7 @@ class BoundedStream final : public httplib::Stream {
   void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
   void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
   int socket() const override { return socket_.get_number(); }
+  const std::string& get_received_text() const { return received_text_; }
 
  private:
   bool wait_for_event(short event, Clock::duration timeout) const {
@@ -63,8 +69,18 @@ class BoundedStream final : public httplib::Stream {
 
   FileDescriptor socket_;
   Clock::time_point start_time_ = Clock::now();
-  size_t remaining_bytes_ = kMaxRequestBytes;
+  std::string received_text_;
 };
+
+/// The library percent-decodes header values, which HTTP does not encode. This restores them from `request_text`.
+void restore_header_values(httplib::Request& request, const std::string& request_text) {
+  request.headers.clear();
+  const std::vector<std::string> lines = absl::StrSplit(request_text, "\r\n");
+  for (size_t index = 1; index < lines.size() && !lines[index].empty(); ++index) {
+    const std::pair<std::string, std::string> field = absl::StrSplit(lines[index], absl::MaxSplits(':', 1));
+    request.headers.emplace(field.first, absl::StripAsciiWhitespace(field.second));
+  }
+}
 
 }  // namespace
 
@@ -80,18 +96,20 @@ BoundedHttpServer::BoundedHttpServer() {
   constexpr std::string_view kRequest = "GET / HTTP/1.1\r\nRange: bytes=0-0\r\n\r\n";
   httplib::detail::BufferStream stream;
   stream.write(kRequest.data(), kRequest.size());
-  serve_request(stream);
+  serve_request(stream, stream.get_buffer());
 }
 
 bool BoundedHttpServer::process_and_close_socket(int socket) {
   BoundedStream stream(socket);
-  return serve_request(stream);
+  return serve_request(stream, stream.get_received_text());
 }
 
-bool BoundedHttpServer::serve_request(httplib::Stream& stream) {
+bool BoundedHttpServer::serve_request(httplib::Stream& stream, const std::string& received_text) {
   bool is_closed = false;
-  return process_request(stream, /*close_connection=*/true, is_closed,
-                         [](httplib::Request& request) { request.ranges.clear(); });
+  return process_request(stream, /*close_connection=*/true, is_closed, [&received_text](httplib::Request& request) {
+    request.ranges.clear();
+    restore_header_values(request, received_text);
+  });
 }
 
 }  // namespace neap

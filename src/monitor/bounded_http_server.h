@@ -13,7 +13,8 @@ class BoundedHttpServer final : public httplib::Server {
 
  private:
   bool process_and_close_socket(int socket) override;
-  bool serve_request(httplib::Stream& stream);
+  /// `received_text` holds what has been read from `stream` so far.
+  bool serve_request(httplib::Stream& stream, const std::string& received_text);
 };
 
 }  // namespace neap

@@ -1,5 +1,6 @@
 #include "monitor/http_service.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
@@ -38,13 +39,13 @@ std::string load_token(const HttpOptions& options) {
     if (!file) {
       throw fmt::system_error(errno, "cannot read token file {}", options.token_file.string());
     }
-    if (file >> token; token.size() < kMinTokenLength) {
+    std::getline(file >> std::ws, token);
+    if (absl::StripTrailingAsciiWhitespace(&token); token.size() < kMinTokenLength) {
       throw std::runtime_error(fmt::format("the token in {} has {} characters, expected at least {}",
                                            options.token_file.string(), token.size(), kMinTokenLength));
     }
-  } else if (!is_loopback_host(parse_address(options.listen_address).host)) {
-    throw std::runtime_error(
-        fmt::format("--http {} is not a loopback address, so it requires --http-token-file", options.listen_address));
+  } else if (const std::string error = check_token_presence(options); !error.empty()) {
+    throw std::runtime_error(error);
   }
   return token;
 }
@@ -132,6 +133,13 @@ class HttpService {
 };
 
 }  // namespace
+
+std::string check_token_presence(const HttpOptions& options) {
+  const std::string& address = options.listen_address;
+  return address.empty() || !options.token_file.empty() || is_loopback_host(parse_address(address).host)
+             ? ""
+             : fmt::format("--http {} is not a loopback address, so it requires --http-token-file", address);
+}
 
 void check_http_options(const HttpOptions& options) {
   parse_address(options.listen_address);

@@ -13,6 +13,9 @@ struct HttpOptions {
   std::filesystem::path token_file;  ///< Required unless the host is a loopback address.
 };
 
+/// Returns an error message if the address requires a token file and has none, or else an empty string.
+std::string check_token_presence(const HttpOptions& options);
+
 /// Throws std::runtime_error if the address is malformed or lacks a valid token.
 void check_http_options(const HttpOptions& options);
 

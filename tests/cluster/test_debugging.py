@@ -3,11 +3,13 @@
 import itertools
 import json
 import re
+import signal
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
-from commands import NEAP, SOURCE_DIRECTORY, get_module_path, run_command
+from commands import NEAP, SOURCE_DIRECTORY, finish_command, get_module_path, run_command, start_command, wait_until
 
 # One process runs these tests, so that the modules are built once.
 pytestmark = pytest.mark.xdist_group("debugging")
@@ -83,3 +85,18 @@ def test_unwritable_trace_file_is_refused(tmp_path):
     trace = tmp_path / "absent" / "trace.json"
     result = run_command(NEAP, "run", get_module_path("fibonacci"), "--local", "--trace", trace, expected_exit_code=1)
     assert f"cannot write the trace file {trace}" in result.stderr
+
+
+ENDLESS_TASK = ("--local", "--in-process", get_module_path("scripted_actions"), "--", "loop")
+
+
+def test_timeout_ends_an_endless_task_in_process():
+    run_command(NEAP, "run", "--timeout", 3, *ENDLESS_TASK, expected_exit_code=4, timeout_s=60)
+
+
+def test_interrupt_cancels_an_endless_task_in_process():
+    process = start_command(NEAP, "run", *ENDLESS_TASK)
+    stat_path = Path(f"/proc/{process.pid}/stat")
+    wait_until(lambda: int(stat_path.read_text().split()[13]) > 100, "the task has used 1 s of CPU time")
+    process.send_signal(signal.SIGINT)
+    assert "was cancelled" in finish_command(process, 130, timeout_s=60).stderr

@@ -217,6 +217,58 @@ def test_stop_signal_to_both_processes_is_no_pause(start_cluster, office):
     office.wait_for_workers([1])
 
 
+def start_working_desktop(start_cluster, office):
+    servers = start_cluster(3)
+    office.write_config(servers.addresses, servers.key_file)
+    office.set_clock("2027-01-05 19:00")
+    office.desktops[0].start_site()
+    office.wait_for_workers([1])
+    return office.desktops[0]
+
+
+def start_and_get_state(desktop):
+    """Starts the stopped site of `desktop`, and returns the supervisor's first log message."""
+    desktop.log_path.unlink()
+    desktop.start_site()
+    return wait_until(desktop.list_messages, "the site logs")[0]
+
+
+def test_stop_signal_that_reaches_the_child_first_is_no_pause(start_cluster, office):
+    desktop = start_working_desktop(start_cluster, office)
+    child_pid = desktop.list_child_pids()[0]
+    os.kill(child_pid, signal.SIGTERM)
+    wait_until(lambda: child_pid not in desktop.list_child_pids(), "the site process exits")
+    desktop.stop_site()
+    assert start_and_get_state(desktop) == "the site runs frames now"
+
+
+@pytest.mark.parametrize(
+    "local_time, expected_state",
+    [("2027-01-05 19:10", "runs no frames until Wed 2027-01-06 18:00"), ("2026-12-01 19:00", "runs frames now")],
+)
+def test_pause_after_the_clock_was_set_back(start_cluster, office, local_time, expected_state):
+    desktop = start_working_desktop(start_cluster, office)
+    assert "2027-01-06 18:00" in desktop.send_request("pause")
+    office.wait_for_workers([])
+    state_path = desktop.data_directory / "supervisor-state"
+    wait_until(lambda: not desktop.list_child_pids() and state_path.read_text()[0] == "0", "the leave is saved")
+    saved_state = state_path.read_text()
+    office.set_clock("2026-12-01 12:00")
+    wait_until(lambda: state_path.read_text() != saved_state, "the supervisor has read the clock", timeout_s=30)
+    desktop.stop_site()
+    office.set_clock(local_time)
+    assert start_and_get_state(desktop) == f"the site {expected_state}"
+
+
+def test_schedule_follows_a_posix_time_zone_rule(start_cluster, office):
+    cluster = start_cluster(2)
+    office.write_config(cluster.addresses, cluster.key_file)
+    office.set_clock("2027-01-05 18:30")
+    desktop = office.desktops[0]
+    desktop.start_site(time_zone="CET-1CEST,M3.5.0,M10.5.0/3")
+    assert wait_until(desktop.list_messages, "the site logs")[0] == "the site runs frames now"
+
+
 def test_resume_ends_a_leave_that_waits_for_a_stalled_disk(office):
     key_file = office.directory / "key"
     leaver, successor, _ = office.desktops

@@ -39,6 +39,15 @@ def test_version():
         ("site --workers -1", "--workers"),
         ("cluster up --dir cluster --sites 0", "--sites"),
         ("cluster up --dir cluster", "--sites"),
+        ("site --config absent.toml", "absent.toml"),
+        ("site --listen no-port --data-dir data --key-file key", "no-port"),
+        ("site --advertise no-port", "no-port"),
+        ("site --join host:1,no-port", "no-port"),
+        ("site --http no-port", "no-port"),
+        ("site --listen 127.0.0.1:1 --data-dir data --key-file key --http 0.0.0.0:1", "--http-token-file"),
+        ("get item --connect no-port", "no-port"),
+        ("wait not-an-id", "not-an-id"),
+        ("get name ++", "++"),
     ],
 )
 def test_usage_error_exits_2(arguments, expected_message, tmp_path):

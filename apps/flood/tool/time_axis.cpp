@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ctime>
 #include <vector>
 
 #include "tool/error.h"
@@ -68,16 +69,17 @@ std::string format_timestamp(const Timestamp& start, double elapsed_s) {
 }
 
 std::optional<Deadline> parse_deadline(const std::string& text) {
-  const absl::TimeZone zone = absl::LocalTimeZone();
-  const auto convert_to_deadline = [&](const Timestamp& timestamp) {
-    const absl::CivilSecond civil_time = absl::ToCivilSecond(timestamp.time, absl::UTCTimeZone());
-    return absl::ToChronoTime(timestamp.has_offset ? timestamp.time : absl::FromCivil(civil_time, zone));
+  const auto convert_to_deadline = [](const Timestamp& timestamp) {
+    // Unlike absl::LocalTimeZone(), the C library understands a POSIX rule in TZ.
+    std::tm local_time = absl::ToTM(timestamp.time, absl::UTCTimeZone());
+    local_time.tm_isdst = -1;
+    return absl::ToChronoTime(timestamp.has_offset ? timestamp.time : absl::FromTimeT(std::mktime(&local_time)));
   };
   if (const std::optional<Timestamp> timestamp = parse_timestamp(text)) {
     return convert_to_deadline(*timestamp);
   }
   for (const int day_offset : {-1, 0, 1, 2}) {
-    const absl::CivilDay day = absl::ToCivilDay(absl::Now(), zone) + day_offset;
+    const absl::CivilDay day = absl::ToCivilDay(absl::Now(), absl::UTCTimeZone()) + day_offset;
     const std::optional<Timestamp> timestamp = parse_iso_8601(absl::FormatCivilTime(day) + "T" + text);
     if (timestamp && convert_to_deadline(*timestamp) > Deadline::clock::now()) {
       return convert_to_deadline(*timestamp);

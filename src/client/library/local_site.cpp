@@ -4,12 +4,12 @@
 
 #include "base/assert.h"
 #include "client/library/determinism_checking_executor.h"
+#include "client/library/threaded_executor.h"
 #include "client/library/tracing_executor.h"
 #include "execution/checking/race_checking_executor.h"
 #include "membership/local_membership.h"
 #include "replication/local_shard_host.h"
 #include "site/client_service.h"
-#include "worker/in_process_executor.h"
 #include "worker/pool/worker_pool.h"
 
 namespace neap {
@@ -25,7 +25,7 @@ std::filesystem::path locate_worker_executable() {
 std::unique_ptr<Executor> create_local_executor(RealEventLoop& loop, const LocalOptions& options) {
   std::unique_ptr<Executor> executor;
   if (options.is_in_process) {
-    executor = create_in_process_executor(loop, {});
+    executor = create_threaded_executor(loop);
   } else {
     const WorkerPoolOptions pool_options{.worker_count = options.worker_count,
                                          .worker_executable = locate_worker_executable(),

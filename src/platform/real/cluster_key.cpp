@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
+#include <sys/stat.h>
 
 #include "base/assert.h"
 #include "platform/real/file_system.h"
@@ -61,8 +62,17 @@ ClusterKey load_key_file(const std::filesystem::path& path) {
 
 void check_key_file_permissions(const std::filesystem::path& path) {
   constexpr unsigned kGroupAndOtherAccess = 0066;
-  const auto mode = static_cast<unsigned>(std::filesystem::status(path).permissions());
-  if (std::filesystem::is_regular_file(path) && (mode & kGroupAndOtherAccess) != 0) {
+  struct stat status = {};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return;
+  }
+  if (status.st_uid != ::geteuid() && status.st_uid != 0) {
+    throw std::runtime_error(fmt::format(
+        "key file {} belongs to uid {}, who can read or replace the key: run the site as that user, or run `chown {}` "
+        "on the file",
+        path.string(), status.st_uid, ::geteuid()));
+  }
+  if (const unsigned mode = status.st_mode & ALLPERMS; (mode & kGroupAndOtherAccess) != 0) {
     throw std::runtime_error(
         fmt::format("key file {} has mode {:04o}, so other users can read or replace the key: run `chmod 600` on it",
                     path.string(), mode));

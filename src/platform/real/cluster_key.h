@@ -19,7 +19,8 @@ ClusterKey generate_cluster_key();
 ClusterKey create_key_file(const std::filesystem::path& path);
 /// Throws std::runtime_error if `path` cannot be read or does not hold a key.
 ClusterKey load_key_file(const std::filesystem::path& path);
-/// Throws std::runtime_error if `path` is a regular file that its group or other users may read or write.
+/// Throws std::runtime_error if `path` is a regular file that its group or other users may read or write, or
+/// whose owner is neither the effective user nor root.
 void check_key_file_permissions(const std::filesystem::path& path);
 
 }  // namespace neap

@@ -167,7 +167,8 @@ SiteExit run_site(const DaemonOptions& options) {
     peak_ratio = std::max(ratio, peak_ratio * std::exp(1.0 * (std::exchange(peak_time, now) - now) / kDecayTime));
     platform.time_dilation = compute_time_dilation(site.get_view(), peak_ratio);
   };
-  handle_signal = [&site](int signal_number) {
+  handle_signal = [&site, &is_stopping](int signal_number) {
+    is_stopping = true;
     if (signal_number == SIGINT && site.is_leaving()) {
       site.close_replicas();
     }
@@ -177,7 +178,7 @@ SiteExit run_site(const DaemonOptions& options) {
   site.set_leave_handler([&] {
     was_voter = site.get_view().is_voter(site.get_report().process.site);
     if (options.on_leave) {
-      options.on_leave();
+      options.on_leave(is_stopping);
     }
   });
   DiskMonitor disk_monitor(loop, *storage, std::bind_front(&Site::set_disk_stalled, &site));

@@ -37,7 +37,8 @@ struct DaemonOptions {
   std::filesystem::path counter_file;  ///< If set, the site records its counters there (see counter_file.h).
   uint32_t counter_interval_ms = 100;
 
-  std::function<void()> on_leave;  ///< If set, it runs when a leave begins.
+  /// If set, it runs when a leave begins.
+  std::function<void(bool is_caused_by_signal)> on_leave;
 };
 
 enum class SiteExit : uint8_t {

@@ -12,6 +12,7 @@
 #include "base/process_group.h"
 #include "daemon/logger.h"
 #include "supervisor/control_socket.h"
+#include "supervisor/local_time_zone.h"
 #include "supervisor/schedule.h"
 #include "supervisor/suspend_inhibitor.h"
 
@@ -22,7 +23,7 @@ namespace {
 constexpr int kClockCheckIntervalMs = 1000;
 constexpr int kStillMemberExitCode = 10;
 constexpr int kConflictExitCode = 11;
-/// The child sends it when its leave begins.
+/// The child sends it when its leave begins, with the value 1 if a signal has caused that.
 constexpr int kLeaveSignal = SIGUSR1;
 /// A leave that keeps the site from working for this long is interrupted: the child saves its replicas and exits.
 constexpr std::chrono::seconds kResumeTimeout(10);
@@ -52,7 +53,7 @@ class Supervisor {
   Supervisor(const SupervisorOptions& options, const DaemonOptions& site, const SiteFunction& run_child)
       : site_(site),
         run_child_(run_child),
-        schedule_(options.schedule_entries, absl::LocalTimeZone()),
+        schedule_(options.schedule_entries, get_local_time_zone()),
         logger_(create_logger(site.log_level, site.log_format)),
         signals_(open_signal_descriptor()),
         state_path_(site.data_directory / "supervisor-state"),
@@ -64,16 +65,19 @@ class Supervisor {
     bool may_be_member = false;
     if (int64_t pause_end_unix_s = 0; state_file >> may_be_member >> pause_end_unix_s) {
       may_be_member_ = may_be_member;
-      pause_end_unix_s_ = pause_end_unix_s;
+      set_pause_end(pause_end_unix_s);
+      if (int64_t early_end_unix_s = 0; state_file >> early_end_unix_s) {  // Absent up to release 0.4.0.
+        early_pause_end_unix_s_ = early_end_unix_s;
+      }
     }
   }
 
   void run_loop() {
+    update_pause();
     logger_.info(describe_state());
     while (!is_stopping_ || mode_ != Mode::kAway) {
       suspend_inhibitor_.process_messages();
-      // The clock may have been set back, or the schedule changed, since the pause began.
-      pause_end_unix_s_ = std::min(pause_end_unix_s_, find_next_start_unix_s());
+      update_pause();
       if (const Mode mode = select_mode(); mode != mode_ && mode_ == Mode::kAway) {
         start_child(mode);
       } else if (mode != mode_ && !std::exchange(is_child_leaving_, true)) {
@@ -100,7 +104,26 @@ class Supervisor {
 
   bool is_paused() const { return absl::ToUnixSeconds(absl::Now()) < pause_end_unix_s_; }
   int64_t find_next_start_unix_s() const { return absl::ToUnixSeconds(schedule_.find_next_start(absl::Now())); }
-  void begin_pause() { pause_end_unix_s_ = find_next_start_unix_s(); }
+  void set_pause_end(int64_t unix_s) { pause_end_unix_s_ = early_pause_end_unix_s_ = unix_s; }
+  void begin_pause() { set_pause_end(find_next_start_unix_s()); }
+
+  /// If the clock was set back or the schedule changed, an earlier start than the pause's own ends it. That is revoked
+  /// if the clock returns before it has reached that start.
+  void update_pause() {
+    const int64_t now_unix_s = absl::ToUnixSeconds(absl::Now());
+    const int64_t next_start_unix_s = absl::ToUnixSeconds(schedule_.find_next_start(absl::FromUnixSeconds(now_unix_s)));
+    const int64_t previous_end_unix_s = early_pause_end_unix_s_;
+    if (next_start_unix_s == pause_end_unix_s_) {
+      early_pause_end_unix_s_ = pause_end_unix_s_;
+    } else if (now_unix_s < early_pause_end_unix_s_) {
+      early_pause_end_unix_s_ = std::min(early_pause_end_unix_s_, next_start_unix_s);
+    } else if (now_unix_s < pause_end_unix_s_) {
+      set_pause_end(0);
+    }
+    if (early_pause_end_unix_s_ != previous_end_unix_s) {
+      save_state();
+    }
+  }
 
   Mode select_mode() const {
     if (is_stopping_ || suspend_inhibitor_.is_suspending()) {
@@ -125,8 +148,8 @@ class Supervisor {
     }
   }
 
-  void handle_child_leave() {
-    if (!std::exchange(is_child_leaving_, true) && mode_ == Mode::kWorking && !is_stopping_) {
+  void handle_child_leave(bool is_caused_by_signal) {
+    if (!std::exchange(is_child_leaving_, true) && mode_ == Mode::kWorking && !is_caused_by_signal) {
       begin_pause();  // A client asked the site to leave.
       logger_.info(describe_state());
       save_state();
@@ -147,14 +170,15 @@ class Supervisor {
     return fmt::format("the site runs no frames until {}",
                        start == absl::InfiniteFuture()
                            ? "`neap resume`"
-                           : absl::FormatTime("%a %Y-%m-%d %H:%M", start, absl::LocalTimeZone()));
+                           : absl::FormatTime("%a %Y-%m-%d %H:%M", start, get_local_time_zone()));
   }
 
   /// Without the file, a site that has data starts as storage-only. So a failure to write it is harmless.
   void save_state() const {
     if (has_site_data()) {
       // It has a fixed size and is overwritten in place, which works on a full disk.
-      const std::string text = fmt::format("{:d} {:20}\n", may_be_member_, pause_end_unix_s_);
+      const std::string text =
+          fmt::format("{:d} {:20} {:20}\n", may_be_member_, pause_end_unix_s_, early_pause_end_unix_s_);
       if (const FileDescriptor file(state_path_, O_WRONLY | O_CREAT);
           ::write(file.get_number(), text.data(), text.size()) > 0) {
         ::fsync(file.get_number());
@@ -166,7 +190,7 @@ class Supervisor {
     if (request == "pause") {
       begin_pause();
     } else if (request == "resume") {
-      pause_end_unix_s_ = 0;
+      set_pause_end(0);
     } else {
       return "unknown request: expected pause or resume";
     }
@@ -190,7 +214,9 @@ class Supervisor {
 
   int run_site_process() try {
     DaemonOptions options = site_;
-    options.on_leave = [] { ::kill(::getppid(), kLeaveSignal); };
+    options.on_leave = [](bool is_caused_by_signal) {
+      ::sigqueue(::getppid(), kLeaveSignal, {.sival_int = is_caused_by_signal ? 1 : 0});
+    };
     if (mode_ == Mode::kStorageOnly) {
       logger_.info("staying up with no workers, because the cluster may need this site's replicas or vote");
       options.worker_count = 0;
@@ -204,21 +230,23 @@ class Supervisor {
   }
 
   void handle_signals() {
-    bool has_leave_begun = false;  // It is read before a stop signal that both processes got.
+    // The child's notice of its leave is pending before its exit can be seen.
+    int status = 0;
+    const bool has_child_exited = mode_ != Mode::kAway && ::waitpid(child_pid_, &status, WNOHANG) == child_pid_;
+    const bool was_child_leaving = is_child_leaving_;
     for (signalfd_siginfo signal{}; ::read(signals_.get_number(), &signal, sizeof signal) > 0;) {
       if (signal.ssi_signo == kLeaveSignal) {
-        has_leave_begun |= mode_ != Mode::kAway && std::cmp_equal(signal.ssi_pid, child_pid_);
+        if (mode_ != Mode::kAway && std::cmp_equal(signal.ssi_pid, child_pid_)) {
+          handle_child_leave(signal.ssi_int != 0);
+        }
       } else if (signal.ssi_signo != SIGCHLD) {
         is_stopping_ = true;
-        if (is_child_leaving_) {
+        if (was_child_leaving && !has_child_exited) {
           ::kill(child_pid_, static_cast<int>(signal.ssi_signo));
         }
       }
     }
-    if (has_leave_begun) {
-      handle_child_leave();
-    }
-    if (int status = 0; mode_ != Mode::kAway && ::waitpid(child_pid_, &status, WNOHANG) == child_pid_) {
+    if (has_child_exited) {
       handle_child_exit(status);
     }
   }
@@ -233,7 +261,6 @@ class Supervisor {
     if (WEXITSTATUS(status) != EXIT_SUCCESS && WEXITSTATUS(status) != kStillMemberExitCode) {
       throw std::runtime_error(fmt::format("the site process failed with exit code {}", WEXITSTATUS(status)));
     }
-    handle_child_leave();
     is_child_leaving_ = false;
     mode_ = Mode::kAway;
     may_be_member_ = WEXITSTATUS(status) == kStillMemberExitCode;
@@ -247,9 +274,10 @@ class Supervisor {
   FileDescriptor signals_;
   SuspendInhibitor suspend_inhibitor_{logger_};
   std::optional<ControlSocket> control_socket_;
-  std::filesystem::path state_path_;  ///< Keeps the next two fields across restarts.
+  std::filesystem::path state_path_;  ///< Keeps the next three fields across restarts.
   bool may_be_member_;
   int64_t pause_end_unix_s_ = 0;
+  int64_t early_pause_end_unix_s_ = 0;  ///< See update_pause().
   Mode mode_ = Mode::kAway;
   pid_t child_pid_ = 0;
   bool is_child_leaving_ = false;

@@ -1,4 +1,5 @@
 // The retry core against real client services whose engines are scripted.
+#include "catalog/request_routing.h"
 #include "membership/local_membership.h"
 #include "simulation_support/client_error_matcher.h"
 #include "simulation_support/simulated_client.h"
@@ -181,6 +182,39 @@ TEST_F(SessionTest, OpenCallsAreBoundedAndCancelledOnDisconnect) {
   simulator.run_for(1s);
   EXPECT_EQ(first.get_open_call_count(), 0);
   EXPECT_EQ(first.cancelled_count, 256);
+}
+
+TEST_F(SessionTest, LongPollsDelayNoOtherCall) {
+  first.reply.reset();
+  for (int index = 0; index < 1100; ++index) {
+    client.start_request(catalog::GetProgram{{}, 5000});
+  }
+  simulator.run_for(1s);
+  const size_t poll_count = first.requests.size();
+  for (int index = 0; index < 100; ++index) {
+    client.start_request(catalog::GetItem{"name"});
+  }
+  simulator.run_for(100ms);
+  EXPECT_EQ(first.requests.size(), poll_count + 100);
+
+  // The queued polls have then waited long enough.
+  first.reply = catalog::ProgramStatus{};
+  simulator.run_for(4500ms);
+  ASSERT_EQ(first.requests.size(), 1200);
+  EXPECT_EQ(std::get<catalog::GetProgram>(first.requests.back()).wait_ms, 0);
+}
+
+TEST_F(SessionTest, StalledShardDelaysNoCallForAnother) {
+  ASSERT_NE(get_request_shard(catalog::GetItem{"stalled"}), get_request_shard(catalog::GetItem{"name"}));
+  first.reply.reset();
+  for (int index = 0; index < 1000; ++index) {
+    client.start_request(catalog::GetItem{"stalled"});
+  }
+  simulator.run_for(1s);
+  first.reply = catalog::WriteReply{};
+  client.put_item("name", "value");
+  client.get_status();
+  EXPECT_LT(get_elapsed_time(), 2s);
 }
 
 TEST_F(SessionTest, LargeAnswersWaitForTheClient) {
