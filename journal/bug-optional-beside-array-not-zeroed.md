@@ -4,8 +4,13 @@
 
 **Symptom.** An empty optional beside a built-in array fails `--check`.
 
-**Cause**, by the tester's reading. `has_fields_with_alternatives` cannot bind such fields.
+**Cause.** Fields were counted with a value that converts to any type. It initializes one element of a built-in array, so the
+count was wrong for a structured binding, and such a struct was skipped.
 
-**Status.** Open.
+**Fix.** Fields are counted with empty lists, each of which initializes a whole array. Optionals and variants inside built-in
+arrays are zeroed too.
 
-**Test.** `test_empty_optional_beside_an_array_is_zeroed` in tests/cluster/test_known_programs.py, expected to fail.
+**Cost.** A module must be rebuilt to get the fix.
+
+**Test.** `SdkPadding.ClearsOptionalsBesideAndInsideBuiltInArrays`, and `test_empty_optional_beside_an_array_is_zeroed` in
+tests/cluster/test_worker_reuse.py.

@@ -85,7 +85,7 @@ anonymous structs in g++ and base classes in Clang. Bindings are now used only o
 | `__builtin_cpu_supports`, whose `cpuid` is in libgcc; `xgetbv`, `lsl`, x87 transcendental instructions | Refused when linking |
 | The vDSO's clocks; `sched_yield`, relative waits, signal masks | Unchanged: the first fault, and the others return no data of the machine |
 
-A module that searches for them can still find a refused function with `dlsym`, or the true thread id in glibc's structures.
+A module that searches for them can still find the true thread id in glibc's structures.
 
 ## Costs
 

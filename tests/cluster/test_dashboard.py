@@ -124,5 +124,5 @@ def test_address_beyond_loopback_requires_a_token(tmp_path):
     (tmp_path / "token").write_text("short")
     site_options = ["--listen", reserve_address(), "--data-dir", tmp_path / "data", "--key-file", tmp_path / "key"]
     command = [NEAP, "site", *site_options, "--http", "0.0.0.0:0"]
-    assert "requires --http-token-file" in run_command(*command, expected_exit_code=1).stderr
+    assert "requires --http-token-file" in run_command(*command, expected_exit_code=2).stderr
     assert "at least 16" in run_command(*command, "--http-token-file", tmp_path / "token", expected_exit_code=1).stderr

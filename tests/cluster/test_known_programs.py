@@ -28,19 +28,6 @@ def test_first_site_with_workers_does_not_fail_a_program(start_cluster):
     assert result.returncode == 0, result.stderr
 
 
-def run_library_case(name):
-    """Runs 20 tasks on one worker."""
-    module = get_module_path("library_state")
-    return run_command(NEAP, "run", "--local", "--workers", 1, module, "--", name, 20, expected_exit_code=None)
-
-
-@mark_known_bug("optional-beside-array-not-zeroed")
-def test_empty_optional_beside_an_array_is_zeroed():
-    result = run_library_case("empty_optional")
-    verify_promise("is not zero" not in result.stderr, result.stderr)
-    assert result.stdout == b"20", result.stderr
-
-
 @pytest.fixture
 def correct_site(start_cluster, tmp_path):
     """A site with a correct clock, in a cluster whose catalog is on two sites that are two days behind."""

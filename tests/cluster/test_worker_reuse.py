@@ -37,3 +37,12 @@ def test_suspended_tasks_that_exceed_the_memory_cap_together_succeed(start_clust
 @pytest.mark.parametrize("case, suspends", [("stream_settings", 0), ("stream_settings", 1), ("static_table", 0)])
 def test_standard_streams_carry_no_state(case, suspends):
     assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"
+
+
+@pytest.mark.parametrize("suspends", [0, 1])
+def test_memory_that_an_initializer_maps_carries_no_state(suspends):
+    assert run_local("library_state", ["mapped_memory", 300, suspends], "--workers", 1).stdout == b"300"
+
+
+def test_empty_optional_beside_an_array_is_zeroed():
+    assert run_local("library_state", ["empty_optional", 20], "--workers", 1).stdout == b"20"

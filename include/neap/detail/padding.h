@@ -14,7 +14,7 @@ namespace neap {
 inline namespace sdk {
 namespace internal {
 
-/// Returns whether T is a std::optional or std::variant, or has one among the fields that apply_to_fields can visit.
+/// Returns whether T is a std::optional or std::variant, or has one among fields that a structured binding names.
 template <class T>
 consteval bool has_alternatives();
 
@@ -43,44 +43,66 @@ struct UnbindableField {
   }
 };
 
-template <size_t kIndex>
-using AnyFieldAt = std::enable_if_t<kIndex != SIZE_MAX, detail::AnyField>;
+#define NEAP_TRY_INITIALIZERS(count, ...)             \
+  if constexpr (kEmptyCount == count) {               \
+    return requires { T{__VA_ARGS__, Probes()...}; }; \
+  }
 
-struct FieldProperties {
-  bool is_bindable = false;
-  bool has_alternatives = false;
-};
-
-/// Inspects the field of the aggregate T that has the given numbers of fields before and after it.
-template <class T, size_t... kBefore, size_t... kAfter>
-consteval FieldProperties inspect_field(std::index_sequence<kBefore...> /*before*/,
-                                        std::index_sequence<kAfter...> /*after*/) {
-  // Each element of a built-in array counts as a field, but one pair of braces initializes them all.
-  constexpr bool kIsSingle = requires { T{AnyFieldAt<kBefore>()..., {}, AnyFieldAt<kAfter>()...}; };
-  constexpr bool kIsUnbindable = requires {
-    T{AnyFieldAt<kBefore>()..., UnbindableField<T>(), AnyFieldAt<kAfter>()...};
-  };
-  constexpr bool kHasAlternatives = requires {
-    T{AnyFieldAt<kBefore>()..., FieldWithAlternatives(), AnyFieldAt<kAfter>()...};
-  };
-  return {kIsSingle && !kIsUnbindable, kHasAlternatives};
+/// Returns whether `kEmptyCount` empty lists, followed by `Probes`, initialize the aggregate T. Unlike a probe, an
+/// empty list initializes a whole built-in array. No pack expands to such lists.
+template <class T, size_t kEmptyCount, class... Probes>
+consteval bool accepts_initializers() {
+  NEAP_TRY_INITIALIZERS(1, {})
+  NEAP_TRY_INITIALIZERS(2, {}, {})
+  NEAP_TRY_INITIALIZERS(3, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(4, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(5, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(6, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(7, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(8, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(9, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(10, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(11, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(12, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(13, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(14, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(15, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(16, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(17, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(18, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(19, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  NEAP_TRY_INITIALIZERS(20, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
+  return kEmptyCount == 0 && requires { T{Probes()...}; };
 }
 
+#undef NEAP_TRY_INITIALIZERS
+
+/// Returns the number of leading fields of T that an empty list initializes, up to kMaxFieldCount.
+template <class T, size_t kCount = 0>
+consteval size_t count_defaultable_fields() {
+  if constexpr (accepts_initializers<T, kCount + 1>()) {
+    return count_defaultable_fields<T, kCount + 1>();
+  } else {
+    return kCount;
+  }
+}
+
+/// Returns whether T has exactly the fields `kIndexes`, a structured binding can name them, and one has alternatives.
 template <class T, size_t... kIndexes>
 consteval bool has_fields_with_alternatives(std::index_sequence<kIndexes...> /*indexes*/) {
-  const std::array<FieldProperties, sizeof...(kIndexes)> fields{inspect_field<T>(
-      std::make_index_sequence<kIndexes>(), std::make_index_sequence<sizeof...(kIndexes) - kIndexes - 1>())...};
-  return std::ranges::all_of(fields, &FieldProperties::is_bindable) &&
-         std::ranges::any_of(fields, &FieldProperties::has_alternatives);
+  return !accepts_initializers<T, sizeof...(kIndexes), detail::AnyField>() &&
+         !(accepts_initializers<T, kIndexes, UnbindableField<T>>() || ...) &&
+         (accepts_initializers<T, kIndexes, FieldWithAlternatives>() || ...);
 }
 
 template <class T>
 consteval bool has_alternatives() {
   if constexpr (kIsArray<T>) {
     return has_alternatives<typename T::value_type>();
+  } else if constexpr (std::is_array_v<T>) {
+    return has_alternatives<std::remove_extent_t<T>>();
   } else if constexpr (Struct<T> && !requires { std::tuple_size<T>::value; }) {
-    constexpr size_t kCount = detail::count_fields<T>();
-    return kCount <= detail::kMaxFieldCount && has_fields_with_alternatives<T>(std::make_index_sequence<kCount>());
+    return has_fields_with_alternatives<T>(std::make_index_sequence<count_defaultable_fields<T>()>());
   } else {
     return kIsInstance<T, std::optional> || kIsInstance<T, std::variant>;
   }
@@ -193,10 +215,13 @@ void clear_unused_storage(const T& constant_value) {
         std::fill(storage + sizeof(alternative), storage + get_storage_bytes(value), std::byte{0});
       };
       std::visit(clear_storage, value);
-    } else if constexpr (kIsArray<T>) {
-      std::ranges::for_each(value, clear_unused_storage<typename T::value_type>);
+    } else if constexpr (kIsArray<T> || std::is_array_v<T>) {
+      for (const auto& element : value) {
+        clear_unused_storage(element);
+      }
     } else {
-      detail::apply_to_fields(value, [](const auto&... fields) { (clear_unused_storage(fields), ...); });
+      detail::apply_to_counted_fields<count_defaultable_fields<T>()>(
+          value, [](const auto&... fields) { (clear_unused_storage(fields), ...); });
     }
   }
 }

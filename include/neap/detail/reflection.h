@@ -31,10 +31,9 @@ consteval size_t count_fields() {
     return function(__VA_ARGS__);       \
   }
 
-/// Returns `function(fields of value...)`.
-template <class T, class Function>
-constexpr auto apply_to_fields(T& value, Function&& function) {
-  constexpr size_t kFieldCount = count_fields<std::remove_const_t<T>>();
+/// Returns `function(fields of value...)`, for a T that has `kFieldCount` fields.
+template <size_t kFieldCount, class T, class Function>
+constexpr auto apply_to_counted_fields(T& value, Function&& function) {
   static_assert(kFieldCount <= kMaxFieldCount, "a serialized struct has at most 20 fields: group some in a struct");
   if constexpr (kFieldCount == 0) {
     static_assert(std::is_empty_v<T>,
@@ -64,5 +63,11 @@ constexpr auto apply_to_fields(T& value, Function&& function) {
 }
 
 #undef NEAP_APPLY_FIELDS
+
+/// Returns `function(fields of value...)`.
+template <class T, class Function>
+constexpr auto apply_to_fields(T& value, Function&& function) {
+  return apply_to_counted_fields<count_fields<std::remove_const_t<T>>()>(value, function);
+}
 
 }  // namespace neap::detail

@@ -33,6 +33,7 @@ constexpr std::string_view kMachineFunctions =
 constexpr std::string_view kStatefulFunctions =
     " hcreate hsearch lcong48 pthread_setspecific putenv setenv tss_set _ZNSt6locale6globalERKS_"
     " _ZNSt3pmr20set_default_resourceEPNS_15memory_resource_E ";
+constexpr std::string_view kLookupFunctions = " dlsym dlvsym ";
 
 bool contains_name(std::string_view list, std::string_view name) {
   return name.size() < list.size() && list.find(std::string(" ").append(name).append(" ")) != std::string_view::npos;
@@ -66,6 +67,8 @@ void check_import(std::string_view name) {
     reason = "whose result differs between processes or between machines";
   } else if (contains_name(kStatefulFunctions, name)) {
     reason = "which leaves state for other tasks; pass the state in arguments, tokens or items";
+  } else if (contains_name(kLookupFunctions, name)) {
+    reason = "which can find a function that is refused; call functions directly";
   } else {
     return;
   }

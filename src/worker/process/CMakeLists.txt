@@ -1,5 +1,5 @@
 add_library(neap_worker_process OBJECT main.cpp arithmetic_check.cpp command_loop.cpp fault_handler.cpp module_allocator.cpp
-                           module_state.cpp perturbed_call.cpp runtime_hooks.cpp sandbox.cpp static_heap.cpp
+                           mapping_hooks.cpp module_state.cpp perturbed_call.cpp runtime_hooks.cpp sandbox.cpp static_heap.cpp
                            stream_state.cpp thread_parker.cpp thread_team.cpp tracked_memory.cpp)
 add_executable(neap-worker)
 target_link_libraries(neap-worker PRIVATE neap_worker_process)
@@ -7,7 +7,7 @@ target_link_libraries(neap_worker_process PUBLIC neap_worker_ring PkgConfig::sec
 # Modules and libraries must find these replacements of library functions.
 foreach(symbol IN ITEMS malloc calloc realloc free memalign aligned_alloc posix_memalign sysconf pthread_once strtok
                         __cxa_guard_acquire __cxa_guard_release __cxa_guard_abort __cxa_atexit __cxa_thread_atexit
-                        _ZNSt8ios_base15sync_with_stdioEb)
+                        _ZNSt8ios_base15sync_with_stdioEb mmap mmap64 munmap mprotect madvise mremap)
   target_link_options(neap-worker PRIVATE LINKER:--export-dynamic-symbol=${symbol})
 endforeach()
 # Each shared library adds to the time that a worker takes to start.

@@ -1,7 +1,7 @@
 // Keeps the variables of a module from carrying state between calls of its microthreads.
 //
-// The variables are the module's writable segment, its thread-local block, what its static initializers allocate,
-// and the settings of the standard streams. Their baseline is their value after loading. When a call returns, the
+// The variables are the module's writable segment, its thread-local block, what its static initializers allocate or
+// map, and the settings of the standard streams. Their baseline is their value after loading. When a call returns, the
 // static locals and thread-local objects that it constructed are destroyed, and the baseline is restored. While a call
 // is suspended, its changes are set aside.
 //
@@ -55,6 +55,8 @@ class ModuleState {
 
   // For the replacements of the C++ runtime's functions, while RunningCall::is_in_module is set.
   bool is_module_variable(void* address) const;
+  bool is_loading_module() const { return module_ == nullptr; }
+  StaticHeap& get_static_heap() { return static_heap_; }
   void begin_initializer();
   void end_initializer();
   void add_destructor(const Destructor& destructor);

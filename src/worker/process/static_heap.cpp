@@ -76,6 +76,17 @@ void* StaticHeap::allocate_block(size_t size, size_t alignment) {
   return chunk + offset;
 }
 
+void* StaticHeap::allocate_pages(size_t size) {
+  const auto round_up = [](size_t byte_count) { return (byte_count + kPageBytes - 1) / kPageBytes * kPageBytes; };
+  State& state = get_state();
+  const size_t offset = round_up(sizeof(State) + state.used_bytes);
+  if (size > kHeapBytes - offset) {
+    return nullptr;
+  }
+  state.used_bytes = offset + round_up(size) - sizeof(State);
+  return get_bytes().data() + offset;
+}
+
 void StaticHeap::free_block(void* block) {
   const BlockHeader header = get_header(block);
   std::byte* chunk = static_cast<std::byte*>(block) - header.chunk_offset;

@@ -14,6 +14,8 @@ class StaticHeap {
   std::span<std::byte> get_bytes() const { return mapping_.get_bytes(); }
   /// Returns zeroed memory, or null if the heap is full. `alignment` is a power of two.
   void* allocate_block(size_t size, size_t alignment);
+  /// Returns whole pages of zeros that are never freed and use no memory until they are written, or null.
+  void* allocate_pages(size_t size);
   void free_block(void* block);
   static size_t get_capacity(const void* block);
 

@@ -13,7 +13,6 @@
 namespace neap {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
 /// Closing and opening a page costs about as much as this many comparisons.
 constexpr size_t kMaxUnchangedComparisonCount = 128;
 /// Each adds two mappings. The default of vm.max_map_count is 65,530.

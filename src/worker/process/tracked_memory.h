@@ -8,6 +8,8 @@
 
 namespace neap {
 
+inline constexpr size_t kPageBytes = 4096;
+
 /// Memory whose changes from a baseline can be found and undone.
 ///
 /// Its pages are read-only. The first write to one faults and opens it: its baseline is copied, and it becomes

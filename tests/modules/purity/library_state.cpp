@@ -1,4 +1,6 @@
 // Cases whose results depend on state that a worker does not reset. See case_program.h for the arguments.
+#include <sys/mman.h>
+
 #include <cstring>
 #include <iostream>
 #include <numeric>
@@ -19,6 +21,27 @@ uint64_t sum_table_after_printing(const CaseTask& task) {
   static const std::vector<uint32_t> kTable(4000, 1);
   std::cout << "the index of this task is " << task.index << '\n' << std::flush;
   return std::accumulate(kTable.begin(), kTable.end(), uint64_t{0}) == kTable.size() ? 1 : 0;
+}
+
+constexpr size_t kMappedBytes = 4096;
+
+/// Reserves a range, commits its first page, and grows that to two.
+uint8_t* map_counters() {
+  void* reserved = ::mmap(nullptr, size_t{1} << 33U, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ::mprotect(reserved, kMappedBytes, PROT_READ | PROT_WRITE);
+  *static_cast<uint8_t*>(reserved) = 7;
+  return static_cast<uint8_t*>(::mremap(reserved, kMappedBytes, 2 * kMappedBytes, MREMAP_MAYMOVE));
+}
+
+uint8_t* const kMappedCounters = map_counters();
+
+uint64_t change_mapped_memory(const CaseTask& task) {
+  ::mprotect(kMappedCounters, 2 * kMappedBytes, PROT_READ | PROT_WRITE);
+  const bool is_initial = kMappedCounters[0]++ == 7 && kMappedCounters[kMappedBytes]++ == 0;
+  task.suspend_if_enabled();
+  const bool is_kept = hide_pointer(kMappedCounters)[0] == 8;
+  ::madvise(kMappedCounters, kMappedBytes, MADV_DONTNEED);
+  return is_initial && is_kept && hide_pointer(kMappedCounters)[0] == 0 ? 1 : 0;
 }
 
 struct Sample {
@@ -46,6 +69,7 @@ uint64_t store_empty_optional(const CaseTask& task) {
 const CaseTable kCases = {
     {"stream_settings", change_stream_settings},
     {"static_table", sum_table_after_printing},
+    {"mapped_memory", change_mapped_memory},
     {"empty_optional", store_empty_optional},
 };
 

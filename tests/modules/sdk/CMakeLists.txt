@@ -3,6 +3,7 @@ neap_add_module(sdk_features SOURCES features.cpp frame_cases.cpp item_cases.cpp
 neap_add_module(sdk_arithmetic SOURCES arithmetic.cpp OPTIONS ${warnings})
 neap_add_module(sdk_complex_product SOURCES complex_product.cpp OPTIONS ${warnings})
 neap_add_module(sdk_fused_products SOURCES fused_products.cpp OPTIONS ${warnings})
+neap_add_module(sdk_nan_bits SOURCES nan_bits.cpp OPTIONS ${warnings})
 neap_add_module(sdk_openmp_sum SOURCES reordered_sum.cpp OPTIONS -fopenmp-simd)
 neap_add_module(sdk_fast_math_sum SOURCES reordered_sum.cpp DEFINITIONS USES_ATTRIBUTE OPTIONS ${warnings})
 neap_add_module(sdk_variants SOURCES variants.cpp OPTIONS ${warnings})
@@ -12,6 +13,16 @@ add_executable(sdk_native_math native_math.cpp)
 set_target_properties(sdk_native_math PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test_bin)
 neap_use_reproducible_math(sdk_native_math)
 add_test(NAME SdkNativeMath.LinksStatically COMMAND sdk_native_math)
+
+find_program(NEAP_CLANG clang++-16)
+if(NEAP_CLANG)
+  add_library(sdk_folded_calls OBJECT EXCLUDE_FROM_ALL folded_calls.cpp) # Gives clang-tidy a compile command.
+  get_target_property(math_directory Neap::sdk NEAP_MATH_DIRECTORY)
+  add_test(NAME SdkNativeMath.ClangFoldsNoCall
+           COMMAND sh -c "\"$@\" -o folded_calls && ./folded_calls" sh ${NEAP_CLANG} -std=c++20 -O3 -fno-math-errno
+                   -fno-builtin-log10f -include ${math_directory}/opaque_math.h
+                   ${CMAKE_CURRENT_SOURCE_DIR}/folded_calls.cpp ${math_directory}/math.o)
+endif()
 
 # Checks that a variant compiled from <name>.cpp is refused with `expected_message`.
 function(add_link_error_test name expected_message)

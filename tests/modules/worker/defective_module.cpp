@@ -1,4 +1,5 @@
 // A module that cannot be loaded, for the reason that DEFECT names.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <neap/abi.h>
 #include <sys/auxv.h>
@@ -28,6 +29,8 @@ constexpr std::string_view kDefect = DEFECT;
     operand = ::getauxval(AT_RANDOM);
   } else if constexpr (kDefect == "imports_setenv") {
     operand = ::setenv("STATE", "1", 1);
+  } else if constexpr (kDefect == "imports_dlsym") {
+    operand = reinterpret_cast<int (*)()>(::dlsym(RTLD_DEFAULT, "rand"))();
   }
 }
 

@@ -1,5 +1,6 @@
 // Properties of the shared objects that neap_add_module builds. external_test.cmake also runs these tests.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdio>
@@ -78,6 +79,16 @@ TEST_P(SdkArithmeticLevel, SumsThatMayBeReorderedEqualTheBaseline) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, SdkArithmeticLevel, testing::Values(1, 3, 4), testing::PrintToStringParamName());
+
+// Expected to fail: journal/bug-known-n19-irreproducible-tasks.md.
+TEST(SdkKnownBug, NanBitsEqualTheBaseline) {
+  if (get_cpu_level() < 3) {
+    GTEST_SKIP() << "the CPU does not support level 3";
+  }
+  const std::string baseline_digest = MockHost().run_program(load_module("sdk_nan_bits", 1));
+  const std::string digest = MockHost().run_program(load_module("sdk_nan_bits", 3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(digest, baseline_digest), "baseline_digest");
+}
 
 TEST(SdkModule, ExportsOneSymbol) {
   EXPECT_EQ(run_tool("nm --dynamic --defined-only --just-symbols", get_module_path("sdk_arithmetic")),

@@ -50,6 +50,21 @@ struct Outer {
   char tag;
   Nested nested;
 };
+struct OptionalsBesideArrays {
+  char name[4096];
+  std::optional<char> flag;
+  std::optional<char> grid[2][3];
+  WithArray nested;
+};
+struct NoDefault {
+  explicit NoDefault(char initial_value) : value(initial_value) {}
+  char value;
+};
+struct WithDefaultInitializer {
+  std::optional<char> flag;
+  NoDefault field{'a'};
+  char last;
+};
 struct Point {
   float x;
   float y[2];
@@ -106,6 +121,16 @@ TEST(SdkPadding, ClearsTheUnusedStorageOfOptionalsAndVariants) {
   const ptrdiff_t padding_bytes = count_cleared_bytes<Outer>();
   EXPECT_EQ(count_cleared_bytes<Outer>([](Outer& outer) { outer.nested.cells[1].reset(); }), padding_bytes + 9);
   EXPECT_EQ(count_cleared_bytes<Outer>([](Outer& outer) { outer.nested.state = 'a'; }), padding_bytes + 8);
+}
+
+TEST(SdkPadding, ClearsOptionalsBesideAndInsideBuiltInArrays) {
+  const auto reset_optionals = [](OptionalsBesideArrays& element) {
+    element.flag.reset();
+    element.grid[1][2].reset();
+  };
+  EXPECT_EQ(count_cleared_bytes<OptionalsBesideArrays>(reset_optionals),
+            count_cleared_bytes<OptionalsBesideArrays>() + 2);
+  EXPECT_EQ(count_cleared_bytes<WithDefaultInitializer>(), 0);
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ TEST(ModuleInspectionTest, NamesTheForbiddenImport) {
   EXPECT_THAT(inspect("imports_random"), HasSubstr("random_device"));
   EXPECT_THAT(inspect("imports_getauxval"), HasSubstr("'getauxval', whose result differs between processes"));
   EXPECT_THAT(inspect("imports_setenv"), HasSubstr("'setenv', which leaves state for other tasks"));
+  EXPECT_THAT(inspect("imports_dlsym"), HasSubstr("'dlsym', which can find a function that is refused"));
 }
 
 TEST(ModuleInspectionTest, RefusesOtherFiles) {

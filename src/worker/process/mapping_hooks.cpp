@@ -1,0 +1,97 @@
+// The worker's replacements of the functions that map memory. The anonymous mappings of a module's initializers at
+// namespace scope come from the static heap, so that each call's changes to them are undone.
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdarg>
+#include <cstring>
+
+#include "worker/process/address_range.h"
+#include "worker/process/module_state.h"
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+
+namespace neap {
+namespace {
+
+/// Whether a module asks to change a mapping that TrackedMemory controls.
+bool is_static_mapping(const void* address) {
+  return running_call.is_in_module &&
+         contains_address(ModuleState::get_instance()->get_static_heap().get_bytes(), address);
+}
+
+}  // namespace
+}  // namespace neap
+
+// NOLINTBEGIN: the names and signatures are those of POSIX and Linux.
+extern "C" {
+
+void* mmap(void* address, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
+  const bool is_plain_memory = size > 0 && (protection & PROT_EXEC) == 0 && (flags & MAP_ANONYMOUS) != 0;
+  if (is_plain_memory && (flags & MAP_FIXED) != 0 && neap::is_static_mapping(address)) {
+    return std::memset(address, 0, size);
+  }
+  if (is_plain_memory && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && neap::running_call.is_in_module &&
+      neap::ModuleState::get_instance()->is_loading_module()) {
+    if (void* pages = neap::ModuleState::get_instance()->get_static_heap().allocate_pages(size)) {
+      return pages;
+    }
+    errno = ENOMEM;
+    return MAP_FAILED;
+  }
+  return reinterpret_cast<void*>(::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));
+}
+
+void* mmap64(void* address, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
+  return mmap(address, size, protection, flags, descriptor, offset);
+}
+
+int munmap(void* address, size_t size) noexcept {
+  return neap::is_static_mapping(address) ? 0 : ::syscall(SYS_munmap, address, size);
+}
+
+int mprotect(void* address, size_t size, int protection) noexcept {
+  if (!neap::is_static_mapping(address)) {
+    return ::syscall(SYS_mprotect, address, size, protection);
+  }
+  if ((protection & PROT_EXEC) != 0) {
+    errno = EACCES;
+    return -1;
+  }
+  return 0;
+}
+
+int madvise(void* address, size_t size, int advice) noexcept {
+  if (!neap::is_static_mapping(address)) {
+    return ::syscall(SYS_madvise, address, size, advice);
+  }
+  if (advice == MADV_DONTNEED) {
+    std::memset(address, 0, size);
+  }
+  return 0;
+}
+
+void* mremap(void* address, size_t old_size, size_t new_size, int flags, ...) noexcept {
+  if (!neap::is_static_mapping(address)) {
+    va_list arguments;
+    va_start(arguments, flags);
+    void* new_address = (flags & MREMAP_FIXED) != 0 ? va_arg(arguments, void*) : nullptr;
+    va_end(arguments);
+    return reinterpret_cast<void*>(::syscall(SYS_mremap, address, old_size, new_size, flags, new_address));
+  }
+  if (new_size <= old_size && (flags & MREMAP_FIXED) == 0) {
+    return address;
+  }
+  if (flags != MREMAP_MAYMOVE) {
+    errno = ENOMEM;
+    return MAP_FAILED;
+  }
+  void* copy = mmap(nullptr, new_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return copy == MAP_FAILED ? copy : std::memcpy(copy, address, old_size);
+}
+}
+// NOLINTEND
+
+#endif
