@@ -13,7 +13,7 @@ constexpr Duration kStallTimeout = 10s;
 constexpr Duration kLinkStallTimeout = 60s;
 constexpr Duration kSubstitutionDelay = 8s;
 constexpr Duration kMaxPause = 20s;
-constexpr Duration kMaxUrgentPause = 5s;
+constexpr Duration kMaxUrgentPause = 10s;
 /// An object of this size does not delay a repair.
 constexpr uint64_t kMaxUnpausedBytes = uint64_t{1} << 20U;
 constexpr size_t kMinCopyCount = 2;

@@ -28,6 +28,28 @@ TEST(ListingAfterALoss, OmitsAnItemWithALostChunk) {
               ThrowsMessage<ClientError>(HasSubstr("item 'large' was lost")));
 }
 
+TEST(ListingAfterALoss, HasTheItemsThatATaskCreatedDuringTheOutage) {
+  size_t readable_count = 0;
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    CheckpointFixture fixture(CheckpointFixture::make_options(3, seed));
+    fixture.submit_module("named_item_programs", {"store", "name"}, true);
+    fixture.run_until_fault_point("ownership.received");
+    // In some seeds, the task commits on the only remaining site.
+    std::vector<size_t> sites = fixture.list_running_sites();
+    sites.erase(sites.begin() + static_cast<int>(seed % 3));
+    fixture.cut_power(sites);
+    fixture.run_for(15s);
+    recover_cluster(fixture.client, plan_recovery(fixture.client));
+    fixture.cluster.add_site();
+    ASSERT_TRUE(fixture.cluster.wait_until_stable());
+    const bool is_readable =
+        std::holds_alternative<catalog::Reply>(fixture.client.start_request(catalog::GetItem{"name"})());
+    EXPECT_EQ(list_items(fixture.client).size(), is_readable ? 1 : 0) << seed;
+    readable_count += is_readable ? 1 : 0;
+  }
+  EXPECT_GT(readable_count, 0);
+}
+
 TEST(ListingAfterALoss, OmitsALostItemThatAWorkShardOwns) {
   CheckpointFixture fixture(CheckpointFixture::make_options(5));
   fixture.client.put_item("counter", std::string(sizeof(uint64_t), '\0'));
