@@ -70,8 +70,9 @@ void BlockWindow::handle_reply(const BlockTransferKey& key) {
 }
 
 void BlockWindow::handle_unqueued_block(const BlockTransferKey& key, uint64_t request_number) {
-  if (const auto entry = requests_.find(key);
-      entry != requests_.end() && entry->second.state == Request::State::kSent && (request_number == 0 || request_number == entry->second.number)) {
+  if (const auto entry = requests_.find(key); entry != requests_.end() &&
+                                              entry->second.state == Request::State::kSent &&
+                                              (request_number == 0 || request_number == entry->second.number)) {
     release_bytes(key);
     entry->second.state = Request::State::kDeferred;
     send_requests();

@@ -177,7 +177,8 @@ void CheckpointStore::handle_envelope(SiteId sender, const checkpoint::Envelope&
                  [&](const checkpoint::BlockRequest& request) { serve_block(sender, program, request.block); },
                  [&](const checkpoint::BlockProbe& probe) {
                    if (!context_.unsent_blocks.contains({sender, program, probe.block})) {
-                     context_.send_payload(sender, program, checkpoint::BlockNotQueued{probe.block, probe.request_number},
+                     context_.send_payload(sender, program,
+                                           checkpoint::BlockNotQueued{probe.block, probe.request_number},
                                            Priority::kBackground);
                    }
                  },

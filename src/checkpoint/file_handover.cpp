@@ -44,7 +44,9 @@ std::vector<FileHandover::DueObject> FileHandover::list_due_objects(const std::m
         object.holders = entry->second;
       }
       const auto has_holder = [&](const auto& is_suitable) {
-        return is_home_live && std::ranges::any_of(object.holders, [&](SiteId site) { return site != local_site && is_suitable(view, site); });
+        return is_home_live && std::ranges::any_of(object.holders, [&](SiteId site) {
+                 return site != local_site && is_suitable(view, site);
+               });
       };
       object.has_active_holder = has_holder(is_site_active);
       object.is_required = !object.has_active_holder && !has_holder(is_live_replica_site);

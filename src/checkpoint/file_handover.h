@@ -8,8 +8,8 @@ namespace neap::checkpoint {
 /// Has each object on the disk of a leaving site copied to one active site that lacks it. The copies are direct and
 /// parallel, and need no catalog shard: a new holder reports itself in its RetentionQuery, and a download finds it.
 ///
-/// The objects that no active site is known to have go first. Such an object is *required* unless another of its leaving
-/// holders still has a replica: that site exits in a later view, and so finds the object required in its turn.
+/// The objects that no active site is known to have go first. Such an object is *required* unless another of its
+/// leaving holders still has a replica: that site exits in a later view, and so finds the object required in its turn.
 class FileHandover {
  public:
   struct Progress {
