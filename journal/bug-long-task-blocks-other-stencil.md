@@ -16,4 +16,4 @@ Once a second, such a site also sends its updates and up to 16 other ready frame
 **Cost.** The stall lasts about 6 s. If long tasks block all sites, each sends those few frames once a second in vain.
 
 **Tests.** `Transactions.LongTaskDoesNotStallAStencilOfAnotherProgram` and `LongTaskDoesNotStallUpdatesOfAnotherProgram` fail if no task
-counts as long.
+counts as long. The original case now runs 388 tasks a second beside the long task instead of 5 (one run).

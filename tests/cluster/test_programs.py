@@ -113,6 +113,11 @@ def test_faulty_modules_fail_only_their_own_programs(cluster, tmp_path):
     load.finish_and_verify()
 
 
+def test_exit_of_one_thread_fails_the_program():
+    result = run_command(NEAP, "run", "--local", "--workers", 2, ACTIONS, "--", "exit_thread", expected_exit_code=1)
+    assert "forbidden system call 'exit'" in result.stderr
+
+
 def test_invalid_module_is_refused(cluster, tmp_path):
     (tmp_path / "text.so").write_text("not a shared object")
     (tmp_path / "truncated.so").write_bytes(FIBONACCI.read_bytes()[:5000])

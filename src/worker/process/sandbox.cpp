@@ -84,9 +84,9 @@ void install_system_call_filter(std::span<const pid_t> own_threads) {
   allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAIT)});
   allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAKE)});
   allow_call(SCMP_SYS(futex), {match_futex_command(FUTEX_WAIT_BITSET), match_argument(3, 0)});
-  // Waiting, signal handling, exit() and abort().
+  // Waiting, signal handling, exit() and abort(). The exit of one thread would leave a worker that never answers.
   for (const int number : {SCMP_SYS(sched_yield), SCMP_SYS(restart_syscall), SCMP_SYS(rt_sigreturn),
-                           SCMP_SYS(rt_sigprocmask), SCMP_SYS(sigaltstack), SCMP_SYS(exit), SCMP_SYS(exit_group)}) {
+                           SCMP_SYS(rt_sigprocmask), SCMP_SYS(sigaltstack), SCMP_SYS(exit_group)}) {
     allow_call(number, {});
   }
   allow_call(SCMP_SYS(tgkill), {match_argument(0, ::getpid()), match_argument(2, SIGABRT)});

@@ -1,6 +1,8 @@
 // Performs the action that its first argument names, for tests of the command line.
 #include <fcntl.h>
 #include <neap/neap.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 void print_item(neap::Context& context, neap::Await<char> item) {
   context.print(std::string_view(item.data(), item.size()));
@@ -10,6 +12,8 @@ void dereference_null(neap::Context& context) {
   const int* volatile pointer = nullptr;
   context.print(*pointer);
 }
+
+void exit_thread() { syscall(SYS_exit, 0); }
 
 void throw_exception(const std::string& message) { throw std::runtime_error(message); }
 
@@ -45,6 +49,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     context.spawn<throw_exception>(operand);
   } else if (action == "open") {
     context.spawn<create_file>(operand);
+  } else if (action == "exit_thread") {
+    context.spawn<exit_thread>();
   } else if (action == "loop") {
     context.spawn<loop_forever>();
   } else if (action == "deadlock") {
