@@ -8,4 +8,5 @@
 
 **Fix.** The reset marker keeps the small unacknowledged messages, and the shard sends those three kinds again, since they may arrive twice.
 
-**Test.** `ListingAfterALoss.HasTheItemsThatATaskCreatedDuringTheOutage`.
+**Test.** The tester's check passes on real processes. `ListingAfterALoss.HasTheItemsThatATaskCreatedDuringTheOutage` compares `list` with `get` after
+such a recovery, but it also passes without the fix, at 90 instants of the outage. So no test in the project shows this bug yet.
