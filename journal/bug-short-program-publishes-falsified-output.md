@@ -41,6 +41,14 @@ Three more tests now run without audits, with their limits unchanged, and nobody
 
 Keeping inputs of 1 MiB for 30 s let a checkpoint reach an age of 83 s in a drain, so audits with 16 KiB to 8 MiB of inputs are urgent at once.
 
+## The exemption of expensive tasks
+
+An independent test of the audits then had a two-stage program publish 2 wrong values of 32, in 1 of 9 runs. A long task without values
+had passed its audit, and so exempted the site's long tasks with values. The exemption is gone.
+`RequiredAudit.ALongTaskWithoutValuesDoesNotVouchForOneWithValues` fails with it.
+
+A lead was ruled out: an auditor that is short of memory drops queued required audits, but the shard repeats them and keeps waiting.
+
 ## Not covered
 
 - A wrong value that makes another task throw still fails the program before the audit ends. No wrong output results.

@@ -403,6 +403,11 @@ catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
                             fmt::format("program {} has no output because it has not {}",
                                         format_uid(record_.status.program), has_ended() ? "succeeded" : "ended")};
   }
+  if (const std::string& reason = *record_.late_verdict; !reason.empty()) {
+    return catalog::Failure{catalog::Failure::Code::kLost,
+                            fmt::format("the output of program {} may be wrong, so run it again: {}",
+                                        format_uid(record_.status.program), reason)};
+  }
   return output_.read_page(cursor);
 }
 

@@ -62,6 +62,7 @@ class ProgramCoordinator final : private CheckpointHost {
     /// The audit mismatches that await a verdict, by id. No outcome is published meanwhile.
     AppendedField<std::map<uint64_t, int64_t>> dispute_timeouts_ns;
     AppendedField<std::optional<Verification>> verification;
+    AppendedField<std::string> late_verdict;  ///< Of an audit against an unverified output, after the program's end.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);

@@ -28,6 +28,7 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
                                      report.description);
       record_.log.add_line("an audit after the program's end shows that its output may be wrong: " +
                            report.description);
+      *record_.late_verdict = report.description;
       save_record();
     }
   } else if (report.finding == AuditFinding::kImpureModule ||

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from commands import BUILD_DIRECTORY, NEAP, get_module_path, run_command
+from known_bugs import mark_known_bug, verify_promise
 
 LONG_RING = (get_module_path("hashed_ring"), "--", 24, 40000, 8, 600)
 SHORT_RING = (get_module_path("hashed_ring"), "--", 4, 64, 8, 2)
@@ -62,3 +63,19 @@ def test_verify_corrects_programs_that_are_too_short_for_audits(cluster, faulty_
 @pytest.mark.parametrize("option", ["--local", "--durable"])
 def test_verify_excludes_option(option):
     assert "excludes" in run_command(NEAP, "run", "--verify", option, *SHORT_RING, expected_exit_code=2).stderr
+
+
+@mark_known_bug("quarantined-site-output-is-served")
+def test_output_of_a_quarantined_site_is_not_served(start_cluster, cluster, tmp_path):
+    worker_path = shutil.copy(NEAP.with_name("neap-worker"), tmp_path)
+    site = start_cluster(1, join=cluster, program=shutil.copy(NEAP, tmp_path))
+    program_id = cluster.submit_program(*LONG_RING)
+    cluster.run_neap("result", program_id)
+    assert cluster.get_counters("committed_frame_count")[site.addresses[0]] > 0
+    site.terminate_sites(0)
+    shutil.copy(BUILD_DIRECTORY / "test_bin" / "miscomputing_worker", worker_path)
+    site.restart_stopped_sites()
+    cluster.run_neap("run", *LONG_RING)
+    assert "is quarantined" in cluster.run_neap("status").stdout.decode()
+    result = cluster.run_neap("result", program_id, expected_exit_code=None)
+    verify_promise(result.returncode != 0, "the output was served")

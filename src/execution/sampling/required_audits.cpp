@@ -13,12 +13,9 @@ using namespace std::chrono_literals;
 constexpr char kKeyByte = 'A';
 constexpr size_t kMaxInputBytes = size_t{160} << 20U;
 static_assert(kMaxInputBytes < kMaxRecordBytes);
-/// A task above either limit is expensive to audit.
-constexpr Duration kMaxCheapRunTime = 5ms;
 constexpr size_t kMaxCheapInputBytes = size_t{16} << 10U;
 /// Larger inputs would occupy the link just when the attempt spreads.
 constexpr size_t kMaxPromptInputBytes = size_t{8} << 20U;
-constexpr uint64_t kSimilarTimeRatio = 8;
 constexpr size_t kMaxFailedSiteCount = 3;
 constexpr Duration kMinUrgencyAge = 30s;
 /// The loss of a shard that holds nothing but an audit still causes a rollback.
@@ -40,10 +37,6 @@ uint32_t compute_effect_bits(const TaskResult& result) {
     bits = bits << 1U | (has_effect ? 1U : 0U);
   }
   return bits;
-}
-
-bool is_expensive(const RepeatableTask& task) {
-  return Duration(task.run_time_ns) > kMaxCheapRunTime || task.inputs.get_byte_count() > kMaxCheapInputBytes;
 }
 
 /// Returns how long an auditor of the origin's speed needs, with a margin.
@@ -88,10 +81,6 @@ bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const Ta
                 inputs.task.microthread,
                 compute_effect_bits(result),
                 {link_.get_info().module_digest, encode_audit_inputs(inputs, result), result.run_time_ns}};
-  if (is_expensive(record.task) && result.run_time_ns < kSimilarTimeRatio * max_audited_times_ns_[origin]) {
-    audited_effects_[{origin, record.microthread}] |= record.effect_bits;
-    return false;
-  }
   if (record.task.inputs.get_byte_count() > kMaxInputBytes) {
     return false;
   }
@@ -107,9 +96,6 @@ bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const Ta
 
 void RequiredAudits::mark_audited(const Record& record) {
   audited_effects_[{record.origin, record.microthread}] |= record.effect_bits;
-  if (uint64_t& max_time_ns = max_audited_times_ns_[record.origin]; is_expensive(record.task)) {
-    max_time_ns = std::max(max_time_ns, record.task.run_time_ns);
-  }
 }
 
 RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record) {

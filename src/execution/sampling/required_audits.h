@@ -1,10 +1,9 @@
 // The audits without which an attempt does not end.
 //
 // A sample can miss a site that gets every task wrong. So for each site that computes for the attempt in this shard,
-// the first task of each microthread with each kind of effect is audited; an expensive one only if the site has not yet
-// had a task of similar run time audited. Its inputs and result digest are a record of
-// the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the
-// task's effects.
+// the first task of each microthread with each kind of effect is audited. Its inputs and result digest are a record of
+// the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the task's
+// effects.
 //
 // At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
 // long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
@@ -39,7 +38,7 @@ class RequiredAudits final : private AuditListener {
 
   /// Returns whether to call add_audit() for `result`, which `origin` has computed.
   bool is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const;
-  /// Returns false if the task need not be audited after all, or cannot be, so that a later one must.
+  /// Returns false if the task cannot be audited, so that a later one must.
   bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
 
   /// To be called when the shard has no frames left. Offers each audit with small inputs to a second site.
@@ -81,7 +80,6 @@ class RequiredAudits final : private AuditListener {
   std::function<void()> on_change_;
   /// The bits of the kinds of effects that have had an audit, by origin and microthread.
   std::map<std::pair<SiteId, uint32_t>, uint32_t> audited_effects_;
-  std::map<SiteId, uint64_t> max_audited_times_ns_;
   std::map<uint64_t, Audit> audits_;
   /// Those that ended after a rollback. Their records stay while the shard has frames, or else frequent rollbacks would
   /// cost an audit of every site each.

@@ -157,6 +157,15 @@ TEST(Audit, QuarantineRecomputesOtherProgramsThatUsedTheSite) {
   EXPECT_EQ(fixture.count_attempts(), 2);
 }
 
+TEST(Audit, OutputIsRefusedAfterALateVerdictAgainstIt) {
+  AuditFixture fixture(4);
+  fixture.run_program(AuditFixture::make_ring(2));
+  fixture.client.run_request<catalog::Done>(
+      catalog::ReportAudit{fixture.last_program, 1, 1, catalog::AuditFinding::kWrongResult, "the late verdict"});
+  EXPECT_THAT([&] { fixture.wait_for_output(fixture.last_program); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("the late verdict")));
+}
+
 TEST(Audit, ImpureModuleFailsAndQuarantinesNoSite) {
   for (const uint64_t inverse_rate : {2, 10, 50, 200}) {
     AuditFixture fixture(4, 0.1);

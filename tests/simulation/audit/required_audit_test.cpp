@@ -22,6 +22,16 @@ TEST(RequiredAudit, ShortProgramsAreRightAlthoughOneSiteFalsifiesEveryResult) {
   }
 }
 
+TEST(RequiredAudit, ALongTaskWithoutValuesDoesNotVouchForOneWithValues) {
+  const Submission fibonacci{NEAP_MODULE_DIRECTORY "/fibonacci.so", {"8"}};
+  const std::string expected_output = AuditFixture::compute_expected_output(fibonacci);
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    AuditFixture fixture(4, SiteLimits().audit_fraction, seed, 20ms);
+    fixture.break_site(seed % 4);
+    EXPECT_EQ(fixture.run_program({fibonacci.module_path, fibonacci.arguments}), expected_output) << seed;
+  }
+}
+
 TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   const Submission ring = AuditFixture::make_ring(3, 8192);
   const std::string expected_output = AuditFixture::compute_expected_output(ring);
