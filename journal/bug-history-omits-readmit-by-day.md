@@ -2,10 +2,11 @@
 
 **Found by** an independent test of the real programs.
 
-**Symptom.** The history omits the readmission of an absent site.
+**Symptom.** The history omitted the readmission of an absent site.
 
-**Cause**, by the tester's reading. A leave erases the site's record.
+**Cause.** A leave erased the history's record of the site, with its quarantine.
 
-**Status.** Open.
+**Fix.** The record lasts as long as the quarantine. So a site that is quarantined after it has left gets its event too, and one
+that returns does not get a second one.
 
-**Test.** None yet.
+**Test.** `test_readmission_of_an_absent_site_is_listed` in tests/cluster/test_history.py.

@@ -16,6 +16,7 @@ struct ClusterEvent {
     kSiteQuarantined,
     kSiteReadmitted,
     kSiteSuspended,
+    kClusterRecovered,  ///< By `neap recover`. It has neither an address nor a program.
   };
 
   Kind kind = Kind::kProgramEnded;

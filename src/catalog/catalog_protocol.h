@@ -161,6 +161,8 @@ struct ReportSiteFailure {  // -> Done
   std::string address;
   int64_t unix_ms = 0;
   std::string observer_address;
+  /// Unless it is 0, the site itself reports that it did not fail, but left gracefully from then until `unix_ms`.
+  int64_t leave_start_unix_ms = 0;
 };
 
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
@@ -276,7 +278,8 @@ enum class EventKind : uint8_t {
   kSiteFailed,
   kSiteQuarantined,
   kSiteReadmitted,
-  kSiteSuspended
+  kSiteSuspended,
+  kClusterRecovered
 };
 
 /// See ClusterEvent in <neap/history.h>.

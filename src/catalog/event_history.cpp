@@ -13,6 +13,8 @@ constexpr size_t kKeyPrefixLength = 2;
 constexpr const char* kSiteKeyPrefix = "hs";
 constexpr const char* kProgressKeyPrefix = "hp";
 constexpr const char* kUnitKeyPrefix = "hu";
+constexpr const char* kRecoveryKey = "hr";
+constexpr const char* kLostShardsDetail = "shards were lost, so earlier programs and events may be missing";
 constexpr const char* kRestartDetail = "its process restarted";
 /// The usual delay from a failure to its event, which is not corrected.
 constexpr int64_t kMaxDetectionDelayMs = 4000;
@@ -62,6 +64,9 @@ EventHistory::EventHistory(EventLoop& loop, RecordJournal& journal, const Record
   }
   for (const auto& [key, value] : select_records(records, kSiteKeyPrefix)) {
     sites_[read_key_part<SiteId>(key, kKeyPrefixLength)] = decode<SiteRecord>(value);
+  }
+  for (const auto& [key, value] : select_records(records, kRecoveryKey)) {
+    recovery_ = decode<RecoveryRecord>(value);
   }
   for (const auto& [key, value] : select_records(records, kProgressKeyPrefix)) {
     const auto samples = decode<std::vector<catalog::ProgressSample>>(value);
@@ -162,28 +167,90 @@ void EventHistory::add_site_events(const SiteRecord& previous, const SiteRecord&
   }
 }
 
+void EventHistory::update_site(SiteId site, const SiteRecord& current) {
+  if (sites_[site] != current) {
+    add_site_events(std::exchange(sites_[site], current), current);
+    journal_.put_record(make_record_key(kSiteKeyPrefix, site), encode(current));
+  }
+}
+
+void EventHistory::record_recovery(const View& view) {
+  const RecoveryRecord current{view.recovery.excluded_sites.size(), view.recovery.earlier_history_ids.size(),
+                               view.recovery.reset_view_number};
+  // Records of disk format 4 have sites but no RecoveryRecord, and the time of an earlier recovery is unknown.
+  const RecoveryRecord previous = recovery_.value_or(sites_.empty() ? RecoveryRecord{} : current);
+  if (current != previous) {
+    add_event(site_events_,
+              {.kind = EventKind::kClusterRecovered,
+               .detail = current.reset_view_number != previous.reset_view_number ? kLostShardsDetail : ""});
+  }
+  if (std::exchange(recovery_, current) != current) {
+    journal_.put_record(kRecoveryKey, encode(current));
+  }
+}
+
 void EventHistory::record_site_changes(const View& view) {
-  std::erase_if(sites_, [&](const auto& entry) {
-    const auto& [site, previous] = entry;
-    if (view.sites.contains(site)) {
-      return false;
+  const bool has_lost_records = sites_.empty() && view.recovery.emptied_catalog_shards.contains(kSiteEventShard);
+  record_recovery(view);
+  for (const auto& [site, record] : *view.audit_records) {
+    if (record.is_quarantined && !view.sites.contains(site)) {
+      sites_.try_emplace(site, SiteRecord{.address = record.address});
     }
-    add_site_events(previous, {previous.incarnation, previous.address, SiteState::kOffline, previous.is_quarantined});
-    journal_.erase_record(make_record_key(kSiteKeyPrefix, site));
-    return true;
-  });
+  }
+  for (auto entry = sites_.begin(); entry != sites_.end();) {
+    const auto [site, previous] = *entry++;
+    if (!view.sites.contains(site)) {
+      update_site(site, {previous.incarnation, previous.address, SiteState::kOffline, is_quarantined(view, site)});
+      if (!is_quarantined(view, site)) {
+        sites_.erase(site);
+        journal_.erase_record(make_record_key(kSiteKeyPrefix, site));
+      }
+    }
+  }
   for (const auto& [site, info] : view.sites) {
     const SiteRecord current{info.process.incarnation, info.address, info.state, is_quarantined(view, site),
                              find_suspension(view, site)};
-    // The first site of a new cluster has no address until it is admitted.
-    if (!info.address.empty() && sites_[site] != current) {
-      add_site_events(std::exchange(sites_[site], current), current);
+    if (has_lost_records) {  // These sites joined before the recovery.
+      sites_[site] = current;
       journal_.put_record(make_record_key(kSiteKeyPrefix, site), encode(current));
+    } else if (!info.address.empty()) {  // The first site of a new cluster has no address until it is admitted.
+      update_site(site, current);
     }
   }
 }
 
+void EventHistory::save_site_event(uint64_t sequence_number) {
+  journal_.put_record(make_record_key(site_events_.key_prefix, sequence_number),
+                      encode(site_events_.events.at(sequence_number)));
+}
+
+void EventHistory::correct_site_leave(const catalog::ReportSiteFailure& report) {
+  StateChanges changes = find_state_changes(site_events_.events, report.address, report.leave_start_unix_ms);
+  // The join of the process that left can be dated after the start of its leave.
+  while (changes.next != nullptr && changes.next->second.kind == EventKind::kSiteJoined &&
+         changes.next->second.unix_ms <= report.unix_ms) {
+    changes = find_state_changes(site_events_.events, report.address, changes.next->second.unix_ms);
+  }
+  if (changes.previous == nullptr || changes.previous->second.kind != EventKind::kSiteJoined ||
+      changes.next == nullptr) {
+    return;
+  }
+  auto& [sequence_number, event] = *changes.next;
+  if (event.kind == EventKind::kSiteJoined) {
+    event.detail.clear();
+    save_site_event(sequence_number);
+    add_event(site_events_, {.kind = EventKind::kSiteLeft, .unix_ms = report.unix_ms, .address = report.address});
+  } else if (event.kind == EventKind::kSiteFailed || event.unix_ms > report.unix_ms) {
+    event.kind = EventKind::kSiteLeft;
+    event.unix_ms = std::min(event.unix_ms, report.unix_ms);
+    save_site_event(sequence_number);
+  }
+}
+
 void EventHistory::correct_site_failure(const catalog::ReportSiteFailure& report) {
+  if (report.leave_start_unix_ms != 0) {
+    return correct_site_leave(report);
+  }
   const auto [previous, next] = find_state_changes(site_events_.events, report.address, report.unix_ms);
   if (is_failure(previous) || next == nullptr || next->second.unix_ms - kMaxDetectionDelayMs <= report.unix_ms) {
     return;
@@ -197,7 +264,7 @@ void EventHistory::correct_site_failure(const catalog::ReportSiteFailure& report
   }
   if (event.kind == EventKind::kSiteFailed) {
     event.unix_ms = report.unix_ms;
-    journal_.put_record(make_record_key(site_events_.key_prefix, sequence_number), encode(event));
+    save_site_event(sequence_number);
   } else if (event.detail == kRestartDetail) {
     add_event(site_events_, {.kind = EventKind::kSiteFailed, .unix_ms = report.unix_ms, .address = report.address});
   }

@@ -2,7 +2,8 @@
 //
 // A program's events are in its own catalog shard. Those of sites are in the first catalog shard, which compares each
 // view with the states that it recorded last, so a failover neither repeats nor drops one. Other sites report
-// the times of the failures that this shard could not observe (site/failure_reporter.h).
+// the times of the failures that this shard could not observe (site/failure_reporter.h), and a site that returns
+// reports its own leaves (site/leave_reporter.h).
 #pragma once
 
 #include <map>
@@ -32,6 +33,15 @@ class EventHistory {
     bool operator==(const SiteRecord&) const = default;
   };
 
+  /// Changes with every recovery.
+  struct RecoveryRecord {
+    uint64_t excluded_site_count = 0;
+    uint64_t forced_recovery_count = 0;
+    uint64_t reset_view_number = 0;
+
+    bool operator==(const RecoveryRecord&) const = default;
+  };
+
   EventHistory(EventLoop& loop, RecordJournal& journal, const RecordMap& records);
 
   /// Forgets the program's progress. An end is recorded only once.
@@ -42,7 +52,7 @@ class EventHistory {
   /// Keeps the program's events.
   void forget_program(const ProgramUid& program);
   void record_site_changes(const View& view);
-  /// Backdates or adds the event of the failure. A repeated `report` changes nothing.
+  /// Backdates or adds the event of the failure or leave. A repeated `report` changes nothing.
   void correct_site_failure(const catalog::ReportSiteFailure& report);
 
   /// `open_programs` are those of the shard that have not ended.
@@ -65,12 +75,17 @@ class EventHistory {
   /// An `event` with no time happens now.
   void add_event(EventLog& log, catalog::Event event);
   void add_site_events(const SiteRecord& previous, const SiteRecord& current);
+  void update_site(SiteId site, const SiteRecord& current);
+  void record_recovery(const View& view);
+  void correct_site_leave(const catalog::ReportSiteFailure& report);
+  void save_site_event(uint64_t sequence_number);
 
   EventLoop& loop_;
   RecordJournal& journal_;
   EventLog program_events_{"he", kMaxProgramEventCount};
   EventLog site_events_{"hf", kMaxSiteEventCount};
-  std::map<SiteId, SiteRecord> sites_;
+  std::map<SiteId, SiteRecord> sites_;  ///< The members, and the absent sites that are quarantined.
+  std::optional<RecoveryRecord> recovery_;
   std::map<ProgramUid, Progress> progress_;
   std::map<ProgramUid, catalog::UnitDeclaration> unit_declarations_;
 };

@@ -10,6 +10,8 @@ namespace {
 
 /// A shard that is cut off answers from its old view every time.
 constexpr int kMaxRoundCount = 3;
+/// The times of a shard whose clock differs from the reader's by more are converted.
+constexpr int64_t kMaxClockErrorMs = 60'000;
 
 ProgramInfo describe_program(const catalog::History& part, const catalog::ProgramStatus& status) {
   ProgramInfo program = make_program_info(status);
@@ -23,8 +25,8 @@ ProgramInfo describe_program(const catalog::History& part, const catalog::Progra
 }
 
 void add_shard_history(const catalog::History& part, ClusterHistory& history) {
-  static_assert(static_cast<int>(ClusterEvent::Kind::kSiteSuspended) ==
-                static_cast<int>(catalog::EventKind::kSiteSuspended));
+  static_assert(static_cast<int>(ClusterEvent::Kind::kClusterRecovered) ==
+                static_cast<int>(catalog::EventKind::kClusterRecovered));
   for (const catalog::Event& event : part.events) {
     history.events.push_back({static_cast<ClusterEvent::Kind>(event.kind), event.unix_ms, event.address, event.detail,
                               event.program ? std::optional(describe_program(part, *event.program)) : std::nullopt});
@@ -42,8 +44,35 @@ void add_shard_history(const catalog::History& part, ClusterHistory& history) {
   }
 }
 
+/// Converts the times of `part` to the clock of the reader, which shows `unix_ms`, and drops the events before
+/// `since_unix_ms`. An earlier primary with a correct clock may have set a time, so each becomes the later of its two
+/// readings that is not in the future.
+void convert_times(catalog::History& part, int64_t offset_ms, int64_t unix_ms, int64_t since_unix_ms) {
+  const auto convert_time = [&](int64_t& time_ms) {
+    const auto [earlier_ms, later_ms] = std::minmax({time_ms, time_ms + offset_ms});
+    time_ms = time_ms == 0 ? 0 : (later_ms <= unix_ms + kMaxClockErrorMs ? later_ms : earlier_ms);
+  };
+  const auto convert_status = [&](catalog::ProgramStatus& status) {
+    convert_time(status.submit_unix_ms);
+    convert_time(status.end_unix_ms);
+    convert_time(status.checkpoint->unix_ms);
+  };
+  for (catalog::Event& event : part.events) {
+    convert_time(event.unix_ms);
+    if (event.program) {
+      convert_status(*event.program);
+    }
+  }
+  std::erase_if(part.events, [&](const catalog::Event& event) { return event.unix_ms < since_unix_ms; });
+  for (catalog::OpenProgram& open : part.open_programs) {
+    convert_status(open.status);
+  }
+}
+
 /// Omits the shards that are unavailable.
-std::map<ShardId, catalog::History> read_shard_histories(RequestChannel& channel, int64_t since_unix_ms) {
+std::map<ShardId, catalog::History> read_shard_histories(RequestChannel& channel, int64_t since_unix_ms,
+                                                         const UnixClock& get_unix_ms) {
+  const int64_t start_unix_ms = get_unix_ms ? get_unix_ms() : 0;
   std::map<ShardId, ReplyFuture> replies;
   for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
     replies[shard] = channel.start_request(catalog::GetHistory{shard, since_unix_ms});
@@ -51,7 +80,16 @@ std::map<ShardId, catalog::History> read_shard_histories(RequestChannel& channel
   std::map<ShardId, catalog::History> parts;
   for (auto& [shard, reply] : replies) {
     try {
-      parts.emplace(shard, await_result<catalog::History>(std::move(reply)));
+      auto part = await_result<catalog::History>(std::move(reply));
+      if (get_unix_ms &&
+          (part.unix_ms < start_unix_ms - kMaxClockErrorMs || part.unix_ms > get_unix_ms() + kMaxClockErrorMs)) {
+        part = await_result<catalog::History>(channel.start_request(catalog::GetHistory{shard, INT64_MIN}));
+        // An exact offset would vary between reads, and with it the times that identify the events.
+        const auto offset =
+            std::chrono::round<std::chrono::minutes>(std::chrono::milliseconds(get_unix_ms() - part.unix_ms));
+        convert_times(part, std::chrono::milliseconds(offset).count(), get_unix_ms(), since_unix_ms);
+      }
+      parts.emplace(shard, std::move(part));
     } catch (const ClientError& error) {
       if (error.get_code() != ClientError::Code::kUnavailable || !channel.has_reached_site()) {
         throw;
@@ -63,15 +101,15 @@ std::map<ShardId, catalog::History> read_shard_histories(RequestChannel& channel
 
 }  // namespace
 
-ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms) {
-  std::map<ShardId, catalog::History> parts = read_shard_histories(channel, since_unix_ms);
+ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms, const UnixClock& get_unix_ms) {
+  std::map<ShardId, catalog::History> parts = read_shard_histories(channel, since_unix_ms, get_unix_ms);
   bool is_complete = false;
   for (int round_count = 1; parts.size() == kCatalogShardCount; ++round_count) {
     is_complete = !erase_outdated_replies(parts);
     if (is_complete || round_count == kMaxRoundCount) {
       break;
     }
-    parts = read_shard_histories(channel, since_unix_ms);
+    parts = read_shard_histories(channel, since_unix_ms, get_unix_ms);
   }
   ClusterHistory history{.is_complete = is_complete};
   for (const auto& [shard, part] : parts) {

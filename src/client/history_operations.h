@@ -7,7 +7,11 @@
 
 namespace neap {
 
-ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms);
+using UnixClock = std::function<int64_t()>;
+
+/// `since_unix_ms` and the times of the result are by `get_unix_ms`, even if a site's date is wrong. If it is empty,
+/// they are by the sites' clocks.
+ClusterHistory get_history(RequestChannel& channel, int64_t since_unix_ms, const UnixClock& get_unix_ms = {});
 /// `program` is a random id.
 void report_failure(RequestChannel& channel, const ProgramUid& program, std::string_view name, std::string_view error);
 

@@ -32,6 +32,12 @@ constexpr double kMaxUncertainty = 0.5;
 constexpr double kMaxPeerFraction = 0.1;
 /// Below this use of the pool, programs are limited by their own parallelism, and gain nothing from free cores.
 constexpr double kBusyPoolFraction = 0.6;
+/// An end that is predicted 25% early after a quarter of the run time has this multiple of the predicted rest.
+constexpr double kMaxCostFactor = 1.5;
+/// The last tasks of a program take time that its remaining units do not show.
+constexpr double kMaxTailMs = 3000;
+/// Among programs with one deadline, one may get up to this multiple of its predicted share.
+constexpr double kMaxShareFactor = 2;
 
 struct RemainingWork {
   double run_time_ms = kUnknown;
@@ -245,6 +251,30 @@ std::vector<double> simulate_pool(std::vector<SimulatedProgram> programs, bool i
   return remaining_ms;
 }
 
+double compute_latest_ms(double remaining_ms) { return kMaxCostFactor * remaining_ms + kMaxTailMs; }
+
+/// Widens the ranges of programs that compete for cores. Their shares are hard to predict, but the end of the last one
+/// does not depend on the shares, and none is faster than with all the cores of `group`.
+void widen_shared_ranges(std::span<const SimulatedProgram> group, std::span<const RemainingWork> work,
+                         std::span<FinishEstimate> estimates) {
+  double group_end_ms = 0;
+  for (const SimulatedProgram& program : group) {
+    const FinishEstimate& estimate = estimates[program.index];
+    for (const double end_ms : {estimate.expected_remaining_ms, estimate.max_remaining_ms}) {
+      group_end_ms = end_ms == kUnknown ? group_end_ms : std::max(group_end_ms, end_ms);
+    }
+  }
+  const double core_count = sum_cores(group);
+  for (const SimulatedProgram& program : group) {
+    FinishEstimate& estimate = estimates[program.index];
+    const auto [run_time_ms, uncertainty] = work[program.index];
+    const double alone_ms = core_count > 0 ? run_time_ms / (1 + uncertainty) / core_count : 0;
+    estimate.earliest_remaining_ms =
+        std::clamp(alone_ms, estimate.min_remaining_ms / kMaxShareFactor, estimate.min_remaining_ms);
+    estimate.latest_remaining_ms = std::max(estimate.latest_remaining_ms, compute_latest_ms(group_end_ms));
+  }
+}
+
 }  // namespace
 
 std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> programs,
@@ -293,6 +323,13 @@ std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> progr
   for (size_t index = 0; index < programs.size(); ++index) {
     estimates[index] = {min_ms[index] == kUnknown ? 0 : min_ms[index], expected_ms[index], max_ms[index],
                         measured[index].core_count};
+    estimates[index].earliest_remaining_ms = estimates[index].min_remaining_ms;
+    estimates[index].latest_remaining_ms = compute_latest_ms(max_ms[index]);
+  }
+  for (const std::span<SimulatedProgram> group : group_by_deadline(simulated)) {
+    if (is_pool_busy && group.size() > 1) {
+      widen_shared_ranges(group, work, estimates);
+    }
   }
   return estimates;
 }

@@ -25,6 +25,9 @@ struct FinishEstimate {
   double expected_remaining_ms = 0;
   double max_remaining_ms = 0;
   double core_count = 0;  ///< The program's recent mean use.
+  // The range that is shown. It also allows for a cost or a share of the cores that differs from the prediction.
+  double earliest_remaining_ms = 0;
+  double latest_remaining_ms = 0;
 };
 
 /// Returns an estimate for each of `programs`, which are in order of priority.

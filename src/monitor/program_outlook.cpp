@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "monitor/finish_estimate.h"
 #include "monitor/status_report.h"
@@ -21,9 +22,11 @@ constexpr int64_t kMinStallMs = 60'000;
 constexpr double kStallTaskCount = 10;
 /// A program with less than this fraction of the cores that earlier deadlines use waits for them.
 constexpr double kMaxQueuedShare = 0.05;
+/// No program waits for cores while the use of the pool is below this fraction, both now and on average.
+constexpr double kFullPoolFraction = 0.9;
 
 std::string format_duration(int64_t duration_ms) {
-  return absl::FormatDuration(absl::Seconds((duration_ms + 999) / 1000));
+  return absl::FormatDuration(absl::Seconds(std::max<int64_t>((duration_ms + 500) / 1000, 1)));
 }
 
 bool misses_deadline(const ProgramInfo& program, int64_t finish_unix_ms) {
@@ -53,6 +56,80 @@ std::string describe_restart(const ProgramInfo& program, const std::string& reas
                          ? ""
                          : fmt::format(" at {}%", std::floor(100.0 * program.completed_units / program.total_units)),
                      reason);
+}
+
+int64_t get_last_advance_unix_ms(const OpenProgram& open, int64_t unix_ms) {
+  return open.samples.empty() ? open.program.submit_unix_ms : unix_ms - open.samples.back().age_ms;
+}
+
+bool exceeds_stall_limit(const ProgramInfo& program, int64_t silence_ms) {
+  const double mean_task_ms = program.run_time_ns / 1e6 / std::max<uint64_t>(program.task_count, 1);
+  return program.state == ProgramInfo::State::kRunning && silence_ms > kMinStallMs &&
+         silence_ms > kStallTaskCount * mean_task_ms;
+}
+
+/// A period in which the programs with later deadlines may have had no core.
+struct BusyPeriod {
+  int64_t start_unix_ms = 0;
+  int64_t end_unix_ms = 0;
+  int64_t deadline_unix_ms = INT64_MIN;
+};
+
+/// Returns the time since which some site has offered cores without a break, or 0 if that precedes `events`.
+int64_t find_pool_start_unix_ms(std::span<const ClusterEvent> events, const ClusterStatus& status) {
+  std::map<std::string_view, int64_t> last_event_times;
+  for (const ClusterEvent& event : events) {
+    last_event_times[event.address] = event.unix_ms;
+  }
+  int64_t start_unix_ms = INT64_MAX;
+  for (const SiteStatus& site : status.sites) {
+    if (count_cores({.sites = {site}}) > 0) {
+      start_unix_ms = std::min(start_unix_ms, last_event_times[site.address]);
+    }
+  }
+  return start_unix_ms;
+}
+
+/// The result is in order of the starts.
+std::vector<BusyPeriod> list_busy_periods(const ClusterHistory& history, std::span<const FinishEstimate> estimates,
+                                          const ClusterStatus& status, int64_t unix_ms) {
+  std::vector<BusyPeriod> periods = {{0, std::min(find_pool_start_unix_ms(history.events, status), unix_ms)}};
+  const auto add_period = [&](const ProgramInfo& program, int64_t end_unix_ms) {
+    if (program.deadline_unix_ms != 0) {
+      periods.push_back({program.submit_unix_ms, end_unix_ms, program.deadline_unix_ms});
+    }
+  };
+  for (const ClusterEvent& event : history.events) {
+    if (event.program) {
+      add_period(*event.program, event.unix_ms);
+    }
+  }
+  for (size_t index = 0; const OpenProgram& open : history.open_programs) {
+    add_period(open.program, estimates[index++].core_count > 0 ? unix_ms : get_last_advance_unix_ms(open, unix_ms));
+  }
+  std::ranges::sort(periods, {}, &BusyPeriod::start_unix_ms);
+  return periods;
+}
+
+/// Returns whether the program had stalled by the time that its present predecessors took the cores.
+bool has_stalled_with_free_cores(const OpenProgram& open, std::span<const BusyPeriod> periods, int64_t unix_ms) {
+  const ProgramInfo& program = open.program;
+  int64_t free_unix_ms = get_last_advance_unix_ms(open, unix_ms);
+  for (const BusyPeriod& period : periods) {
+    if (program.deadline_unix_ms == 0 || period.deadline_unix_ms < program.deadline_unix_ms) {
+      if (exceeds_stall_limit(program, period.start_unix_ms - free_unix_ms)) {
+        return true;
+      }
+      free_unix_ms = std::max(free_unix_ms, period.end_unix_ms);
+    }
+  }
+  return false;
+}
+
+bool is_pool_full(const PoolLoad& pool, std::span<const FinishEstimate> estimates) {
+  const double mean_core_count = std::transform_reduce(estimates.begin(), estimates.end(), 0.0, std::plus(),
+                                                       std::mem_fn(&FinishEstimate::core_count));
+  return std::max(pool.busy_core_count, mean_core_count) >= kFullPoolFraction * pool.core_count;
 }
 
 /// The programs with earlier deadlines than a given one.
@@ -89,10 +166,8 @@ std::string explain_stall(const OpenProgram& open, const ProgramProgress* predec
   if (predecessor != nullptr) {
     return predecessor->is_late ? fmt::format("waits for {}, which is late", predecessor->program.name) : "";
   }
-  const int64_t silence_ms = open.samples.empty() ? unix_ms - program.submit_unix_ms : open.samples.back().age_ms;
-  const double mean_task_ms = program.run_time_ns / 1e6 / std::max<uint64_t>(program.task_count, 1);
-  if (program.state == ProgramInfo::State::kRunning && silence_ms > kMinStallMs &&
-      silence_ms > kStallTaskCount * mean_task_ms) {
+  if (const int64_t silence_ms = unix_ms - get_last_advance_unix_ms(open, unix_ms);
+      exceeds_stall_limit(program, silence_ms)) {
     return fmt::format("no task has finished for {}; see `neap explain {}`", format_duration(silence_ms), program.id);
   }
   return "";
@@ -120,11 +195,11 @@ ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimat
   ProgramProgress progress{.program = open.program, .note = explain_stall(open, predecessor, status, unix_ms)};
   const bool is_stalled = !progress.note.empty();
   const int64_t earliest_unix_ms =
-      get_finish_unix_ms(std::max(estimate.min_remaining_ms, is_queued ? predecessors.min_remaining_ms : 0));
+      get_finish_unix_ms(std::max(estimate.earliest_remaining_ms, is_queued ? predecessors.min_remaining_ms : 0));
   if ((!is_stalled || (is_queued && status.has_quorum)) && std::isfinite(estimate.max_remaining_ms)) {
     progress.earliest_finish_unix_ms = earliest_unix_ms;
     progress.expected_finish_unix_ms = get_finish_unix_ms(estimate.expected_remaining_ms);
-    progress.latest_finish_unix_ms = get_finish_unix_ms(estimate.max_remaining_ms);
+    progress.latest_finish_unix_ms = get_finish_unix_ms(estimate.latest_remaining_ms);
   }
   progress.is_late = misses_deadline(open.program, std::max(earliest_unix_ms, progress.expected_finish_unix_ms));
   if (is_stalled) {
@@ -138,6 +213,19 @@ ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimat
     progress.note = fmt::format("waits for {}, which has an earlier deadline", predecessor->program.name);
   }
   return progress;
+}
+
+/// Leaves one row for a job that failed after its program had succeeded, if the reported error has the program's id.
+void erase_superseded_programs(std::vector<ProgramInfo>& ended) {
+  std::string reported_errors;
+  for (const ProgramInfo& program : ended) {
+    if (program.state == ProgramInfo::State::kFailed && program.attempt_number == 0) {
+      reported_errors += program.error + '\n';
+    }
+  }
+  std::erase_if(ended, [&](const ProgramInfo& program) {
+    return program.state == ProgramInfo::State::kSucceeded && reported_errors.find(program.id) != std::string::npos;
+  });
 }
 
 void add_restart_note(std::span<const ClusterEvent> events, ProgramProgress& progress) {
@@ -173,10 +261,15 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
   const std::vector<FinishEstimate> estimates = estimate_finishes(history.open_programs, ended, pool);
   std::vector<ProgramProgress> programs;
   programs.reserve(history.open_programs.size() + ended.size());
+  const bool is_full = is_pool_full(pool, estimates);
+  const std::vector<BusyPeriod> busy_periods = list_busy_periods(history, estimates, status, unix_ms);
   for (const OpenProgram& open : history.open_programs) {
-    programs.push_back(assess_open_program(open, estimates[programs.size()],
-                                           find_predecessors(open.program, programs, estimates), status, unix_ms));
+    const Predecessors predecessors = is_full && !has_stalled_with_free_cores(open, busy_periods, unix_ms)
+                                          ? find_predecessors(open.program, programs, estimates)
+                                          : Predecessors{};
+    programs.push_back(assess_open_program(open, estimates[programs.size()], predecessors, status, unix_ms));
   }
+  erase_superseded_programs(ended);
   std::transform(ended.rbegin(), ended.rend(), std::back_inserter(programs), assess_ended_program);
   for (ProgramProgress& progress : programs) {
     add_restart_note(history.events, progress);
@@ -203,6 +296,9 @@ std::string format_event(const ClusterEvent& event) {
   const auto format_sentence = [](std::string_view subject, std::string_view verb, std::string_view detail) {
     return fmt::format("{} {}{}{}", subject, verb, detail.empty() ? "" : ": ", detail);
   };
+  if (event.kind == Kind::kClusterRecovered) {
+    return format_sentence("the cluster", "was recovered", event.detail);
+  }
   if (!event.program) {
     constexpr std::array kVerbs = {"joined",          "left",           "crashed or stopped answering",
                                    "was quarantined", "was readmitted", "was suspended"};

@@ -141,8 +141,9 @@ Json describe_program(const ProgramInfo& program) {
 }
 
 Json describe_history(const StatusReport& report) {
-  constexpr std::array kKindNames = {"program_ended", "program_restarted", "site_joined",     "site_left",
-                                     "site_failed",   "site_quarantined",  "site_readmitted", "site_suspended"};
+  constexpr std::array kKindNames = {"program_ended",   "program_restarted", "site_joined",
+                                     "site_left",       "site_failed",       "site_quarantined",
+                                     "site_readmitted", "site_suspended",    "cluster_recovered"};
   Json programs = Json::array();
   for (const ProgramProgress& progress : report.programs) {
     programs.emplace_back(describe_program(progress.program))

@@ -47,6 +47,7 @@ void Site::begin_leave() {
   phase_ = Phase::kHandingOver;
   platform_.logger.info("leaving the cluster");
   platform_.reach_fault_point("site.leave_begun");
+  leave_reporter_.start_leave();
   on_leave_();
   engine_->stop_workers();
   client_service_.announce_leave();
@@ -104,7 +105,8 @@ void Site::poll_leave() {
 void Site::finish_leave(std::string_view outcome) {
   if (std::exchange(phase_, Phase::kFinished) != Phase::kFinished) {
     platform_.logger.info(outcome);
-    leave_timer_.start(kExitDelay, std::move(on_exit_));
+    leave_timer_.cancel();
+    leave_reporter_.save_leave([this] { leave_timer_.start(kExitDelay, std::move(on_exit_)); });
   }
 }
 

@@ -10,6 +10,7 @@
 #include "replication/replica_manager.h"
 #include "site/client_service.h"
 #include "site/failure_reporter.h"
+#include "site/leave_reporter.h"
 
 namespace neap {
 
@@ -59,6 +60,7 @@ class Site final : public SiteLifeCycle {
   std::unique_ptr<Engine> engine_;
   ReplicaManager replica_manager_;
   FailureReporter failure_reporter_{platform_, membership_service_, *engine_};
+  LeaveReporter leave_reporter_{platform_, membership_service_, *engine_};
   StatusService status_service_;
   RecoveryService recovery_service_;
   ReadmissionService readmission_service_{membership_service_.get_membership()};

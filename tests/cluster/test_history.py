@@ -10,6 +10,7 @@ from selenium.webdriver.common.keys import Keys
 from browser import emulate_phone, list_clipped_texts
 from commands import NEAP_FLOOD, get_module_path, wait_until
 from ports import reserve_address
+from test_audit import LONG_RING, faulty_site  # noqa: F401
 from test_dashboard import get_text
 from test_flood import format_generated_terrain, write_scenario, write_shaft_scenario
 
@@ -68,6 +69,17 @@ def test_every_forecast_of_a_night_is_listed_with_problems_first(start_cluster, 
 
     emulate_phone(browser)
     assert list_clipped_texts(browser, "#health, #programs td, #events td") == []
+
+
+def test_run_that_cannot_write_its_files_has_one_row(cluster, tmp_path):
+    scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(64, 64), members=1)
+    limit = ("sh", "-c", 'trap "" XFSZ; ulimit -f 1; exec "$@"', "sh")
+    result = cluster.run_command(
+        *limit, NEAP_FLOOD, "run", scenario, "--output-dir", tmp_path / "out", expected_exit_code=1
+    )
+    assert "remains on the cluster" in result.stderr
+    assert [event["kind"] for event in list_events(cluster)].count("program_ended") == 2
+    assert [program["outlook"] for program in cluster.run_json("history")["programs"]] == ["failed"]
 
 
 def test_work_of_a_forecast_is_known_before_its_first_task_and_after_a_restart(start_cluster, tmp_path):
@@ -141,6 +153,62 @@ def test_failures_during_an_outage_have_their_own_times_during_and_after_it(star
     wait_until(has_one_failure_in_each_interval, "the history has saved the failures")
 
 
+def list_leave_times(cluster, address):
+    events = list_events(cluster)
+    return [event["unix_ms"] for event in events if (event["kind"], event["address"]) == ("site_left", address)]
+
+
+def test_leaves_of_a_whole_cluster_have_their_own_times(start_cluster):
+    cluster = start_cluster(6)
+    intervals_ms = []
+    for _ in range(2):
+        cluster.wait_until_replicated()
+        list_events(cluster)
+        start_ms = 1000 * time.time()
+        cluster.terminate_sites(*range(6))
+        intervals_ms.append((start_ms, 1000 * time.time()))
+        cluster.restart_stopped_sites()
+
+    def has_one_leave_in_each_interval(address):
+        times_ms = list_leave_times(cluster, address)
+        return len(times_ms) == 2 and all(start <= each <= end for each, (start, end) in zip(times_ms, intervals_ms))
+
+    wait_until(lambda: all(map(has_one_leave_in_each_interval, cluster.addresses)), "every leave is listed")
+    assert not any("restarted" in event["text"] for event in list_events(cluster))
+
+
+def test_leave_without_a_quorum_is_not_listed_as_a_crash(start_cluster):
+    cluster = start_cluster(5)
+    cluster.wait_until_replicated()
+    for index in (2, 3, 4):
+        cluster.signal_site(index, signal.SIGSTOP)
+    start_ms = 1000 * time.time()
+    cluster.terminate_sites(1)
+    for index in (2, 3, 4):
+        cluster.signal_site(index, signal.SIGCONT)
+    wait_until(
+        lambda: cluster.get_active_addresses() == set(cluster.addresses) - {cluster.addresses[1]}, "it is absent"
+    )
+    cluster.restart_stopped_sites()
+
+    def list_kinds():
+        events = [event for event in list_events(cluster) if event["unix_ms"] >= start_ms]
+        return [event["kind"] for event in events if event["address"] == cluster.addresses[1]]
+
+    wait_until(lambda: list_kinds()[:2] == ["site_left", "site_joined"], "the leave is listed")
+
+
+def test_readmission_of_an_absent_site_is_listed(cluster, faulty_site):  # noqa: F811
+    [address] = faulty_site.addresses
+    cluster.run_neap("run", *LONG_RING)
+    wait_until(lambda: any(event["kind"] == "site_quarantined" for event in list_events(cluster)), "it is quarantined")
+    faulty_site.terminate_sites(0)
+    wait_until(lambda: list_leave_times(cluster, address), "the site has left")
+    cluster.run_neap("readmit", address)
+    expected_text = f"{address} was readmitted"
+    wait_until(lambda: expected_text in [event["text"] for event in list_events(cluster)], "the readmission is listed")
+
+
 def test_history_is_bounded(cluster, tmp_path):
     scenarios = [tmp_path / f"absent-{index}.toml" for index in range(250)]
     for _ in range(12):
@@ -190,3 +258,38 @@ def test_pool_without_cores_is_stalled_and_its_sites_need_no_mouse(start_cluster
     assert selected_addresses == set(cluster.addresses)
     browser.find_element(By.ID, "filter").send_keys(cluster.addresses[1])
     assert [row[0] for row in list_rows(browser, "site-list")] == [cluster.addresses[1]]
+
+
+def test_name_cannot_reverse_the_text_of_its_event(start_cluster, browser):
+    cluster = start_dashboard(start_cluster, browser, 3)
+    cluster.run_neap("cancel", submit_blocked_program(cluster, "a\u202eb"))
+    expected_text = r"a\xe2\x80\xaeb cancelled"
+    wait_until(lambda: expected_text in get_text(browser, "events"), "the name is escaped")
+    assert expected_text in cluster.run_neap("history").stdout.decode()
+
+
+def test_page_is_dimmed_before_its_request_to_a_paused_site_times_out(start_cluster, browser):
+    cluster = start_dashboard(start_cluster, browser, 3)
+    wait_until(lambda: get_text(browser, "health").startswith("Healthy"), "the page is drawn")
+    script = """
+        const [done] = arguments, main = document.querySelector("main");
+        const check = () => main.className === "stale" ? done(document.getElementById("health").textContent)
+          : setTimeout(check, 50);
+        check();"""
+    cluster.signal_site(0, signal.SIGSTOP)
+    health = browser.execute_async_script(script)
+    cluster.signal_site(0, signal.SIGCONT)
+    assert health == "Waiting for this site's status"
+    wait_until(lambda: not browser.find_elements(By.CSS_SELECTOR, "main.stale"), "the page is current again")
+
+
+def test_program_count_is_unknown_while_the_history_is_incomplete(start_cluster, browser):
+    start_dashboard(start_cluster, browser, 3)
+    wait_until(lambda: get_text(browser, "program-total") == "0", "the page is drawn")
+    browser.execute_script(
+        """const fetchStatus = fetch;
+        window.fetch = async (url) =>
+          Response.json({...await (await fetchStatus(url)).json(), is_history_complete: false});"""
+    )
+    wait_until(browser.find_element(By.ID, "incomplete").is_displayed, "the list is marked as incomplete")
+    assert get_text(browser, "program-total") == "unknown"

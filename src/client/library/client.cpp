@@ -184,7 +184,11 @@ std::vector<std::string> Client::explain_program(std::string_view program_id) {
 }
 
 ClusterHistory Client::get_history(std::chrono::system_clock::time_point since) {
-  return neap::get_history(implementation_->channel, since.time_since_epoch() / std::chrono::milliseconds(1));
+  const auto get_unix_ms = [](std::chrono::system_clock::time_point time) {
+    return time.time_since_epoch() / std::chrono::milliseconds(1);
+  };
+  return neap::get_history(implementation_->channel, get_unix_ms(since),
+                           [&] { return get_unix_ms(std::chrono::system_clock::now()); });
 }
 
 void Client::report_failure(std::string_view name, std::string_view error) {

@@ -2,6 +2,9 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
+const STALE_TIMEOUT_MS = 4000;
+// These would reorder the text that follows a name.
+const LAYOUT_CONTROLS = /[\u2028-\u202e\u2066-\u2069]/g;
 const MAP_ASPECT_RATIO = 2.6;
 const MIN_MAP_COLUMN_COUNT = 8;
 const MAX_EVENT_ROW_COUNT = 500;
@@ -12,7 +15,9 @@ const OUTLOOK_CLASSES = {
   failed: "error", stalled: "error", late: "error", "at risk": "warning", cancelled: "warning", unavailable: "warning",
   "on track": "good", succeeded: "good",
 };
-const EVENT_CLASSES = { site_failed: "error", site_quarantined: "error", program_restarted: "warning" };
+const EVENT_CLASSES = {
+  site_failed: "error", site_quarantined: "error", cluster_recovered: "error", program_restarted: "warning",
+};
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");
@@ -32,6 +37,11 @@ function createShape(tag, attributes, ...children) {
   Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
   shape.append(...children);
   return shape;
+}
+
+function escapeLayoutControls(key, value) {
+  const escapeBytes = (character) => encodeURIComponent(character).replaceAll("%", "\\x").toLowerCase();
+  return typeof value === "string" ? value.replace(LAYOUT_CONTROLS, escapeBytes) : value;
 }
 
 function formatTime(unixMs) {
@@ -96,7 +106,8 @@ function renderTotals(status) {
   renderRatio("site-total", sites.filter((site) => site.state === "active").length, sites.length);
   renderRatio("core-total", status.busy_core_count, status.core_count);
   renderRatio("shard-total", shardCount, status.shard_count, shardCount ? "warning" : "");
-  renderTotal("program-total", running.length, lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
+  const runningText = status.is_history_complete ? running.length : running.length ? `${running.length}+` : "unknown";
+  renderTotal("program-total", runningText, lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
 }
 
 function renderSiteDetail() {
@@ -201,7 +212,8 @@ function describeMargin(program) {
   const [finishMs, qualifier] = program.end_unix_ms ? [program.end_unix_ms, ""]
     : [program.outlook === "late" ? program.earliest_finish_unix_ms : program.latest_finish_unix_ms, "at least "];
   if (!finishMs || !program.deadline_unix_ms || !["late", "on track", "succeeded"].includes(program.outlook)) return "";
-  const margin = formatDuration(Math.abs(program.deadline_unix_ms - finishMs));
+  const marginMs = Math.abs(program.deadline_unix_ms - finishMs);
+  const margin = formatDuration(program.outlook === "late" ? Math.max(marginMs, 1000) : marginMs);
   return `${qualifier}${margin} ${program.outlook === "late" ? "late" : "early"}`;
 }
 
@@ -253,18 +265,25 @@ function renderStatus(status) {
   renderTable("hot-items", ["Item", "Requests/s"], hotItems, "No item is requested repeatedly.");
 }
 
+function markStale() {
+  document.querySelector("main").className = "stale";
+  if (getElement("health").className === "good") renderHealth("warning", "Waiting for this site's status");
+}
+
 async function refreshStatus() {
+  const staleTimer = setTimeout(markStale, STALE_TIMEOUT_MS);
   try {
     // fetch() refuses a URL that is relative to one with credentials.
     const url = new URL("status.json", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
-    renderStatus(await response.json());
+    renderStatus(JSON.parse(await response.text(), escapeLayoutControls));
     document.querySelector("main").className = "";
   } catch (error) {
     renderHealth("error", `No status from this site: ${error.message}`);
-    document.querySelector("main").className = "stale";
+    markStale();
   }
+  clearTimeout(staleTimer);
 }
 
 async function pollStatus() {

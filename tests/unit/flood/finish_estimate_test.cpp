@@ -65,8 +65,11 @@ TEST_P(FinishEstimateTest, BothEndsAreWithinTwentyPercentAfterAQuarterOfTheRunTi
     for (neap::ProgressSample& sample : open.samples) {
       sample.age_ms = static_cast<int64_t>(now.run_time_ns - sample.run_time_ns) / 1'000'000;
     }
-    if (const double elapsed_ms = now.run_time_ns / 1e6; elapsed_ms >= actual_ms / 4) {
-      const neap::FinishEstimate estimate = neap::estimate_finishes({&open, 1}, {}, {1, 1, 1}).front();
+    const neap::FinishEstimate estimate = neap::estimate_finishes({&open, 1}, {}, {1, 1, 1}).front();
+    const double elapsed_ms = now.run_time_ns / 1e6;
+    // The ages of the samples are whole milliseconds.
+    ASSERT_GE(elapsed_ms + estimate.latest_remaining_ms + 1, actual_ms) << "at " << elapsed_ms / actual_ms;
+    if (elapsed_ms >= actual_ms / 4) {
       ASSERT_NEAR((elapsed_ms + estimate.min_remaining_ms) / actual_ms, 1, 0.2) << "at " << elapsed_ms / actual_ms;
       ASSERT_NEAR((elapsed_ms + estimate.max_remaining_ms) / actual_ms, 1, 0.2) << "at " << elapsed_ms / actual_ms;
     }
@@ -127,7 +130,9 @@ TEST_F(FinishEstimateTest, DissimilarForecastsThatAdvanceByEqualRoundsAreWithinT
       }
     }
     for (size_t index = 0; const neap::FinishEstimate& estimate : neap::estimate_finishes(programs, {}, pool)) {
-      if (const double end_ms = actual_ms[index++]; times_ms[round] >= end_ms / 4) {
+      const double end_ms = actual_ms[index++];
+      ASSERT_GE(times_ms[round] + estimate.latest_remaining_ms + 1, end_ms) << "in round " << round;
+      if (times_ms[round] >= end_ms / 4) {
         ASSERT_NEAR((times_ms[round] + estimate.min_remaining_ms) / end_ms, 1, 0.2) << "in round " << round;
         ASSERT_NEAR((times_ms[round] + estimate.max_remaining_ms) / end_ms, 1, 0.2) << "in round " << round;
       }

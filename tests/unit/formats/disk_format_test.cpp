@@ -1,11 +1,13 @@
 #include <gtest/gtest.h>
 
+#include "catalog/event_history.h"
 #include "execution/lineage/lineage_records.h"
 #include "execution/lineage/parked_envelopes.h"
 #include "membership/site_record.h"
 #include "platform/real/lmdb_store.h"
 #include "replication/replica_store.h"
 #include "shard_records.h"
+#include "site/leave_reporter.h"
 
 namespace neap::formats {
 namespace {
@@ -22,6 +24,8 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<SiteRecord>("SiteRecord");
   types.add_decoded_type<ViewReceipt>("ViewReceipt");
   types.add_decoded_type<DiskProvenance>("DiskProvenance");
+  types.add_decoded_type<LeaveReporter::Leave>("SiteLeave");
+  types.add_decoded_type<EventHistory::RecoveryRecord>("EventHistoryRecovery");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_decoded_type<LoggedTask>("LoggedTask");

@@ -94,6 +94,23 @@ TEST(ProgramOutlookTest, ProgramsWithOneDeadlineAdvanceByEqualNumbersOfTheirDecl
   EXPECT_THAT(assess_on_ten_cores(programs), testing::Contains(HasEstimate("many", 120, Outlook::kOnTrack)));
 }
 
+TEST(ProgramOutlookTest, ProgramIsOnTrackOnlyIfAllWithItsDeadlineCanEndInTime) {
+  const auto programs =
+      assess_on_ten_cores({make_running_program("long", 60, 5, 900), make_running_program("short", 60, 5, 100)});
+  EXPECT_THAT(programs, testing::UnorderedElementsAre(HasEstimate("long", 100, Outlook::kLate),
+                                                      HasEstimate("short", 20, Outlook::kAtRisk)));
+}
+
+TEST(ProgramOutlookTest, ProgramWithLittleSlackIsAtRisk) {
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("only", 36, 10, 300)}),
+              testing::ElementsAre(HasEstimate("only", 30, Outlook::kAtRisk)));
+}
+
+TEST(ProgramOutlookTest, LatenessIsRoundedAsOnTheDashboard) {
+  const ProgramInfo program{.state = ProgramInfo::State::kSucceeded, .deadline_unix_ms = 1000, .end_unix_ms = 9200};
+  EXPECT_THAT(format_event({.program = program}), HasSubstr("ended 8s after"));
+}
+
 TEST(ProgramOutlookTest, QueuedProgramsAreExpectedToShareByRoundsToo) {
   std::vector programs{make_running_program("first", 99, 10, 300), make_running_program("few", 999, 0, 100),
                        make_running_program("many", 999, 0, 100)};
@@ -122,11 +139,14 @@ TEST(ProgramOutlookTest, UnstartedProgramIsEstimatedFromPeersOfItsUnitTypeOnly) 
                          .submit_unix_ms = kNowUnixMs,
                          .total_units = 500,
                          .unit_type_id = 7}};
-  EXPECT_EQ(assess_on_ten_cores({first, unstarted}).at(0).expected_finish_unix_ms, 0);
+  const auto has_no_estimate = testing::Contains(testing::Truly([](const ProgramProgress& progress) {
+    return progress.program.name == "unstarted" && progress.expected_finish_unix_ms == 0;
+  }));
+  EXPECT_THAT(assess_on_ten_cores({first, unstarted}), has_no_estimate);
   first.program.unit_type_id = 7;
   EXPECT_THAT(assess_on_ten_cores({first, unstarted}).at(0), HasEstimate("unstarted", 80, Outlook::kLate));
   first.program.unit_type_id = unstarted.program.unit_type_id = 0;
-  EXPECT_EQ(assess_on_ten_cores({first, unstarted}).at(0).expected_finish_unix_ms, 0);
+  EXPECT_THAT(assess_on_ten_cores({first, unstarted}), has_no_estimate);
 }
 
 TEST(ProgramOutlookTest, ProgramBehindALateOneIsStalled) {
@@ -135,6 +155,43 @@ TEST(ProgramOutlookTest, ProgramBehindALateOneIsStalled) {
   const ProgramProgress progress = assess_on_ten_cores({make_running_program("first", 10, 10, 300), unstarted}).at(0);
   EXPECT_EQ(progress.outlook, Outlook::kStalled);
   EXPECT_EQ(progress.note, "waits for first, which is late");
+}
+
+/// Returns the progress of a program that has been silent for 100 s, beside one with an earlier deadline.
+ProgramProgress assess_silent_program(uint64_t used_core_count, int64_t predecessor_age_s,
+                                      std::vector<ClusterEvent> events = {}) {
+  OpenProgram first = make_running_program("first", 500, used_core_count, 300);
+  first.program.submit_unix_ms = kNowUnixMs - 1000 * predecessor_age_s;
+  ClusterStatus status = make_busy_cluster(5);
+  for (size_t index = used_core_count / 2; index < status.sites.size(); ++index) {
+    status.sites[index].counters.clear();
+  }
+  const std::vector<ProgramProgress> programs =
+      assess_programs({std::move(events), {first, make_running_program("silent", 999, 0, 300)}}, status, kNowUnixMs);
+  return programs.at(programs.at(0).program.name == "silent" ? 0 : 1);
+}
+
+TEST(ProgramOutlookTest, SilentProgramIsStalledWhileCoresAreIdle) {
+  EXPECT_EQ(assess_silent_program(10, 200).outlook, Outlook::kQueued);
+  EXPECT_EQ(assess_silent_program(6, 200).outlook, Outlook::kStalled);
+  EXPECT_THAT(assess_silent_program(6, 200).note, HasSubstr("no task has finished"));
+}
+
+TEST(ProgramOutlookTest, StalledProgramStaysStalledWhenAnEarlierDeadlineFillsThePool) {
+  EXPECT_EQ(assess_silent_program(10, 20).outlook, Outlook::kStalled);
+  EXPECT_THAT(assess_silent_program(10, 20).note, HasSubstr("no task has finished"));
+}
+
+TEST(ProgramOutlookTest, TimeBehindAnEndedProgramOrWithoutSitesIsNoStall) {
+  ProgramInfo ended = make_running_program("ended", 400, 10, 0).program;
+  ended.state = ProgramInfo::State::kSucceeded;
+  EXPECT_EQ(assess_silent_program(10, 20, {{.unix_ms = kNowUnixMs - 30'000, .program = ended}}).outlook,
+            Outlook::kQueued);
+  std::vector<ClusterEvent> joins;
+  for (const SiteStatus& site : make_busy_cluster(5).sites) {
+    joins.push_back({ClusterEvent::Kind::kSiteJoined, kNowUnixMs - 30'000, site.address});
+  }
+  EXPECT_EQ(assess_silent_program(10, 20, joins).outlook, Outlook::kQueued);
 }
 
 TEST(ProgramOutlookTest, ProgramWithoutCoresOrWithoutTasksIsStalledAndHasNoEstimate) {
