@@ -13,6 +13,7 @@ from ports import reserve_address
 from test_audit import LONG_RING, faulty_site  # noqa: F401
 from test_dashboard import get_text
 from test_flood import format_generated_terrain, write_scenario, write_shaft_scenario
+from test_third_copy import recover_without_servers, start_pool
 
 
 def start_dashboard(start_cluster, browser, site_count, *site_options):
@@ -207,6 +208,18 @@ def test_readmission_of_an_absent_site_is_listed(cluster, faulty_site):  # noqa:
     cluster.run_neap("readmit", address)
     expected_text = f"{address} was readmitted"
     wait_until(lambda: expected_text in [event["text"] for event in list_events(cluster)], "the readmission is listed")
+
+
+def test_history_reports_a_recovery_that_erased_it(start_cluster):
+    servers, desktops = start_pool(start_cluster, 0)
+    assert {event["kind"] for event in list_events(desktops)} >= {"site_joined"}
+    recover_without_servers(servers, desktops)
+    [text] = wait_until(
+        lambda: [event["text"] for event in list_events(desktops) if event["kind"] == "cluster_recovered"],
+        "the recovery is listed",
+    )
+    assert "recovered" in text and "may be missing" in text
+    assert not any(event["text"].endswith(" joined") for event in list_events(desktops))
 
 
 def test_history_is_bounded(cluster, tmp_path):
