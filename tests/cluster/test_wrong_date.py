@@ -5,8 +5,9 @@ import time
 
 import pytest
 
-from commands import NEAP, get_module_path, run_command
+from commands import NEAP, NEAP_FLOOD, get_module_path, run_command
 from known_bugs import mark_known_bug, verify_promise
+from test_flood import format_generated_terrain, write_scenario
 from test_history import list_events
 from test_schedule import CLOCK_SOURCE
 
@@ -49,3 +50,9 @@ def test_history_lists_a_failure_after_the_date_is_corrected(correct_site, tmp_p
     set_clock_error(tmp_path, 0)
     is_listed = any(event["program_id"] == program_id for event in list_events(correct_site))
     verify_promise(is_listed, "the history omits the failed program")
+
+
+def test_collect_accepts_a_new_forecast_from_a_site_with_a_wrong_date(correct_site, tmp_path):
+    scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(16, 16))
+    correct_site.run_command(NEAP_FLOOD, "run", scenario, "--detach")
+    correct_site.run_command(NEAP_FLOOD, "collect", "--output-dir", tmp_path / "out")
