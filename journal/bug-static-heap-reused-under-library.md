@@ -7,8 +7,8 @@
 **Cause.** The function allocates the streams' buffers, which then came from the static heap. The end of the call undid those
 allocations, while libstdc++ kept the pointers.
 
-**Fix.** The worker replaces the function with one that leaves the streams synchronized. The only other pointers that a module can
-leave in libstdc++ are a stream's buffer and locale, which `StreamState` restores, and those of refused functions.
+**Fix.** The worker replaces the function with one that leaves the streams synchronized. I thought that no other library pointer could remain, and
+was wrong: see bug-wcout-and-iword-outlive-call.md.
 
 **Rejected.** Ordinary heap memory for the initializers of a call: `static auto* table = new Table` would then leak in every call.
 

@@ -3,6 +3,7 @@
 import pytest
 
 from commands import get_module_path
+from known_bugs import mark_known_bug, verify_promise
 from test_race_check import run_local
 
 
@@ -34,7 +35,9 @@ def test_suspended_tasks_that_exceed_the_memory_cap_together_succeed(start_clust
     assert cluster.run_neap("run", get_module_path("worker_reuse"), "--", "scratch_memory", 16).stdout == b"16"
 
 
-@pytest.mark.parametrize("case, suspends", [("stream_settings", 0), ("stream_settings", 1), ("static_table", 0)])
+@pytest.mark.parametrize(
+    "case, suspends", [("stream_settings", 0), ("stream_settings", 1), ("static_table", 0), ("dead_facet", 0)]
+)
 def test_standard_streams_carry_no_state(case, suspends):
     assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"
 
@@ -46,3 +49,9 @@ def test_memory_that_an_initializer_maps_carries_no_state(suspends):
 
 def test_empty_optional_beside_an_array_is_zeroed():
     assert run_local("library_state", ["empty_optional", 20], "--workers", 1).stdout == b"20"
+
+
+@mark_known_bug("wcout-and-iword-outlive-call")
+def test_stream_words_carry_no_state():
+    total = run_local("library_state", ["stream_word", 300], "--workers", 1).stdout
+    verify_promise(total == b"300", f"300 first increments sum to {total}")

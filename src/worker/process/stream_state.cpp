@@ -27,7 +27,8 @@ void StreamState::Settings<Char>::restore_settings() const {
     stream->exceptions(exception_mask & ~state);
   }
   if (stream->getloc() != locale) {
-    stream->imbue(locale);
+    // The call's locale is never destroyed, since it may have a facet on the stack of a function that has returned.
+    static_cast<void>(new std::locale(stream->imbue(locale)));
   }
   stream->tie(tied_stream);
   stream->flags(flags);

@@ -16,6 +16,26 @@ uint64_t change_stream_settings(const CaseTask& task) {
   return has_defaults && std::cout.precision() == 2 && std::clog.bad() ? 1 : 0;
 }
 
+[[gnu::noinline]] void imbue_local_facet() {
+  struct Facet : std::numpunct<char> {
+    Facet() : std::numpunct<char>(1) {}
+  } facet;
+  std::cout.imbue(std::locale(std::locale::classic(), &facet));
+}
+
+[[gnu::noinline]] uint64_t fill_stack_with_ones() {
+  std::array<uint32_t, 1024> words{};
+  words.fill(1);
+  return hide_pointer(words.data())[0];
+}
+
+uint64_t leave_dead_facet(const CaseTask& /*task*/) {
+  imbue_local_facet();
+  return fill_stack_with_ones();  // The facet's reference count is now 1.
+}
+
+uint64_t increment_stream_word(const CaseTask& /*task*/) { return static_cast<uint64_t>(++std::cout.iword(0)); }
+
 uint64_t sum_table_after_printing(const CaseTask& task) {
   [[maybe_unused]] static const bool kWasSynchronized = std::ios::sync_with_stdio(false);
   static const std::vector<uint32_t> kTable(4000, 1);
@@ -67,10 +87,9 @@ uint64_t store_empty_optional(const CaseTask& task) {
 }
 
 const CaseTable kCases = {
-    {"stream_settings", change_stream_settings},
-    {"static_table", sum_table_after_printing},
-    {"mapped_memory", change_mapped_memory},
-    {"empty_optional", store_empty_optional},
+    {"stream_settings", change_stream_settings}, {"dead_facet", leave_dead_facet},
+    {"stream_word", increment_stream_word},      {"static_table", sum_table_after_printing},
+    {"mapped_memory", change_mapped_memory},     {"empty_optional", store_empty_optional},
 };
 
 }  // namespace
