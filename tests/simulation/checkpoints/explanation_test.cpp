@@ -8,8 +8,10 @@ using testing::HasSubstr;
 using testing::Not;
 
 TEST(Explanation, NamesOnlyTheDeadSitesThatHoldStateOfTheProgram) {
-  for (const bool has_state : {false, true}) {
-    CheckpointFixture fixture(CheckpointFixture::make_options(40));
+  uint64_t seed = 1;
+  for (std::vector cases{true, false}; !cases.empty();) {
+    const bool has_state = cases.back();
+    CheckpointFixture fixture(CheckpointFixture::make_options(40, seed));
     fixture.submit_chains({.chain_count = 20, .duration = 2s, .input_count = 0, .last_chain_duration = 200s});
     fixture.run_for(30s);
     const auto shards = fixture.list_used_shards(has_state);
@@ -17,7 +19,11 @@ TEST(Explanation, NamesOnlyTheDeadSitesThatHoldStateOfTheProgram) {
       const auto& configs = fixture.get_view().shards;
       return !configs.at(id).has_holder(configs.at(get_catalog_shard(fixture.program)).primary.site);
     });
-    ASSERT_NE(shard, shards.end());
+    if (shard == shards.end()) {
+      ASSERT_LT(++seed, 5) << "the catalog shard's primary always holds the only suitable shard";
+      continue;
+    }
+    cases.pop_back();
     fixture.cut_power(fixture.find_replicas(*shard));
     const std::string prefix = fmt::format("shard {} ", *shard);
     std::vector<std::string> lines;
