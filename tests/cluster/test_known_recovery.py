@@ -1,1 +1,0 @@
-"""Open bugs of recovery, restore, placement and membership."""
