@@ -1,0 +1,14 @@
+# required-audits-queue-on-one-site
+
+**Found by** `SlowSite.CostsUnderATenthOfTheRunTime`, after the third copies of programs had changed the simulator's random numbers.
+
+**Symptom.** Nine tasks of 2 s with a slow site take 1.196 times as long as without it, against a limit of 1.1. The test also fails on one of four
+other seeds without the third copies.
+
+**Cause.** One site runs three required audits of 2 s in turn while others are idle, since `RequiredAudits::select_auditor` ignores an auditor's queue.
+
+**What failed.** Sending the audit of a retried task to the site after its origin, and not to the shard's backup, changed nothing.
+
+**Status.** Open.
+
+**Test.** `SlowSite.CostsUnderATenthOfTheRunTime`, which fails.
