@@ -142,9 +142,9 @@ void Arbiter::close_dispute() {
       dismiss_wrong_results(context_.membership, site, request.task.module_digest);
     }
   }
-  context_.send_request(
-      catalog::ReportAudit{request.attempt.program, request.attempt.number, dispute_->id, verdict.finding, description},
-      [](const catalog::Reply& /*reply*/) {});
+  context_.send_request(catalog::ReportAudit{request.attempt.program, request.attempt.number, dispute_->id,
+                                             verdict.finding, description, 0, request.origin},
+                        [](const catalog::Reply& /*reply*/) {});
   const AttemptId attempt = request.attempt;
   dispute_.reset();
   context_.platform.reach_fault_point("audit.judged");

@@ -140,6 +140,7 @@ struct ReportAudit {  // -> Done
   AuditFinding finding = AuditFinding::kDisputed;
   std::string description;
   int64_t verdict_timeout_ns = 0;  ///< For kDisputed: the result counts as wrong if no verdict follows in this time.
+  uint64_t origin = 0;             ///< For a verdict: the SiteId of the site whose result the program has used.
 };
 
 /// The reply is not confirmed by a backup, so that it is available during an outage.

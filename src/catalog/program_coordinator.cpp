@@ -120,7 +120,7 @@ void ProgramCoordinator::send_entry_frame() {
   if (verification && !update_site_filter()) {
     return;
   }
-  const SiteFilter filter = verification ? verification->site_filter : SiteFilter();
+  const SiteFilter filter = get_site_filter();
   const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random(), filter);
   if (shard == kNoShard) {
     return;
@@ -133,7 +133,7 @@ void ProgramCoordinator::send_entry_frame() {
   const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
                          choose_directory(context_.platform, view, kind, filter)};
   AttemptEnvelope envelope{get_attempt(), info, std::vector{entry}};
-  if (verification) {
+  if (filter.excludes_sites()) {
     *envelope.site_filter = filter;
   }
   context_.shard.send_message(shard, encode_shard_message(envelope));
@@ -221,7 +221,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
   correct_site_filter(sender, report);
   const size_t participant_count = record_.participants.size();
   const size_t task_site_count = record_.task_sites->size();
-  record_.task_sites->merge(*report.task_sites);
+  add_task_sites(*report.task_sites);
   report.new_peers.push_back(sender);
   for (const ShardId shard : std::exchange(report.new_peers, {})) {
     record_.participants.insert(shard);

@@ -32,6 +32,12 @@ struct ProgramStop {
   std::set<ShardId> stopped_shards;
 };
 
+/// The sites that ran their first task of a program after one of its checkpoints.
+struct LaterSites {
+  uint64_t checkpoint_number = 0;
+  std::set<SiteId> sites;
+};
+
 class ProgramCoordinator final : private CheckpointHost {
  public:
   static constexpr const char* kKeyPrefix = "p";
@@ -63,6 +69,8 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<std::map<uint64_t, int64_t>> dispute_timeouts_ns;
     AppendedField<std::optional<Verification>> verification;
     AppendedField<std::string> late_verdict;  ///< Of an audit against an unverified output, after the program's end.
+    AppendedField<LaterSites> later_sites;
+    AppendedField<std::set<SiteId>> blamed_sites;  ///< The program avoids them, since an audit found them wrong.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -120,7 +128,9 @@ class ProgramCoordinator final : private CheckpointHost {
   AttemptId get_attempt() const override;
   const std::set<ShardId>& get_participants() const override { return record_.participants; }
   uint64_t get_task_count() const override { return progress_.task_count; }
-  bool is_attempt_open() const override { return !record_.pending_outcome && !record_.stop; }
+  bool is_attempt_open() const override {
+    return !record_.pending_outcome && !record_.stop && !is_keeping_checkpoint();
+  }
   /// Returns whether the outcome waits only for ProgramCheckpointer::close_program().
   bool is_closing() const { return record_.stop && record_.participants.empty(); }
   /// As get_status(), but without the other runs of a verified program.
@@ -154,6 +164,15 @@ class ProgramCoordinator final : private CheckpointHost {
   void schedule_dispute_timeout();
   /// As recompute_program(), but a durable program first stops its shards.
   void discard_results(const std::string& reason);
+  void add_task_sites(const std::set<SiteId>& sites);
+  /// Returns the sites with results in the checkpoint, or nullopt if there is none.
+  std::optional<std::set<SiteId>> list_checkpoint_sites() const;
+  /// Returns whether a disputed result may be one that the checkpoint lacks, and that the next one would have.
+  bool is_keeping_checkpoint() const;
+  /// Rolls back if the checkpoint has no result of `site`, and otherwise calls discard_results().
+  void discard_site_results(SiteId site, const std::string& reason);
+  SiteFilter get_site_filter() const;
+  void correct_site_filter(ShardId shard, const AttemptReport& report);
   /// Ends an attempt that has used a quarantined site, and moves one whose filter leaves too few sites.
   void check_task_sites();
 
@@ -162,7 +181,6 @@ class ProgramCoordinator final : private CheckpointHost {
   bool wait_for_sites();
   /// Returns whether it has selected a new filter. An attempt that has yet to start needs one.
   bool update_site_filter();
-  void correct_site_filter(ShardId shard, const AttemptReport& report);
   /// Returns whether the output of the attempt, which has succeeded, may be published. Otherwise it ends the attempt,
   /// or keeps its outcome pending.
   bool verify_output();

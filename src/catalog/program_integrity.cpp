@@ -21,9 +21,13 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
     return;
   }
   const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;
+  const auto checkpoint_sites = list_checkpoint_sites();
+  const bool has_wrong_origin = report.finding == AuditFinding::kWrongResult && report.origin != kNoSite;
+  const bool is_discarded = has_wrong_origin && report.attempt_number < get_attempt().number && checkpoint_sites &&
+                            !checkpoint_sites->contains(report.origin);
   if (has_ended() || is_closing()) {
     if (is_suspect && (record_.stop ? record_.stop->phase : record_.status.phase) == ProgramPhase::kSucceeded &&
-        !get_status().verification->is_confirmed) {
+        !(*record_.verification && *(*record_.verification)->is_confirmed)) {
       context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(report.program),
                                      report.description);
       record_.log.add_line("an audit after the program's end shows that its output may be wrong: " +
@@ -34,7 +38,10 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   } else if (report.finding == AuditFinding::kImpureModule ||
              (report.finding == AuditFinding::kUndecided && ++undecided_count_ >= kMaxUndecidedCount)) {
     decide_outcome(ProgramPhase::kFailed, report.description);
-  } else if (is_suspect) {
+  } else if (has_wrong_origin && !is_discarded) {
+    record_.dispute_timeouts_ns->erase(report.dispute_id);
+    discard_site_results(report.origin, report.description);
+  } else if (is_suspect && !is_discarded) {
     discard_results(report.description);
   } else {
     if (report.finding == AuditFinding::kDisputed) {
@@ -68,17 +75,83 @@ void ProgramCoordinator::discard_results(const std::string& reason) {
   }
 }
 
+void ProgramCoordinator::add_task_sites(const std::set<SiteId>& sites) {
+  const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
+  LaterSites& later = *record_.later_sites;
+  for (const SiteId site : sites) {
+    // A shard reports its sites before its cut, so the checkpoint has no result of a site that is new here.
+    if (record_.task_sites->insert(site).second && checkpoint) {
+      if (later.checkpoint_number != checkpoint->number) {
+        later = {checkpoint->number};
+      }
+      later.sites.insert(site);
+    }
+  }
+}
+
+std::optional<std::set<SiteId>> ProgramCoordinator::list_checkpoint_sites() const {
+  const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
+  if (!checkpoint) {
+    return std::nullopt;
+  }
+  std::set<SiteId> sites = *record_.task_sites;
+  if (record_.later_sites->checkpoint_number == checkpoint->number) {
+    std::erase_if(sites, [this](SiteId site) { return record_.later_sites->sites.contains(site); });
+  }
+  return sites;
+}
+
+bool ProgramCoordinator::is_keeping_checkpoint() const {
+  return !record_.dispute_timeouts_ns->empty() &&
+         list_checkpoint_sites().value_or(*record_.task_sites) != *record_.task_sites;
+}
+
+void ProgramCoordinator::discard_site_results(SiteId site, const std::string& reason) {
+  const std::optional<std::set<SiteId>> sites = list_checkpoint_sites();
+  const bool keeps_checkpoint =
+      sites && !sites->contains(site) && find_quarantined_site(context_.membership.get_view(), *sites) == kNoSite;
+  // Otherwise its further wrong results lead to its quarantine, and cost the program little.
+  if (keeps_checkpoint || *record_.verification) {
+    record_.blamed_sites->insert(site);
+  }
+  if (keeps_checkpoint) {
+    *record_.task_sites = *sites;
+    roll_back_program(reason);
+    context_.platform.reach_fault_point("rollback.checkpoint_kept");
+  } else {
+    discard_results(reason);
+  }
+}
+
+SiteFilter ProgramCoordinator::get_site_filter() const {
+  SiteFilter filter = *record_.verification ? (*record_.verification)->site_filter : SiteFilter();
+  if (!record_.blamed_sites->empty()) {
+    bar_sites(context_.membership.get_view(), *record_.blamed_sites, filter);
+  }
+  return filter;
+}
+
+void ProgramCoordinator::correct_site_filter(ShardId shard, const AttemptReport& report) {
+  // A shard that has yet to receive the attempt's first message reports 0.
+  if (SiteFilter filter = get_site_filter();
+      *report.site_filter_hash != 0 && *report.site_filter_hash != filter.compute_hash()) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptFilter{get_attempt(), std::move(filter)}));
+  }
+}
+
 void ProgramCoordinator::check_task_sites() {
   if (record_.participants.empty() || record_.stop) {
     return;
   }
   const View& view = context_.membership.get_view();
   if (const SiteId site = find_quarantined_site(view, *record_.task_sites); site != kNoSite) {
-    discard_results(fmt::format("it used results of {}, which is quarantined", describe_site(view, site)));
+    discard_site_results(site, fmt::format("it used results of {}, which is quarantined", describe_site(view, site)));
   } else if (*record_.verification && !record_.pending_outcome && update_site_filter()) {
     save_record();
     probe_participants();  // Their reports show that they have the previous filter.
     context_.platform.reach_fault_point("attempt.filter_changed");
+  } else if (!record_.blamed_sites->empty()) {
+    probe_participants();  // Whether it can avoid these sites depends on the view.
   }
 }
 

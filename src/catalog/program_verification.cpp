@@ -43,7 +43,8 @@ bool ProgramCoordinator::update_site_filter() {
   const View& view = context_.membership.get_view();
   verification.forget_quarantined_runs(view);
   // Programs start in different halves of the pool, so that several of them fill it.
-  const auto selection = verification.select_filter(view, *record_.task_sites, record_.status.program.high % 2 == 0);
+  const auto selection = verification.select_filter(view, *record_.task_sites, *record_.blamed_sites,
+                                                    record_.status.program.high % 2 == 0);
   const size_t site_count =
       record_.participants.empty() ? 0 : list_working_sites(view, verification.site_filter).size();
   const bool is_due = selection && !(selection->wastes_run && site_count > 0) &&
@@ -57,13 +58,6 @@ bool ProgramCoordinator::update_site_filter() {
   site_wait_timer_.cancel();
   site_wait_end_time_.reset();
   return is_due;
-}
-
-void ProgramCoordinator::correct_site_filter(ShardId shard, const AttemptReport& report) {
-  if (const auto& verification = *record_.verification;
-      verification && *report.site_filter_hash != verification->site_filter.compute_hash()) {
-    context_.shard.send_message(shard, encode_shard_message(AttemptFilter{get_attempt(), verification->site_filter}));
-  }
 }
 
 bool ProgramCoordinator::verify_output() {

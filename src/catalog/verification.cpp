@@ -30,17 +30,6 @@ Pairing pair_runs(const std::vector<Run>& runs) {
   return pairing;
 }
 
-/// Returns false, and leaves `filter` unchanged, if no working site would remain.
-bool bar_sites(const View& view, const std::set<SiteId>& sites, SiteFilter& filter) {
-  SiteFilter narrower = filter;
-  narrower.barred_sites.insert(sites.begin(), sites.end());
-  if (list_working_sites(view, narrower).empty()) {
-    return false;
-  }
-  filter = std::move(narrower);
-  return true;
-}
-
 /// Narrows `filter` to the smaller half of `sites`, which ascend, so that the next run can do without one of three
 /// sites. A range of ids also divides the sites that join later, even if `sites` has only one.
 SiteFilter halve_filter(SiteFilter filter, const std::vector<SiteId>& sites, bool prefers_high_ids) {
@@ -78,10 +67,14 @@ void Verification::forget_quarantined_runs(const View& view) {
 }
 
 std::optional<Verification::Selection> Verification::select_filter(const View& view, const std::set<SiteId>& used_sites,
+                                                                   const std::set<SiteId>& blamed_sites,
                                                                    bool prefers_high_ids) const {
   const Pairing pairing = pair_runs(runs);
   const bool has_open_pair = pairing.is_completed_by(used_sites);
-  SiteFilter filter;
+  SiteFilter filter{.barred_sites = blamed_sites};
+  if (list_working_sites(view, filter).size() < 2) {
+    filter = {};
+  }
   const bool completes_pair = has_open_pair && bar_sites(view, pairing.open_run->sites, filter);
   if (!pairing.paired_runs.empty()) {
     bar_sites(view, pairing.paired_runs[pairing.paired_runs.size() / 2 - 1]->sites, filter);
@@ -121,6 +114,16 @@ bool Verification::is_last_run(const View& view, const std::set<SiteId>& used_si
 }
 
 size_t Verification::count_pairs() const { return pair_runs(runs).paired_runs.size() / 2; }
+
+bool bar_sites(const View& view, const std::set<SiteId>& sites, SiteFilter& filter) {
+  SiteFilter narrower = filter;
+  narrower.barred_sites.insert(sites.begin(), sites.end());
+  if (list_working_sites(view, narrower).empty()) {
+    return false;
+  }
+  filter = std::move(narrower);
+  return true;
+}
 
 bool lacks_second_site(const View& view, const std::set<SiteId>& sites) {
   const std::vector<SiteId> working_sites = list_working_sites(view);

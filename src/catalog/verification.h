@@ -40,8 +40,9 @@ struct Verification {
 
   void forget_quarantined_runs(const View& view);
   /// Returns the best filter for a run that has had `used_sites` so far, or nullopt if the pool is too small.
+  /// It avoids `blamed_sites` if two others work.
   std::optional<Selection> select_filter(const View& view, const std::set<SiteId>& used_sites,
-                                         bool prefers_high_ids) const;
+                                         const std::set<SiteId>& blamed_sites, bool prefers_high_ids) const;
   /// Returns whether an earlier run on other sites has the output of `run`.
   bool confirms_run(const Run& run) const;
   /// Returns whether the output of `run` may be published if no run on other sites is possible.
@@ -58,6 +59,8 @@ struct Verification {
   AppendedField<Totals> totals;
 };
 
+/// Returns false, and leaves `filter` unchanged, if no working site would remain.
+bool bar_sites(const View& view, const std::set<SiteId>& sites, SiteFilter& filter);
 /// Returns whether the working sites permit no run beside one on `sites`, and no new pair of runs.
 bool lacks_second_site(const View& view, const std::set<SiteId>& sites);
 

@@ -75,11 +75,25 @@ bool RetryingExecutor::has_capacity() const {
 
 void RetryingExecutor::submit_task(Task task) {
   schedule_poll();
-  if (may_run_locally_ && get_worker_count() > 0) {
+  if (may_run_locally_ && get_worker_count() > 0 &&
+      (!source_->is_replayed_task(task.id) || ForwardingExecutor::has_capacity())) {
     ForwardingExecutor::submit_task(std::move(task));
   } else {
     start_round(add_retry(task.id, /*has_local_run=*/false));  // A replay, which cannot move like a frame.
   }
+}
+
+void RetryingExecutor::handle_capacity_change() {
+  // The workers of the other sites may all have long tasks too.
+  for (Retry& retry : std::views::values(retries_)) {
+    if (retry.runs.empty() && retry.failures.is_empty() && !retry.pending_request && may_run_locally_ &&
+        get_worker_count() > 0 && ForwardingExecutor::has_capacity()) {
+      set_offered_sites(retry, {});
+      retry.runs[get_local_site()] = {};
+      ForwardingExecutor::submit_task(retry.description.inputs.task);
+    }
+  }
+  listener_->handle_capacity_change();
 }
 
 void RetryingExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {

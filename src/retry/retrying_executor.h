@@ -62,7 +62,7 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
   bool take_back_task(TaskId task) override;
-  void handle_capacity_change() override { listener_->handle_capacity_change(); }
+  void handle_capacity_change() override;
 
   SiteId get_local_site() const { return membership_.get_local_process().site; }
   Retry* find_retry(TaskId task);

@@ -14,6 +14,8 @@ class TaskSource {
   virtual std::vector<TaskId> list_running_tasks() const = 0;
   /// `task` is running.
   virtual TaskDescription describe_task(TaskId task) const = 0;
+  /// Returns whether the running `task` is part of a replay, which no other site can steal.
+  virtual bool is_replayed_task(TaskId task) const = 0;
   /// Precedes a result of `task` that another site has computed.
   virtual void set_result_site(TaskId task, SiteId site) = 0;
   /// Returns about the longest recent run time of `microthread` on this site, or 0 if it has not run here.

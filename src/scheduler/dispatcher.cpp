@@ -22,7 +22,9 @@ constexpr Duration kMinBackfillTime = 2ms;
 /// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
 constexpr double kMaxBackfillThreadCount = 2;
 constexpr uint32_t kBackfillReplayDivisor = 2;
-/// A site with no workers has other sites run at most this many of its replayed tasks at once.
+/// A replay that has found no free worker for this long runs on other sites, although its inputs must then travel.
+constexpr Duration kMaxReplayWait = 2s;
+/// A site with no free workers has other sites run at most this many of its replayed tasks at once.
 constexpr size_t kMaxRemoteReplayedTasks = 8;
 
 }  // namespace
@@ -144,6 +146,16 @@ void Dispatcher::request_dispatch() {
   }
 }
 
+bool Dispatcher::update_replay_wait() {
+  if (replays_.empty() || executor_.has_capacity()) {
+    is_replay_waiting_ = false;
+    replay_wait_timer_.cancel();
+  } else if (!std::exchange(is_replay_waiting_, true)) {
+    replay_wait_timer_.start(kMaxReplayWait, [this] { dispatch_tasks(); });
+  }
+  return is_replay_waiting_ && !replay_wait_timer_.is_pending();
+}
+
 void Dispatcher::dispatch_tasks() {
   for (FrameRunner* runner : runners_) {
     runner->confirm_speculations();
@@ -152,7 +164,7 @@ void Dispatcher::dispatch_tasks() {
   for (FrameRunner* runner : runners_) {
     runner->start_frees();
   }
-  if (!is_stopped_ && executor_.get_worker_count() == 0) {
+  if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
     for (AttemptReplay* replay : replays_) {
       while (replayed_tasks_.size() < kMaxRemoteReplayedTasks && replay->submit_next_task()) {
       }
@@ -183,6 +195,7 @@ void Dispatcher::dispatch_tasks() {
       }
     }
   }
+  update_replay_wait();
   for (FrameRunner* runner : runners_) {
     if (!is_stopped_) {
       runner->submit_interrupting_task();

@@ -63,6 +63,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
 
   std::vector<TaskId> list_running_tasks() const override;
   TaskDescription describe_task(TaskId task) const override;
+  bool is_replayed_task(TaskId task) const override { return replayed_tasks_.contains(task); }
   void set_result_site(TaskId task, SiteId site) override;
   Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
   bool has_ready_frames() const override;
@@ -87,6 +88,8 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   uint8_t compute_priority(const FrameRunner& runner) const;
   /// Returns the number of the site's running tasks from which `runner` starts no further one.
   size_t compute_task_limit(const FrameRunner& runner) const;
+  /// Returns whether replays have found no free worker for a long time.
+  bool update_replay_wait();
   void dispatch_tasks();
   void retain_program(const ProgramUid& program);
   void release_program(const ProgramUid& program);
@@ -113,6 +116,8 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   IdleAccount idle_account_{platform_};
   TaskMonitor task_monitor_{platform_.loop, executor_, runners_, running_tasks_, [this] { request_dispatch(); }};
   Timer dispatch_timer_;
+  bool is_replay_waiting_ = false;
+  Timer replay_wait_timer_{platform_.loop};
   Timer throttle_timer_{platform_.loop};
 };
 

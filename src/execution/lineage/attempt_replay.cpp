@@ -77,7 +77,9 @@ Task AttemptReplay::make_task(TaskId id) const {
 TaskDescription AttemptReplay::describe_task(TaskId task) const {
   const Run& run = runs_.at(task);
   const auto answers = std::span(run.task.requested_items).first(run.request_count);
-  return link_.describe_task({make_task(task), {answers.begin(), answers.end()}});
+  TaskDescription description = link_.describe_task({make_task(task), {answers.begin(), answers.end()}});
+  description.site_filter = {};  // The checksum verifies the result of any site.
+  return description;
 }
 
 void AttemptReplay::handle_access_request(TaskId task, const abi::Access& access) {

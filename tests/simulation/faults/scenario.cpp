@@ -129,6 +129,7 @@ class Scenario {
       : random_(seed),
         has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork)),
         has_transactions_(is_in_range(seed, SeedRange::kTransactions)),
+        has_verified_programs_(is_in_range(seed, SeedRange::kVerification)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
@@ -214,11 +215,35 @@ class Scenario {
     }
   }
 
+  bool has_only_graceful_faults() const {
+    return !has_cut_power_ && !injector_.is_shard_loss_permitted() &&
+           std::ranges::all_of(std::views::keys(report_.counters), [](std::string_view name) {
+             return !name.starts_with("fault.") || name.find("leave") != std::string_view::npos ||
+                    name == "fault.joins" || name.ends_with("_workers");
+           });
+  }
+
+  void start_verified_program() {
+    ProgramCase program = generator_.draw_verified_program();
+    std::get<catalog::CreateProgram>(program.submission.front()).is_verification_optional = true;
+    program.check_result = [this, check_output = program.check_result](const ProgramResult& result) -> std::string {
+      if (result.status.phase != catalog::ProgramPhase::kSucceeded) {
+        return "success";
+      }
+      const bool has_restarted = result.status.checkpoint->rollback_count > 0 && has_only_graceful_faults();
+      return has_restarted ? "no rollback, since no site crashed or was cut off" : check_output(result);
+    };
+    programs_.start_program(std::move(program));
+  }
+
   void run_episodes() {
     is_injecting_ = true;
     for (size_t episode = random_.draw_count(1, 5); episode > 0; --episode) {
       for (size_t count = random_.draw_value({1, 1, 2}); count > 0; --count) {
         programs_.start_program(generator_.draw_program());
+      }
+      if (has_verified_programs_) {
+        start_verified_program();
       }
       for (size_t count = random_.draw_count(1, 3); count > 0; --count) {
         items_.add_operations(5);
@@ -364,6 +389,7 @@ class Scenario {
   RandomSource random_;
   bool has_bulk_work_;
   bool has_transactions_;
+  bool has_verified_programs_;
   bool is_progress_promised_;
   bool is_injecting_ = false;
   bool has_cut_power_ = false;  ///< After the faults, for the check of the loss bound.

@@ -10,6 +10,7 @@ enum class SeedRange : uint8_t {
   kGeneral = 0,
   kBulkWork = 1,      ///< See bulk_work_check.h.
   kTransactions = 2,  ///< Tasks conflict on named and private items.
+  kVerification = 7,  ///< Each episode has a program with optional verification, like a forecast.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

@@ -65,6 +65,37 @@ TEST_P(BrokenSite, DoesNotBlockAReplay) {
   EXPECT_GE(fixture.count_fault_point("retry.completed"), fixture.count_fault_point("lineage.task_replayed"));
 }
 
+TEST(LongTask, DoesNotBlockTheReplayOfAnotherProgram) {
+  const Submission ring = make_ring(1000);
+  const std::string expected_output = RetryFixture::compute_expected_output(ring);
+  uint64_t blocked_replay_count = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    RetryFixture fixture(3, 2ms, seed);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    std::optional<size_t> busy_index;
+    const ProgramUid long_program = fixture.client.submit_program(RetryFixture::make_program("phases", 1, 1));
+    fixture.select_fault = [&](size_t index, const Task& task) {
+      const bool is_long = task.program == long_program && task.microthread != abi::kEntryMicrothread;
+      busy_index = is_long ? busy_index.value_or(index) : busy_index;
+      return WorkerFault{.slowdown = is_long ? 1e7 : 1};
+    };
+    ASSERT_TRUE(simulator.run_until([&] { return busy_index.has_value(); }, 10s));
+    fixture.last_program = fixture.client.submit_program(ring);
+    simulator.run_for(1s);
+    const auto derived_bytes = fixture.read_counter(&EngineCounters::derived_bytes);
+    const size_t primary_index = std::ranges::max_element(derived_bytes) - derived_bytes.begin();
+    fixture.cluster.restart_site(primary_index);
+    ASSERT_TRUE(simulator.run_until([&] { return fixture.count_fault_point("lineage.replay_finished") > 0; }, 1min))
+        << seed;
+    blocked_replay_count += fixture.count_fault_point("retry.completed") > 0 ? 1 : 0;
+    fixture.client.wait_for_program(fixture.last_program, 10min);
+    ASSERT_TRUE(get_program(fixture.client, fixture.last_program).has_ended()) << seed;
+    EXPECT_EQ(fixture.finish_program(), expected_output);
+    EXPECT_FALSE(get_program(fixture.client, long_program).has_ended());
+  }
+  EXPECT_GT(blocked_replay_count, 0);
+}
+
 TEST_P(BrokenSite, FailsNoVerifiedProgram) {
   Submission submission = RetryFixture::make_program("phases", 8, 5);
   submission.is_verified = true;

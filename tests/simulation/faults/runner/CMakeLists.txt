@@ -13,6 +13,7 @@ add_test(NAME FaultSimulation.BulkWorkSeeds COMMAND simulate_faults --first-seed
 foreach(first_seed 2000000000 2000000250)
   add_test(NAME FaultSimulation.TransactionSeedsFrom${first_seed} COMMAND simulate_faults --first-seed ${first_seed} --seed-count 250)
 endforeach()
+add_test(NAME FaultSimulation.VerificationSeeds COMMAND simulate_faults --first-seed 7000000000 --seed-count 250)
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)
