@@ -83,7 +83,11 @@ std::optional<Verification::Selection> Verification::select_filter(const View& v
     return Selection{filter};
   }
   const size_t working_count = list_working_sites(view).size();
-  if (working_count < (allows_unconfirmed_run(runs.empty() ? Run() : runs.front()) ? 1 : 2)) {
+  // A site that fails every task is suspended ever longer. Runs without it bring the program to its limit of runs.
+  const bool has_suspended_site = std::ranges::any_of(std::views::keys(*view.suspensions), [&view](SiteId site) {
+    return view.is_site_live(site) && !is_quarantined(view, site);
+  });
+  if (working_count < (has_suspended_site || allows_unconfirmed_run(runs.empty() ? Run() : runs.front()) ? 1 : 2)) {
     return std::nullopt;
   }
   // The other half may be able to run all tasks itself.

@@ -122,6 +122,13 @@ TEST_P(VerifiedProgram, EndsIfOneOfTwoSitesCannotRunATask) {
   }
 }
 
+TEST_P(VerifiedProgram, FailsIfTheWorkersOfItsSecondSiteStayBroken) {
+  VerifiedFixture fixture(2, GetParam());
+  fixture.break_site(GetParam() % 2, {WorkerFault::Kind::kKill});
+  fixture.cluster.get_simulator().run_for(10min);
+  EXPECT_THAT(fixture.get_info().error, HasSubstr("runs had sites in common"));
+}
+
 TEST_P(VerifiedProgram, RunsOnceOnASingleSiteIfVerificationIsOptional) {
   VerifiedFixture(1, GetParam(), true).expect_success(1, false);
 }
