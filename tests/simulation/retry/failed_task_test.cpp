@@ -73,12 +73,14 @@ TEST(LongTask, DoesNotBlockTheReplayOfAnotherProgram) {
     RetryFixture fixture(3, 2ms, seed);
     Simulator& simulator = fixture.cluster.get_simulator();
     std::optional<size_t> busy_index;
-    const ProgramUid long_program = fixture.client.submit_program(RetryFixture::make_program("phases", 1, 1));
+    std::optional<ProgramUid> first_program;
     fixture.select_fault = [&](size_t index, const Task& task) {
-      const bool is_long = task.program == long_program && task.microthread != abi::kEntryMicrothread;
+      first_program = first_program.value_or(task.program);
+      const bool is_long = task.program == first_program && task.microthread != abi::kEntryMicrothread;
       busy_index = is_long ? busy_index.value_or(index) : busy_index;
       return WorkerFault{.slowdown = is_long ? 1e7 : 1};
     };
+    const ProgramUid long_program = fixture.client.submit_program(RetryFixture::make_program("phases", 1, 1));
     ASSERT_TRUE(simulator.run_until([&] { return busy_index.has_value(); }, 10s));
     fixture.last_program = fixture.client.submit_program(ring);
     simulator.run_for(1s);
