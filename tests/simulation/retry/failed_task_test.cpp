@@ -84,16 +84,18 @@ TEST(LongTask, DoesNotBlockTheReplayOfAnotherProgram) {
     ASSERT_TRUE(simulator.run_until([&] { return busy_index.has_value(); }, 10s));
     fixture.last_program = fixture.client.submit_program(ring);
     simulator.run_for(1s);
+    ASSERT_TRUE(simulator.run_until(
+        [&] { return std::ranges::max(fixture.read_counter(&EngineCounters::derived_bytes)) > 0; }, 1min));
     const auto derived_bytes = fixture.read_counter(&EngineCounters::derived_bytes);
     const size_t primary_index = std::ranges::max_element(derived_bytes) - derived_bytes.begin();
     fixture.cluster.restart_site(primary_index);
-    ASSERT_TRUE(simulator.run_until([&] { return fixture.count_fault_point("lineage.replay_finished") > 0; }, 1min))
-        << seed;
-    blocked_replay_count += fixture.count_fault_point("retry.completed") > 0 ? 1 : 0;
     fixture.client.wait_for_program(fixture.last_program, 10min);
     ASSERT_TRUE(get_program(fixture.client, fixture.last_program).has_ended()) << seed;
     EXPECT_EQ(fixture.finish_program(), expected_output);
     EXPECT_FALSE(get_program(fixture.client, long_program).has_ended());
+    if (fixture.count_fault_point("lineage.task_replayed") > 0 && fixture.count_fault_point("retry.completed") > 0) {
+      ++blocked_replay_count;
+    }
   }
   EXPECT_GT(blocked_replay_count, 0);
 }

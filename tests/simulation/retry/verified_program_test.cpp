@@ -1,4 +1,6 @@
 // Verified programs in pools whose sites come, go, or cannot run every task.
+#include <gtest/gtest-spi.h>
+
 #include "catalog/verification.h"
 #include "retry_fixture.h"
 
@@ -98,6 +100,19 @@ TEST_P(VerifiedProgram, KeepsItsRunIfItsOnlySiteIsSlow) {
   VerifiedFixture fixture(3, GetParam());
   fixture.break_site(fixture.observe_attempt(1).at(0), {.slowdown = 10});
   fixture.expect_success(2);
+}
+
+// Expected to fail: journal/bug-verified-forecast-stays-on-throttled-site.md.
+TEST(KnownBug, VerifiedRunLeavesAThrottledSite) {
+  VerifiedFixture fixture(3, 1, true, 400);
+  const size_t throttled_index = fixture.observe_attempt(1).at(0);
+  // The mean slowdown is 11, but most tasks run at full speed.
+  fixture.select_fault = [throttled_index](size_t index, const Task& task) {
+    return WorkerFault{.slowdown = index == throttled_index && task.frame.low % 10 == 0 ? 100.0 : 1.0};
+  };
+  fixture.cluster.get_simulator().run_for(10min);  // Two healthy sites need 320 s.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fixture.get_info().has_ended()), "has_ended");
+  EXPECT_EQ(fixture.get_info().attempt_number, 1);
 }
 
 TEST_P(VerifiedProgram, EndsIfOneOfTwoSitesCannotRunATask) {
