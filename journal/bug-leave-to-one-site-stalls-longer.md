@@ -11,7 +11,7 @@ site also receives backups and the inputs of audits.
 and seeds 5 to 12, 0.4.0 exceeds the limit three times (up to 1.14 s), and the new rounds once (0.81 s). The test's one sample had met it.
 No fix was tried, because it is a matter of speed.
 
-**Test.** None shows it reliably. `MemberStall.ALeaveCostsOneTransferOfTheLeaversTiles` is unchanged. Its one sample was 1.23 s, and became
-0.67 s after unrelated changes to the runtime, so any change of timing can make it fail again.
+**Test.** `MemberStall.ALeaveCostsOneTransferOfTheLeaversTiles`, with the same seed and limit, is expected to fail. Its one sample was 1.23,
+0.67 and then 1.04 s after unrelated changes, so any change of timing can make it pass again.
 
 **Status.** Open.

@@ -47,6 +47,11 @@ An independent test of the audits then had a two-stage program publish 2 wrong v
 had passed its audit, and so exempted the site's long tasks with values. The exemption is gone.
 `RequiredAudit.ALongTaskWithoutValuesDoesNotVouchForOneWithValues` fails with it.
 
+That has a cost. `OverdueTask.OfMinutesIsLegalAndSeldomRepeated` now waits for the audit of its last task, and its limit rose from 50 to 55
+minutes. `Sharing.ADeadlineTakesOverAFullPool` took 8.2 to 8.5 s against 8, until short audits became urgent at once at the termination probe.
+`Sharing.ASlowLinkDoesNotHoldBackAStencil` passes or fails by chance: with other slow hosts, 3 of 6 runs passed with the exemption, 3 of 6
+without it, and 4 of 8 with no required audits.
+
 A lead was ruled out: an auditor that is short of memory drops queued required audits, but the shard repeats them and keeps waiting.
 
 ## Not covered

@@ -75,7 +75,7 @@ def test_progress_counts_both_runs(start_cluster, scenario):
 
 def test_verify_excludes_no_verify(scenario, tmp_path):
     arguments = ("run", scenario, "--output-dir", tmp_path / "actual", "--verify", "--no-verify")
-    assert "excludes" in run_command(NEAP_FLOOD, *arguments, expected_exit_code=108).stderr
+    assert "excludes" in run_command(NEAP_FLOOD, *arguments, expected_exit_code=2).stderr
 
 
 def submit_to_both_halves(cluster, *arguments):

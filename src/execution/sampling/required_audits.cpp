@@ -39,6 +39,8 @@ uint32_t compute_effect_bits(const TaskResult& result) {
   return bits;
 }
 
+bool is_long(const RepeatableTask& task) { return Duration(task.run_time_ns) > kMinRetryDelay; }
+
 /// Returns how long an auditor of the origin's speed needs, with a margin.
 Duration compute_reply_time(const RepeatableTask& task) {
   return kMinRetryDelay + Duration(task.run_time_ns) +
@@ -129,7 +131,9 @@ void RequiredAudits::handle_empty_shard() {
 void RequiredAudits::expedite_audits() {
   for (auto& [id, audit] : audits_) {
     if (!std::exchange(audit.is_expedited, true)) {
-      schedule_urgent_request(id, audit.requests.empty() ? Duration() : compute_reply_time(audit.record.task));
+      // An auditor may be running a long task already. Repeating a short one costs less than waiting for it.
+      const bool may_be_running = !audit.requests.empty() && is_long(audit.record.task);
+      schedule_urgent_request(id, may_be_running ? compute_reply_time(audit.record.task) : Duration());
     }
   }
 }

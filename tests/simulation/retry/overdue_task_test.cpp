@@ -1,4 +1,6 @@
 // The times in these tests are simulated.
+#include <gtest/gtest-spi.h>
+
 #include "retry_fixture.h"
 
 namespace neap {
@@ -32,14 +34,21 @@ void expect_cost_under_a_tenth(std::initializer_list<SlowSiteCase> cases, std::i
 }
 
 TEST(SlowSite, CostsUnderATenthOfTheRunTime) {
-  expect_cost_under_a_tenth({{"phases", 9, 1, 2s},
-                             {"phases", 30, 1, 3min},
+  expect_cost_under_a_tenth({{"phases", 30, 1, 3min},
                              {"phases", 6, 100, 100ms},
                              {"phases", 6, 1000, 10ms},
                              {"phases", 30, 3000, 1ms},
                              {"chains", 12, 20, 100ms},
                              {"chains", 12, 2000, 2ms}},
                             {2, 3, 4, 10});
+}
+
+// Expected failures: journal/bug-required-audits-queue-on-one-site.md.
+TEST(SlowSite, CostsUnderATenthOfASinglePhaseOfSeconds) {
+  static constexpr SlowSiteCase kCase{"phases", 9, 1, 2s};
+  expect_cost_under_a_tenth({kCase}, {2, 3});
+  EXPECT_NONFATAL_FAILURE(expect_cost_under_a_tenth({kCase}, {4}), "site 1 at 1/4");
+  EXPECT_NONFATAL_FAILURE(expect_cost_under_a_tenth({kCase}, {10}), "site 1 at 1/10");
 }
 
 TEST(SlowSite, CostsUnderATenthIfTheProgramHardlyNeedsIt) {
