@@ -21,3 +21,4 @@ the slow site's speed. Moving its tasks to the other site would turn a late answ
 **Found by the narrower rule.** In seed 415 at b5eece3, one of three sites was quarantined and another killed every worker. That site
 was suspended ever longer, and the verified program waited for it. Its runs now go on without a suspended site after the usual wait,
 so it reaches its limit of runs and fails with the cause. Test: `VerifiedProgram.FailsIfTheWorkersOfItsSecondSiteStayBroken`.
+Seed 2138 then showed that these waits add up, so a program no longer waits for a site that is suspended for longer than the wait.

@@ -20,6 +20,18 @@ bool has_interrupted_site(const View& view) {
   });
 }
 
+/// Returns whether some sites with workers do not work, and all of these are suspended for at least `min_period`.
+bool has_only_long_suspensions(const View& view, Duration min_period) {
+  std::vector<bool> is_long;
+  for (const auto& [site, info] : view.sites) {
+    if (info.worker_count > 0 && !is_quarantined(view, site) && !is_working_site(view, site)) {
+      const std::optional<Suspension> suspension = find_suspension(view, site);
+      is_long.push_back(suspension && std::chrono::seconds(suspension->period_s) >= min_period);
+    }
+  }
+  return !is_long.empty() && std::ranges::count(is_long, false) == 0;
+}
+
 }  // namespace
 
 bool ProgramCoordinator::wait_for_sites() {
@@ -49,7 +61,9 @@ bool ProgramCoordinator::update_site_filter() {
       record_.participants.empty() ? 0 : list_working_sites(view, verification.site_filter).size();
   const bool is_due = selection && !(selection->wastes_run && site_count > 0) &&
                       list_working_sites(view, selection->filter).size() > kMaxSiteCountRatio * site_count;
-  if (is_due && selection->wastes_run && wait_for_sites()) {
+  // A site whose suspensions outlast the wait has failed repeatedly, and is not worth waiting for.
+  if (is_due && selection->wastes_run &&
+      !has_only_long_suspensions(view, context_.platform.limits->max_progress_loss) && wait_for_sites()) {
     return false;
   }
   if (is_due) {
