@@ -49,7 +49,7 @@ add_defect_test(unsynced_acknowledgement two_holders)
 add_defect_test(ignored_candidate two_holders)
 add_defect_test(released_loan two_holders)
 add_defect_test(unmarked_incomplete_backup !store_.has_missing_values)
-add_defect_test(trusted_old_disk client_reply)
+add_defect_test(trusted_old_disk client_reply --first-seed 1300)  # About one seed in 500 shows it.
 add_defect_test(skipped_invalidation program_result)
 add_defect_test(skipped_named_invalidation linearizability)
 add_defect_test(retained_ownership one_owner)
