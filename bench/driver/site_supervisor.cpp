@@ -159,7 +159,8 @@ void SiteSupervisor::start_site(uint32_t site, bool is_newcomer) {
   try {
     started.process = launcher_.start_site(site, index);
     if (const WorkerFault fault = get_worker_fault(launcher_.get_options(), site); fault != WorkerFault::kNone) {
-      started.fault_injector = std::jthread(inject_worker_fault, started.process->get_pid(), fault);
+      started.fault_injector =
+          std::jthread(inject_worker_fault, started.process->get_pid(), launcher_.get_counter_file(site, index), fault);
     }
   } catch (const std::system_error& error) {
     started.history.exit_s = started.history.start_s;

@@ -30,7 +30,12 @@ WorkerFault get_worker_fault(const Options& options, uint32_t site) {
   return WorkerFault::kNone;
 }
 
-void inject_worker_fault(const std::stop_token& stop_token, pid_t daemon, WorkerFault fault) {
+void inject_worker_fault(const std::stop_token& stop_token, pid_t daemon, const std::filesystem::path& counter_file,
+                         WorkerFault fault) {
+  // Before it creates this file, the daemon runs a worker to check the installation, and would not start without it.
+  while (!stop_token.stop_requested() && !std::filesystem::exists(counter_file)) {
+    sleep_for_s(kPeriodS / 100);
+  }
   while (!stop_token.stop_requested()) {
     const double end_s = get_time_s() + kPeriodS * (1 - kSlowSiteSpeed);
     const std::vector<pid_t> workers = list_child_processes()[daemon];

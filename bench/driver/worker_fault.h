@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <stop_token>
 
 #include "driver/options.h"
@@ -18,6 +19,7 @@ inline constexpr double kSlowSiteSpeed = 0.1;
 WorkerFault get_worker_fault(const Options& options, uint32_t site);
 
 /// Signals the children of `daemon` until a stop is requested.
-void inject_worker_fault(const std::stop_token& stop_token, pid_t daemon, WorkerFault fault);
+void inject_worker_fault(const std::stop_token& stop_token, pid_t daemon, const std::filesystem::path& counter_file,
+                         WorkerFault fault);
 
 }  // namespace neap::bench
