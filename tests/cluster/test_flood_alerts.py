@@ -9,6 +9,7 @@ from commands import NEAP_FLOOD, finish_command, wait_until
 from test_flood import format_generated_terrain, write_scenario
 from test_flood_publication import write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts
+from test_recovery import kill_both_replicas, recover_cluster
 
 
 def list_failed_names(cluster):
@@ -57,3 +58,11 @@ def test_interrupt_ends_a_run_whose_cluster_is_unreachable(start_cluster, tmp_pa
         cluster.kill_site(index)
     process.send_signal(signal.SIGTERM)
     assert finish_command(process, expected_exit_code=None).returncode in (1, 4)
+
+
+def test_detach_works_after_a_recovery_that_lost_a_catalog_shard(start_cluster, tmp_path):
+    cluster = start_cluster(5)
+    kill_both_replicas(cluster)
+    assert recover_cluster(cluster)["lost_catalog_shard_count"] > 0
+    # With this many names, some have their outcome in a lost shard.
+    detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, f"river{index}") for index in range(60)))

@@ -59,6 +59,10 @@ std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std
   return outcome && outcome->start_time == attempt->start_time ? outcome : attempt;
 }
 
+void validate_attempt_name(neap::Client& client, const std::string& name) {
+  read_record(client, std::string(kItemPrefix) + name);
+}
+
 bool delete_attempt_record(neap::Client& client, const std::string& name) {
   client.delete_item(std::string(kOutcomePrefix) + name);
   return client.delete_item(std::string(kItemPrefix) + name);

@@ -28,6 +28,8 @@ void write_attempt_record(neap::Client& client, const std::string& name, const A
 /// Adds the outcome. It has no effect if another attempt has replaced the record.
 void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
 std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name);
+/// Throws if `name` cannot have a record. It does not read the last outcome, which a recovery may have lost.
+void validate_attempt_name(neap::Client& client, const std::string& name);
 /// Returns whether there was one.
 bool delete_attempt_record(neap::Client& client, const std::string& name);
 std::vector<std::string> list_attempted_names(neap::Client& client);

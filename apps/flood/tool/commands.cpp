@@ -283,7 +283,7 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const P
     return Json{{"program_id", program_id}, {"warnings", scenario.warnings}};
   };
   const auto record_failure = [&](BatchJob& job) {
-    job.prepare = [&, name = job.name] { read_attempt_record(client, name); };  // It throws for an invalid name.
+    job.prepare = [&, name = job.name] { validate_attempt_name(client, name); };
     job.on_failure = [&, name = job.name](const std::string& error) {
       update_attempt_record(client, name, {.start_time = attempt.start_time, .error = error});
       client.report_failure(std::string(kDetachedPrefix) + name, error);
