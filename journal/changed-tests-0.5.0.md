@@ -40,7 +40,7 @@
 | Test | Change |
 |---|---|
 | `MemberStall.ALeaveCostsOneTransfer...`, one case of `SlowSite.CostsUnderATenth...`, `HotItems.UpdatesAndCommutativeWritesFill...` | Expected failures now, with the same seeds and limits |
-| `InjectedDefect.trusted_old_disk` | Searches from seed 1300, since no earlier seed shows the defect any more |
+| `InjectedDefect.trusted_old_disk`, `forgotten_outcome` | Search from seeds 1300 and 1600, since the search from 0 took over six minutes |
 | `Explanation.NamesOnlyTheDeadSites...` | Repeats its setup if the placement lacks the shard that it needs |
 | `test_verify_excludes_no_verify` | Expects exit code 2 |
 | faults/stored_records.cpp, monitor_test | Allow the recovery marker; select a program by name |
