@@ -13,3 +13,6 @@ Sending every long audit to its origin's successor made 8 cases fail instead of 
 **Status.** Open.
 
 **Test.** That case is now `SlowSite.CostsUnderATenthOfASinglePhaseOfSeconds`, with the same seed and limit, and two expected failures.
+
+**On real sites.** At 768fd30, one run of an independent check took 10.1 s on three sites and 12.0 s with a slow fourth, which breaks the same
+bound. It was not repeated, and its cause was not traced.

@@ -1,0 +1,10 @@
+# What the fixes since 0.3.0 cost
+
+`bench/baseline.py --seed 31 --sites 24 --cells 4000000` on one host of 32 cores, with the two commits run alternately. All outputs were correct.
+
+| Candidate | Makespan at 7f9a980 (s) | Makespan of the candidate (s) | Ratio of the medians |
+|---|---|---|---|
+| f83d5df without verification | 30.68, 31.40, 30.75 | 33.59, 34.96, 35.11 | 1.14 |
+| f83d5df with verification | 33.14, 31.74, 32.29 | 69.96, 69.47, 72.89 | 2.17 |
+
+Without verification, the daemons' median CPU time rose from 50.8 to 73.2 s. The cost of each fix was not isolated.
