@@ -22,7 +22,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 4;
+constexpr uint32_t kReleasedVersion = 5;
 
 void add_framing_samples(Samples& samples) {
   add_enumerators<Port>(samples);
