@@ -3,7 +3,6 @@
 import pytest
 
 from commands import get_module_path
-from known_bugs import mark_known_bug, verify_promise
 from test_race_check import run_local
 
 
@@ -36,7 +35,17 @@ def test_suspended_tasks_that_exceed_the_memory_cap_together_succeed(start_clust
 
 
 @pytest.mark.parametrize(
-    "case, suspends", [("stream_settings", 0), ("stream_settings", 1), ("static_table", 0), ("dead_facet", 0)]
+    "case, suspends",
+    [
+        ("stream_settings", 0),
+        ("stream_settings", 1),
+        ("static_table", 0),
+        ("dead_facet", 0),
+        ("stream_word", 0),
+        ("stream_word", 1),
+        ("wide_table", 0),
+        ("word_table", 0),
+    ],
 )
 def test_standard_streams_carry_no_state(case, suspends):
     assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"
@@ -49,9 +58,3 @@ def test_memory_that_an_initializer_maps_carries_no_state(suspends):
 
 def test_empty_optional_beside_an_array_is_zeroed():
     assert run_local("library_state", ["empty_optional", 20], "--workers", 1).stdout == b"20"
-
-
-@mark_known_bug("wcout-and-iword-outlive-call")
-def test_stream_words_carry_no_state():
-    total = run_local("library_state", ["stream_word", 300], "--workers", 1).stdout
-    verify_promise(total == b"300", f"300 first increments sum to {total}")

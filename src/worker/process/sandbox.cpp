@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cwchar>
 #include <fstream>
 
 #include "worker/process/fault_handler.h"
@@ -27,6 +28,10 @@ void configure_c_library() {
   // fstat and ioctl calls.
   static std::array<char, BUFSIZ> output_buffer;
   std::setvbuf(stdout, output_buffer.data(), _IOLBF, output_buffer.size());
+  // Otherwise the first call that prints would decide the orientation for all calls, and allocate the wide buffer.
+  for (FILE* stream : {stdin, stdout, stderr}) {
+    std::fwide(stream, -1);
+  }
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGTTOU, SIG_IGN);
   // The kernel's random bytes for the process, which glibc has already copied.

@@ -1,49 +1,46 @@
 #include "worker/process/stream_state.h"
 
 #include <algorithm>
+#include <atomic>
+#include <cstring>
 
 namespace neap {
+namespace {
+
+/// libstdc++ reserves the first four words.
+constinit std::atomic<int> next_word_index = 4;
+
+}  // namespace
 
 template <class Char>
-StreamState::Settings<Char>::Settings(std::basic_ostream<Char>& source)
+StreamState::Settings<Char>::Settings(std::basic_ios<Char>& source)
     : stream(&source),
-      buffer(source.rdbuf()),
-      tied_stream(source.tie()),
       locale(source.getloc()),
-      flags(source.flags()),
-      precision(source.precision()),
-      width(source.width()),
-      fill(source.fill()),
-      exception_mask(source.exceptions()),
-      state(source.rdstate()) {}
+      buffer_locale(source.rdbuf() != nullptr ? source.rdbuf()->getloc() : locale) {
+  std::memcpy(bytes.data(), static_cast<void*>(stream), bytes.size());
+}
 
 template <class Char>
 void StreamState::Settings<Char>::restore_settings() const {
-  if (stream->rdbuf() != buffer || stream->rdstate() != state || stream->exceptions() != exception_mask) {
-    stream->exceptions(std::ios::goodbit);
-    stream->rdbuf(buffer);
-    stream->clear(state);
-    // A bit in both would throw here.
-    stream->exceptions(exception_mask & ~state);
+  // The call's locales are never destroyed, since they may have a facet on the stack of a function that has returned.
+  if (std::memcmp(static_cast<void*>(stream), bytes.data(), bytes.size()) != 0) {
+    std::memcpy(static_cast<void*>(stream), bytes.data(), bytes.size());
+    static_cast<void>(new std::locale(locale));  // Counts the reference that the stream now holds.
   }
-  if (stream->getloc() != locale) {
-    // The call's locale is never destroyed, since it may have a facet on the stack of a function that has returned.
-    static_cast<void>(new std::locale(stream->imbue(locale)));
+  if (auto* buffer = stream->rdbuf(); buffer != nullptr && buffer->getloc() != buffer_locale) {
+    static_cast<void>(new std::locale(buffer->pubimbue(buffer_locale)));
   }
-  stream->tie(tied_stream);
-  stream->flags(flags);
-  stream->precision(precision);
-  stream->width(width);
-  stream->fill(fill);
 }
 
 StreamState::StreamState()
-    : narrow_streams_{Settings(std::cout), Settings(std::cerr), Settings(std::clog)},
-      wide_streams_{Settings(std::wcout), Settings(std::wcerr), Settings(std::wclog)} {}
+    : narrow_streams_{Settings(std::cin), Settings(std::cout), Settings(std::cerr), Settings(std::clog)},
+      wide_streams_{Settings(std::wcin), Settings(std::wcout), Settings(std::wcerr), Settings(std::wclog)},
+      next_word_index_(next_word_index) {}
 
 void StreamState::restore_settings() const {
   std::ranges::for_each(narrow_streams_, &Settings<char>::restore_settings);
   std::ranges::for_each(wide_streams_, &Settings<wchar_t>::restore_settings);
+  next_word_index.store(next_word_index_, std::memory_order_relaxed);
 }
 
 }  // namespace neap
@@ -51,3 +48,6 @@ void StreamState::restore_settings() const {
 /// Replaces the function of libstdc++, which would give the streams buffers in memory that the end of the call undoes.
 /// Streams that stay synchronized print the same text.
 bool std::ios_base::sync_with_stdio(bool /*is_synchronized*/) { return true; }  // NOLINT
+
+/// Replaces the function of libstdc++, whose counter cannot be restored.
+int std::ios_base::xalloc() noexcept { return neap::next_word_index++; }  // NOLINT

@@ -1,4 +1,4 @@
-// The settings of the standard output streams. They are variables of libstdc++, so TrackedMemory does not undo them.
+// The settings of the standard streams. They are variables of libstdc++, so TrackedMemory does not undo them.
 #pragma once
 
 #include <array>
@@ -14,26 +14,22 @@ class StreamState {
   void restore_settings() const;
 
  private:
+  /// The bytes of a stream's std::basic_ios, since its interface cannot list the words and callbacks.
   template <class Char>
   struct Settings {
-    explicit Settings(std::basic_ostream<Char>& source);
+    explicit Settings(std::basic_ios<Char>& source);
 
     void restore_settings() const;
 
-    std::basic_ostream<Char>* stream;
-    std::basic_streambuf<Char>* buffer;
-    std::basic_ostream<Char>* tied_stream;
-    std::locale locale;
-    std::ios::fmtflags flags;
-    std::streamsize precision;
-    std::streamsize width;
-    Char fill;
-    std::ios::iostate exception_mask;
-    std::ios::iostate state;
+    std::basic_ios<Char>* stream;
+    std::array<std::byte, sizeof(std::basic_ios<Char>)> bytes;
+    std::locale locale;  ///< Keeps the locale in `bytes` alive.
+    std::locale buffer_locale;
   };
 
-  std::array<Settings<char>, 3> narrow_streams_;
-  std::array<Settings<wchar_t>, 3> wide_streams_;
+  std::array<Settings<char>, 4> narrow_streams_;
+  std::array<Settings<wchar_t>, 4> wide_streams_;
+  int next_word_index_;
 };
 
 }  // namespace neap

@@ -34,7 +34,27 @@ uint64_t leave_dead_facet(const CaseTask& /*task*/) {
   return fill_stack_with_ones();  // The facet's reference count is now 1.
 }
 
-uint64_t increment_stream_word(const CaseTask& /*task*/) { return static_cast<uint64_t>(++std::cout.iword(0)); }
+const int kWordIndex = std::ios::xalloc();
+
+uint64_t increment_stream_word(const CaseTask& task) {
+  const int index = std::ios::xalloc();
+  const bool is_initial = index == kWordIndex + 1 && std::cout.iword(index)++ == 0 && std::cout.iword(40)++ == 0;
+  task.suspend_if_enabled();
+  return is_initial && std::cout.iword(index) == 1 && std::cout.iword(40) == 1 ? 1 : 0;
+}
+
+/// A table that is allocated after the first use of a stream, both in initializers, survives the next use.
+template <void (*use_stream)()>
+uint64_t sum_table_after_first_use(const CaseTask& /*task*/) {
+  [[maybe_unused]] static const bool kIsUsed = (use_stream(), true);
+  static const std::vector<uint32_t> kTable(4000, 1);
+  use_stream();
+  return std::accumulate(kTable.begin(), kTable.end(), uint64_t{0}) == kTable.size() ? 1 : 0;
+}
+
+void print_wide_line() { std::wcout << L"a line of wide characters\n" << std::flush; }
+
+void set_allocated_word() { std::cout.iword(40) = 7; }
 
 uint64_t sum_table_after_printing(const CaseTask& task) {
   [[maybe_unused]] static const bool kWasSynchronized = std::ios::sync_with_stdio(false);
@@ -87,9 +107,14 @@ uint64_t store_empty_optional(const CaseTask& task) {
 }
 
 const CaseTable kCases = {
-    {"stream_settings", change_stream_settings}, {"dead_facet", leave_dead_facet},
-    {"stream_word", increment_stream_word},      {"static_table", sum_table_after_printing},
-    {"mapped_memory", change_mapped_memory},     {"empty_optional", store_empty_optional},
+    {"stream_settings", change_stream_settings},
+    {"dead_facet", leave_dead_facet},
+    {"stream_word", increment_stream_word},
+    {"static_table", sum_table_after_printing},
+    {"mapped_memory", change_mapped_memory},
+    {"empty_optional", store_empty_optional},
+    {"wide_table", sum_table_after_first_use<print_wide_line>},
+    {"word_table", sum_table_after_first_use<set_allocated_word>},
 };
 
 }  // namespace
