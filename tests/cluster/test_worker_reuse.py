@@ -58,3 +58,8 @@ def test_memory_that_an_initializer_maps_carries_no_state(suspends):
 
 def test_empty_optional_beside_an_array_is_zeroed():
     assert run_local("library_state", ["empty_optional", 20], "--workers", 1).stdout == b"20"
+
+
+def test_releasing_a_reserved_arena_commits_no_memory(start_cluster):
+    cluster = start_cluster(2, "--workers", 1, "--worker-memory", "128M")
+    assert cluster.run_neap("run", get_module_path("library_state"), "--", "arena", 8).stdout == b"8"

@@ -6,107 +6,15 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <functional>
+#include <memory>
 #include <variant>
 
-#include "neap/detail/value_traits.h"
+#include "neap/detail/field_inspection.h"
 
 namespace neap {
 inline namespace sdk {
 namespace internal {
-
-/// Returns whether T is a std::optional or std::variant, or has one among fields that a structured binding names.
-template <class T>
-consteval bool has_alternatives();
-
-template <class T>
-consteval bool is_unnamed_struct() {
-  const std::string_view name = __PRETTY_FUNCTION__;
-  return name.find("unnamed struct") != name.npos || name.find("anonymous struct") != name.npos;
-}
-
-/// Initializes only a field that has alternatives.
-struct FieldWithAlternatives {
-  template <class T>
-    requires(has_alternatives<T>())
-  operator T() const {
-    __builtin_trap();
-  }
-};
-
-/// Initializes only a part of `Aggregate` that can make a structured binding ill-formed.
-template <class Aggregate>
-struct UnbindableField {
-  template <class T>
-    requires(std::is_base_of_v<T, Aggregate> || std::is_union_v<T> || is_unnamed_struct<T>())
-  operator T() const {
-    __builtin_trap();
-  }
-};
-
-#define NEAP_TRY_INITIALIZERS(count, ...)             \
-  if constexpr (kEmptyCount == count) {               \
-    return requires { T{__VA_ARGS__, Probes()...}; }; \
-  }
-
-/// Returns whether `kEmptyCount` empty lists, followed by `Probes`, initialize the aggregate T. Unlike a probe, an
-/// empty list initializes a whole built-in array. No pack expands to such lists.
-template <class T, size_t kEmptyCount, class... Probes>
-consteval bool accepts_initializers() {
-  NEAP_TRY_INITIALIZERS(1, {})
-  NEAP_TRY_INITIALIZERS(2, {}, {})
-  NEAP_TRY_INITIALIZERS(3, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(4, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(5, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(6, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(7, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(8, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(9, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(10, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(11, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(12, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(13, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(14, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(15, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(16, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(17, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(18, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(19, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  NEAP_TRY_INITIALIZERS(20, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {})
-  return kEmptyCount == 0 && requires { T{Probes()...}; };
-}
-
-#undef NEAP_TRY_INITIALIZERS
-
-/// Returns the number of leading fields of T that an empty list initializes, up to kMaxFieldCount.
-template <class T, size_t kCount = 0>
-consteval size_t count_defaultable_fields() {
-  if constexpr (accepts_initializers<T, kCount + 1>()) {
-    return count_defaultable_fields<T, kCount + 1>();
-  } else {
-    return kCount;
-  }
-}
-
-/// Returns whether T has exactly the fields `kIndexes`, a structured binding can name them, and one has alternatives.
-template <class T, size_t... kIndexes>
-consteval bool has_fields_with_alternatives(std::index_sequence<kIndexes...> /*indexes*/) {
-  return !accepts_initializers<T, sizeof...(kIndexes), detail::AnyField>() &&
-         !(accepts_initializers<T, kIndexes, UnbindableField<T>>() || ...) &&
-         (accepts_initializers<T, kIndexes, FieldWithAlternatives>() || ...);
-}
-
-template <class T>
-consteval bool has_alternatives() {
-  if constexpr (kIsArray<T>) {
-    return has_alternatives<typename T::value_type>();
-  } else if constexpr (std::is_array_v<T>) {
-    return has_alternatives<std::remove_extent_t<T>>();
-  } else if constexpr (Struct<T> && !requires { std::tuple_size<T>::value; }) {
-    return has_fields_with_alternatives<T>(std::make_index_sequence<count_defaultable_fields<T>()>());
-  } else {
-    return kIsInstance<T, std::optional> || kIsInstance<T, std::variant>;
-  }
-}
 
 /// A constant expression only if every byte of T belongs to a field, and T has no pointer or union.
 template <class T>
@@ -136,8 +44,23 @@ consteval bool may_have_padding() {
   }
 }
 
-#if !__has_builtin(__builtin_clear_padding)
-/// Finds the bytes of an object that belong to its fields, as the print function of Clang's __builtin_dump_struct.
+#if __has_builtin(__builtin_clear_padding)
+/// The code of clear_gaps() grows with the size of its type, so a larger one is split into its fields if possible.
+inline constexpr size_t kMaxUnrolledBytes = 16 << 10;
+
+/// Outside a union, GCC 12 clears an array of over 64 bytes in a loop, and then zeroes fields instead of the later
+/// padding. Optimizing the unrolled stores would take minutes for a large T.
+template <class T>
+[[gnu::optimize("O0")]] void clear_gaps(void* object) {
+  union Unrolled {
+    T value;
+  };
+  __builtin_clear_padding(static_cast<Unrolled*>(object));
+}
+#endif
+
+/// Finds the bytes of an object that belong to its fields. With Clang, it is the print function of
+/// __builtin_dump_struct.
 class FieldMask {
  public:
   template <class T>
@@ -170,24 +93,63 @@ class FieldMask {
  private:
   template <class Field>
   void add_field(const Field& field) {
-    if constexpr (std::is_array_v<Field>) {
+    const size_t offset = reinterpret_cast<uintptr_t>(std::addressof(field)) - reinterpret_cast<uintptr_t>(object_);
+    if (offset >= mask_.size()) {
+      has_bit_field_ = true;  // `field` is a temporary copy.
+    } else if constexpr (std::is_array_v<Field> || kIsArray<Field>) {
       for (const auto& element : field) {
         add_field(element);
       }
     } else if constexpr (std::is_class_v<Field> || std::is_union_v<Field>) {
-      __builtin_dump_struct(std::addressof(field), *this);
+      add_class(field, offset);
     } else {
-      constexpr size_t kValueBytes = std::is_same_v<Field, long double> ? 10 : sizeof(Field);
-      const auto offset = reinterpret_cast<intptr_t>(std::addressof(field)) - reinterpret_cast<intptr_t>(object_);
-      std::fill_n(mask_.begin() + offset, kValueBytes, std::byte{0xff});
+      std::fill_n(mask_.data() + offset, std::is_same_v<Field, long double> ? 10 : sizeof(Field), std::byte{0xff});
     }
+  }
+
+  template <class Field>
+  void add_class(const Field& field, [[maybe_unused]] size_t offset) {
+#if __has_builtin(__builtin_clear_padding)
+    if constexpr (sizeof(Field) > kMaxUnrolledBytes && inspect_fields<Field>().count > 0) {
+      detail::apply_to_counted_fields<inspect_fields<Field>().count>(
+          field, [this](const auto&... fields) { (add_field(fields), ...); });
+    } else {
+      struct alignas(Field) Bytes : std::array<std::byte, sizeof(Field)> {};
+      const auto bytes = std::make_unique<Bytes>();
+      bytes->fill(std::byte{0xff});
+      clear_gaps<Field>(bytes.get());
+      // Another field can be in this one's tail padding.
+      std::ranges::transform(*bytes, std::span(mask_).subspan(offset), mask_.data() + offset, std::bit_or());
+    }
+#else
+    __builtin_dump_struct(std::addressof(field), *this);
+#endif
   }
 
   const void* object_;
   std::vector<std::byte> mask_;
   bool has_bit_field_ = false;
 };
+
+template <class T>
+void clear_all_gaps(std::span<T> elements) {
+#if __has_builtin(__builtin_clear_padding)
+  if constexpr (sizeof(T) <= kMaxUnrolledBytes) {
+    for (T& element : elements) {
+      clear_gaps<T>(std::addressof(element));
+    }
+    return;
+  }
 #endif
+  if (!elements.empty()) {
+    const FieldMask mask(elements.front());
+    for (T& element : elements) {
+      for (size_t offset = 0; offset < sizeof(T); ++offset) {
+        reinterpret_cast<std::byte*>(std::addressof(element))[offset] &= mask.get_byte(offset);
+      }
+    }
+  }
+}
 
 template <class T>
 void clear_padding(std::span<T> elements);
@@ -220,7 +182,7 @@ void clear_unused_storage(const T& constant_value) {
         clear_unused_storage(element);
       }
     } else {
-      detail::apply_to_counted_fields<count_defaultable_fields<T>()>(
+      detail::apply_to_counted_fields<inspect_fields<T>().count>(
           value, [](const auto&... fields) { (clear_unused_storage(fields), ...); });
     }
   }
@@ -229,22 +191,8 @@ void clear_unused_storage(const T& constant_value) {
 template <class T>
 void clear_padding(std::span<T> elements) {
   if constexpr (may_have_padding<T>()) {
-    if (elements.empty()) {
-      return;
-    }
-#if __has_builtin(__builtin_clear_padding)
-    const auto clear_gaps = [](T* element) { __builtin_clear_padding(element); };
-#else
-    const auto clear_gaps = [mask = FieldMask(elements.front())](T* element) {
-      for (size_t offset = 0; offset < sizeof(T); ++offset) {
-        reinterpret_cast<std::byte*>(element)[offset] &= mask.get_byte(offset);
-      }
-    };
-#endif
-    for (T& element : elements) {
-      clear_gaps(std::addressof(element));
-      clear_unused_storage(element);
-    }
+    clear_all_gaps(elements);
+    std::ranges::for_each(elements, clear_unused_storage<T>);
   }
 }
 

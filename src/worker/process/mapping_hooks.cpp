@@ -16,10 +16,23 @@
 namespace neap {
 namespace {
 
-/// Whether a module asks to change a mapping that TrackedMemory controls.
+/// Whether a module asks to change a mapping that TrackedMemory controls. The kernel refuses an unaligned `address`.
 bool is_static_mapping(const void* address) {
-  return running_call.is_in_module &&
+  return running_call.is_in_module && reinterpret_cast<uintptr_t>(address) % kPageBytes == 0 &&
          contains_address(ModuleState::get_instance()->get_static_heap().get_bytes(), address);
+}
+
+/// Copies `size` bytes of `source`, or zeros if it is null, to the pages at `destination`. A page that already has its
+/// contents is not written, so that memory that is only reserved stays so.
+void* assign_pages(void* destination, const void* source, size_t size) {
+  for (size_t offset = 0; offset < size; offset += kPageBytes) {
+    void* page = static_cast<std::byte*>(destination) + offset;
+    const void* contents = source != nullptr ? static_cast<const std::byte*>(source) + offset : kZeroPage.data();
+    if (std::memcmp(page, contents, kPageBytes) != 0) {
+      std::memcpy(page, contents, kPageBytes);
+    }
+  }
+  return destination;
 }
 
 }  // namespace
@@ -31,7 +44,7 @@ extern "C" {
 void* mmap(void* address, size_t size, int protection, int flags, int descriptor, off_t offset) noexcept {
   const bool is_plain_memory = size > 0 && (protection & PROT_EXEC) == 0 && (flags & MAP_ANONYMOUS) != 0;
   if (is_plain_memory && (flags & MAP_FIXED) != 0 && neap::is_static_mapping(address)) {
-    return std::memset(address, 0, size);
+    return neap::assign_pages(address, nullptr, size);
   }
   if (is_plain_memory && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && neap::running_call.is_in_module &&
       neap::ModuleState::get_instance()->is_loading_module()) {
@@ -68,7 +81,7 @@ int madvise(void* address, size_t size, int advice) noexcept {
     return ::syscall(SYS_madvise, address, size, advice);
   }
   if (advice == MADV_DONTNEED) {
-    std::memset(address, 0, size);
+    neap::assign_pages(address, nullptr, size);
   }
   return 0;
 }
@@ -89,7 +102,7 @@ void* mremap(void* address, size_t old_size, size_t new_size, int flags, ...) no
     return MAP_FAILED;
   }
   void* copy = mmap(nullptr, new_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  return copy == MAP_FAILED ? copy : std::memcpy(copy, address, old_size);
+  return copy == MAP_FAILED ? copy : neap::assign_pages(copy, address, old_size);
 }
 }
 // NOLINTEND

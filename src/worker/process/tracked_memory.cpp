@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "base/assert.h"
@@ -17,7 +16,6 @@ namespace {
 constexpr size_t kMaxUnchangedComparisonCount = 128;
 /// Each adds two mappings. The default of vm.max_map_count is 65,530.
 constexpr size_t kMaxIsolatedRangeCount = 16'000;
-constexpr std::array<std::byte, kPageBytes> kZeroPage{};
 
 std::byte* get_page_start(std::byte* address) { return address - reinterpret_cast<uintptr_t>(address) % kPageBytes; }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -9,6 +10,7 @@
 namespace neap {
 
 inline constexpr size_t kPageBytes = 4096;
+inline constexpr std::array<std::byte, kPageBytes> kZeroPage{};
 
 /// Memory whose changes from a baseline can be found and undone.
 ///

@@ -84,6 +84,17 @@ uint64_t change_mapped_memory(const CaseTask& task) {
   return is_initial && is_kept && hide_pointer(kMappedCounters)[0] == 0 ? 1 : 0;
 }
 
+constexpr size_t kArenaBytes = size_t{512} << 20U;
+void* const kArena =
+    ::mmap(nullptr, kArenaBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+
+uint64_t release_arena(const CaseTask& /*task*/) {
+  auto* const bytes = static_cast<uint8_t*>(kArena);
+  bytes[kArenaBytes - 1] = 1;
+  ::madvise(kArena, kArenaBytes, MADV_DONTNEED);
+  return hide_pointer(bytes)[kArenaBytes - 1] == 0 ? 1 : 0;
+}
+
 struct Sample {
   std::optional<uint64_t> value;
   uint64_t counts[2];  // NOLINT(modernize-avoid-c-arrays)
@@ -107,6 +118,7 @@ uint64_t store_empty_optional(const CaseTask& task) {
 }
 
 const CaseTable kCases = {
+    {"arena", release_arena},
     {"stream_settings", change_stream_settings},
     {"dead_facet", leave_dead_facet},
     {"stream_word", increment_stream_word},

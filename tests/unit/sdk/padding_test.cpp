@@ -65,6 +65,26 @@ struct WithDefaultInitializer {
   NoDefault field{'a'};
   char last;
 };
+struct WithRequiredField {
+  std::optional<char> flag;
+  NoDefault field;
+  char last;
+};
+struct WithRequiredArray {
+  NoDefault fields[2];
+  std::optional<char> flag;
+};
+struct WithUnnamedType {
+  struct {
+    char row;
+  } position;
+  std::optional<char> flag;
+};
+template <size_t kCellCount>
+struct Column {
+  std::array<Cell, kCellCount> cells;
+  bool is_active;
+};
 struct Point {
   float x;
   float y[2];
@@ -131,6 +151,26 @@ TEST(SdkPadding, ClearsOptionalsBesideAndInsideBuiltInArrays) {
   EXPECT_EQ(count_cleared_bytes<OptionalsBesideArrays>(reset_optionals),
             count_cleared_bytes<OptionalsBesideArrays>() + 2);
   EXPECT_EQ(count_cleared_bytes<WithDefaultInitializer>(), 0);
+}
+
+TEST(SdkPadding, ClearsOptionalsBesideFieldsWithNoDefaultOrTypeName) {
+  EXPECT_EQ(count_cleared_bytes<WithRequiredField>([](auto& element) { element.flag.reset(); }), 1);
+  EXPECT_EQ(count_cleared_bytes<WithUnnamedType>([](auto& element) { element.flag.reset(); }), 1);
+  EXPECT_EQ(count_cleared_bytes<WithRequiredArray>(), 0);
+}
+
+template <size_t kCellCount>
+void expect_intact_depths() {
+  Column<kCellCount> column{};
+  column.cells.fill({2.1, true});
+  internal::clear_padding(std::span(&column, 1));
+  EXPECT_EQ(std::ranges::count(column.cells, 2.1, &Cell::depth), kCellCount);
+  EXPECT_EQ(count_cleared_bytes<Column<kCellCount>>(), 7 * (kCellCount + 1));
+}
+
+TEST(SdkPadding, KeepsTheFieldsOfALongArrayBeforeFurtherPadding) {
+  expect_intact_depths<5>();
+  expect_intact_depths<50'000>();
 }
 
 }  // namespace
