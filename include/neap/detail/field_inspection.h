@@ -143,10 +143,10 @@ consteval FieldList inspect_later_fields(std::index_sequence<kBefore...> /*befor
 /// For a T that has a field with no default. It must have no built-in array.
 template <class T, size_t kCount = detail::kMaxFieldCount + 1>
 consteval FieldList inspect_required_fields() {
-  constexpr auto accepts_count = []<size_t... kIndexes>(std::index_sequence<kIndexes...> /*indexes*/) {
+  constexpr auto kAcceptsCount = []<size_t... kIndexes>(std::index_sequence<kIndexes...> /*indexes*/) {
     return requires { T{AnyFieldAt<kIndexes>()...}; };
   };
-  if constexpr (kCount > 0 && !accepts_count(std::make_index_sequence<kCount>())) {
+  if constexpr (kCount > 0 && !kAcceptsCount(std::make_index_sequence<kCount>())) {
     return inspect_required_fields<T, kCount - 1>();
   } else if constexpr (kCount == 0 || kCount > detail::kMaxFieldCount) {
     return {};

@@ -96,7 +96,9 @@ class FieldMask {
     const size_t offset = reinterpret_cast<uintptr_t>(std::addressof(field)) - reinterpret_cast<uintptr_t>(object_);
     if (offset >= mask_.size()) {
       has_bit_field_ = true;  // `field` is a temporary copy.
-    } else if constexpr (std::is_array_v<Field> || kIsArray<Field>) {
+      return;
+    }
+    if constexpr (std::is_array_v<Field> || kIsArray<Field>) {
       for (const auto& element : field) {
         add_field(element);
       }
