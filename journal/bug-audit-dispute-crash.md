@@ -9,4 +9,4 @@
 **Fix.** Two other fixes remove both causes: a task holds each body once (bug-retry-sends-item-for-each-range.md), and messages
 are fragmented (bug-oversized-reply-aborts-site.md). The original case passes.
 
-**Test.** Those of the two fixes. No test has a dispute of that size.
+**Test.** `test_dispute_about_many_ranges_of_a_large_item_stops_no_site`, and those of the two fixes.

@@ -54,9 +54,23 @@ without it, and 4 of 8 with no required audits.
 
 A lead was ruled out: an auditor that is short of memory drops queued required audits, but the shard repeats them and keeps waiting.
 
+## Failures that a wrong value causes
+
+**Found by** the independent test at caf1e16: with one miscomputing site, 5 of 11 forecasts failed with "cannot truncate element".
+
+**Cause.** Only termination waited for the required audits. A task's failure was published at once, and so was a deadlock, since a
+shard with waiting frames counts as passive during its audits.
+
+**Fix.** Each pending failure sends a halting probe to all participants. They start no more tasks, make their audits urgent, and report
+when those have ended. The state is soft: a report from a shard that is not halted gets another probe. The count of undecided
+verdicts is now saved too, so a failover no longer resets it.
+
+**Cost.** A failure is published later by one probe round and up to one task's run time, and needs all shards of the program.
+
+**Test.** `RequiredAudit.RestartsAProgramThatAWrongValueHasFailedOrDeadlocked`, and the fault seeds from 12,000,000,000 with the defect
+`unaudited_failure`. Those seeds do not check a program during which no other site worked; 2 of the first 250 failed for that reason.
+
 ## Not covered
 
-- A wrong value that makes another task throw still fails the program before the audit ends. No wrong output results.
 - A durable program fails, but may have written named items first (N2).
 - The limits in docs/audits.md: no second working site, over 160 MiB of inputs, or a task that fails on three auditors.
-- The random fault seeds falsify only results of verified programs.

@@ -34,7 +34,7 @@ class NEAP_CLIENT_API ClientError : public std::runtime_error {
     kInvalid,         ///< A bad argument, file or module, or an exceeded limit.
     kUnavailable,     ///< There was no answer before the timeout. what() gives the reason.
     kRejected,        ///< The sites have another cluster key or protocol version.
-    kLost,            ///< The item or program, if it existed, was lost in a recovery.
+    kLost,            ///< The item or program, if it existed, was lost in a recovery. See also read_output().
   };
 
   ClientError(Code code, const std::string& message) : std::runtime_error(message), code_(code) {}
@@ -267,6 +267,8 @@ class NEAP_CLIENT_API Client {
   ProgramInfo wait_for_program(std::string_view program_id, const ProgressHandler& on_progress = {},
                                std::optional<std::chrono::milliseconds> timeout = {});
   /// Passes the output of a program that succeeded to `on_output` in key order, in bounded memory.
+  /// Throws kLost if the output is unverified, and an audit has found it wrong or a site that computed it is
+  /// quarantined.
   void read_output(std::string_view program_id, const OutputHandler& on_output);
   std::vector<ProgramOutput> get_output(std::string_view program_id);
   /// Returns the resulting state. A program that has already ended stays as it is.

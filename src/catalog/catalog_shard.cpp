@@ -265,6 +265,7 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
       [&](const catalog::ExplainProgram& /*explain*/) { coordinator.explain_program(std::move(responder)); },
       [&](const catalog::ReportAudit& report) {
         coordinator.handle_audit(report);
+        schedule_result_repair({});
         responder(catalog::Done{});
       },
       [&](const catalog::GetOutput& get) { responder(coordinator.read_output(get.cursor)); },

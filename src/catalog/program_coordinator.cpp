@@ -155,6 +155,7 @@ void ProgramCoordinator::end_attempt() {
   record_.pending_outcome.reset();
   record_.stop.reset();
   record_.task_sites->clear();
+  audited_shards_.clear();
   record_.dispute_timeouts_ns->clear();
   dispute_timer_.cancel();
   site_wait_timer_.cancel();
@@ -224,7 +225,9 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
   add_task_sites(*report.task_sites);
   report.new_peers.push_back(sender);
   for (const ShardId shard : std::exchange(report.new_peers, {})) {
-    record_.participants.insert(shard);
+    if (record_.participants.insert(shard).second && shard != sender) {
+      handle_halt_state(shard, HaltState::kRunning);
+    }
     detector_.add_participant(shard);
   }
   const auto request = std::ranges::find(pending_requests_, report.probe_id, &PendingRequest::probe_id);
@@ -235,6 +238,7 @@ void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
     }
   }
   const float estimated_share = report.frame_count == 0 ? 0 : report.core_share;
+  handle_halt_state(sender, *report.halt_state);
   detector_.add_report(sender, std::move(report));
   advance_progress();
   const auto core_share = static_cast<float>(std::max(detector_.get_core_share(), 1.0));
@@ -267,8 +271,9 @@ void ProgramCoordinator::advance_progress() {
 
 uint64_t ProgramCoordinator::probe_participants() {
   const uint64_t probe_id = context_.platform.loop.generate_random() | 1U;
+  const AttemptProbe probe{get_attempt(), probe_id, AppendedField(has_pending_failure())};
   for (const ShardId shard : record_.participants) {
-    context_.shard.send_message(shard, encode_shard_message(AttemptProbe{get_attempt(), probe_id}));
+    context_.shard.send_message(shard, encode_shard_message(probe));
   }
   return probe_id;
 }
@@ -298,17 +303,23 @@ void ProgramCoordinator::propose_outcome(std::string error) {
   record_.status = get_attempt_status();
   record_.pending_outcome = std::move(error);
   save_record();
+  if (has_pending_failure()) {
+    probe_participants();
+  }
   confirm_outcome();
 }
 
 void ProgramCoordinator::confirm_outcome() {
+  if (awaits_audits()) {
+    return;
+  }
   confirmation_token_ = std::make_shared<bool>();
   context_.membership.synchronize_view([this, token = std::weak_ptr(confirmation_token_)] {
     if (token.expired()) {
       return;
     }
     handle_view_change();
-    if (const auto error = record_.pending_outcome; error && record_.dispute_timeouts_ns->empty()) {
+    if (const auto error = record_.pending_outcome; error && !awaits_audits()) {
       decide_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
     }
   });
@@ -359,6 +370,9 @@ void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>&
 
 void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
   record_.status = get_attempt_status();
+  if (phase == ProgramPhase::kSucceeded && !is_output_verified()) {
+    record_.output_sites->insert(record_.task_sites->begin(), record_.task_sites->end());
+  }
   if (!checkpointer_.close_program()) {
     if (!is_closing()) {
       end_attempt();
@@ -403,7 +417,7 @@ catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
                             fmt::format("program {} has no output because it has not {}",
                                         format_uid(record_.status.program), has_ended() ? "succeeded" : "ended")};
   }
-  if (const std::string& reason = *record_.late_verdict; !reason.empty()) {
+  if (const std::string reason = describe_suspect_output(); !reason.empty()) {
     return catalog::Failure{catalog::Failure::Code::kLost,
                             fmt::format("the output of program {} may be wrong, so run it again: {}",
                                         format_uid(record_.status.program), reason)};
@@ -445,7 +459,7 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
       explanation.lines.front() = rollback;
     } else if (record_.stop && !is_closing()) {
       explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
-    } else if (record_.pending_outcome && !record_.dispute_timeouts_ns->empty()) {
+    } else if (record_.pending_outcome && awaits_audits()) {
       explanation.lines.front() = "the program has ended, and its outcome waits for the verdict of an audit";
     } else if (const std::string wait = describe_site_wait(); !wait.empty()) {
       explanation.lines.front() = wait;

@@ -6,6 +6,9 @@
 // items that are no longer invalidated. So an outcome that could depend on one is published only after a current view
 // has shown that no participant was lost.
 //
+// A wrong result can cause a failure or a deadlock. So these wait for the same audits as an output: each participant is
+// halted by a probe, and reports when its required audits have ended.
+//
 // Tasks of a durable program write named items, so its failure or cancellation is published only once none can commit.
 // Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn.
 #pragma once
@@ -71,6 +74,8 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<std::string> late_verdict;  ///< Of an audit against an unverified output, after the program's end.
     AppendedField<LaterSites> later_sites;
     AppendedField<std::set<SiteId>> blamed_sites;  ///< The program avoids them, since an audit found them wrong.
+    AppendedField<std::set<SiteId>> output_sites;  ///< Those that computed the output, unless it is verified.
+    AppendedField<uint32_t> undecided_count;       ///< Of the verdicts that could not tell which site was wrong.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -162,6 +167,13 @@ class ProgramCoordinator final : private CheckpointHost {
 
   // program_integrity.cpp
   void schedule_dispute_timeout();
+  bool has_pending_failure() const { return record_.pending_outcome && !record_.pending_outcome->empty(); }
+  /// Returns whether the pending outcome waits for an audit or its verdict.
+  bool awaits_audits() const;
+  void handle_halt_state(ShardId shard, HaltState state);
+  bool is_output_verified() const { return *record_.verification && *(*record_.verification)->is_confirmed; }
+  /// Returns why the published output may be wrong, or an empty string.
+  std::string describe_suspect_output() const;
   /// As recompute_program(), but a durable program first stops its shards.
   void discard_results(const std::string& reason);
   void add_task_sites(const std::set<SiteId>& sites);
@@ -201,7 +213,7 @@ class ProgramCoordinator final : private CheckpointHost {
   Timer dispute_timer_{context_.platform.loop};
   std::optional<TimePoint> site_wait_end_time_;
   Timer site_wait_timer_{context_.platform.loop};
-  uint32_t undecided_count_ = 0;  ///< Of the verdicts that could not tell which site was wrong.
+  std::set<ShardId> audited_shards_;  ///< Those that have reported HaltState::kAudited.
 };
 
 }  // namespace neap

@@ -1,6 +1,7 @@
 // The part of ProgramCoordinator that keeps wrong results out of the output: audit verdicts and quarantines.
 #include <fmt/core.h>
 
+#include "base/injected_defect.h"
 #include "catalog/explanation.h"
 #include "catalog/program_coordinator.h"
 
@@ -27,16 +28,17 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
                             !checkpoint_sites->contains(report.origin);
   if (has_ended() || is_closing()) {
     if (is_suspect && (record_.stop ? record_.stop->phase : record_.status.phase) == ProgramPhase::kSucceeded &&
-        !(*record_.verification && *(*record_.verification)->is_confirmed)) {
+        !is_output_verified()) {
       context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(report.program),
                                      report.description);
       record_.log.add_line("an audit after the program's end shows that its output may be wrong: " +
                            report.description);
       *record_.late_verdict = report.description;
       save_record();
+      checkpointer_.invalidate_result_copy();
     }
   } else if (report.finding == AuditFinding::kImpureModule ||
-             (report.finding == AuditFinding::kUndecided && ++undecided_count_ >= kMaxUndecidedCount)) {
+             (report.finding == AuditFinding::kUndecided && ++*record_.undecided_count >= kMaxUndecidedCount)) {
     decide_outcome(ProgramPhase::kFailed, report.description);
   } else if (has_wrong_origin && !is_discarded) {
     record_.dispute_timeouts_ns->erase(report.dispute_id);
@@ -64,6 +66,32 @@ void ProgramCoordinator::schedule_dispute_timeout() {
     dispute_timer_.start(Duration(std::ranges::max(std::views::values(*record_.dispute_timeouts_ns))),
                          [this] { discard_results("an audit found a mismatch, and its verdict did not arrive"); });
   }
+}
+
+bool ProgramCoordinator::awaits_audits() const {
+  return !record_.dispute_timeouts_ns->empty() ||
+         (has_pending_failure() && !std::ranges::includes(audited_shards_, record_.participants) &&
+          !NEAP_HAS_DEFECT("unaudited_failure"));
+}
+
+void ProgramCoordinator::handle_halt_state(ShardId shard, HaltState state) {
+  if (!has_pending_failure()) {
+    return;
+  }
+  if (state == HaltState::kRunning) {
+    context_.shard.send_message(shard, encode_shard_message(AttemptProbe{get_attempt(), 0, AppendedField(true)}));
+  } else if (state == HaltState::kAudited && audited_shards_.insert(shard).second) {
+    confirm_outcome();
+    context_.platform.reach_fault_point("attempt.shard_audited");
+  }
+}
+
+std::string ProgramCoordinator::describe_suspect_output() const {
+  const View& view = context_.membership.get_view();
+  const SiteId site = find_quarantined_site(view, *record_.output_sites);
+  return site == kNoSite || !record_.late_verdict->empty()
+             ? *record_.late_verdict
+             : fmt::format("it used results of {}, which is quarantined", view.audit_records->at(site).address);
 }
 
 void ProgramCoordinator::discard_results(const std::string& reason) {

@@ -76,6 +76,8 @@ class AttemptLink {
 
   /// Fails the program. The shard runs no more of its frames.
   void fail_program(std::string error, const LogTail& task_log = {});
+  /// As fail_program(), for a failure that the catalog shard already knows.
+  void mark_failed() { has_failed_ = true; }
   bool has_failed() const { return has_failed_; }
   bool is_throttled() { return throttle_.is_throttled() || backlog_throttle_.is_paused(); }
   BacklogThrottle& get_backlog_throttle() { return backlog_throttle_; }

@@ -17,7 +17,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
       required_audits(owner.context_.dispatcher.get_audit_sender(), owner.link_, owner.key_prefix_, records,
-                      [this] { schedule_report(); }),
+                      [&owner] { owner.handle_audit_change(); }),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, required_audits, owner.context_.shared_items,
              [this] { schedule_report(); }),
       batch_pacer(owner.link_.get_platform().loop, owner.context_.shard) {
@@ -91,7 +91,38 @@ void ShardAttempt::finish_replay() {
   link_.get_platform().reach_fault_point("lineage.replay_finished");
 }
 
+void ShardAttempt::handle_probe(const AttemptProbe& probe) {
+  if (*probe.is_halting) {
+    halt_state_ = HaltState::kAuditing;
+  }
+  link_.send_report(probe.probe_id);
+}
+
+void ShardAttempt::advance_halt() {
+  if (halt_state_ != HaltState::kAuditing) {
+    return;
+  }
+  // A replay must end first, since the audits are restored after it.
+  if (!is_replaying()) {
+    link_.mark_failed();
+    execution_->required_audits.expedite_audits();
+  }
+  if (is_replaying() ? link_.has_failed() : !execution_->required_audits.is_pending()) {
+    halt_state_ = HaltState::kAudited;
+  }
+}
+
+void ShardAttempt::handle_audit_change() {
+  if (halt_state_ == HaltState::kAuditing && !execution_->required_audits.is_pending()) {
+    link_.send_report(0);
+  } else {
+    execution_->schedule_report();
+  }
+}
+
 void ShardAttempt::inspect_state(AttemptReport& report) {
+  advance_halt();
+  *report.halt_state = halt_state_;
   if (is_replaying()) {
     replay_->inspect_state(report);
     return;

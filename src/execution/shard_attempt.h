@@ -58,6 +58,7 @@ class ShardAttempt {
 
   bool can_handle_envelope() const { return !parked_envelopes_.is_full(); }
   void handle_envelope(ShardId sender, AttemptEnvelope envelope);
+  void handle_probe(const AttemptProbe& probe);
   /// Must not be called during a replay.
   void handle_preview(const AttemptMessage& message) { execution_->graph.handle_preview(message); }
   /// Returns whether the next batch has tokens whose receivers would wait for its `save_time`.
@@ -88,12 +89,15 @@ class ShardAttempt {
   void resume_execution(ReplayPlan& plan);
   void finish_replay();
   void inspect_state(AttemptReport& report);
+  void advance_halt();
+  void handle_audit_change();
 
   Context context_;
   std::string key_prefix_;
   AttemptLink link_;
   PartRecorder recorder_{context_.checkpoint_store, link_, key_prefix_};
   ParkedEnvelopes parked_envelopes_;
+  HaltState halt_state_ = HaltState::kRunning;  ///< Not replicated.
   /// Exactly one of them exists.
   std::unique_ptr<AttemptReplay> replay_;
   std::unique_ptr<Execution> execution_;

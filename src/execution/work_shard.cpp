@@ -340,11 +340,12 @@ void WorkShard::forget_program(const ProgramUid& program) {
 
 void WorkShard::handle_probe(ShardId sender, const AttemptProbe& probe) {
   if (ShardAttempt* attempt = find_attempt(probe.attempt)) {
-    attempt->get_link().send_report(probe.probe_id);
+    attempt->handle_probe(probe);
   } else {
     // Unless the shard is loading its part, the first message of the attempt is still on its way here.
-    const Activity activity{.is_passive = !loader_.has_attempt(probe.attempt)};
-    shard_.send_message(sender, encode_shard_message(AttemptReport{probe.attempt, probe.probe_id, activity}));
+    AttemptReport report{probe.attempt, probe.probe_id, {.is_passive = !loader_.has_attempt(probe.attempt)}};
+    *report.halt_state = *probe.is_halting ? HaltState::kAudited : HaltState::kRunning;
+    shard_.send_message(sender, encode_shard_message(report));
   }
 }
 

@@ -114,6 +114,13 @@ struct Activity {
   bool operator==(const Activity&) const = default;
 };
 
+/// A shard's progress after an AttemptProbe with `is_halting`.
+enum class HaltState : uint8_t {
+  kRunning,   ///< This primary of the shard has received no such probe.
+  kAuditing,  ///< The shard starts no more tasks, and reports again when its required audits have ended.
+  kAudited,
+};
+
 // From a work shard to the program's catalog shard.
 
 struct AttemptReport {
@@ -129,6 +136,7 @@ struct AttemptReport {
   LogTail log;                                 ///< The lines since the last report.
   AppendedField<std::set<SiteId>> task_sites;  ///< Those that have committed tasks in the shard.
   AppendedField<uint64_t> site_filter_hash;
+  AppendedField<HaltState> halt_state;
 };
 
 struct AttemptOutput {
@@ -169,6 +177,7 @@ struct NameRegistration {
 struct AttemptProbe {
   AttemptId attempt;
   uint64_t probe_id = 0;
+  AppendedField<bool> is_halting;  ///< The attempt has failed, possibly because of a wrong result.
 };
 
 /// The number of cores that the attempt has recently kept busy. It answers a report whose estimate is far off.

@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from commands import BUILD_DIRECTORY, NEAP, get_module_path, run_command
-from known_bugs import mark_known_bug, verify_promise
 
 LONG_RING = (get_module_path("hashed_ring"), "--", 24, 40000, 8, 600)
 SHORT_RING = (get_module_path("hashed_ring"), "--", 4, 64, 8, 2)
@@ -52,6 +51,13 @@ def test_impure_module_fails_and_blames_no_site(cluster, source):
         assert not read_wrong_result_counts(cluster)
 
 
+def test_dispute_about_many_ranges_of_a_large_item_stops_no_site(cluster):
+    result = cluster.run_neap("run", get_module_path("impure_ranges"), expected_exit_code=1)
+    assert "sum_ranges is impure" in result.stderr
+    item_bytes, range_count = 16 << 20, 32
+    assert sum(cluster.get_counters("audit_sent_bytes").values()) < range_count * item_bytes
+
+
 def test_verify_corrects_programs_that_are_too_short_for_audits(cluster, faulty_site):
     expected_output = run_command(NEAP, "run", "--local", *SHORT_RING).stdout
     for _ in range(60):
@@ -65,7 +71,6 @@ def test_verify_excludes_option(option):
     assert "excludes" in run_command(NEAP, "run", "--verify", option, *SHORT_RING, expected_exit_code=2).stderr
 
 
-@mark_known_bug("quarantined-site-output-is-served")
 def test_output_of_a_quarantined_site_is_not_served(start_cluster, cluster, tmp_path):
     worker_path = shutil.copy(NEAP.with_name("neap-worker"), tmp_path)
     site = start_cluster(1, join=cluster, program=shutil.copy(NEAP, tmp_path))
@@ -77,5 +82,6 @@ def test_output_of_a_quarantined_site_is_not_served(start_cluster, cluster, tmp_
     site.restart_stopped_sites()
     cluster.run_neap("run", *LONG_RING)
     assert "is quarantined" in cluster.run_neap("status").stdout.decode()
-    result = cluster.run_neap("result", program_id, expected_exit_code=None)
-    verify_promise(result.returncode != 0, "the output was served")
+    result = cluster.run_neap("result", program_id, expected_exit_code=1)
+    assert f"{site.addresses[0]}, which is quarantined" in result.stderr
+    assert not result.stdout

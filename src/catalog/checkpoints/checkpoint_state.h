@@ -49,6 +49,8 @@ struct CheckpointState {
 
   AppendedField<bool> has_result;      ///< `manifest` has the outcome and the whole output.
   AppendedField<int64_t> end_unix_ms;  ///< When the outcome was decided, or 0.
+  /// If not 0, the record has changed since the copy of the result with this number was begun.
+  AppendedField<uint64_t> outdated_result_number;
 };
 
 struct StoredInput {

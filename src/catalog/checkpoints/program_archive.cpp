@@ -35,9 +35,15 @@ checkpoint::ExtraCopy ProgramCheckpointer::describe_result_copy() const {
 }
 
 bool ProgramCheckpointer::lacks_result_copy() const {
+  const bool has_current_copy = *state_.has_result && *state_.outdated_result_number == 0;
   return services_.store != nullptr && host_.get_attempt().number > 0 &&
          checkpoint::lacks_extra_copy(services_.get_view(), describe_result_copy(),
-                                      *state_.has_result ? state_.manifest->holders : std::vector<SiteId>());
+                                      has_current_copy ? state_.manifest->holders : std::vector<SiteId>());
+}
+
+void ProgramCheckpointer::invalidate_result_copy() {
+  *state_.outdated_result_number = state_.last_cut_number;
+  save_state();
 }
 
 void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
@@ -58,6 +64,9 @@ void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
           if (manifest) {
             state_.manifest = std::move(manifest);
             *state_.has_result = true;
+            if (*state_.outdated_result_number < state_.last_cut_number) {
+              *state_.outdated_result_number = 0;
+            }
             save_state();
             services_.platform.reach_fault_point("result.stored");
           }
@@ -98,7 +107,8 @@ void ProgramCheckpointer::end_program() {
             .relocation_count = state_.relocation_count,
             .first_attempt_number = state_.first_attempt_number,
             .has_result = state_.has_result,
-            .end_unix_ms = state_.end_unix_ms};
+            .end_unix_ms = state_.end_unix_ms,
+            .outdated_result_number = state_.outdated_result_number};
   save_state();
   // A later result has a greater number, and so outlasts a late message.
   checkpoint::RetentionReply retention{.min_open_number = get_min_open_number()};

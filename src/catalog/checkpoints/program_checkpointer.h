@@ -97,6 +97,8 @@ class ProgramCheckpointer {
   /// Releases all stored objects but the result, and keeps the status.
   void end_program();
   bool lacks_result_copy() const;
+  /// The host has changed its record after close_program(), so the result needs a new copy.
+  void invalidate_result_copy();
   bool is_storing_result() const { return result_token_ != nullptr; }
   /// Replaces the third copy of the result. `on_end` is not called once the checkpointer is destroyed.
   void store_result(bool may_pause, Callback on_end);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "audit/verdict.h"
 #include "audit_fixture.h"
 #include "execution/sampling/audit_protocol.h"
@@ -85,6 +87,22 @@ TEST(Audit, SingleWrongResultIsRecomputedWithoutAQuarantine) {
   EXPECT_THAT(fixture.read_status(&SiteStatus::is_quarantined), Each(false));
 }
 
+// An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
+TEST(Audit, FindsASingleWrongResultByDefault) {
+  const Submission ring = AuditFixture::make_ring(200);
+  const std::string expected_output = AuditFixture::compute_expected_output(ring);
+  int wrong_output_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    AuditFixture fixture(3, SiteLimits().audit_fraction, seed);
+    falsify_one_task(fixture, false);
+    const std::string output = fixture.run_program({ring.module_path, ring.arguments});
+    ASSERT_THAT(output, testing::Not(HasSubstr("error")));
+    wrong_output_count += output == expected_output ? 0 : 1;
+  }
+  fmt::print("{} of 10 outputs are wrong\n", wrong_output_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_output_count, 0), "wrong_output_count");
+}
+
 TEST(Audit, WrongAuditorRestartsNothing) {
   AuditFixture fixture(3, 1);
   falsify_one_task(fixture, true);
@@ -164,6 +182,28 @@ TEST(Audit, OutputIsRefusedAfterALateVerdictAgainstIt) {
       catalog::ReportAudit{fixture.last_program, 1, 1, catalog::AuditFinding::kWrongResult, "the late verdict"});
   EXPECT_THAT([&] { fixture.wait_for_output(fixture.last_program); },
               testing::ThrowsMessage<std::exception>(HasSubstr("the late verdict")));
+}
+
+TEST(Audit, OnlyUnverifiedOutputsOfAQuarantinedSiteAreRefused) {
+  AuditFixture fixture(3);
+  Submission ring = AuditFixture::make_ring(100);
+  const std::string expected_output = fixture.run_program(ring);
+  const ProgramUid earlier_program = fixture.last_program;
+  fixture.cluster.add_site();
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  fixture.run_program(ring);
+  const ProgramUid unverified_program = fixture.last_program;
+  ring.is_verified = true;
+  fixture.run_program(ring);
+  const ProgramUid verified_program = fixture.last_program;
+
+  fixture.break_site(3);
+  fixture.run_program(AuditFixture::make_ring(300));
+  ASSERT_THAT(fixture.read_status(&SiteStatus::is_quarantined), ElementsAre(false, false, false, true));
+  EXPECT_THAT([&] { fixture.wait_for_output(unverified_program); },
+              testing::ThrowsMessage<ClientError>(HasSubstr("site3:7000, which is quarantined")));
+  EXPECT_EQ(fixture.wait_for_output(earlier_program), expected_output);
+  EXPECT_EQ(fixture.wait_for_output(verified_program), expected_output);
 }
 
 TEST(Audit, ImpureModuleFailsAndQuarantinesNoSite) {

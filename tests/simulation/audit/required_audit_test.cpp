@@ -32,6 +32,21 @@ TEST(RequiredAudit, ALongTaskWithoutValuesDoesNotVouchForOneWithValues) {
   }
 }
 
+TEST(RequiredAudit, RestartsAProgramThatAWrongValueHasFailedOrDeadlocked) {
+  for (const char* reaction : {"throw", "deadlock"}) {
+    uint32_t restart_count = 0;
+    for (uint64_t seed = 1; seed <= 12; ++seed) {
+      AuditFixture fixture(4, SiteLimits().audit_fraction, seed, 20ms);
+      fixture.break_site(seed % 4);
+      EXPECT_EQ(fixture.run_program({NEAP_MODULE_DIRECTORY "/checked_values.so", {reaction, "8", "3"}}),
+                "9 9 9 9 9 9 9 9 ")
+          << reaction << ' ' << seed;
+      restart_count += fixture.count_attempts() - 1;
+    }
+    EXPECT_GT(restart_count, 0);
+  }
+}
+
 TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   const Submission ring = AuditFixture::make_ring(3, 8192);
   const std::string expected_output = AuditFixture::compute_expected_output(ring);

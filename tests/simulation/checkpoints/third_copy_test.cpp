@@ -59,6 +59,17 @@ TEST_P(ThirdCopy, ResultOutlivesItsRecordOnceItIsPublished) {
   EXPECT_EQ(count_file_bytes(), 0);
 }
 
+TEST_P(ThirdCopy, OutputStaysRefusedAfterALateVerdict) {
+  run_short_program();
+  client.run_request<catalog::Done>(
+      catalog::ReportAudit{program, 1, 1, catalog::AuditFinding::kWrongResult, "the late verdict"});
+  run_for(1s);
+  lose_shard(get_catalog_shard(program));
+  EXPECT_EQ(client.wait_for_program(program).state, ProgramInfo::State::kSucceeded);
+  EXPECT_THAT([this] { get_output(client, program); },
+              testing::ThrowsMessage<ClientError>(testing::HasSubstr("the late verdict")));
+}
+
 TEST_P(ThirdCopy, CancelledProgramStaysCancelled) {
   submit_chains({.chain_count = 2, .duration = 20s});
   const ProgramInfo info = cancel_program(client, program);

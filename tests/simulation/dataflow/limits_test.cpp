@@ -138,9 +138,9 @@ TEST(Limits, MemoryPressureEvictsUnusedCopies) {
 
 /// Returns the largest number of frames on one site while 1,000 producers feed 8,000 consumers.
 uint64_t measure_peak_backlog(const std::string& mode, size_t max_backlog_frame_count, uint64_t seed = 1) {
-  SiteLimits limits{.audit_fraction = 0};
-  limits.max_backlog_frame_count = max_backlog_frame_count;
-  DataflowFixture fixture({.seed = seed, .host = {.limits = limits}, .executor = {.max_task_duration = 20ms}});
+  DataflowFixture fixture({.seed = seed,
+                           .host = {.limits = {.max_backlog_frame_count = max_backlog_frame_count}},
+                           .executor = {.max_task_duration = 20ms}});
   const ProgramUid program = fixture.submit_module("fast_producer", {mode, "1000"});
   uint64_t peak_count = 0;
   while (get_program(fixture.client, program).state == ProgramInfo::State::kRunning) {

@@ -60,9 +60,10 @@ ProgramResult read_result(RequestChannel& client, const ProgramUid& program) {
 
 ModuleLibrary::ModuleLibrary(const std::filesystem::path& directory) {
   for (const std::string name :
-       {"account_transfers", "accumulation_rounds", "contended_writers", "element_reuse", "fast_producer", "fibonacci",
-        "hashed_ring", "hot_items", "invalid_programs", "job_queue", "long_chains", "named_item_programs",
-        "named_operations", "racy_accesses", "random_program", "stencil", "transaction_cases", "varying_fan_out"}) {
+       {"account_transfers", "accumulation_rounds", "checked_values", "contended_writers", "element_reuse",
+        "fast_producer", "fibonacci", "hashed_ring", "hot_items", "invalid_programs", "job_queue", "long_chains",
+        "named_item_programs", "named_operations", "racy_accesses", "random_program", "stencil", "transaction_cases",
+        "varying_fan_out"}) {
     const Buffer code = read_module_file(directory / (name + ".so"));
     modules_[name] = {code, compute_sha256(code.as_span())};
   }
@@ -228,6 +229,20 @@ ProgramCase ProgramGenerator::draw_verified_program() {
     const bool is_undecided =
         expect_error(result, "no third site").empty() || expect_error(result, "no two of").empty();
     return is_undecided ? "" : check_output(result);
+  };
+  return program;
+}
+
+ProgramCase ProgramGenerator::draw_audited_program() {
+  is_durable_ = false;
+  const std::string reaction = random_.draw_value({"throw", "deadlock"});
+  const size_t chain_count = random_.draw_count(1, 3 * site_count_);
+  ProgramCase program =
+      random_.draw_chance(0.3)
+          ? draw_stencil()
+          : compare_with_single_machine(make_case("checked_values", reaction, chain_count, random_.draw_count(1, 8)));
+  program.check_result = [check_output = program.check_result](const ProgramResult& result) {
+    return expect_error(result, "no third site").empty() ? "" : check_output(result);
   };
   return program;
 }

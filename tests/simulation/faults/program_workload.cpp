@@ -35,7 +35,7 @@ void ProgramWorkload::send_request(const Run& run, const catalog::Request& reque
       on_reply(std::get<catalog::Reply>(reply));
     } else if (error->code == ClientError::Code::kUnavailable || error->code == ClientError::Code::kOutcomeUnknown) {
       send_request(run, request, on_reply);
-    } else {
+    } else if (!std::holds_alternative<catalog::GetOutput>(request) || !accept_refusal(run, error->code)) {
       fail_check("client_reply", fmt::format("a request for {} got \"{}\"", run.program.description, error->message));
     }
   });
@@ -65,6 +65,7 @@ void ProgramWorkload::poll_status(Run& run) {
     } else if (status.phase != ProgramPhase::kSucceeded) {
       finish_run(run, {status});
     } else {
+      run.has_unverified_output = !status.verification->is_confirmed;
       send_request(run, catalog::GetOutput{run.program.id}, [this, &run, status](const catalog::Reply& page) {
         finish_run(run, {status, std::get<catalog::OutputPage>(page).entries});
       });
@@ -95,14 +96,43 @@ std::string ProgramWorkload::explain_unfinished_programs() {
   return text;
 }
 
-void ProgramWorkload::verify_and_remove_programs() {
-  for (const auto& [program, first_result] : runs_) {
-    const ProgramResult result = read_result(client_, program.id);
-    if (describe_result(result) != describe_result(*first_result) ||
-        result.format_output() != first_result->format_output()) {
-      fail_check("stable_result", fmt::format("{} first {}, and later {}", program.description,
-                                              describe_result(*first_result), describe_result(result)));
+bool ProgramWorkload::accept_refusal(const Run& run, ClientError::Code code) {
+  if (code != ClientError::Code::kLost || !run.has_unverified_output || !has_quarantined_site_(run.program.id)) {
+    return false;
+  }
+  ++counters_["program.refused_output"];
+  return true;
+}
+
+void ProgramWorkload::check_stable_result(const Run& run) {
+  ProgramResult result;
+  try {
+    result = read_result(client_, run.program.id);
+  } catch (const ClientError& error) {
+    if (!accept_refusal(run, error.get_code())) {
+      throw;
     }
+    result.status = client_.run_request<catalog::ProgramStatus>(catalog::GetProgram{run.program.id});
+    if (!run.result) {
+      return;
+    }
+    result.output = run.result->output;  // The status must still be the same.
+  }
+  if (!run.result) {
+    fail_check("stable_result",
+               fmt::format("the output of {} was first refused, and later served", run.program.description));
+  }
+  if (describe_result(result) != describe_result(*run.result) ||
+      result.format_output() != run.result->format_output()) {
+    fail_check("stable_result", fmt::format("{} first {}, and later {}", run.program.description,
+                                            describe_result(*run.result), describe_result(result)));
+  }
+}
+
+void ProgramWorkload::verify_and_remove_programs() {
+  for (const Run& run : runs_) {
+    const ProgramCase& program = run.program;
+    check_stable_result(run);
     remove_program(client_, program.id);
     if (const auto* put = program.late_request ? std::get_if<catalog::PutItem>(&*program.late_request) : nullptr) {
       delete_item(client_, put->name);

@@ -10,9 +10,15 @@ namespace neap::faults {
 /// Submits programs in the background, repeats each request until it is answered, and checks the results.
 class ProgramWorkload {
  public:
-  /// Adds the outcomes of the programs to `counters`.
-  ProgramWorkload(SimulatedCluster& cluster, Counters& counters)
-      : simulator_(cluster.get_simulator()), client_(cluster.add_client()), counters_(counters) {}
+  using ProgramPredicate = std::function<bool(const ProgramUid& program)>;
+
+  /// Adds the outcomes of the programs to `counters`. An output may be refused only if it is not verified and
+  /// `has_quarantined_site` is true of its program.
+  ProgramWorkload(SimulatedCluster& cluster, Counters& counters, ProgramPredicate has_quarantined_site)
+      : simulator_(cluster.get_simulator()),
+        client_(cluster.add_client()),
+        counters_(counters),
+        has_quarantined_site_(std::move(has_quarantined_site)) {}
 
   void start_program(ProgramCase program);
   bool is_idle() const { return open_count_ == 0; }
@@ -27,6 +33,7 @@ class ProgramWorkload {
   struct Run {
     ProgramCase program;
     std::optional<ProgramResult> result;
+    bool has_unverified_output = false;
   };
 
   using ReplyHandler = std::function<void(const catalog::Reply& reply)>;
@@ -35,10 +42,14 @@ class ProgramWorkload {
   void continue_submission(Run& run, size_t step);
   void poll_status(Run& run);
   void finish_run(Run& run, ProgramResult result);
+  /// Returns whether a read of the output of `run` may fail with `code`, and counts it if so.
+  bool accept_refusal(const Run& run, ClientError::Code code);
+  void check_stable_result(const Run& run);
 
   Simulator& simulator_;
   SimulatedClient& client_;
   Counters& counters_;
+  ProgramPredicate has_quarantined_site_;
   std::deque<Run> runs_;
   size_t open_count_ = 0;
 };

@@ -133,14 +133,17 @@ class Scenario {
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        faulty_site_(~seed),
+        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification)),
         cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),
                   !is_progress_promised_),
         generator_(modules, recorder_, random_.draw_bits(), cluster_.get_site_count(), key_count_),
-        programs_(cluster_, report_.counters),
+        programs_(cluster_, report_.counters,
+                  [this](const ProgramUid& program) {
+                    return faulty_site_.is_quarantined_site_of(program, monitor_.get_newest_view());
+                  }),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
     // Items move only if some sites are under memory pressure and others are not.
     for (size_t index = 0; index < cluster_.get_site_count(); index += 3) {
@@ -151,6 +154,7 @@ class Scenario {
     task_values_.on_value = std::bind_front(&FaultInjector::handle_task_value, &injector_);
     simulator_.set_fault_point_hook([this](const SimulatedHost& host, std::string_view name) {
       monitor_.handle_fault_point(host, name);
+      faulty_site_.record_view(monitor_.get_newest_view());
       if (is_injecting_) {
         injector_.handle_fault_point(host, name);
       }
@@ -279,14 +283,23 @@ class Scenario {
     }
   }
 
+  ProgramCase draw_audited_program() {
+    ProgramCase program = generator_.draw_audited_program();
+    program.check_result = [this, check_output = program.check_result](const ProgramResult& result) {
+      ++report_.counters[faulty_site_.has_lacked_auditor() ? "scenario.no_auditor" : "scenario.audited_program"];
+      return faulty_site_.has_lacked_auditor() ? "" : check_output(result);
+    };
+    return program;
+  }
+
   /// Runs after the other programs, since a quarantine would fail the durable ones. Two sites must outlast it.
   void run_with_faulty_site() {
     if (!simulator_.run_until([this] { return programs_.is_idle(); }, kObservationPeriod) ||
         list_working_sites(monitor_.get_newest_view()).size() < 3) {
       return;
     }
-    ProgramCase program = generator_.draw_verified_program();
-    faulty_site_.begin_errors(cluster_, program.id);
+    ProgramCase program = faulty_site_.always_errs() ? draw_audited_program() : generator_.draw_verified_program();
+    faulty_site_.begin_errors(program.id);
     programs_.start_program(std::move(program));
     for (size_t count = random_.draw_count(0, 4); count > 0; --count) {
       simulator_.run_for(random_.draw_duration(5ms, 2s));

@@ -8,9 +8,10 @@ namespace neap::faults {
 /// N * kSeedRangeSize, so a new kind changes no existing seed.
 enum class SeedRange : uint8_t {
   kGeneral = 0,
-  kBulkWork = 1,      ///< See bulk_work_check.h.
-  kTransactions = 2,  ///< Tasks conflict on named and private items.
-  kVerification = 7,  ///< Each episode has a program with optional verification, like a forecast.
+  kBulkWork = 1,        ///< See bulk_work_check.h.
+  kTransactions = 2,    ///< Tasks conflict on named and private items.
+  kVerification = 7,    ///< Each episode has a program with optional verification, like a forecast.
+  kFalsification = 12,  ///< A site falsifies every result of a program that is not verified.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

@@ -75,9 +75,7 @@ TEST(Stencil, SitesOfDifferentSpeedsFinishTogether) {
 }
 
 TEST(Stencil, StartsWithNoCentralSite) {
-  auto host = kCostlyHost;
-  host.limits.audit_fraction = 0;
-  ScaleFixture fixture({.site_count = 144, .host = host, .executor = make_executor_options(10ms)});
+  ScaleFixture fixture({.site_count = 144, .host = kCostlyHost, .executor = make_executor_options(10ms)});
   fixture.simulator.run_for(1s);
   std::vector<uint64_t> initial_counts(fixture.cluster.get_site_count());
   for (size_t index = 0; index < initial_counts.size(); ++index) {
