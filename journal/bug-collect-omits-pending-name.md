@@ -1,11 +1,11 @@
-# `collect` omits a name whose only attempt missed the cluster
+# collect-omits-pending-name
 
 **Found by** the independent test of the changes 005adbc..dbe9a85.
 
-**Symptom.** `collect` without names exits 0 and does not mention a scenario whose first `run --detach` found the cluster down.
+**Symptom.** `collect` without names exited 0 and did not mention a scenario whose first `run --detach` found the cluster down.
 
-**Cause**, by the tester's reading. `list_detached_names` ignores `PendingAttempts`.
+**Cause.** `list_detached_names` ignored `PendingAttempts`.
 
-**Status.** Open.
+**Fix.** It includes their names, which are then refused.
 
-**Test.** None yet.
+**Test.** `test_collect_without_names_refuses_a_name_whose_first_attempt_did_not_reach_the_cluster` in tests/cluster/test_flood_publication.py.

@@ -8,7 +8,7 @@ import pytest
 from commands import NEAP_FLOOD, finish_command, wait_until
 from test_flood import format_generated_terrain, write_scenario
 from test_flood_publication import write_tiny_scenario
-from test_flood_results import collect_forecasts, detach_forecasts
+from test_flood_results import collect_forecasts, detach_forecasts, list_published_names
 from test_recovery import kill_both_replicas, recover_cluster
 
 
@@ -66,3 +66,33 @@ def test_detach_works_after_a_recovery_that_lost_a_catalog_shard(start_cluster, 
     assert recover_cluster(cluster)["lost_catalog_shard_count"] > 0
     # With this many names, some have their outcome in a lost shard.
     detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, f"river{index}") for index in range(60)))
+
+
+def collect_after_recovery(start_cluster, directory):
+    """Returns the cluster, and the program id and the report of each name whose latest attempt succeeded."""
+    cluster = start_cluster(5)
+    cluster.wait_until_replicated()
+    names, output = [f"river{index:02}" for index in range(90)], directory / "output"
+    program_ids = detach_forecasts(cluster, "--no-verify", *(write_tiny_scenario(directory, name) for name in names))
+    absent_scenarios = [directory / "absent" / f"{name}.toml" for name in names[60:]]
+    cluster.run_command(NEAP_FLOOD, "run", "--detach", *absent_scenarios, expected_exit_code=1)
+    collect_forecasts(cluster, output, *names[:60])
+    kill_both_replicas(cluster)
+    assert recover_cluster(cluster)["lost_catalog_shard_count"] > 0
+    wait_until(
+        lambda: {program["id"] for program in cluster.run_json("programs")["programs"]} == set(program_ids),
+        "all programs have moved to a live catalog shard",
+    )
+    reports = json.loads(collect_forecasts(cluster, output, expected_exit_code=1).stdout)["forecasts"]
+    assert [report["name"] for report in reports] == names
+    assert set(list_published_names(output)).isdisjoint(names[60:])
+    return cluster, list(zip(program_ids, reports[:60]))
+
+
+def test_collect_after_a_recovery_needs_only_the_attempt_item(start_cluster, tmp_path):
+    cluster, forecasts = collect_after_recovery(start_cluster, tmp_path)
+    for program_id, report in forecasts:
+        if cluster.run_neap("get", f"flood/attempt/{report['name']}", expected_exit_code=None).returncode == 0:
+            assert report.get("program_id") == program_id, report
+        else:
+            assert program_id in report["error"]

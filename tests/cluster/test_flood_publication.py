@@ -111,6 +111,18 @@ def test_collect_keeps_a_removed_forecast_only_while_it_is_current(tmp_path, clu
     assert list_published_names(output) == ["copy"]
 
 
+def test_collect_restores_a_removed_forecast_that_a_failed_collect_has_withdrawn(tmp_path, cluster):
+    output = tmp_path / "output"
+    detach_forecasts(cluster, write_period_scenario(tmp_path, "river", 0, 1, save_state_at=3600))
+    collect_forecasts(cluster, output, "--remove")
+    files = read_files(output / "river")
+    for _ in range(2):
+        collect_forecasts(cluster, output, "--key-file", tmp_path / "absent", expected_exit_code=1)
+    assert list_published_names(output) == []
+    assert json.loads(collect_forecasts(cluster, output, "--remove").stdout)["forecasts"] == []
+    assert read_files(output / "river") == files
+
+
 def test_option_without_a_value_is_a_failed_attempt(tmp_path, cluster):
     hills, river = (write_tiny_scenario(tmp_path, name) for name in ("hills", "river"))
     for arguments in [
@@ -204,6 +216,44 @@ def test_collect_refuses_a_name_whose_latest_attempt_did_not_reach_the_cluster(t
     other_machine = {"XDG_STATE_HOME": str(tmp_path / "other-state")}
     cluster.run_command(NEAP_FLOOD, "run", "--detach", scenario, environment=other_machine)
     collect_forecasts(cluster, tmp_path / "output", environment=environment)
+
+
+def test_collect_without_names_refuses_a_name_whose_first_attempt_did_not_reach_the_cluster(tmp_path, cluster):
+    environment = {"XDG_STATE_HOME": str(tmp_path / "state")}
+    detach_forecasts(cluster, write_tiny_scenario(tmp_path, "hills"))
+    detach_without_cluster(cluster, write_tiny_scenario(tmp_path), tmp_path / "state")
+    result = collect_forecasts(cluster, tmp_path / "output", environment=environment, expected_exit_code=1)
+    assert "river" in result.stderr and "has not reached the cluster" in result.stderr
+    assert list_published_names(tmp_path / "output") == ["hills"]
+    cluster.run_command(NEAP_FLOOD, "remove", "river", environment=environment)
+    collect_forecasts(cluster, tmp_path / "output", environment=environment)
+
+
+def test_collect_without_names_keeps_the_forecasts_of_a_run_that_were_collected_by_id(tmp_path, cluster):
+    """The limit of the file size makes `run` fail, and leave its programs on the cluster."""
+    scenarios = [write_tiny_scenario(tmp_path, name) for name in ("coast", "hills")]
+    output = tmp_path / "output"
+    shell = ("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh")
+    cluster.run_command(*shell, NEAP_FLOOD, "run", *scenarios, "--output-dir", output, expected_exit_code=1)
+    programs = json.loads(cluster.run_neap("programs", "--json").stdout)["programs"]
+    collect_forecasts(cluster, output, *(program["id"] for program in programs if program["state"] == "succeeded"))
+    detach_forecasts(cluster, write_tiny_scenario(tmp_path))
+    collect_forecasts(cluster, output)
+    assert list_published_names(output) == ["coast", "hills", "river"]
+
+
+@pytest.mark.parametrize("has_old_key", [False, True])
+def test_collect_refuses_a_name_whose_latest_attempt_lacked_the_key(tmp_path, cluster, has_old_key):
+    options = {"environment": {"XDG_STATE_HOME": str(tmp_path / "state")}, "expected_exit_code": 1}
+    scenario, key_file = write_tiny_scenario(tmp_path), tmp_path / "client-key"
+    detach_forecasts(cluster, scenario)
+    if has_old_key:
+        key_file.touch(0o600)
+        key_file.write_text("1f" * 32)
+    cluster.run_command(NEAP_FLOOD, "run", "--detach", scenario, "--key-file", key_file, "--timeout", 0.2, **options)
+    shutil.copy(cluster.key_file, key_file)
+    result = collect_forecasts(cluster, tmp_path / "output", "--key-file", key_file, **options)
+    assert "has not reached the cluster" in result.stderr
 
 
 def test_outcome_of_a_paused_submitter_does_not_replace_a_later_attempt(tmp_path, cluster):

@@ -5,6 +5,7 @@ import numpy
 from flood_files import run_basin, write_level_terrain
 from known_bugs import mark_known_bug, verify_promise
 from test_flood import SEQUENTIAL, run_forecasts, write_terrain
+from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
@@ -17,6 +18,12 @@ def test_collect_refuses_a_forecast_whose_successor_failed_on_another_machine(cl
     detach_without_cluster(cluster, scenario, tmp_path / "other-machine")
     result = collect_forecasts(cluster, tmp_path / "output", expected_exit_code=None)
     verify_promise(result.returncode == 1, "collect published the earlier forecast")
+
+
+@mark_known_bug("collect-refuses-surviving-forecast")
+def test_collect_writes_a_forecast_whose_attempt_item_is_lost(start_cluster, tmp_path):
+    _, forecasts = collect_after_recovery(start_cluster, tmp_path)
+    verify_promise(all("error" not in report for _, report in forecasts), "collect refused a surviving forecast")
 
 
 @mark_known_bug("known-n15-undetectable-damage")

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "tool/error.h"
+#include "tool/time_axis.h"
 
 namespace flood {
 namespace {
@@ -34,6 +35,23 @@ std::optional<AttemptRecord> read_record(neap::Client& client, const std::string
   }
 }
 
+/// Programs have more copies than items, so a program that is later than `attempt` replaces a lost outcome.
+std::optional<AttemptRecord> read_outcome(neap::Client& client, const std::string& name, AttemptRecord attempt) try {
+  return read_record(client, std::string(kOutcomePrefix) + name);
+} catch (const neap::ClientError& error) {
+  if (error.get_code() != neap::ClientError::Code::kLost) {
+    throw;
+  }
+  const std::optional<neap::ProgramInfo> program = find_latest_program(client, name);
+  if (const std::optional<Timestamp> start = parse_timestamp(attempt.start_time);
+      program && start && program->submit_unix_ms >= absl::ToUnixMillis(start->time)) {
+    attempt.program_id = program->id;
+  } else {
+    attempt.error = "it has no program, and a recovery has lost its outcome";
+  }
+  return attempt;
+}
+
 }  // namespace
 
 AttemptRecord make_attempt_record() { return {.start_time = absl::FormatTime(absl::Now(), absl::UTCTimeZone())}; }
@@ -49,14 +67,31 @@ void update_attempt_record(neap::Client& client, const std::string& name, const 
   }
 }
 
-std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name) {
+std::optional<neap::ProgramInfo> find_latest_program(neap::Client& client, const std::string& name) {
+  const std::vector<neap::ProgramInfo> programs = client.list_programs();
+  const auto latest = std::ranges::find(programs.rbegin(), programs.rend(), std::string(kDetachedPrefix) + name,
+                                        &neap::ProgramInfo::name);
+  return latest == programs.rend() ? std::nullopt : std::optional(*latest);
+}
+
+std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name) try {
   std::optional<AttemptRecord> attempt = read_record(client, std::string(kItemPrefix) + name);
   // Releases up to 0.4.0 store the outcome in the attempt's item.
   if (!attempt || !attempt->program_id.empty() || !attempt->error.empty()) {
     return attempt;
   }
-  const std::optional<AttemptRecord> outcome = read_record(client, std::string(kOutcomePrefix) + name);
+  const std::optional<AttemptRecord> outcome = read_outcome(client, name, *attempt);
   return outcome && outcome->start_time == attempt->start_time ? outcome : attempt;
+} catch (const neap::ClientError& error) {
+  const auto program =
+      error.get_code() == neap::ClientError::Code::kLost ? find_latest_program(client, name) : std::nullopt;
+  if (!program) {
+    throw;
+  }
+  throw_error(
+      "a recovery has lost the record of the latest submission, which may have failed; to collect the forecast that "
+      "was submitted at {}, pass its program id {}",
+      format_timestamp({absl::FromUnixSeconds(program->submit_unix_ms / 1000), true}), program->id);
 }
 
 void validate_attempt_name(neap::Client& client, const std::string& name) {

@@ -27,6 +27,8 @@ AttemptRecord make_attempt_record();
 void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
 /// Adds the outcome. It has no effect if another attempt has replaced the record.
 void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
+std::optional<neap::ProgramInfo> find_latest_program(neap::Client& client, const std::string& name);
+/// Throws, with the id of the latest program, if a recovery has lost the attempt.
 std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name);
 /// Throws if `name` cannot have a record. It does not read the last outcome, which a recovery may have lost.
 void validate_attempt_name(neap::Client& client, const std::string& name);

@@ -83,7 +83,7 @@ int Batch::run_jobs(const std::vector<BatchJob>& jobs) {
     const nlohmann::ordered_json report = {{"forecasts", reports}};
     display_.print_line(stdout, report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   }
-  return std::ranges::max(exit_codes);
+  return jobs.empty() ? EXIT_SUCCESS : std::ranges::max(exit_codes);
 }
 
 void Batch::add_progress(double fraction) {

@@ -138,7 +138,11 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   });
   print_warnings(batch, scenario.name, scenario.warnings);
   write_result_files(output.get_staging_path(), scenario, run.result);
-  output.record_collection(selected.name, program.id);
+  // The files of a program that was not detached are those of its `run`, which no `collect` of other programs
+  // withdraws.
+  if (program.name.starts_with(kDetachedPrefix)) {
+    output.record_collection(selected.name, program.id);
+  }
   output.publish_files();
   if (options.removes_programs) {
     discard_program(client, program.id);
@@ -312,12 +316,14 @@ void report_command_failure(const CommandOptions& options, neap::Client client, 
 
 int collect_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending) {
   std::vector<SelectedForecast> forecasts = select_forecasts(client, pending, options.arguments, options.max_age_hours);
+  std::set<std::string> current_names;
   if (options.arguments.empty()) {
-    // A repeated `collect --remove` keeps the forecasts that it has already written.
-    std::set<std::string> current_names;
+    // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
     for (const SelectedForecast& forecast : forecasts) {
-      if (forecast.is_removed && OutputDirectory::has_collection(get_output_path(options, forecast.name), forecast.name,
-                                                                 forecast.program_id)) {
+      if (const fs::path path = get_output_path(options, forecast.name);
+          forecast.is_removed && (OutputDirectory::has_collection(path, forecast.name, forecast.program_id) ||
+                                  OutputDirectory::restore_collection(path, forecast.name, forecast.program_id))) {
+        print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
         current_names.insert(forecast.name);
       }
     }
@@ -325,7 +331,7 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
     withdraw_collected_forecasts(options,
                                  [&](const fs::path& path) { return !current_names.contains(path.filename()); });
   }
-  if (forecasts.empty()) {
+  if (forecasts.empty() && current_names.empty()) {
     constexpr std::string_view kMessage =
         "the cluster has no detached forecast; submit some with `neap-flood run --detach`";
     print_text(stderr, fmt::format("neap-flood: {}\n", kMessage));

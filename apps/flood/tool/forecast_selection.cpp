@@ -64,10 +64,8 @@ SelectedForecast select_latest_attempt(neap::Client& client, const PendingAttemp
   const std::optional<AttemptRecord> attempt = read_attempt_record(client, name);
   check_pending_attempt(pending, name, attempt);
   if (!attempt) {  // The first release recorded no attempts.
-    const std::vector<neap::ProgramInfo> programs = client.list_programs();
-    const auto latest = std::ranges::find(programs.rbegin(), programs.rend(), std::string(kDetachedPrefix) + name,
-                                          &neap::ProgramInfo::name);
-    if (latest == programs.rend()) {
+    const std::optional<neap::ProgramInfo> latest = find_latest_program(client, name);
+    if (!latest) {
       throw_error("no detached forecast has the name or program id \"{}\"; `neap programs` lists them", name);
     }
     return select_recent_program(name, latest->id, absl::FromUnixMillis(latest->submit_unix_ms), max_age_hours);
@@ -87,9 +85,10 @@ SelectedForecast select_latest_attempt(neap::Client& client, const PendingAttemp
           fmt::format("the latest submission, program {}, has been removed", attempt->program_id), true};
 }
 
-std::vector<std::string> list_detached_names(neap::Client& client) {
+std::vector<std::string> list_detached_names(neap::Client& client, const PendingAttempts& pending) {
   const std::vector<std::string> attempted_names = list_attempted_names(client);
   std::set<std::string> names(attempted_names.begin(), attempted_names.end());
+  std::ranges::copy(pending.list_names(), std::inserter(names, names.end()));
   for (const neap::ProgramInfo& program : client.list_programs()) {
     if (program.name.starts_with(kDetachedPrefix)) {
       names.insert(get_scenario_name(program));
@@ -108,7 +107,7 @@ std::vector<SelectedForecast> select_forecasts(neap::Client& client, const Pendi
                                                const std::vector<std::string>& arguments, double max_age_hours) {
   std::vector<SelectedForecast> selected;
   // A list needs every shard of the catalog, so an argument is looked up without one.
-  for (const std::string& argument : arguments.empty() ? list_detached_names(client) : arguments) {
+  for (const std::string& argument : arguments.empty() ? list_detached_names(client, pending) : arguments) {
     try {
       const std::optional<neap::ProgramInfo> program =
           arguments.empty() ? std::nullopt : find_program(client, argument);

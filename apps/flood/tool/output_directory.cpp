@@ -135,6 +135,9 @@ void OutputDirectory::withdraw_forecast() const {
     remove_forecast_directory(previous_path);
     fs::create_directory(previous_path);
     fs::rename(withdrawn_path, previous_path / kSummaryFileName);
+    if (fs::exists(path_ / kCollectionDirectoryName)) {
+      fs::rename(path_ / kCollectionDirectoryName, previous_path / kCollectionDirectoryName);
+    }
   }
   // This also completes a withdrawal that was interrupted.
   for (const std::string& data_name : read_forecast_files(previous_path).data_names) {
@@ -164,7 +167,8 @@ void OutputDirectory::publish_files() const {
       }
     }
   }
-  if (!files.state_name.empty()) {
+  // The state of a restored forecast was never withdrawn.
+  if (!files.state_name.empty() && fs::exists(get_staging_path() / files.state_name)) {
     publish_file(files.state_name);
   }
   directory_.sync_file();
@@ -185,6 +189,24 @@ bool OutputDirectory::has_collection(const fs::path& path, const std::string& na
   std::error_code ignored_error;
   return fs::exists(path / kCollectionDirectoryName / name / program_id, ignored_error) &&
          fs::exists(path / kSummaryFileName, ignored_error);
+}
+
+bool OutputDirectory::restore_collection(const fs::path& path, const std::string& name, const std::string& program_id) {
+  const fs::path previous_path = path / kPreviousDirectoryName;
+  if (fs::exists(path / kSummaryFileName) || !has_collection(previous_path, name, program_id)) {
+    return false;
+  }
+  const OutputDirectory output(path);
+  // With a copy, an interruption leaves the withdrawn forecast complete.
+  for (const fs::directory_entry& entry : fs::directory_iterator(previous_path)) {
+    if (entry.is_regular_file() && entry.path().filename() != kSummaryFileName) {
+      fs::copy(entry, output.get_staging_path());
+    }
+  }
+  fs::copy(previous_path / kSummaryFileName, output.get_staging_path());
+  output.record_collection(name, program_id);
+  output.publish_files();
+  return true;
 }
 
 }  // namespace flood

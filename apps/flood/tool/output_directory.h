@@ -24,6 +24,9 @@ class OutputDirectory {
   void record_collection(const std::string& name, const std::string& program_id) const;
   /// Returns whether the forecast in `path` has such a record. An empty `program_id` matches any.
   static bool has_collection(const std::filesystem::path& path, const std::string& name, const std::string& program_id);
+  /// Undoes the withdrawal of the forecast in `path` if that has such a record. Returns whether it did.
+  static bool restore_collection(const std::filesystem::path& path, const std::string& name,
+                                 const std::string& program_id);
   /// Starts writing the current contents of a staged file to disk, so that publish_files has less to wait for.
   static void start_writeback(const std::filesystem::path& path) { Descriptor(path).start_writeback(); }
 

@@ -4,6 +4,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
 
@@ -34,28 +35,48 @@ PendingAttempts::PendingAttempts(const neap::ConnectOptions& connection) {
   if (!state_directory.is_absolute()) {
     state_directory = get_path_variable("HOME") / ".local/state";
   }
-  const std::optional<std::string> key =
-      read_regular_file(connection.key_file.empty() ? get_path_variable("NEAP_KEY_FILE") : connection.key_file);
-  if (key && state_directory.is_absolute()) {
-    directory_ = state_directory / "neap-flood" / fmt::format("{:016x}", XXH3_64bits(key->data(), key->size()));
+  const fs::path key_path = connection.key_file.empty() ? get_path_variable("NEAP_KEY_FILE") : connection.key_file;
+  std::error_code ignored_error;
+  for (const std::string& identity :
+       {read_regular_file(key_path).value_or(""), fs::absolute(key_path, ignored_error).lexically_normal().string()}) {
+    if (!identity.empty() && state_directory.is_absolute()) {
+      directories_.push_back(state_directory / "neap-flood" /
+                             fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size())));
+    }
   }
 }
 
 void PendingAttempts::add_attempt(const std::string& name, const std::string& start_time) const {
-  if (!directory_.empty()) {
+  for (const fs::path& directory : directories_) {
     std::error_code ignored_error;
-    fs::create_directories(directory_, ignored_error);
-    std::ofstream(directory_ / name) << start_time;
+    fs::create_directories(directory, ignored_error);
+    std::ofstream(directory / name) << start_time;
   }
 }
 
 bool PendingAttempts::remove_attempt(const std::string& name) const {
   std::error_code ignored_error;
-  return !directory_.empty() && fs::remove(directory_ / name, ignored_error);
+  return std::ranges::count_if(
+             directories_, [&](const fs::path& directory) { return fs::remove(directory / name, ignored_error); }) > 0;
 }
 
 std::optional<std::string> PendingAttempts::find_start_time(const std::string& name) const {
-  return directory_.empty() ? std::nullopt : read_regular_file(directory_ / name);
+  std::optional<std::string> start_time;
+  for (const fs::path& directory : directories_) {
+    start_time = std::max(start_time, read_regular_file(directory / name));
+  }
+  return start_time;
+}
+
+std::vector<std::string> PendingAttempts::list_names() const {
+  std::vector<std::string> names;
+  std::error_code ignored_error;
+  for (const fs::path& directory : directories_) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored_error)) {
+      names.push_back(entry.path().filename());
+    }
+  }
+  return names;
 }
 
 }  // namespace flood
