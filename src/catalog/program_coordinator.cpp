@@ -190,6 +190,7 @@ void ProgramCoordinator::recompute_program(const std::string& reason) {
   context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
   checkpointer_.count_rollback();
   context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
+  checkpointer_.revoke_checkpoints();
   start_next_attempt();
 }
 

@@ -150,7 +150,7 @@ struct Suspension {
 struct ProgramHome {
   ShardId shard = kNoShard;
   uint64_t relocation_count = 0;
-  uint64_t min_checkpoint_number = 0;  ///< An earlier checkpoint may contain a wrong result.
+  uint64_t min_checkpoint_number = 0;  ///< An earlier manifest is obsolete, or may name a wrong result.
   bool is_running = true;              ///< Otherwise the entry only leads to the result of a relocated program.
 
   bool operator==(const ProgramHome&) const = default;

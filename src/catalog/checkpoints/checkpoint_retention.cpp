@@ -11,8 +11,8 @@ std::vector<StoredObject*> list_objects(CheckpointState& state) {
   std::vector<StoredObject*> objects;
   const auto get_object = [](auto& entry) { return &entry.second; };
   std::ranges::transform(state.inputs, std::back_inserter(objects), get_object);
-  if (state.checkpoint) {
-    std::ranges::transform(state.checkpoint->parts, std::back_inserter(objects), get_object);
+  if (auto& checkpoint = *state.unstored_restart ? (*state.unstored_restart)->checkpoint : state.checkpoint) {
+    std::ranges::transform(checkpoint->parts, std::back_inserter(objects), get_object);
   }
   if (state.manifest) {
     objects.push_back(&*state.manifest);
@@ -35,6 +35,17 @@ uint64_t ProgramCheckpointer::get_min_open_number() const {
   return state_.last_cut_number + (round_ || input_repair_ || result_token_ ? 0 : 1);
 }
 
+// A live holder deletes a replaced manifest within seconds, so most checkpoints need no new view.
+void ProgramCheckpointer::revoke_replaced_manifests() {
+  const View& view = services_.get_view();
+  if (state_.checkpoint && !std::ranges::all_of(replaced_manifest_holders_,
+                                                [&view](SiteId holder) { return is_site_active(view, holder); })) {
+    replaced_manifest_holders_.clear();
+    state_.min_checkpoint_number = state_.checkpoint->number;
+    save_state();
+  }
+}
+
 checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, const std::set<BlockId>& roots) {
   const View& view = services_.get_view();
   checkpoint::RetentionReply reply{.min_open_number = get_min_open_number(),
@@ -48,6 +59,7 @@ checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, co
     const bool is_result = is_manifest && *state_.has_result;
     const bool is_listed = std::ranges::count(object->holders, holder) > 0;
     const bool is_needed = is_listed || (is_result ? lacks_result_copy() : checkpoint::lacks_copies(view, *object));
+    has_unknown_manifest_holders_ |= is_manifest && !is_listed;
     if (is_needed && !is_listed && is_site_active(view, holder)) {
       replace_inactive_holder(view, *object, holder);
       save_state();

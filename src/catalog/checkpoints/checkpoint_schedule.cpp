@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "checkpoint/holder_selection.h"
+
 namespace neap {
 namespace {
 
@@ -49,9 +51,12 @@ Duration CheckpointSchedule::get_elapsed_time(TimePoint time) const {
 }
 
 size_t CheckpointSchedule::count_lost_copies() const {
+  const View& view = services_.get_view();
   size_t max_count = 0;
   const auto add_object = [&](const StoredObject& object) {
-    max_count = std::max(max_count, object.holders.size() - object.count_live_holders(services_.get_view()));
+    // A copy that only a larger pool permits counts as lost.
+    const size_t missing_count = checkpoint::lacks_copies(view, object) ? 1 : 0;
+    max_count = std::max({max_count, missing_count, object.holders.size() - object.count_live_holders(view)});
   };
   std::ranges::for_each(std::views::values(state_.inputs), add_object);
   if (state_.manifest && state_.checkpoint) {

@@ -51,6 +51,13 @@ struct CheckpointState {
   AppendedField<int64_t> end_unix_ms;  ///< When the outcome was decided, or 0.
   /// If not 0, the record has changed since the copy of the result with this number was begun.
   AppendedField<uint64_t> outdated_result_number;
+
+  struct Restart {
+    /// That of a verified program's finished run, which `manifest` names instead of the run's digest.
+    std::optional<Checkpoint> checkpoint;
+  };
+  /// Set if the program has started from its entry frame again since `manifest` was stored.
+  AppendedField<std::optional<Restart>> unstored_restart;
 };
 
 struct StoredInput {

@@ -1,9 +1,20 @@
 #include "catalog/checkpoints/program_adopter.h"
 
-#include "catalog/checkpoints/program_checkpointer.h"
+#include "catalog/program_coordinator.h"
 #include "membership/program_homes.h"
 
 namespace neap {
+namespace {
+
+/// In units of the base loss bound. It limits the effect of a wrong clock.
+constexpr int kMaxManifestWaitFactor = 60;
+
+bool may_site_return(const View& view) {
+  return std::ranges::any_of(view.sites,
+                             [](const auto& entry) { return !entry.second.is_live() && !entry.second.is_replaced; });
+}
+
+}  // namespace
 
 using Presence = AdoptionHost::Presence;
 
@@ -100,16 +111,35 @@ void ProgramAdopter::load_manifest(const ProgramUid& program, Adoption& adoption
           return fail_adoption(program, adoption);
         }
         adoption.manifest = decode<ProgramManifest>(*contents);
+        if (awaits_newer_manifest(adoption)) {
+          return fail_adoption(program, adoption);
+        }
         CheckpointState& state = adoption.manifest.state;
         state.manifest = manifest;
         if (*state.has_result && state.last_cut_number < adoption.home.min_checkpoint_number) {
-          // A former home stored it behind a partition, and a later one has learned of a wrong result.
+          // A former home stored it behind a partition, and a later one may have learned of a wrong result.
           *state.has_result = false;
           *state.end_unix_ms = 0;
           state.manifest.reset();
         }
         load_inputs(program, adoption, kNoShard);
       });
+}
+
+bool ProgramAdopter::awaits_newer_manifest(Adoption& adoption) const {
+  if (adoption.manifest.state.last_cut_number >= adoption.home.min_checkpoint_number ||
+      !may_site_return(services_.get_view())) {
+    return false;
+  }
+  if (!adoption.manifest_deadline) {
+    // The wait costs about as much as the restart that it may avoid.
+    const int64_t age_ms = services_.platform.loop.get_unix_time_ms() -
+                           decode<ProgramCoordinator::Record>(adoption.manifest.record).status.submit_unix_ms;
+    const int64_t min_wait_ms = services_.get_intervals().base_loss / std::chrono::milliseconds(1);
+    adoption.manifest_deadline = services_.get_time() + std::chrono::milliseconds(std::clamp(
+                                                            age_ms, min_wait_ms, kMaxManifestWaitFactor * min_wait_ms));
+  }
+  return services_.get_time() < *adoption.manifest_deadline;
 }
 
 void ProgramAdopter::load_inputs(const ProgramUid& program, Adoption& adoption, ShardId previous_shard) {
@@ -134,11 +164,9 @@ void ProgramAdopter::load_inputs(const ProgramUid& program, Adoption& adoption, 
 }
 
 void ProgramAdopter::fail_adoption(const ProgramUid& program, Adoption& adoption) {
-  adoption = {adoption.home, services_.get_time() + services_.get_intervals().relocation_delay};
-  const bool may_site_return = std::ranges::any_of(services_.get_view().sites, [](const auto& entry) {
-    return !entry.second.is_live() && !entry.second.is_replaced;
-  });
-  if (adoption.home.shard != services_.shard.get_id() || may_site_return) {
+  adoption = {adoption.home, services_.get_time() + services_.get_intervals().relocation_delay,
+              adoption.manifest_deadline};
+  if (adoption.home.shard != services_.shard.get_id() || may_site_return(services_.get_view())) {
     return;
   }
   if (host_.get_presence(program) == Presence::kNeedsRelocation) {

@@ -41,6 +41,7 @@ class ProgramAdopter {
   struct Adoption {
     ProgramHome home;  ///< The entry that it replaces.
     TimePoint start_time;
+    std::optional<TimePoint> manifest_deadline;  ///< Until then, an obsolete manifest counts as none.
     CheckpointStore::Handle transfer;
     ProgramManifest manifest;
     std::vector<StoredInput> inputs;
@@ -51,6 +52,8 @@ class ProgramAdopter {
   ProgramHome make_next_home(const ProgramHome& home) const;
   void start_adoption(const ProgramUid& program, Adoption& adoption);
   void load_manifest(const ProgramUid& program, Adoption& adoption, const StoredObject& manifest);
+  /// Returns whether the loaded manifest is obsolete, and an absent site may still return with a newer one.
+  bool awaits_newer_manifest(Adoption& adoption) const;
   /// Loads the inputs of the catalog shards after `previous_shard`, and then proposes the relocation.
   void load_inputs(const ProgramUid& program, Adoption& adoption, ShardId previous_shard);
   void fail_adoption(const ProgramUid& program, Adoption& adoption);

@@ -8,8 +8,13 @@ namespace neap {
 
 bool ProgramCheckpointer::is_archive_due() const {
   const View& view = services_.get_view();
-  if (!is_enabled_ || state_.checkpoint || state_.is_relocation_due || services_.get_time() < archive_retry_time_ ||
-      (state_.manifest && !checkpoint::lacks_copies(view, *state_.manifest) && list_due_input_shards().empty())) {
+  if (!is_enabled_ || state_.checkpoint || state_.is_relocation_due || services_.get_time() < archive_retry_time_) {
+    return false;
+  }
+  if (*state_.unstored_restart) {
+    return true;
+  }
+  if (state_.manifest && !checkpoint::lacks_copies(view, *state_.manifest) && list_due_input_shards().empty()) {
     return false;
   }
   return std::cmp_greater_equal(

@@ -49,6 +49,7 @@ void ProgramCheckpointer::schedule_tick() {
     }
     check_absent_shards();
     check_absent_holders();
+    revoke_replaced_manifests();
     if (round_ && schedule_.is_urgent()) {
       round_->make_urgent();
     }
@@ -213,6 +214,9 @@ void ProgramCheckpointer::confirm_round() {
 }
 
 void ProgramCheckpointer::apply_round(CheckpointState& state) const {
+  if (std::exchange(*state.unstored_restart, std::nullopt) || has_unknown_manifest_holders_) {
+    state.min_checkpoint_number = round_->get_cut().number;
+  }
   for (const auto& [shard, inputs] : round_->get_inputs()) {
     state.archived_shards.insert(shard);
     if (inputs && state.relocation_count > 0) {
@@ -245,6 +249,10 @@ void ProgramCheckpointer::store_manifest() {
           return fail_round();
         }
         apply_round(state_);
+        has_unknown_manifest_holders_ = false;
+        if (state_.manifest) {
+          replaced_manifest_holders_.insert(state_.manifest->holders.begin(), state_.manifest->holders.end());
+        }
         state_.manifest = std::move(manifest);
         if (round_->has_cut()) {
           schedule_.record_checkpoint(round_->get_start_time());

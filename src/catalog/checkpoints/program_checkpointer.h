@@ -85,6 +85,8 @@ class ProgramCheckpointer {
   void end_attempt();
   /// The host's new attempt starts from the entry frame.
   void discard_checkpoint();
+  /// No catalog shard may resume from a checkpoint so far. To be called before discard_checkpoint().
+  void revoke_checkpoints();
   /// The host's new attempt starts from the checkpoint.
   void count_resumed_attempt();
   /// Asks shards to load the checkpoint, and returns them. Returns none if the view does not permit that yet.
@@ -135,6 +137,8 @@ class ProgramCheckpointer {
 
   // checkpoint_retention.cpp
   uint64_t get_min_open_number() const;
+  /// Records in the view that the earlier manifests are obsolete, once an absent site may keep one.
+  void revoke_replaced_manifests();
   /// Copies the inputs of unavailable shards that lack copies, since no round can store them again.
   void repair_inputs();
 
@@ -167,6 +171,10 @@ class ProgramCheckpointer {
   std::shared_ptr<Callback> result_token_;
   CheckpointStore::Handle result_upload_;
   std::set<SiteId> former_holders_;  ///< Of the objects that the result replaces.
+  /// The holders of the replaced manifests that the view does not call obsolete.
+  std::set<SiteId> replaced_manifest_holders_;
+  /// The current manifest may be on a site that it does not list, such as a leaver that has handed it over.
+  bool has_unknown_manifest_holders_ = state_.manifest.has_value();
   /// The participants that are known to have no state, and their counts. Their loss needs no rollback.
   std::map<ShardId, ShardCounts> empty_shards_;
   /// When other participants ran out of frames, if that was after the last cut.

@@ -50,10 +50,18 @@ void ProgramCheckpointer::end_attempt() {
   save_state();
 }
 
+void ProgramCheckpointer::revoke_checkpoints() {
+  state_.checkpoint.reset();
+  state_.unstored_restart->reset();
+  state_.min_checkpoint_number = state_.last_cut_number + 1;
+}
+
 void ProgramCheckpointer::discard_checkpoint() {
+  if (state_.manifest && !*state_.unstored_restart) {
+    *state_.unstored_restart = CheckpointState::Restart{state_.checkpoint};
+  }
   state_.checkpoint.reset();
   state_.status = {.rollback_count = state_.status.rollback_count};
-  state_.min_checkpoint_number = state_.last_cut_number + 1;
   state_.first_attempt_number = host_.get_attempt().number;
   state_.used_shards.clear();
   state_.successors = {};

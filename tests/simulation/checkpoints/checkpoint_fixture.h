@@ -17,6 +17,7 @@ struct ChainShape {
   uint64_t item_bytes = 1024;
   uint64_t input_count = 8;
   Duration last_chain_duration{};
+  bool is_verified = false;
 
   uint64_t count_tasks() const {
     return 3 + chain_count * (duration / kTaskDuration) + last_chain_duration / kTaskDuration;
@@ -37,6 +38,7 @@ class CheckpointFixture : public DataflowFixture {
   void submit_chains(const ChainShape& chain_shape, bool is_durable = false) {
     shape = chain_shape;
     Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/long_chains.so", .is_durable = is_durable};
+    submission.is_verified = shape.is_verified;
     for (const uint64_t argument :
          {shape.chain_count, static_cast<uint64_t>(shape.duration / kTaskDuration), shape.item_bytes / sizeof(uint64_t),
           shape.input_count, static_cast<uint64_t>(shape.last_chain_duration / kTaskDuration)}) {

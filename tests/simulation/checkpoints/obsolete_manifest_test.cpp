@@ -1,0 +1,84 @@
+// A program's catalog shard is absent, and the newest manifest on the live sites does not describe its progress.
+#include "checkpoint_fixture.h"
+
+namespace neap {
+namespace {
+
+class ObsoleteManifest : public testing::TestWithParam<uint64_t>, public CheckpointFixture {
+ protected:
+  ObsoleteManifest() : CheckpointFixture(make_options(16, GetParam())) {}
+
+  /// Returns a site that has crashed with an early manifest, which later checkpoints have replaced.
+  size_t crash_early_holder() {
+    submit_chains({.chain_count = 4, .duration = 400s});
+    run_for(30s);
+    const size_t early_holder = list_object_holders(".manifest").back();
+    cut_power({early_holder});
+    run_for(150s);
+    run_until_fault_point("checkpoint.committed");
+    run_for(15s);
+    return early_holder;
+  }
+};
+
+TEST_P(ObsoleteManifest, IsNotAdoptedWhileTheCurrentOneMayReturn) {
+  const size_t early_holder = crash_early_holder();
+  const std::vector<size_t> replicas = find_replicas(get_catalog_shard(program));
+  cut_power(replicas);
+  const std::vector<size_t> holders = list_object_holders(".manifest");
+  cut_power(holders);
+  restart_sites({early_holder});
+  run_for(60s);
+  restart_sites(replicas);
+  restart_sites(holders);
+  expect_undisturbed_result();
+  EXPECT_EQ(count_fault_point("attempt.restarted"), 0);
+}
+
+TEST_P(ObsoleteManifest, RestartsTheProgramIfTheCurrentOneNeverReturns) {
+  const size_t early_holder = crash_early_holder();
+  const std::vector<size_t> replicas = find_replicas(get_catalog_shard(program));
+  // The quorum can need the third holder, so it loses only its files.
+  for (const size_t index : list_object_holders(".manifest")) {
+    if (std::ranges::count(replicas, index) == 0) {
+      cut_power({index});
+      cluster.get_host(index).get_disk().files.clear();
+      restart_sites({index});
+      run_for(2s);
+    }
+  }
+  cut_power(replicas);
+  restart_sites({early_holder});
+  expect_undisturbed_result();
+  EXPECT_GT(count_fault_point("attempt.restarted"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ObsoleteManifest, testing::Range<uint64_t>(1, 4));
+
+TEST(FinishedRun, OutlivesTheCatalogShardBeforeTheNextRunHasACheckpoint) {
+  for (const Duration delay : {0ms, 300ms, 1500ms, 7000ms}) {
+    CheckpointFixture fixture(CheckpointFixture::make_options(12));
+    fixture.submit_chains({.chain_count = 4, .duration = 300s, .is_verified = true});
+    const Duration run_time = fixture.run_until_fault_point("attempt.restarted");
+    fixture.run_for(delay);
+    fixture.cut_power(fixture.find_replicas(get_catalog_shard(fixture.program)));
+    // The second run, the loss bound, and the time to relocate the program.
+    EXPECT_LT(fixture.run_until_fault_point("program.published") / 1s, (run_time + 60s + 30s) / 1s) << delay / 1ms;
+    EXPECT_EQ(fixture.get_info().task_count, fixture.shape.count_tasks());
+  }
+}
+
+TEST(WaitingProgram, GetsAThirdCopyOfItsCheckpointWhenThePoolGrows) {
+  SimulatedClusterOptions options = CheckpointFixture::make_options(2);
+  options.executor.min_task_duration = options.executor.max_task_duration = 10min;
+  CheckpointFixture fixture(options);
+  fixture.submit_chains({.chain_count = 1});
+  fixture.run_until_fault_point("checkpoint.committed");
+  fixture.cluster.add_site();
+  fixture.run_for(60s);
+  EXPECT_EQ(fixture.get_info().task_count, 0);
+  EXPECT_THAT(fixture.list_object_holders(".manifest"), testing::Contains(2));
+}
+
+}  // namespace
+}  // namespace neap
