@@ -1,5 +1,7 @@
 """Each call gives the result that it would give in a new worker."""
 
+import re
+
 import pytest
 
 from commands import get_module_path
@@ -63,3 +65,25 @@ def test_empty_optional_beside_an_array_is_zeroed():
 def test_releasing_a_reserved_arena_commits_no_memory(start_cluster):
     cluster = start_cluster(2, "--workers", 1, "--worker-memory", "128M")
     assert cluster.run_neap("run", get_module_path("library_state"), "--", "arena", 8).stdout == b"8"
+
+
+def test_mapping_of_a_static_local_is_reused():
+    result = run_local("library_state", ["mapped_static_local", 300], "--workers", 1)
+    assert result.stdout == b"300"
+    addresses = set(re.findall(r"table at (\w+)", result.stderr))
+    assert 1 <= len(addresses) <= result.stderr.count("loading the module")
+
+
+def test_mapping_of_a_static_local_outlasts_a_suspension():
+    assert run_local("library_state", ["mapped_static_local", 20, 1], "--workers", 1).stdout == b"20"
+
+
+def test_worker_that_leaks_mappings_is_replaced():
+    result = run_local("library_state", ["leaked_mapping", 300], "--workers", 1)
+    assert result.stdout == b"300"
+    assert result.stderr.count("loading the module") >= 4
+
+
+@pytest.mark.parametrize("case, suspends", [("dates", 0), ("dates", 1), ("perror", 0)])
+def test_library_function_needs_no_forbidden_system_call(case, suspends):
+    assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"

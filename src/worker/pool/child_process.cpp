@@ -65,10 +65,12 @@ pid_t spawn_process(std::vector<std::string> arguments, std::span<const int> des
 
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(), [](std::string& argument) { return argument.data(); });
-  char* empty_environment = nullptr;
+  // Without TZ, each call of mktime would examine /etc/localtime.
+  std::string time_zone = "TZ=UTC0";
+  const std::array<char*, 2> environment{time_zone.data(), nullptr};
   pid_t pid = 0;
   check_spawn_call(
-      ::posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes, argument_pointers.data(), &empty_environment));
+      ::posix_spawn(&pid, arguments[0].c_str(), &actions, &attributes, argument_pointers.data(), environment.data()));
   return pid;
 }
 

@@ -10,7 +10,7 @@
 
 namespace neap {
 
-/// A process with an empty environment and default signal handling. It starts in its parent's process group, with all
+/// A process with no variable but TZ, and default signal handling. It starts in its parent's process group, with all
 /// signals blocked except SIGSYS, which the sandbox needs.
 class ChildProcess {
  public:

@@ -8,7 +8,7 @@ target_link_libraries(neap_worker_process PUBLIC neap_worker_ring PkgConfig::sec
 foreach(symbol IN ITEMS malloc calloc realloc free memalign aligned_alloc posix_memalign sysconf pthread_once strtok
                         __cxa_guard_acquire __cxa_guard_release __cxa_guard_abort __cxa_atexit __cxa_thread_atexit
                         _ZNSt8ios_base15sync_with_stdioEb _ZNSt8ios_base6xallocEv
-                        mmap mmap64 munmap mprotect madvise mremap)
+                        mmap mmap64 munmap mprotect madvise mremap gmtime localtime asctime ctime)
   target_link_options(neap-worker PRIVATE LINKER:--export-dynamic-symbol=${symbol})
 endforeach()
 # Each shared library adds to the time that a worker takes to start.

@@ -1,5 +1,5 @@
-// The worker's replacements of the functions that map memory. The anonymous mappings of a module's initializers at
-// namespace scope come from the static heap, so that each call's changes to them are undone.
+// The worker's replacements of the functions that map memory. The anonymous mappings of a module's initializers come
+// from the static heap, so that each call's changes to them are undone. Its other mappings count as its allocations.
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "worker/process/address_range.h"
+#include "worker/process/module_allocator.h"
 #include "worker/process/module_state.h"
 
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
@@ -35,6 +36,16 @@ void* assign_pages(void* destination, const void* source, size_t size) {
   return destination;
 }
 
+/// Returns `result`, which is that of a system call that resizes a mapping from `old_size` to `new_size` bytes.
+intptr_t count_mapped_bytes(intptr_t result, size_t old_size, size_t new_size) {
+  const auto count_pages = [](size_t size) { return (size + kPageBytes - 1) / kPageBytes; };
+  if (result != -1 && running_call.is_in_module) {
+    allocation_policy.allocated_bytes +=
+        static_cast<int64_t>((count_pages(new_size) - count_pages(old_size)) * kPageBytes);
+  }
+  return result;
+}
+
 }  // namespace
 }  // namespace neap
 
@@ -47,14 +58,15 @@ void* mmap(void* address, size_t size, int protection, int flags, int descriptor
     return neap::assign_pages(address, nullptr, size);
   }
   if (is_plain_memory && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && neap::running_call.is_in_module &&
-      neap::ModuleState::get_instance()->is_loading_module()) {
+      neap::allocation_policy.uses_static_heap) {
     if (void* pages = neap::ModuleState::get_instance()->get_static_heap().allocate_pages(size)) {
       return pages;
     }
     errno = ENOMEM;
     return MAP_FAILED;
   }
-  return reinterpret_cast<void*>(::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset));
+  return reinterpret_cast<void*>(
+      neap::count_mapped_bytes(::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset), 0, size));
 }
 
 void* mmap64(void* address, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
@@ -62,7 +74,7 @@ void* mmap64(void* address, size_t size, int protection, int flags, int descript
 }
 
 int munmap(void* address, size_t size) noexcept {
-  return neap::is_static_mapping(address) ? 0 : ::syscall(SYS_munmap, address, size);
+  return neap::is_static_mapping(address) ? 0 : neap::count_mapped_bytes(::syscall(SYS_munmap, address, size), size, 0);
 }
 
 int mprotect(void* address, size_t size, int protection) noexcept {
@@ -92,7 +104,8 @@ void* mremap(void* address, size_t old_size, size_t new_size, int flags, ...) no
     va_start(arguments, flags);
     void* new_address = (flags & MREMAP_FIXED) != 0 ? va_arg(arguments, void*) : nullptr;
     va_end(arguments);
-    return reinterpret_cast<void*>(::syscall(SYS_mremap, address, old_size, new_size, flags, new_address));
+    return reinterpret_cast<void*>(neap::count_mapped_bytes(
+        ::syscall(SYS_mremap, address, old_size, new_size, flags, new_address), old_size, new_size));
   }
   if (new_size <= old_size && (flags & MREMAP_FIXED) == 0) {
     return address;

@@ -13,6 +13,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <ctime>
 #include <exception>
 #include <string>
 
@@ -29,6 +30,8 @@ struct LibraryState {
   /// count as host code, because nothing undoes their changes.
   uint32_t initializer_depth = 0;
   char* strtok_position = nullptr;
+  std::tm calendar_time{};           ///< The result of gmtime and localtime.
+  std::array<char, 26> time_text{};  ///< The result of asctime and ctime.
 };
 
 inline thread_local constinit LibraryState library_state;
@@ -55,7 +58,6 @@ class ModuleState {
 
   // For the replacements of the C++ runtime's functions, while RunningCall::is_in_module is set.
   bool is_module_variable(void* address) const;
-  bool is_loading_module() const { return module_ == nullptr; }
   StaticHeap& get_static_heap() { return static_heap_; }
   void begin_initializer();
   void end_initializer();

@@ -1,5 +1,6 @@
 // The worker's replacements of the runtime functions by which compiled code initializes a variable once and registers
-// its destructor. They tell ModuleState about those of the module's variables. strtok gets a position for each call.
+// its destructor. They tell ModuleState about those of the module's variables. Functions with static storage use the
+// call's LibraryState instead.
 #include <cxxabi.h>
 #include <dlfcn.h>
 #include <pthread.h>
@@ -105,4 +106,11 @@ extern "C" char* strtok(char* text, const char* delimiters) noexcept {
   char*& position = neap::library_state.strtok_position;
   return text != nullptr || position != nullptr ? ::strtok_r(text, delimiters, &position) : nullptr;
 }
+
+extern "C" tm* gmtime(const time_t* time) noexcept { return ::gmtime_r(time, &neap::library_state.calendar_time); }
+extern "C" tm* localtime(const time_t* time) noexcept {
+  return ::localtime_r(time, &neap::library_state.calendar_time);
+}
+extern "C" char* asctime(const tm* time) noexcept { return ::asctime_r(time, neap::library_state.time_text.data()); }
+extern "C" char* ctime(const time_t* time) noexcept { return asctime(localtime(time)); }
 // NOLINTEND

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <ctime>
 #include <cwchar>
 #include <fstream>
 
@@ -32,6 +33,8 @@ void configure_c_library() {
   for (FILE* stream : {stdin, stdout, stderr}) {
     std::fwide(stream, -1);
   }
+  // Otherwise the first conversion of a date would search the file system for the zone that TZ names.
+  ::tzset();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGTTOU, SIG_IGN);
   // The kernel's random bytes for the process, which glibc has already copied.

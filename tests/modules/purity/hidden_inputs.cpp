@@ -65,8 +65,8 @@ const CaseTable kCases = {
     {"cache_size", [](const CaseTask&) -> uint64_t { return ::sysconf(_SC_LEVEL2_CACHE_SIZE); }},
     {"auxiliary_random",
      [](const CaseTask&) {
-       // The auxiliary vector follows the environment, which is empty.
-       const auto* entry = reinterpret_cast<const Elf64_auxv_t*>(environ + 1);
+       // The auxiliary vector follows the environment, which has only TZ.
+       const auto* entry = reinterpret_cast<const Elf64_auxv_t*>(environ + 2);
        while (entry->a_type != AT_RANDOM) {
          ++entry;
        }

@@ -2,6 +2,7 @@
 #include <sys/mman.h>
 
 #include <cstring>
+#include <ctime>
 #include <iostream>
 #include <numeric>
 
@@ -95,6 +96,43 @@ uint64_t release_arena(const CaseTask& /*task*/) {
   return hide_pointer(bytes)[kArenaBytes - 1] == 0 ? 1 : 0;
 }
 
+uint8_t* map_table() {
+  constexpr size_t kTableBytes = size_t{4} << 20U;
+  void* table = ::mmap(nullptr, kTableBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return hide_pointer(static_cast<uint8_t*>(std::memset(table, 1, kTableBytes)));
+}
+
+uint64_t change_mapped_static_local(const CaseTask& task) {
+  static uint8_t* const kTable = map_table();
+  std::fprintf(stderr, "table at %p\n", static_cast<void*>(kTable));
+  task.suspend_if_enabled();
+  return kTable[0]++;
+}
+
+uint64_t leak_mapping(const CaseTask& /*task*/) { return *map_table(); }
+
+[[maybe_unused]] const int kLoadMessageResult = std::fputs("loading the module\n", stderr);
+
+uint64_t convert_dates(const CaseTask& task) {
+  const std::time_t time = task.index;
+  std::tm fields{};
+  if (::gmtime_r(&time, &fields)->tm_min != time / 60 || std::mktime(&fields) != time) {
+    return 0;
+  }
+  const char* text = std::ctime(&time);
+  const std::string expected_text = text;
+  std::tm* static_fields = std::gmtime(&time);
+  task.suspend_if_enabled();
+  return expected_text.starts_with("Thu Jan  1 00:") && text == expected_text && ::timegm(static_fields) == time ? 1
+                                                                                                                 : 0;
+}
+
+uint64_t print_error(const CaseTask& /*task*/) {
+  errno = ERANGE;
+  std::perror("print_error");
+  return 1;
+}
+
 struct Sample {
   std::optional<uint64_t> value;
   uint64_t counts[2];  // NOLINT(modernize-avoid-c-arrays)
@@ -119,6 +157,10 @@ uint64_t store_empty_optional(const CaseTask& task) {
 
 const CaseTable kCases = {
     {"arena", release_arena},
+    {"mapped_static_local", change_mapped_static_local},
+    {"leaked_mapping", leak_mapping},
+    {"dates", convert_dates},
+    {"perror", print_error},
     {"stream_settings", change_stream_settings},
     {"dead_facet", leave_dead_facet},
     {"stream_word", increment_stream_word},

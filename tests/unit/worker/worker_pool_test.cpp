@@ -116,7 +116,7 @@ TEST_F(WorkerPoolTest, WorkerInheritsNothingAndHasTheLowestPriority) {
   ::close(pipe_ends[1]);
   char byte = 0;
   EXPECT_EQ(::read(read_end.get_number(), &byte, 1), 0) << "the worker holds the pipe's write end";
-  EXPECT_THAT(get_outputs(run_script({{kEmitEnvironment}})), ElementsAre());
+  EXPECT_THAT(get_outputs(run_script({{kEmitEnvironment}})), ElementsAre("TZ=UTC0"));
   EXPECT_EQ(::getpgid(pid), pid);
   EXPECT_EQ(::sched_getscheduler(pid), SCHED_BATCH);
   EXPECT_EQ(::getpriority(PRIO_PROCESS, pid), 19);
