@@ -11,7 +11,7 @@ other correct sites remained.
 [new filter](bug-verify-crash-discards-checkpoint.md). The simulation now heals broken workers only if the pool has no others. Seed
 712 needs that: without any such rule, two unverified programs did not finish on the stalled site of a pool of two.
 
-**Open.** A site that is slow only in some tasks is [not suspended](bug-verified-forecast-stays-on-throttled-site.md).
+A site that is slow only in some tasks needed [a further fix](bug-verified-forecast-stays-on-throttled-site.md).
 
 **What cannot change.** If only two sites compute correctly, two disjoint runs that agree include a whole run on each, so one has
 the slow site's speed. Moving its tasks to the other site would turn a late answer into none.

@@ -7,12 +7,24 @@ which takes 10 to 13 s, was still in that run after 38 to 49 s, with no suspensi
 `--verify`, but now it applies to every forecast. With two working sites, one of which is nearly stopped, optional verification also
 waits for the slow run. The results stay right.
 
-**Cause**, by the tester's reading. Overdue tasks stay within a run's filter, so a run on one site is judged only by audits. These
-suspend it after several slow samples in a row, and a throttled site runs most short tasks at full speed.
+**Cause.** Overdue tasks stay within a run's filter, so a run on one site is judged only by audits. These sampled tasks by count, and
+a throttled site runs nine of ten short tasks at full speed, each of which reset the count of slow ones. An audit of a tile also waited
+for a cheaper task to stand in for it. The nearly stopped site retried each stalled task itself, and only a success on another site
+counted as waste.
 
-**Status.** Open. No fix has been tried. A comparison of the run's total task time with that of its audited samples would show such a
-site; the run already moves once its site is suspended.
+**Fix.** Suspension is decided by *speed samples*, which are drawn by run time and sent with their own inputs. Nine of ten are then slow
+on such a site. Other audits only raise the suspicion, and no longer clear it. A run on one site takes a sample each second or each 100
+tasks. A failed run also counts as waste if its retry succeeds on the same site. The halves of the pool are now divided by workers, not
+by sites.
 
-**Workaround.** `--no-verify`, or `neap leave` for that site.
+**Rejected.** Offers outside the filter: a needless retry that wins makes the runs overlap, and one that only measures needs the other
+site to know the microthread's run time.
 
-**Test.** `KnownBug.VerifiedRunLeavesAThrottledSite` in tests/simulation/retry/verified_program_test.cpp, expected to fail.
+**Result.** The tester's check took 14 and 15 s with the throttled site and 9 s without.
+
+**Limit.** With two working sites, a slow one that fails no task still computes a whole run: see [N28](bug-n28-verified-run-on-slow-site.md).
+
+**Cost.** Up to 16 MiB for each sample, and about 1% more audit time for a run on one site.
+
+**Tests.** `VerifiedProgram.LeavesAThrottledSite`, `FinishesWithoutASecondSiteThatStallsEachFirstRunIfVerificationIsOptional` and
+`VerifiedRun.GetsAboutHalfOfTheWorkers`.

@@ -195,15 +195,18 @@ void Auditor::start_audit(const Audit& audit) {
 
 void Auditor::compare_run_times(const Audit& audit, const TaskResult& result) {
   const uint64_t origin_time_ns = audit.request.task.run_time_ns;
-  const bool is_slow = Duration(origin_time_ns) >= kMinSlowdown * Duration(result.run_time_ns);
-  if (!is_slow) {
+  const auto is_slower_by = [&](double factor) {
+    return Duration(origin_time_ns) >= kMinComparedTime &&
+           Duration(origin_time_ns) >= factor * Duration(result.run_time_ns);
+  };
+  if (Duration(origin_time_ns) < kMinSlowdown * Duration(result.run_time_ns)) {
     slow_counts_.erase(audit.sender);
   }
-  if (Duration(origin_time_ns) >= kMinComparedTime &&
-      Duration(origin_time_ns) >= kMinReportedSlowdown * Duration(result.run_time_ns)) {
-    context_.sender.send_message(audit.sender, SlownessReport{origin_time_ns, std::max<uint64_t>(result.run_time_ns, 1),
-                                                              is_slow ? ++slow_counts_[audit.sender] : 0,
-                                                              audit.had_idle_worker && result.writes.empty()});
+  if (is_slower_by(kMinReportedSlowdown) || audit.request.is_speed_sample) {
+    context_.sender.send_message(
+        audit.sender, SlownessReport{origin_time_ns, std::max<uint64_t>(result.run_time_ns, 1),
+                                     is_slower_by(kMinSlowdown) ? ++slow_counts_[audit.sender] : 0,
+                                     audit.had_idle_worker && result.writes.empty(), audit.request.is_speed_sample});
   }
 }
 

@@ -205,16 +205,18 @@ void RepeatingExecutor::abandon_repetition(uint64_t required_id) {
 void RepeatingExecutor::abandon_run(Run& run) {
   if (run.is_overdue) {
     report_wasted_run(
-        run, fmt::format("the audit of a task of {} ms had not ended after {} ms",
-                         Duration(run.repetition.task.run_time_ns) / 1ms, (loop_.get_time() - run.start_time) / 1ms));
+        host_.on_overdue_run, run,
+        fmt::format("the audit of a task of {} ms had not ended after {} ms",
+                    Duration(run.repetition.task.run_time_ns) / 1ms, (loop_.get_time() - run.start_time) / 1ms));
   }
   finish_run(run, std::nullopt);
 }
 
-void RepeatingExecutor::report_wasted_run(const Run& run, const std::string& reason) {
+void RepeatingExecutor::report_wasted_run(const RepetitionHost::WastedRunHandler& handler, const Run& run,
+                                          const std::string& reason) {
   // A perturbation may make an impure module fail on a healthy site.
   if (!run.repetition.perturbation) {
-    host_.on_wasted_run(run.start_time, loop_.get_time() - run.start_time, reason);
+    handler(run.start_time, loop_.get_time() - run.start_time, reason);
   }
 }
 
@@ -303,7 +305,7 @@ void RepeatingExecutor::handle_task_result(TaskResult result) {
   run->is_submitted = false;
   counters_.audit_run_time_ns += result.run_time_ns;
   if (!result.error.empty() && result.error_kind == TaskErrorKind::kSiteFault) {
-    report_wasted_run(*run, result.error);
+    report_wasted_run(host_.on_failed_run, *run, result.error);
   }
   const uint64_t digest = result.error.empty() ? compute_result_digest(result) : kNoDigest;
   finish_run(*run, digest != kNoDigest ? std::optional(digest) : std::nullopt, std::move(result));

@@ -46,7 +46,9 @@ struct RepetitionHost {
   std::function<bool()> has_idle_worker;
   std::function<bool()> has_ready_frames;
   /// The site's worker failed in, or delayed, a task that had succeeded on another site.
-  std::function<void(TimePoint start_time, Duration run_time, const std::string& reason)> on_wasted_run;
+  using WastedRunHandler = std::function<void(TimePoint start_time, Duration run_time, const std::string& reason)>;
+  WastedRunHandler on_failed_run;
+  WastedRunHandler on_overdue_run;
 };
 
 class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListener {
@@ -104,7 +106,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   /// Ends `run` once its program has failed or is cancelled.
   void poll_program(Run& run);
   void abandon_run(Run& run);
-  void report_wasted_run(const Run& run, const std::string& reason);
+  void report_wasted_run(const RepetitionHost::WastedRunHandler& handler, const Run& run, const std::string& reason);
   bool open_worker_group(const Run& run);
   /// Spares the groups of the runs that have been submitted.
   void close_worker_groups(size_t remaining_count = 0);

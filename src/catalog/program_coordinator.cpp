@@ -333,7 +333,8 @@ void ProgramCoordinator::cancel_program() {
 }
 
 void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
-  if (phase == ProgramPhase::kSucceeded && !verify_output()) {
+  if ((phase == ProgramPhase::kSucceeded || (phase == ProgramPhase::kFailed && record_.pending_outcome == error)) &&
+      !verify_output()) {
     return;
   }
   if (phase == ProgramPhase::kSucceeded || !record_.spec.is_durable || record_.participants.empty()) {

@@ -193,7 +193,7 @@ class ProgramCoordinator final : private CheckpointHost {
   bool wait_for_sites();
   /// Returns whether it has selected a new filter. An attempt that has yet to start needs one.
   bool update_site_filter();
-  /// Returns whether the output of the attempt, which has succeeded, may be published. Otherwise it ends the attempt,
+  /// Returns whether the attempt's output, or its pending failure, may be published. Otherwise it ends the attempt,
   /// or keeps its outcome pending.
   bool verify_output();
   void add_other_runs(catalog::ProgramStatus& status) const;

@@ -8,8 +8,8 @@ namespace {
 
 using catalog::ProgramPhase;
 
-/// A run gets a new filter if that has over this many times the working sites of its current one.
-constexpr size_t kMaxSiteCountRatio = 2;
+/// A run gets a new filter if that has over this many times the workers of its current one.
+constexpr uint64_t kMaxWorkerCountRatio = 2;
 
 /// Returns whether a site with workers is suspect or suspended, and so may work again soon.
 bool has_interrupted_site(const View& view) {
@@ -57,10 +57,11 @@ bool ProgramCoordinator::update_site_filter() {
   // Programs start in different halves of the pool, so that several of them fill it.
   const auto selection = verification.select_filter(view, *record_.task_sites, *record_.blamed_sites,
                                                     record_.status.program.high % 2 == 0);
-  const size_t site_count =
-      record_.participants.empty() ? 0 : list_working_sites(view, verification.site_filter).size();
-  const bool is_due = selection && !(selection->wastes_run && site_count > 0) &&
-                      list_working_sites(view, selection->filter).size() > kMaxSiteCountRatio * site_count;
+  const uint64_t worker_count =
+      record_.participants.empty() ? 0 : count_workers(view, list_working_sites(view, verification.site_filter));
+  const bool is_due =
+      selection && !(selection->wastes_run && worker_count > 0) &&
+      count_workers(view, list_working_sites(view, selection->filter)) > kMaxWorkerCountRatio * worker_count;
   // A site whose suspensions outlast the wait has failed repeatedly, and is not worth waiting for.
   if (is_due && selection->wastes_run &&
       !has_only_long_suspensions(view, context_.platform.limits->max_progress_loss) && wait_for_sites()) {
@@ -82,6 +83,12 @@ bool ProgramCoordinator::verify_output() {
   const View& view = context_.membership.get_view();
   verification.forget_quarantined_runs(view);
   Verification::Run run{output_.compute_digest(), *record_.task_sites};
+  const std::string error = record_.pending_outcome.value_or("");
+  if (!error.empty()) {
+    run.output_digest = Verification::kFailureDigest;
+    // The task sites omit those that have run only a failed task.
+    std::ranges::copy(list_working_sites(view, get_site_filter()), std::inserter(run.sites, run.sites.end()));
+  }
   *verification.is_confirmed = verification.confirms_run(run);
   if (*verification.is_confirmed) {
     return true;
@@ -92,7 +99,7 @@ bool ProgramCoordinator::verify_output() {
       return true;
     }
     record_.status = get_attempt_status();
-    record_.pending_outcome = "";
+    record_.pending_outcome = error;
     save_record();
     return false;
   }
@@ -101,6 +108,9 @@ bool ProgramCoordinator::verify_output() {
   const bool is_overlapping = unpaired_count >= Verification::kMaxUnpairedCount;
   if (is_overlapping && allows_unconfirmed_run) {
     return true;
+  }
+  if (!error.empty()) {
+    record_.log.add_line(fmt::format("attempt {} has failed: {}", record_.status.attempt_number, error));
   }
   const std::string reason =
       fmt::format("no two of {} runs on disjoint sets of sites gave the same output", verification.runs.size());
@@ -120,9 +130,11 @@ bool ProgramCoordinator::verify_output() {
     recompute_program(reason);
     return false;
   }
-  if (unpaired_count > 1) {
+  if (unpaired_count > 1 || !error.empty()) {
     context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(),
-                                       "its last two runs had a site in common, so another one verifies them");
+                                       error.empty()
+                                           ? "its last two runs had a site in common, so another one verifies them"
+                                           : "other sites verify the failure of its last run: " + error);
   }
   start_next_attempt();
   return false;

@@ -1,5 +1,7 @@
 #include "catalog/verification.h"
 
+#include <numeric>
+
 namespace neap {
 namespace {
 
@@ -30,14 +32,30 @@ Pairing pair_runs(const std::vector<Run>& runs) {
   return pairing;
 }
 
-/// Narrows `filter` to the smaller half of `sites`, which ascend, so that the next run can do without one of three
-/// sites. A range of ids also divides the sites that join later, even if `sites` has only one.
-SiteFilter halve_filter(SiteFilter filter, const std::vector<SiteId>& sites, bool prefers_high_ids) {
+/// Returns the index that divides the workers of two or more `sites` most evenly. In a tie, the preferred half is the
+/// smaller, so that the next run can do without one of three sites.
+size_t find_middle_index(const View& view, std::span<const SiteId> sites, bool prefers_high_ids) {
+  const uint64_t total_count = count_workers(view, sites);
+  uint64_t low_count = view.sites.at(sites.front()).worker_count;
+  size_t index = 1;
+  for (; index + 1 < sites.size(); ++index) {
+    const uint32_t site_worker_count = view.sites.at(sites[index]).worker_count;
+    if (2 * low_count + site_worker_count >= total_count + (prefers_high_ids ? 1 : 0)) {
+      break;
+    }
+    low_count += site_worker_count;
+  }
+  return index;
+}
+
+/// Narrows `filter` to half of `sites`, which ascend. A range of ids also divides the sites that join later, even if
+/// `sites` has only one.
+SiteFilter halve_filter(const View& view, SiteFilter filter, const std::vector<SiteId>& sites, bool prefers_high_ids) {
   SiteId boundary = filter.max_site / 2;
   if (sites.size() == 1) {
     prefers_high_ids = sites.front() >= boundary;
   } else {
-    const size_t middle = (sites.size() + (prefers_high_ids ? 1 : 0)) / 2;
+    const size_t middle = find_middle_index(view, sites, prefers_high_ids);
     boundary = std::clamp(boundary, sites[middle - 1] + 1, sites[middle]);
   }
   if (prefers_high_ids) {
@@ -94,7 +112,7 @@ std::optional<Verification::Selection> Verification::select_filter(const View& v
   prefers_high_ids ^= count_unpaired_runs() % 2 == 1;
   const std::vector<SiteId> sites = list_working_sites(view, filter);
   filter = std::ranges::max(
-      {halve_filter(filter, sites, prefers_high_ids), halve_filter(filter, sites, !prefers_high_ids)}, {},
+      {halve_filter(view, filter, sites, prefers_high_ids), halve_filter(view, filter, sites, !prefers_high_ids)}, {},
       [&](const SiteFilter& half) {
         return std::ranges::count_if(used_sites, [&](SiteId site) { return is_working_site(view, site, half); });
       });
@@ -109,7 +127,8 @@ bool Verification::confirms_run(const Run& run) const {
 }
 
 bool Verification::allows_unconfirmed_run(const Run& run) const {
-  return *is_optional && std::cmp_equal(std::ranges::count(runs, run.output_digest, &Run::output_digest), runs.size());
+  return (*is_optional || run.output_digest == kFailureDigest) &&
+         std::cmp_equal(std::ranges::count(runs, run.output_digest, &Run::output_digest), runs.size());
 }
 
 bool Verification::is_last_run(const View& view, const std::set<SiteId>& used_sites) const {
@@ -118,6 +137,11 @@ bool Verification::is_last_run(const View& view, const std::set<SiteId>& used_si
 }
 
 size_t Verification::count_pairs() const { return pair_runs(runs).paired_runs.size() / 2; }
+
+uint64_t count_workers(const View& view, std::span<const SiteId> sites) {
+  return std::transform_reduce(sites.begin(), sites.end(), uint64_t{0}, std::plus(),
+                               [&view](SiteId site) { return view.sites.at(site).worker_count; });
+}
 
 bool bar_sites(const View& view, const std::set<SiteId>& sites, SiteFilter& filter) {
   SiteFilter narrower = filter;

@@ -94,6 +94,7 @@ struct ReplaceSuspension {
   SiteId site = kNoSite;
   std::optional<Suspension> expected_suspension;
   std::optional<Suspension> suspension;
+  bool is_for_slowness = false;  ///< It then applies only while may_suspend_for_slowness() holds.
 
   bool operator==(const ReplaceSuspension&) const = default;
 };

@@ -139,7 +139,8 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
   if (const auto* replacement = std::get_if<ReplaceSuspension>(&proposal)) {
     return view.sites.contains(replacement->site) &&
            find_suspension(view, replacement->site) == replacement->expected_suspension &&
-           replacement->suspension != replacement->expected_suspension;
+           replacement->suspension != replacement->expected_suspension &&
+           (!replacement->is_for_slowness || may_suspend_for_slowness(view));
   }
   if (const auto* addition = std::get_if<AddShards>(&proposal)) {
     return addition->first_shard == view.next_shard_id && addition->shard_count > 0;

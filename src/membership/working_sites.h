@@ -57,6 +57,14 @@ inline std::vector<SiteId> list_working_sites(const View& view, const SiteFilter
   return sites;
 }
 
+/// Slowness is relative. If all machines are busy or most are old, the fastest must not suspend all the others. So it
+/// suspends a site only while under a third are suspended.
+inline bool may_suspend_for_slowness(const View& view) {
+  const size_t suspended_count = std::ranges::count_if(std::views::keys(*view.suspensions),
+                                                       [&view](SiteId site) { return view.is_site_live(site); });
+  return 2 * suspended_count < list_working_sites(view).size();
+}
+
 inline std::vector<ShardId> list_working_shards(const View& view, ShardKind kind, const SiteFilter& filter = {}) {
   std::vector<ShardId> shards;
   for (const auto& [id, config] : view.shards) {

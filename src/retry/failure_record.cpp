@@ -15,6 +15,9 @@ constexpr uint32_t kFilteredSiteRank = kMaxFailureCount / 2;
 }  // namespace
 
 bool FailureRecord::add_failure(SiteId site, TaskResult failure) {
+  if (counts_.size() == 1 && !counts_.contains(site) && has_reached_limit()) {
+    total_count_ = counts_.begin()->second = 1;  // The first site has used up the runs while it was the only one.
+  }
   const bool is_informative = !has_reached_limit() && !error_sites_.contains(site);
   ++counts_[site];
   ++total_count_;
@@ -40,8 +43,12 @@ std::vector<SiteId> FailureRecord::list_untried_sites(const View& view, const Si
 std::vector<SiteId> FailureRecord::list_next_sites(const View& view, const SiteFilter& filter, SiteId origin) const {
   std::map<uint32_t, std::vector<SiteId>> sites_by_rank;
   bool has_absent_site = false;
+  const bool is_sole_site_exhausted = counts_.size() == 1 && has_reached_limit();
   for (const auto& [site, info] : view.sites) {
     if (info.worker_count == 0 || error_sites_.contains(site) || (site != origin && is_quarantined(view, site))) {
+      continue;
+    }
+    if (is_sole_site_exhausted && counts_.contains(site)) {
       continue;
     }
     if (site != origin && info.state != SiteState::kActive) {
@@ -54,11 +61,15 @@ std::vector<SiteId> FailureRecord::list_next_sites(const View& view, const SiteF
     sites_by_rank[base_rank + (counts_.contains(site) ? counts_.at(site) : 0)].push_back(site);
   }
   const bool is_error_confirmed = error_sites_.size() > 1 && !sites_by_rank.contains(0);
-  if (!sites_by_rank.empty() && !has_reached_limit() && !is_error_confirmed) {
+  if (!sites_by_rank.empty() && (is_sole_site_exhausted || !has_reached_limit()) && !is_error_confirmed) {
     return sites_by_rank.begin()->second;
   }
   // One site's failures prove nothing while a second site may return.
   return counts_.empty() || (counts_.size() == 1 && has_absent_site) ? std::vector{origin} : std::vector<SiteId>();
+}
+
+bool FailureRecord::may_blame_sole_site(const View& view) const {
+  return counts_.size() == 1 && error_sites_.empty() && view.sites.size() > 1;
 }
 
 TaskResult FailureRecord::make_verdict() const {

@@ -14,6 +14,8 @@ class FailureRecord {
   std::vector<SiteId> list_next_sites(const View& view, const SiteFilter& filter, SiteId origin) const;
   /// Returns the working sites on which the task has not failed, unless it has failed too often.
   std::vector<SiteId> list_untried_sites(const View& view, const SiteFilter& filter) const;
+  /// Returns whether the task has had only site faults, all on one site, in a cluster that has further members.
+  bool may_blame_sole_site(const View& view) const;
   /// Returns the failure to report for the program.
   TaskResult make_verdict() const;
   bool has_reached_limit() const;

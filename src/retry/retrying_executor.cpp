@@ -27,6 +27,8 @@ constexpr Duration kMinHeartbeatTimeout = 10s;
 constexpr uint32_t kMaxDoublingCount = 6;
 /// A site starts no further task while this many for each worker have no local run.
 constexpr size_t kMaxRemoteTasksPerWorker = 4;
+/// A program that the only site with workers cannot run fails if no other has joined after this time.
+constexpr Duration kMaxSiteWaitTime = 10min;
 
 int get_backoff_factor(const View& view) { return is_large_pool(view) ? kLargePoolBackoffFactor : 1; }
 
@@ -67,7 +69,9 @@ void RetryingExecutor::set_listener(ExecutorListener* listener) {
 }
 
 bool RetryingExecutor::has_capacity() const {
-  const auto is_remote = [this](const auto& entry) { return !entry.second.runs.contains(get_local_site()); };
+  const auto is_remote = [this](const auto& entry) {
+    return !entry.second.runs.contains(get_local_site()) && !entry.second.site_wait_time;
+  };
   return ForwardingExecutor::has_capacity() &&
          (retries_.empty() ||
           std::cmp_less(std::ranges::count_if(retries_, is_remote), kMaxRemoteTasksPerWorker * get_worker_count()));
@@ -149,6 +153,10 @@ std::string RetryingExecutor::explain_task(TaskId task) const {
     return ForwardingExecutor::explain_task(task);
   }
   const std::map<SiteId, Run>& runs = entry->second.runs;
+  if (runs.empty() && entry->second.site_wait_time) {
+    return "has failed on the only site with workers, and waits for another to join: " +
+           entry->second.failures.make_verdict().error;
+  }
   return runs.empty()
              ? "has failed here, and waits for a worker of another site"
              : "has failed here, and is running on " + describe_site(membership_.get_view(), runs.begin()->first);
@@ -211,6 +219,14 @@ void RetryingExecutor::poll_tasks() {
     poll_retry(entry->second);
     entry = retries_.upper_bound(task);
   }
+  std::set<ProgramUid> blocked_programs;
+  for (Retry& retry : std::views::values(retries_)) {
+    if (retry.site_wait_time) {
+      *retry.site_wait_time += kPollInterval;
+      blocked_programs.insert(retry.description.inputs.task.program);
+    }
+  }
+  source_->set_blocked_programs(std::move(blocked_programs));
   std::map<TaskId, Duration> ages;
   for (const TaskId task : source_->list_running_tasks()) {
     ages[task] = ages_.contains(task) ? ages_.at(task) + kPollInterval : Duration();
@@ -236,6 +252,9 @@ void RetryingExecutor::poll_retry(Retry& retry) {
     auto& [site, run] = *next++;
     run.age += run.request_count == run.answer_count ? kPollInterval : Duration();
     if (site == get_local_site()) {
+      const bool is_queued =
+          run.request_count == run.answer_count && ForwardingExecutor::is_task_queued(retry.get_id());
+      run.queue_time += is_queued ? kPollInterval : Duration();
       continue;
     }
     run.silence += kPollInterval;
@@ -273,6 +292,13 @@ void RetryingExecutor::start_round(Retry& retry) {
   retry.round_delay =
       std::min(kMinOfferInterval * (1U << std::min(retry.round_count++, kMaxDoublingCount)), kMaxOfferInterval);
   std::vector<SiteId> sites = list_candidates(retry);
+  if (!retry.failures.may_blame_sole_site(membership_.get_view())) {
+    retry.site_wait_time.reset();
+  } else if (has_no_run && sites.empty() && retry.site_wait_time < kMaxSiteWaitTime) {
+    retry.site_wait_time = retry.site_wait_time.value_or(Duration());
+    retry.round_delay = kMaxOfferInterval;
+    sites = list_working_sites(membership_.get_view());
+  }
   if (has_no_run && (sites.empty() || (!retry.is_transferable && retry.failures.has_reached_limit()))) {
     deliver_result(retry, retry.failures.make_verdict());
     return;
@@ -437,6 +463,9 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
     } else if (retry.round_count > 0) {
       backoff_end_time_ = platform_.loop.get_time() + kBackoffTime * get_backoff_factor(membership_.get_view());
     }
+    if (result.error.empty() && !retry.local_error.empty() && !retry.runs.contains(get_local_site())) {
+      health_.record_failure(retry.start_time, retry.local_run_time, retry.local_error);
+    }
     deliver_result(retry, std::move(result));
     return;
   }
@@ -460,13 +489,11 @@ void RetryingExecutor::record_wasted_run(const Retry& retry, SiteId server, Task
   if (const auto local = retry.runs.find(get_local_site()); local != retry.runs.end()) {
     const Duration age = local->second.age;
     health_.record_overdue_run(
-        retry.start_time, age,
+        retry.start_time, age - local->second.queue_time,
         fmt::format("{} had not ended after {} ms, and took {} ms on {}", retry.description.microthread_name, age / 1ms,
                     Duration(result.run_time_ns) / 1ms, describe_site(membership_.get_view(), server)));
     // Placement derives this site's load and speed from the run times of its frames.
     result.run_time_ns = std::max<uint64_t>(result.run_time_ns, age.count());
-  } else if (!retry.local_error.empty()) {
-    health_.record_failure(retry.start_time, retry.local_run_time, retry.local_error);
   }
 }
 

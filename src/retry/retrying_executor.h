@@ -31,8 +31,9 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
   /// All durations count polls, so a pause of the process makes no task overdue.
   struct Run {
     uint64_t id = 0;
-    Duration age{};      ///< Without the waits for items.
-    Duration silence{};  ///< Since the server's last message.
+    Duration age{};         ///< Without the waits for items.
+    Duration queue_time{};  ///< The part of a local run's `age` in which it waited for a worker.
+    Duration silence{};     ///< Since the server's last message.
     Duration timeout{};
     uint64_t request_count = 0;
     uint64_t answer_count = 0;
@@ -54,6 +55,8 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     bool is_transferable = true;
     uint32_t round_count = 0;
     uint32_t timeout_count = 0;
+    /// Set while the task has failed too often on the only site with workers, and waits for another to join.
+    std::optional<Duration> site_wait_time;
     Duration round_delay{};  ///< Until the next offers.
 
     TaskId get_id() const { return description.inputs.task.id; }

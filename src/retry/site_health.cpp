@@ -27,14 +27,14 @@ SiteHealth::SiteHealth(Platform& platform, Membership& membership) : platform_(p
 }
 
 void SiteHealth::record_failure(TimePoint start_time, Duration run_time, const std::string& error) {
-  if (count_wasted_run(start_time, std::max(run_time, kMinWastedTime)) && has_working_peer()) {
-    suspend_site(error);
+  if (count_wasted_run(start_time, std::max(run_time, kMinWastedTime))) {
+    suspend_site(error, /*is_for_slowness=*/false);
   }
 }
 
 void SiteHealth::record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description) {
-  if (count_wasted_run(start_time, run_time) && may_suspend_for_slowness()) {
-    suspend_site(description);
+  if (count_wasted_run(start_time, run_time)) {
+    suspend_site(description, /*is_for_slowness=*/true);
   }
 }
 
@@ -56,29 +56,32 @@ bool SiteHealth::count_wasted_run(TimePoint start_time, Duration run_time) {
   return wasted_run_count_ >= kMinWastedRunCount && wasted_time_ >= kMinWastedTime;
 }
 
-/// Slowness is relative. If all machines are busy or most are old, the fastest must not suspend all the others.
-bool SiteHealth::may_suspend_for_slowness() const {
-  const View& view = membership_.get_view();
-  const size_t suspended_count = std::ranges::count_if(std::views::keys(*view.suspensions),
-                                                       [&view](SiteId site) { return view.is_site_live(site); });
-  return has_working_peer() && 2 * suspended_count < list_working_sites(view).size();
+bool SiteHealth::may_suspend_site(bool is_for_slowness) const {
+  return has_working_peer() && (!is_for_slowness || may_suspend_for_slowness(membership_.get_view()));
 }
 
 bool SiteHealth::record_slowness(SiteId auditor, const SlownessReport& report) {
   const uint64_t slowdown = report.origin_time_ns / report.auditor_time_ns;
   const int step = slowdown >= kHarmfulSlowdown ? kHarmfulSlowdownScore : report.was_auditor_available ? 1 : -1;
-  slowness_score_ = std::clamp((report.slow_count > 1 ? slowness_score_ : 0) + step, 0, kMaxSlownessScore);
-  if (slowness_score_ < kMaxSlownessScore) {
+  if (report.is_speed_sample || slowness_score_ == 0) {
+    slowness_score_ = std::clamp(slowness_score_ + step, 0, kMaxSlownessScore);
+  }
+  if (slowness_score_ < kMaxSlownessScore || !report.is_speed_sample) {
     return slowness_score_ > 0;
   }
-  if (!suspension_ && may_suspend_for_slowness()) {
+  if (!suspension_) {
     suspend_site(fmt::format("its tasks take {} times as long as on {}; the last took {} ms", slowdown,
-                             describe_site(membership_.get_view(), auditor), Duration(report.origin_time_ns) / 1ms));
+                             describe_site(membership_.get_view(), auditor), Duration(report.origin_time_ns) / 1ms),
+                 /*is_for_slowness=*/true);
   }
   return suspension_.has_value();
 }
 
-void SiteHealth::suspend_site(const std::string& reason) {
+void SiteHealth::suspend_site(const std::string& reason, bool is_for_slowness) {
+  if (!may_suspend_site(is_for_slowness)) {
+    return;
+  }
+  is_for_slowness_ = is_for_slowness;
   const bool is_repeated = period_ > Duration() && platform_.loop.get_time() - resumption_time_ < kMaxPeriod;
   period_ = is_repeated ? std::min(2 * period_, kMaxPeriod) : kFirstPeriod;
   suspension_ = {reason.substr(0, kMaxReasonBytes), static_cast<uint32_t>(period_ / 1s)};
@@ -113,13 +116,15 @@ bool SiteHealth::has_working_peer() const {
 void SiteHealth::update_view() {
   const SiteId site = membership_.get_local_process().site;
   const std::optional<Suspension> current = find_suspension(membership_.get_view(), site);
+  // The view refuses a suspension for slowness if those of other sites have reached the limit first.
   if (const bool is_readmitted = is_suspension_in_view_ && !current;
-      suspension_ && (is_readmitted || !has_working_peer())) {
+      suspension_ && (is_readmitted || !may_suspend_site(is_for_slowness_ && !current))) {
     resume_site();
     period_ = is_readmitted ? Duration() : period_;
   }
   is_suspension_in_view_ = suspension_ && current == suspension_;
-  if (const ReplaceSuspension proposal{site, current, suspension_}; current == suspension_) {
+  if (const ReplaceSuspension proposal{site, current, suspension_, is_for_slowness_ && !current};
+      current == suspension_) {
     last_proposal_.reset();
   } else if (std::exchange(last_proposal_, proposal) != proposal) {
     membership_.propose_change(proposal);

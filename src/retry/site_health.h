@@ -13,7 +13,7 @@ inline constexpr uint64_t kHarmfulSlowdown = 4;
 /// Suspends the local site while its tasks waste more time than they use, or if audits find it much slower than
 /// another site: see Suspension in membership/view.h.
 ///
-/// Only a run whose task then succeeds on another site counts as wasted, so a faulty program suspends no site.
+/// Only a run whose task then succeeds counts as wasted, so a faulty program suspends no site.
 class SiteHealth {
  public:
   SiteHealth(Platform& platform, Membership& membership);
@@ -23,14 +23,17 @@ class SiteHealth {
   void record_failure(TimePoint start_time, Duration run_time, const std::string& error);
   /// A run was stopped after `run_time`, since another site had completed the task.
   void record_overdue_run(TimePoint start_time, Duration run_time, const std::string& description);
-  /// Returns whether the next task should be audited too, to settle the suspicion soon.
+  /// Any slow audit raises a suspicion, and only speed samples confirm it. Returns whether it needs another sample.
   bool record_slowness(SiteId auditor, const SlownessReport& report);
+  /// A speed sample was not slow.
+  void clear_slowness() { slowness_score_ = 0; }
 
  private:
   /// Returns whether the site has wasted enough to be suspended.
   bool count_wasted_run(TimePoint start_time, Duration run_time);
-  bool may_suspend_for_slowness() const;
-  void suspend_site(const std::string& reason);
+  bool may_suspend_site(bool is_for_slowness) const;
+  /// Does nothing unless may_suspend_site() holds.
+  void suspend_site(const std::string& reason, bool is_for_slowness);
   void resume_site();
   bool has_working_peer() const;
   void update_view();
@@ -45,6 +48,7 @@ class SiteHealth {
   Duration period_{};  ///< Of the last suspension.
   TimePoint resumption_time_;
   std::optional<Suspension> suspension_;  ///< What the view should hold.
+  bool is_for_slowness_ = false;
   bool is_suspension_in_view_ = false;
   std::optional<ReplaceSuspension> last_proposal_;
   Timer resumption_timer_{platform_.loop};

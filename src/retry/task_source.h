@@ -23,6 +23,8 @@ class TaskSource {
   virtual bool has_ready_frames() const = 0;
   /// Sets the number of workers that tasks of other sites occupy, and will not give up for a ready frame.
   virtual void set_reserved_worker_count(size_t count) = 0;
+  /// No further task of `programs` is to start, since one of each waits for another site to join.
+  virtual void set_blocked_programs(std::set<ProgramUid> programs) = 0;
 };
 
 }  // namespace neap

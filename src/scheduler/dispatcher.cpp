@@ -178,7 +178,8 @@ void Dispatcher::dispatch_tasks() {
       }
     }
     for (FrameRunner* runner : list_backlogged_runners(/*counts_previews=*/true)) {
-      if (!runner->get_link().may_run_locally() || should_yield_to_replay(*runner, replays_, get_worker_count())) {
+      if (!runner->get_link().may_run_locally() || blocked_programs_.contains(runner->get_link().get_id().program) ||
+          should_yield_to_replay(*runner, replays_, get_worker_count())) {
         continue;
       }
       if (runner->get_link().is_throttled()) {
@@ -311,6 +312,13 @@ bool Dispatcher::has_ready_frames() const {
 
 void Dispatcher::set_reserved_worker_count(size_t count) {
   if (std::exchange(reserved_worker_count_, count) != count) {
+    request_dispatch();
+  }
+}
+
+void Dispatcher::set_blocked_programs(std::set<ProgramUid> programs) {
+  if (programs != blocked_programs_) {
+    blocked_programs_ = std::move(programs);
     request_dispatch();
   }
 }

@@ -68,6 +68,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
   bool has_ready_frames() const override;
   void set_reserved_worker_count(size_t count) override;
+  void set_blocked_programs(std::set<ProgramUid> programs) override;
 
  private:
   struct Program {
@@ -108,6 +109,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   Duration run_time_floor_{};
   TaskId last_task_id_ = 0;
   size_t reserved_worker_count_ = 0;
+  std::set<ProgramUid> blocked_programs_;
   bool is_stopped_ = false;
   bool is_evacuating_ = false;
   double speed_ = 1;

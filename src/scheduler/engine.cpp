@@ -51,7 +51,8 @@ class SiteEngine final : public Engine {
         checking_executor_(executor, membership),
         executor_(checking_executor_, platform.loop, counters_, send_request_,
                   {[this] { return dispatcher_.has_idle_worker(); }, [this] { return dispatcher_.has_ready_frames(); },
-                   std::bind_front(&retry::SiteHealth::record_failure, &health_)}),
+                   std::bind_front(&retry::SiteHealth::record_failure, &health_),
+                   std::bind_front(&retry::SiteHealth::record_overdue_run, &health_)}),
         audit_sender_(platform, membership, messenger, counters_),
         auditor_({platform, membership, audit_sender_, executor_, counters_, send_request_}, messenger,
                  std::bind_front(&SiteEngine::handle_slowness, this)),
@@ -201,6 +202,9 @@ class SiteEngine final : public Engine {
     const bool is_harmless =
         speed_monitor_.is_speed_published() && report.origin_time_ns < retry::kHarmfulSlowdown * report.auditor_time_ns;
     if (report.slow_count == 0 || is_harmless || is_needed_for_verification()) {
+      if (report.is_speed_sample) {
+        health_.clear_slowness();
+      }
       return;
     }
     if (report.slow_count >= kMinSpeedSampleCount) {
@@ -210,7 +214,10 @@ class SiteEngine final : public Engine {
     // The plans of a spanning collection size each part by its site's speed, so a slow part delays no other.
     const bool is_planned = std::ranges::any_of(
         dispatcher_.get_runners(), [](const FrameRunner* runner) { return runner->get_graph().is_coupled(); });
-    if ((!is_planned && health_.record_slowness(auditor, report)) || report.slow_count < kMinSpeedSampleCount) {
+    if (!is_planned && health_.record_slowness(auditor, report)) {
+      audit_sender_.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
+    }
+    if (report.slow_count < kMinSpeedSampleCount) {
       audit_sender_.draw_next_task();
     }
   }

@@ -101,6 +101,19 @@ def test_task_over_every_memory_cap_fails_only_its_program(start_cluster):
     )
 
 
+def test_first_site_with_workers_does_not_fail_a_program(start_cluster):
+    cluster = start_cluster(3, "--workers", 0)
+    arguments = ("phases", 1, 1, 1, 300)
+    program_id = cluster.submit_program(HASHING_TASKS, "--", *arguments)
+    start_cluster(1, "--worker-memory", "128M", join=cluster)
+    wait_until(
+        lambda: b"waits for another to join" in cluster.run_neap("explain", program_id).stdout,
+        "the task has used up its runs",
+    )
+    start_cluster(1, "--worker-memory", "1G", join=cluster)
+    assert cluster.run_neap("result", program_id).stdout == compute_expected_output(*arguments)
+
+
 def test_tasks_that_exceed_the_memory_cap_together_run_in_turn(start_cluster):
     cluster = start_cluster(2, "--worker-memory", "256M", "--workers", 3)
     arguments = ("phases", 8, 1, 10 * ITERATION_COUNT, 150)

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from commands import NEAP_FLOOD, get_module_path, run_command, wait_until
+from test_audit import faulty_site  # noqa: F401
 from test_flood import SEQUENTIAL, assert_same_files, format_generated_terrain, run_forecasts, write_scenario
 
 
@@ -52,6 +53,12 @@ def test_forecast_on_one_working_site_finishes_with_a_warning(start_cluster, sce
     assert "waits for two active sites" in cluster.run_neap("explain", program_id).stdout.decode()
     start_cluster(1, join=cluster)
     assert run_flood(cluster, "collect", program_id, "--output-dir", tmp_path / "verified")["is_verified"]
+
+
+def test_miscomputing_site_fails_no_forecast(cluster, faulty_site, scenario, tmp_path):  # noqa: F811
+    for index in range(3):
+        assert run_flood(cluster, "run", scenario, "--output-dir", tmp_path / f"actual-{index}")["is_verified"]
+        assert_same_files(tmp_path / f"actual-{index}", tmp_path / "expected")
 
 
 def test_progress_counts_both_runs(start_cluster, scenario):

@@ -530,7 +530,7 @@ void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
     } else if (run.name_wait_timer != nullptr) {
       lines.push_back(fmt::format("{} waits for the catalog to save the names that it has looked up", name));
     } else if (run.stage == Stage::kRunning) {
-      lines.push_back(fmt::format("{} is running", name));
+      lines.push_back(fmt::format("{} {}", name, dispatcher_.get_executor().explain_task(id)));
     }
   }
 }

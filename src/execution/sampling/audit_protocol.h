@@ -41,9 +41,10 @@ struct AuditRequest {
   uint64_t first_output_id = 0;  ///< Of a logged task, and otherwise 0.
   uint64_t input_digest = 0;
   uint64_t result_digest = 0;
-  SiteId origin = kNoSite;   ///< After a retry or a failover, it is not the sender.
-  uint64_t required_id = 0;  ///< 0 for a sample.
-  bool is_urgent = false;    ///< Otherwise a required audit uses only an idle worker.
+  SiteId origin = kNoSite;       ///< After a retry or a failover, it is not the sender.
+  uint64_t required_id = 0;      ///< 0 for a sample.
+  bool is_urgent = false;        ///< Otherwise a required audit uses only an idle worker.
+  bool is_speed_sample = false;  ///< It gets a SlownessReport even if the origin was not slow.
 };
 
 struct AuditCancellation {
@@ -73,6 +74,7 @@ struct SlownessReport {
   uint32_t slow_count = 0;
   /// The task writes no item, so any site could have taken it, and the auditor had an idle worker while it ran.
   bool was_auditor_available = false;
+  bool is_speed_sample = false;
 };
 
 using AuditMessage =

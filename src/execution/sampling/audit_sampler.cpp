@@ -12,26 +12,35 @@ constexpr Duration kMinOfferInterval = 200us;
 /// Bounds the burst of audits after a long time without an affordable task.
 constexpr Duration kMaxDebt = 2s;
 constexpr size_t kMaxAuditedOutputCount = 1024;
+constexpr int kSpeedSampleTaskCount = 100;
+constexpr Duration kMinSpeedSampleInterval = 1s;
+constexpr size_t kMaxSpeedSampleBytes = size_t{16} << 20U;
 
 }  // namespace
 
 /// If an attempt is confined to one site, no other site finds its tasks overdue, so only audits show that it is slow.
-bool AuditSampler::is_speed_sample_due() {
-  return std::has_single_bit(++task_count_) && link_.get_site_filter().excludes_sites() &&
-         link_.get_platform().limits->audit_fraction > 0 &&
-         list_working_sites(sender_.get_view(), link_.get_site_filter()).size() == 1;
+void AuditSampler::schedule_speed_sample(Duration run_time) {
+  total_run_time_ += run_time;
+  if (!std::has_single_bit(++task_count_) && total_run_time_ < next_sample_time_) {
+    return;
+  }
+  const Duration mean_run_time = total_run_time_ / task_count_;
+  next_sample_time_ = total_run_time_ + std::max(kSpeedSampleTaskCount * mean_run_time, kMinSpeedSampleInterval);
+  if (link_.get_site_filter().excludes_sites() && link_.get_platform().limits->audit_fraction > 0 &&
+      list_working_sites(sender_.get_view(), link_.get_site_filter()).size() == 1) {
+    sender_.get_speed_sampler().request_sample(mean_run_time);
+  }
 }
 
 bool AuditSampler::count_task(uint32_t microthread, Duration run_time) {
-  if (is_speed_sample_due()) {
-    sender_.draw_next_task();
-  }
-  if (sender_.draw_task(run_time)) {
+  schedule_speed_sample(run_time);
+  is_speed_sample_ = sender_.get_speed_sampler().draw_task(run_time);
+  if (sender_.draw_task(run_time) || is_speed_sample_) {
     Debt& debt = debts_[microthread];
     debt = {std::min(debt.run_time, kMaxDebt) + std::max(run_time, 1ns), kMinOfferInterval};
   }
   const auto debt = debts_.find(microthread);
-  if (debt == debts_.end() || debt->second.run_time <= Duration()) {
+  if (debt == debts_.end() || (debt->second.run_time <= Duration() && !is_speed_sample_)) {
     return false;
   }
   debt->second.time_since_offer += run_time;
@@ -50,7 +59,8 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
   }
   const Message whole_inputs = encode_audit_inputs(inputs, result);
   Message sent_inputs = whole_inputs;
-  if ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count())) {
+  if ((!is_speed_sample_ || whole_inputs.get_byte_count() > kMaxSpeedSampleBytes) &&
+      ((auditor == backup && !insert_references(sent_inputs)) || !sender_.spend_budget(sent_inputs.get_byte_count()))) {
     return;
   }
   const std::vector<Buffer*> outputs = list_output_bodies(result);
@@ -62,7 +72,8 @@ void AuditSampler::offer_task(const TaskInputs& inputs, TaskResult& result) {
                              .first_output_id = outputs.empty() || auditor != backup ? 0 : outputs.front()->get_tag(),
                              .input_digest = compute_digest(whole_inputs),
                              .result_digest = compute_result_digest(result),
-                             .origin = sender_.get_local_site()};
+                             .origin = sender_.get_local_site(),
+                             .is_speed_sample = is_speed_sample_};
   sender_.send_message(auditor, request);
   reduce_debt(task.microthread, Duration(result.run_time_ns));
   record_audit(request, outputs.size());

@@ -4,6 +4,7 @@
 // its own. A task is audited if there is a debt and its inputs are cheap enough. So a drawn task with small inputs is
 // audited itself. A tile is never sent to the backup for an audit: its debt waits for the next flush, after which
 // the backup holds the inputs of the first logged tasks, and their audits produce the inputs of the following ones.
+// Only a speed sample, for which no other task can stand in, is sent with all its inputs.
 #pragma once
 
 #include "execution/attempt_link.h"
@@ -30,7 +31,7 @@ class AuditSampler {
     Duration time_since_offer{};
   };
 
-  bool is_speed_sample_due();
+  void schedule_speed_sample(Duration run_time);
   /// Replaces the attachments that the backup holds by references. Returns false if one is derived and not there.
   bool insert_references(Message& inputs) const;
   void record_audit(const AuditRequest& request, size_t output_count);
@@ -39,6 +40,9 @@ class AuditSampler {
   AttemptLink& link_;
   const LineageLog& lineage_;
   uint64_t task_count_ = 0;
+  Duration total_run_time_{};
+  Duration next_sample_time_{};          ///< The `total_run_time_` at which to request a speed sample.
+  bool is_speed_sample_ = false;         ///< Of the last counted task.
   std::map<uint32_t, Debt> debts_;       ///< By microthread.
   std::set<BodyId> audited_output_ids_;  ///< The auditor has computed these, and not yet used them.
 };

@@ -4,6 +4,7 @@
 
 #include "execution/engine_counters.h"
 #include "execution/sampling/audit_protocol.h"
+#include "execution/sampling/speed_sampler.h"
 #include "membership/membership.h"
 #include "membership/messenger.h"
 #include "platform/platform.h"
@@ -31,6 +32,7 @@ class AuditSender {
   void draw_next_task() { gap_task_count_ = 0; }
   /// Draws the next task whose run time is within a small factor of `run_time`.
   void draw_similar_task(Duration run_time) { similar_run_time_ = run_time; }
+  SpeedSampler& get_speed_sampler() { return speed_sampler_; }
   /// Returns the backup of `shard`, or kNoSite if that runs no tasks.
   SiteId find_working_backup(ShardId shard) const;
   /// Returns a site that runs tasks, other than this one and `excluded_site`, or kNoSite.
@@ -64,6 +66,7 @@ class AuditSender {
   double gap_task_count_ = 0;      ///< The tasks that remain before the next one in the sample.
   uint64_t short_task_count_ = 0;  ///< Since the start or the last suspension.
   Duration similar_run_time_{};
+  SpeedSampler speed_sampler_{platform_.loop};
   double budget_bytes_;
   uint64_t wrong_result_count_ = 0;
   uint64_t required_audit_count_ = 0;

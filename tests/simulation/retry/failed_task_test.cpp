@@ -144,6 +144,31 @@ TEST(FailedTask, FailsItsProgramOnSeveralSitesAndSuspendsNone) {
   }
 }
 
+TEST(FailedTask, WaitsForASecondSiteWithWorkersAndBlocksNoOtherProgram) {
+  const Submission submission = RetryFixture::make_program("phases", 100, 2);
+  const std::string expected_output = RetryFixture::compute_expected_output(submission);
+  for (const bool does_site_join : {true, false}) {
+    RetryFixture fixture(3, 50ms, 1, {}, 2);
+    const ProgramUid program = fixture.client.submit_program(submission);
+    // Of the two sites that join, the first is no better.
+    fixture.select_fault = [program](size_t index, const Task& task) {
+      return WorkerFault{index < 4 && task.program == program && task.microthread != abi::kEntryMicrothread ? kKill
+                                                                                                            : kNone};
+    };
+    fixture.cluster.get_simulator().run_for(5min);
+    EXPECT_LT(fixture.count_fault_point("retry.run_failed"), 400);
+    EXPECT_EQ(fixture.run_program(submission), expected_output);
+    EXPECT_LT(fixture.last_run_time, 20s);
+    if (does_site_join) {
+      fixture.cluster.add_site();
+      fixture.cluster.add_site();
+    }
+    fixture.cluster.get_simulator().run_for(6min);
+    ASSERT_TRUE(get_program(fixture.client, program).has_ended());
+    EXPECT_THAT(fixture.wait_for_output(program), HasSubstr(does_site_join ? expected_output : "runs on 1 sites"));
+  }
+}
+
 TEST(Suspension, GrowsUntilTheSiteIsRepaired) {
   RetryFixture fixture(3, 200ms);
   Simulator& simulator = fixture.cluster.get_simulator();

@@ -133,6 +133,48 @@ TEST(SlowSite, KeepsWorkingIfMostSitesAreAsSlow) {
   EXPECT_EQ(max_suspended_count, 3);
 }
 
+TEST(SlowSite, KeepsWorkingIfMostSitesBecomeSlowAtOnce) {
+  RetryFixture fixture(12, 100ms);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  fixture.client.submit_program(RetryFixture::make_program("phases", 100, 1000));
+  simulator.run_for(5s);
+  fixture.select_fault = [](size_t index, const Task& /*task*/) {
+    return WorkerFault{.slowdown = index < 5 ? 1.0 : 20.0};
+  };
+  size_t max_suspended_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    simulator.run_for(100ms);
+    max_suspended_count = std::max(max_suspended_count, fixture.cluster.get_site(0).get_view().suspensions->size());
+  }
+  EXPECT_EQ(max_suspended_count, 4);
+}
+
+TEST(SlowSite, IsNotInferredFromShortBursts) {
+  RetryFixture fixture(4, 2ms);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  fixture.select_fault = [&simulator](size_t index, const Task& /*task*/) {
+    return WorkerFault{.slowdown = index == 0 && simulator.get_time().time_since_epoch() % 3s < 300ms ? 6.0 : 1.0};
+  };
+  fixture.run_program(RetryFixture::make_program("phases", 100, 1000));
+  EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0);
+}
+
+// Expected to fail: journal/bug-known-n27-slow-site-cost.md.
+TEST(KnownBug, SlowSiteCostsUnderATenthWithTwoTasksBetweenBarriers) {
+  const Submission submission = RetryFixture::make_program("phases", 2, 100);
+  RetryFixture baseline(2, 800ms);
+  const std::string expected_output = baseline.run_program(submission);
+  double max_time_ratio = 0;
+  // About one placement in ten doubles the run time, so a change of timing cannot remove all of them.
+  for (uint64_t seed = 0; seed < 90; ++seed) {
+    RetryFixture fixture(3, 800ms, seed);
+    fixture.break_site(seed % 3, {.slowdown = 2});
+    EXPECT_EQ(fixture.run_program(submission), expected_output);
+    max_time_ratio = std::max(max_time_ratio, 1.0 * fixture.last_run_time / baseline.last_run_time);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_time_ratio, 1.1), "max_time_ratio");
+}
+
 TEST(OverdueAudit, GivesUpItsWorkerAndSuspendsTheAuditor) {
   const Submission submission = RetryFixture::make_program("chains", 12, 400);
   RetryFixture baseline(3, 50ms, 1, {.audit_fraction = 0.2});

@@ -1,6 +1,4 @@
 // Verified programs in pools whose sites come, go, or cannot run every task.
-#include <gtest/gtest-spi.h>
-
 #include "catalog/verification.h"
 #include "retry_fixture.h"
 
@@ -102,17 +100,79 @@ TEST_P(VerifiedProgram, KeepsItsRunIfItsOnlySiteIsSlow) {
   fixture.expect_success(2);
 }
 
-// Expected to fail: journal/bug-verified-forecast-stays-on-throttled-site.md.
-TEST(KnownBug, VerifiedRunLeavesAThrottledSite) {
-  VerifiedFixture fixture(3, 1, true, 400);
+TEST_P(VerifiedProgram, LeavesAThrottledSite) {
+  VerifiedFixture fixture(3, GetParam(), true, 400);
   const size_t throttled_index = fixture.observe_attempt(1).at(0);
   // The mean slowdown is 11, but most tasks run at full speed.
   fixture.select_fault = [throttled_index](size_t index, const Task& task) {
     return WorkerFault{.slowdown = index == throttled_index && task.frame.low % 10 == 0 ? 100.0 : 1.0};
   };
   fixture.cluster.get_simulator().run_for(10min);  // Two healthy sites need 320 s.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fixture.get_info().has_ended()), "has_ended");
-  EXPECT_EQ(fixture.get_info().attempt_number, 1);
+  ASSERT_TRUE(fixture.get_info().has_ended());
+  fixture.expect_success(2);
+}
+
+TEST_P(VerifiedProgram, FinishesWithoutASecondSiteThatStallsEachFirstRunIfVerificationIsOptional) {
+  VerifiedFixture fixture(2, GetParam(), true);
+  const size_t stalled_index = fixture.observe_attempt(2).at(0);
+  fixture.select_fault = [=, frames = std::set<FrameId>()](size_t index, const Task& task) mutable {
+    return WorkerFault{index == stalled_index && frames.insert(task.frame).second ? WorkerFault::Kind::kStall
+                                                                                  : WorkerFault::Kind::kNone};
+  };
+  fixture.cluster.get_simulator().run_for(10min);  // The stalled site would need over an hour.
+  ASSERT_TRUE(fixture.get_info().has_ended());
+  EXPECT_EQ(fixture.finish_program(), RetryFixture::compute_expected_output(fixture.submission));
+}
+
+TEST_P(VerifiedProgram, OutvotesASiteWhoseResultsMakeALaterTaskFail) {
+  for (const size_t site_count : {3, 4}) {
+    size_t failed_run_count = 0;
+    for (size_t faulty_index = 0; faulty_index < site_count; ++faulty_index) {
+      VerifiedFixture fixture(site_count, GetParam(), GetParam() % 2 == 0, 20);
+      // The site's tenth task in a run has a wrong input, and so fails on any site.
+      fixture.select_fault = [&, count = 0, failing_frame = FrameId()](size_t index, const Task& task) mutable {
+        if (task.microthread == abi::kEntryMicrothread && !task.is_audit) {
+          count = 0;
+          failing_frame = {};
+        } else if (index == faulty_index && !task.is_audit && ++count == 10) {
+          failing_frame = task.frame;
+          ++failed_run_count;
+        }
+        return WorkerFault{task.frame == failing_frame ? WorkerFault::Kind::kCrash : WorkerFault::Kind::kNone};
+      };
+      EXPECT_EQ(fixture.finish_program(), RetryFixture::compute_expected_output(fixture.submission));
+      EXPECT_TRUE(fixture.get_info().is_verified);
+    }
+    EXPECT_GT(failed_run_count, 0);
+  }
+}
+
+TEST_P(VerifiedProgram, FailsWithTheErrorThatTwoRunsHaveHad) {
+  for (const size_t site_count : {1, 2, 5}) {
+    VerifiedFixture fixture(site_count, GetParam(), site_count == 1);
+    fixture.select_fault = [](size_t /*index*/, const Task& task) {
+      return WorkerFault{task.microthread == abi::kEntryMicrothread ? WorkerFault::Kind::kNone
+                                                                    : WorkerFault::Kind::kCrash};
+    };
+    EXPECT_EQ(fixture.finish_program(), "error: its worker crashed");
+    EXPECT_EQ(fixture.get_info().attempt_number, std::min<size_t>(site_count, 2));
+  }
+}
+
+TEST(VerifiedRun, GetsAboutHalfOfTheWorkers) {
+  for (std::vector<uint32_t> worker_counts : {std::vector<uint32_t>{1, 16, 16}, {1, 1, 16, 16}}) {
+    do {
+      View view;
+      for (const uint32_t worker_count : worker_counts) {
+        view.sites.emplace(10 * (view.sites.size() + 1), SiteInfo{.worker_count = worker_count});
+      }
+      for (const bool prefers_high_ids : {false, true}) {
+        const SiteFilter filter = Verification().select_filter(view, {}, {}, prefers_high_ids).value().filter;
+        EXPECT_EQ(count_workers(view, list_working_sites(view, filter)) / 16, 1)
+            << testing::PrintToString(worker_counts);
+      }
+    } while (std::ranges::next_permutation(worker_counts).found);
+  }
 }
 
 TEST_P(VerifiedProgram, EndsIfOneOfTwoSitesCannotRunATask) {
