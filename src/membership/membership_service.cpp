@@ -179,6 +179,7 @@ class MembershipService::Components final : public Membership {
 
   void handle_envelope(const Origin& origin, Service service, Message payload) {
     replica_.record_contact();
+    departure_.record_contact(origin.process.site);
     if (!get_conflict().empty()) {
       return;
     }
@@ -251,6 +252,7 @@ class MembershipService::Components final : public Membership {
                    },
                    [&](const Hello&) { handle_hello(origin); },
                    [](const ForkNotice&) {},
+                   [&](const DepartureNotice& notice) { departure_.handle_notice(notice); },
                    [&](const Referral& referral) { disseminator_.handle_referral(referral); },
                    [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
                    [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },

@@ -11,6 +11,8 @@ constexpr Duration kQuorumCheckInterval = std::chrono::seconds(1);
 constexpr uint32_t kMaxUnansweredChecks = 6;
 /// While the voters run. It leaves three of the five minutes of packaging/neap.service to save the replicas.
 constexpr uint32_t kMaxLeaderlessChecks = 120;
+/// The backlog of overloaded voters grows with the pool, so they get one check for this many sites.
+constexpr size_t kSitesPerCheck = 2;
 /// Sites that were started together with the leave join within this time.
 constexpr Duration kSuccessorTimeout = std::chrono::milliseconds(2500);
 /// A successor that is paused or overloaded is awaited this long after it became suspect.
@@ -38,6 +40,7 @@ SiteDeparture::SiteDeparture(Platform& platform, ViewReplica& replica, RequestSe
 
 void SiteDeparture::begin_leave(Callback on_left) {
   on_finished_ = std::move(on_left);
+  initial_site_count_ = view_.sites.size();
   // A join that is under way cannot be recalled, and may bring a vote or a replica, so it completes first.
   is_join_pending_ = view_.number > 0 && !replica_.was_admitted() && !view_.sites.contains(replica_.get_process().site);
   if (!is_join_pending_) {
@@ -79,8 +82,38 @@ bool SiteDeparture::awaits_checkpoint_handover() const {
 }
 
 bool SiteDeparture::lacks_quorum() const {
-  const bool are_voters_running = has_running_majority(kMaxUnansweredChecks * kQuorumCheckInterval);
-  return unanswered_check_count_ >= (are_voters_running ? kMaxLeaderlessChecks : kMaxUnansweredChecks);
+  size_t max_check_count = kMaxUnansweredChecks;
+  if (has_running_majority(kMaxUnansweredChecks * kQuorumCheckInterval)) {
+    max_check_count = kMaxLeaderlessChecks;
+  } else if (may_voters_be_overloaded()) {
+    max_check_count =
+        std::clamp<size_t>(initial_site_count_ / kSitesPerCheck, kMaxUnansweredChecks, kMaxLeaderlessChecks);
+  }
+  return unanswered_check_count_ >= max_check_count;
+}
+
+bool SiteDeparture::may_voters_be_overloaded() const {
+  const auto is_recent_contact = [this](const auto& entry) {
+    const SiteInfo* info = view_.find_site(entry.first);
+    return info != nullptr && info->is_live() && check_count_ - entry.second < kMaxUnansweredChecks;
+  };
+  const auto may_be_running = [this](SiteId voter) {
+    return view_.is_site_live(voter) && !stopped_processes_.contains(view_.sites.at(voter).process);
+  };
+  return replica_.was_admitted() && std::ranges::count_if(contact_check_counts_, is_recent_contact) >= 2 &&
+         std::ranges::count_if(view_.voters, may_be_running) > std::ssize(view_.voters) / 2;
+}
+
+void SiteDeparture::record_contact(SiteId site) {
+  if (is_departing() && site != replica_.get_process().site) {
+    contact_check_counts_[site] = check_count_;
+  }
+}
+
+void SiteDeparture::record_stopped_voter(SiteId site) {
+  if (is_departing() && view_.is_voter(site)) {
+    stopped_processes_.insert(view_.sites.at(site).process);
+  }
 }
 
 bool SiteDeparture::lacks_successors() const {
@@ -111,10 +144,13 @@ bool SiteDeparture::has_running_majority(Duration max_age) const {
 void SiteDeparture::handle_probe_reply(const ProcessId& process) {
   if (is_probing_voters() && view_.has_process(process)) {
     voter_reply_times_[process.site] = platform_.loop.get_time();
+  } else if (!view_.has_process(process)) {
+    record_stopped_voter(process.site);
   }
 }
 
 void SiteDeparture::handle_refusal(SiteId site) {
+  record_stopped_voter(site);
   possible_successors_.erase(site);
   suspicion_times_.erase(site);
 }
@@ -192,6 +228,7 @@ void SiteDeparture::handle_view() {
     sender_.announce_state(SiteState::kLeaving);
   }
   unanswered_check_count_ = 0;
+  relay_.handle_view();
   update_suspicions();
   update_successor_deadline();
   check_release();
@@ -282,6 +319,7 @@ void SiteDeparture::finish_departure() {
     return;
   }
   platform_.reach_fault_point("membership.departure_finishing");
+  relay_.send_notices();
   if (view_.is_voter(replica_.get_process().site)) {
     replica_.close_voter(select_witness());
   }

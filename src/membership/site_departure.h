@@ -5,11 +5,12 @@
 // while the voters change, because the sites that stay may have no quorum until the change is complete.
 //
 // Voters that answer probes are only slow, usually because of their disks, so a departure waits much longer for them.
+// In a large pool it also does for silent voters while other sites reach this one, since a drain can overload them.
 #pragma once
 
 #include <string>
 
-#include "membership/request_sender.h"
+#include "membership/departure_relay.h"
 
 namespace neap {
 
@@ -26,8 +27,8 @@ class SiteDeparture {
   bool awaits_checkpoint_handover() const;
 
   bool is_departing() const { return on_finished_ != nullptr; }
-  /// Returns whether a majority of the voters has not answered for several seconds of the departure, or has had no
-  /// leader for minutes.
+  /// Returns whether a majority of the voters has been down or cut off for several seconds of the departure, or has had
+  /// no leader for minutes.
   bool lacks_quorum() const;
   /// Returns whether this site holds a replica or checkpoint files while fewer than two sites are active.
   bool lacks_successors() const;
@@ -36,8 +37,10 @@ class SiteDeparture {
   size_t count_replicas() const { return count_replicas(replica_.get_process().site); }
 
   void handle_view();
+  void record_contact(SiteId site);
   void handle_probe_reply(const ProcessId& process);
   void handle_refusal(SiteId site);
+  void handle_notice(const DepartureNotice& notice) { relay_.handle_notice(notice); }
 
  private:
   bool is_released() const;
@@ -46,11 +49,14 @@ class SiteDeparture {
   size_t count_successors() const;
   /// Returns the sites that became suspect a moment ago and have refused no connection, so they may only be slow.
   std::vector<SiteId> list_silent_sites() const;
+  void record_stopped_voter(SiteId site);
   void update_suspicions();
   void update_successor_deadline();
   bool is_probing_voters() const { return unanswered_check_count_ > 2 || exit_timer_.is_pending(); }
   /// Returns whether a majority of the voters' admitted processes has answered a probe within `max_age`.
   bool has_running_majority(Duration max_age) const;
+  /// Returns whether this site is not cut off, and a majority of the voters is not known to have stopped.
+  bool may_voters_be_overloaded() const;
   void check_release();
   void start_exit_timer();
   void handle_exit_timeout();
@@ -65,17 +71,21 @@ class SiteDeparture {
   RequestSender& sender_;
   RoutingMessenger& messenger_;
   const FailureDetector& detector_;
+  DepartureRelay relay_{platform_, replica_, sender_, messenger_};
   Callback on_finished_;
   bool is_join_pending_ = false;
   bool is_saving_replicas_ = false;
   bool is_finishing_ = false;
   bool is_read_pending_ = false;
+  size_t initial_site_count_ = 0;
   uint32_t check_count_ = 0;
   uint32_t unanswered_check_count_ = 0;
   uint32_t exit_timeout_count_ = 0;
   std::optional<TimePoint> successor_deadline_;  ///< Set while lacks_successors().
   std::map<SiteId, TimePoint> voter_reply_times_;
-  std::set<SiteId> possible_successors_;  ///< The active voters of the previous view.
+  std::set<ProcessId> stopped_processes_;  ///< Those whose address refused a connection or had another process.
+  std::map<SiteId, uint32_t> contact_check_counts_;  ///< `check_count_` at the last message from each site.
+  std::set<SiteId> possible_successors_;             ///< The active voters of the previous view.
   std::map<SiteId, TimePoint> suspicion_times_;
   Timer release_timer_;
   Timer quorum_timer_;

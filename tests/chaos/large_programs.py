@@ -66,6 +66,15 @@ class LargePrograms:
 
         return run_ring
 
+    def submit_holder(self, item_count, byte_count):
+        """Submits a program that holds items until the item "resume" exists. The returned function awaits its end."""
+        arguments = ["--name", "holder", "--", "hold", item_count, byte_count]
+        program_id = self.request_json("submit", self._get_module_path("memory_load"), *arguments)["id"]
+        word_count = byte_count // 8
+        word_sum = item_count * word_count * (item_count + word_count - 2) // 2
+        expected = {"state": "succeeded", "output": [{"key": "", "value": f"{word_sum}\n"}], "rollback_count": 0}
+        return lambda: self._record_result("holder", program_id, expected)
+
     def create_forecast(self, seed):
         directory = self._cluster.directory
         scenario_path = directory / "forecast.toml"
