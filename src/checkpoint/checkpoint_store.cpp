@@ -5,6 +5,7 @@
 #include "checkpoint/file_removal.h"
 #include "checkpoint/intervals.h"
 #include "membership/program_homes.h"
+#include "replication/shard_health.h"
 
 namespace neap {
 namespace {
@@ -74,6 +75,13 @@ bool CheckpointStore::may_delay_move(ShardId shard) {
   const TimePoint now = context_.platform.loop.get_time();
   std::erase_if(move_due_times_, [now](const auto& entry) { return now - entry.second > 3 * kMaxMoveDelay; });
   return now - move_due_times_.try_emplace(shard, now).first->second < kMaxMoveDelay;
+}
+
+bool CheckpointStore::is_shard_being_copied(ShardId shard) const {
+  const View& view = context_.membership.get_view();
+  const auto entry = view.shards.find(shard);
+  const ShardHealth health = entry == view.shards.end() ? ShardHealth() : get_shard_health(view, entry->second);
+  return health.is_under_replicated || health.is_moving;
 }
 
 CheckpointStore::Handle CheckpointStore::load_object(const Uid& program, const StoredObject& object,

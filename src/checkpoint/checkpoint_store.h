@@ -52,6 +52,8 @@ class CheckpointStore {
   /// To be called when a planned move of `shard` is due during an urgent checkpoint. The checkpoints of all programs
   /// together delay a move by at most kMaxMoveDelay.
   bool may_delay_move(ShardId shard);
+  /// Returns whether `shard` is being repaired or moved.
+  bool is_shard_being_copied(ShardId shard) const;
   static constexpr Duration kMaxMoveDelay = std::chrono::seconds(20);
 
  private:

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "checkpoint/holder_selection.h"
+#include "replication/shard_health.h"
 
 namespace neap {
 namespace {
@@ -13,11 +14,18 @@ using std::chrono::milliseconds;
 /// is for the checkpoint itself, and for its retries.
 constexpr uint64_t kMinIntervalPercent = 55;
 constexpr uint64_t kMaxIntervalPercent = 65;
-/// Leaves delay checkpoints and make them fail, so the interval then shrinks by this factor.
+/// Leaves and the repairs of large shards delay checkpoints or make them fail, so the interval then shrinks by this
+/// factor.
 constexpr double kLeaveIntervalFactor = 0.75;
 
 bool has_leaving_site(const View& view) {
   return std::ranges::count(std::views::values(view.sites), SiteState::kLeaving, &SiteInfo::state) > 0;
+}
+
+bool is_large_shard_under_repair(const View& view) {
+  return std::ranges::any_of(std::views::values(view.shards), [&view](const ShardConfig& config) {
+    return config.byte_count > 0 && get_shard_health(view, config).is_under_replicated;
+  });
 }
 
 }  // namespace
@@ -75,7 +83,9 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
   }
   const Duration loss_bound =
       lost_copy_count > 0 ? intervals.base_loss : intervals.compute_loss_bound(get_elapsed_time(now));
-  const double fraction = interval_fraction_ * (has_leaving_site(services_.get_view()) ? kLeaveIntervalFactor : 1);
+  const bool may_be_delayed =
+      has_leaving_site(services_.get_view()) || is_large_shard_under_repair(services_.get_view());
+  const double fraction = interval_fraction_ * (may_be_delayed ? kLeaveIntervalFactor : 1);
   // A state that is too large for the bound is stored for at most half of the time.
   Duration interval =
       std::min(std::chrono::duration_cast<Duration>(loss_bound * fraction), loss_bound - 2 * last_duration_);

@@ -1,6 +1,7 @@
 #include "execution/checkpoints/part_recorder.h"
 
 #include "base/injected_defect.h"
+#include "checkpoint/intervals.h"
 #include "execution/damage_handler.h"
 
 namespace neap {
@@ -155,7 +156,12 @@ void PartRecorder::schedule_report(Duration delay) {
 }
 
 void PartRecorder::start_upload() {
-  if (!capture_->is_complete || !capture_->is_flush_saved || capture_->upload) {
+  if (!capture_ || !capture_->is_complete || capture_->upload) {
+    return;
+  }
+  if (!capture_->is_flush_saved && !store_->is_shard_being_copied(link_.get_shard().get_id())) {
+    flush_poll_timer_.start(CheckpointIntervals(*link_.get_platform().limits).tick_interval,
+                            [this] { start_upload(); });
     return;
   }
   CheckpointPart part = std::exchange(capture_->part, {});

@@ -2,7 +2,8 @@
 //
 // A shard cuts at the end of a batch, when its records are the attempt's whole state. It retains them by reference, so
 // nothing is copied and tasks keep running. The same batch starts a lineage flush, which gives the backup the very
-// bodies that the part holds. A marker waits in its channel for that batch.
+// bodies that the part holds. A marker waits in its channel for that batch. The upload waits for the flush, unless the
+// shard is being copied: the flush then queues behind all values of the shard.
 //
 // Only the number of the last cut is replicated. After a failover, the shard reports that cut as failed.
 #pragma once
@@ -68,6 +69,7 @@ class PartRecorder {
   std::shared_ptr<Capture> capture_;  ///< Of the link's last cut.
   Timer report_timer_{link_.get_platform().loop};
   Timer urgency_timer_{link_.get_platform().loop};
+  Timer flush_poll_timer_{link_.get_platform().loop};
   Timer expiry_timer_{link_.get_platform().loop};
 };
 

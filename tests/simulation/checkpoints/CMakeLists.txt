@@ -1,4 +1,4 @@
 neap_add_test(checkpoint_simulation_test USES neap_simulation_support)
 target_include_directories(checkpoint_simulation_test PRIVATE ../dataflow)
 target_compile_definitions(checkpoint_simulation_test PRIVATE NEAP_MODULE_DIRECTORY="${PROJECT_BINARY_DIR}/modules")
-add_dependencies(checkpoint_simulation_test hashed_ring long_chains named_item_programs)
+add_dependencies(checkpoint_simulation_test hashed_ring long_chains memory_load named_item_programs)
