@@ -84,8 +84,9 @@ BatchPolicy WorkShard::select_batch_policy() const {
     const bool is_move_due = config.target_primary == config.backup.site && !config.is_backup_incomplete() &&
                              !is_replaying() &&
                              std::ranges::none_of(std::views::values(attempts_), &ShardAttempt::is_storing_urgent_part);
-    policy.lineage_mode = (has_workers && !is_move_due) || dispatcher_.is_evacuating() ? LineageLog::Mode::kLogging
-                                                                                       : LineageLog::Mode::kMoving;
+    policy.lineage_mode = dispatcher_.is_evacuating()   ? LineageLog::Mode::kEvacuating
+                          : has_workers && !is_move_due ? LineageLog::Mode::kLogging
+                                                        : LineageLog::Mode::kMoving;
   }
   return policy;
 }
@@ -115,7 +116,7 @@ void WorkShard::collect_changes(std::vector<Mutation>& mutations) {
   policy_ = select_batch_policy();
   is_awaiting_receipts_ = should_await_receipts();
   if (is_awaiting_receipts_) {
-    policy_.lineage_mode = LineageLog::Mode::kLogging;
+    policy_.lineage_mode = LineageLog::Mode::kEvacuating;
     services_.platform.reach_fault_point("lineage.receipts_awaited");
   }
   earliest_batch_time_ = {};

@@ -65,7 +65,7 @@ LineageLog::LineageLog(Platform& platform, Shard& shard, const std::string& key_
 
 bool LineageLog::is_worth_logging(std::span<Buffer* const> outputs, Duration run_time) const {
   const uint64_t output_bytes = count_body_bytes(outputs);
-  return mode_ == Mode::kLogging && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
+  return is_logging() && uncollected_input_bytes_ < kMaxUncollectedInputBytes &&
          output_bytes >= platform_.limits->min_lineage_bytes &&
          run_time <
              platform_.dilate_time(platform_.limits->flush_run_time_per_byte) * static_cast<int64_t>(output_bytes);
@@ -224,7 +224,7 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
     if (must_finish || bodies_.get_derived_bytes() <= uncollected_task_bytes_) {
       uncollected_tasks_.clear();
       finish_flush(close_generation(), mutations);
-    } else if (mode_ != Mode::kLogging || should_flush(exposure)) {
+    } else if (!is_logging() || should_flush(exposure)) {
       staging_timer_.start({}, [this, &flush = flush_.emplace(close_generation())] { stage_flush(flush); });
     }
   }
@@ -237,7 +237,8 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 
 bool LineageLog::should_flush(const CrashExposure& exposure) {
   generation_.work.age = platform_.loop.get_time() - generation_.start_time;
-  return generation_.is_overdue || is_flush_due(platform_, generation_.work, bodies_.get_derived_bytes(), exposure);
+  return generation_.is_overdue ||
+         (mode_ == Mode::kLogging && is_flush_due(platform_, generation_.work, bodies_.get_derived_bytes(), exposure));
 }
 
 LineageLog::Flush LineageLog::close_generation() {

@@ -25,8 +25,9 @@ class LineageLog {
  public:
   enum class Mode : uint8_t {
     kLogging,
-    kMoving,  ///< Logs nothing. Saves the derived bodies in the next batch, or stages them if they are many.
-    kSaving,  ///< Logs nothing. Saves the derived bodies in the next batch.
+    kEvacuating,  ///< Logs, but starts only overdue flushes, since the derived bodies are on their way to other shards.
+    kMoving,      ///< Logs nothing. Saves the derived bodies in the next batch, or stages them if they are many.
+    kSaving,      ///< Logs nothing. Saves the derived bodies in the next batch.
   };
 
   /// `records` and `sent_messages` were resolved by a ReplayPlan, or are empty.
@@ -97,6 +98,7 @@ class LineageLog {
   std::optional<BodyId> retain_attachment(const Buffer& attachment);
   void rewrite_mutations(std::span<Mutation> mutations);
   void start_age_timer();
+  bool is_logging() const { return mode_ == Mode::kLogging || mode_ == Mode::kEvacuating; }
   bool should_flush(const CrashExposure& exposure);
   Flush close_generation();
   void stage_flush(Flush& flush);

@@ -134,8 +134,8 @@ TEST(Lineage, GracefulLeaveRecomputesNothing) {
 }
 
 /// Returns the bytes that the busiest site sends while it leaves, for each byte of its tiles.
-double measure_leave_traffic(Duration delay) {
-  LineageFixture fixture(4, kNoAudits);
+double measure_leave_traffic(const SiteLimits& limits, Duration delay) {
+  LineageFixture fixture(4, limits);
   const ProgramUid program = fixture.submit_ring();
   fixture.cluster.get_simulator().run_for(delay);
   const size_t leaver = fixture.find_busiest_site();
@@ -150,12 +150,11 @@ double measure_leave_traffic(Duration delay) {
 }
 
 TEST(Lineage, LeaverSendsATileToItsNewOwnerOnly) {
-  // The traffic depends on the instant of the leave. Sending each tile to the backup as well takes over 2 at every one.
-  std::vector<double> ratios;
+  // Sending each tile to the backup as well takes over 2.
   for (Duration delay{}; delay < 40ms; delay += 5ms) {
-    ratios.push_back(measure_leave_traffic(delay));
+    EXPECT_LT(measure_leave_traffic({}, delay), 1.8) << delay / 1ms << " ms";
   }
-  EXPECT_THAT(ratios, testing::Contains(testing::Lt(1.8)));
+  EXPECT_LT(measure_leave_traffic(kNoAudits, {}), 1.8);
 }
 
 TEST(Lineage, JoinsAndOverlappingLeavesRecomputeNothing) {
