@@ -120,6 +120,25 @@ TEST_P(TransferTest, ALargeInputUsesTheWholeLinkSurvivesRestartsAndEndsWithItsPr
   EXPECT_LT(count_held_bytes(), 100'000);
 }
 
+TEST_P(TransferTest, ASubmissionWithoutAThirdCopyTakesOneTransfer) {
+  const std::string value = make_value(32'000'001, 'a');
+  Submission submission{
+      .module_path = ECHO_INPUTS_MODULE, .arguments = {"key"}, .inputs = {{.key = "key", .value = value}}};
+  submission.is_durable = true;
+  EXPECT_LT(measure_time([&] { client.submit_program(submission); }), get_time_limit(value.size()) + 20ms);
+}
+
+TEST_P(TransferTest, TheThirdCopyOfASubmissionTakesTwoMoreTransfers) {
+  const std::string value = make_value(32'000'001, 'a');
+  // The program outlasts the copy, and does not share the link by reading the large input.
+  const Submission submission{.module_path = ECHO_INPUTS_MODULE,
+                              .arguments = std::vector<std::string>(3000, "small"),
+                              .inputs = {{.key = "key", .value = value}, {.key = "small", .value = "a"}}};
+  // The third site gets the blocks, and so does the backup, whose records have the value in smaller parts.
+  EXPECT_LT(measure_time([&] { client.submit_program(submission); }), 3 * get_time_limit(value.size()) + 20ms);
+  EXPECT_EQ(cluster.get_simulator().get_fault_point_count("archive.committed"), 1);
+}
+
 TEST_P(TransferTest, APartOutsideItsValueIsRefused) {
   for (const uint64_t offset : {uint64_t{8}, UINT64_MAX}) {
     const catalog::PutPart put{1, {{{1, 2}, 10}, offset, Buffer::copy_from("abc")}};

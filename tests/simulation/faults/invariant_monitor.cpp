@@ -1,5 +1,6 @@
 #include "faults/invariant_monitor.h"
 
+#include "checkpoint/intervals.h"
 #include "faults/check_failure.h"
 #include "faults/stored_records.h"
 #include "membership/view_editing.h"
@@ -28,13 +29,10 @@ void InvariantMonitor::handle_fault_point(const SimulatedHost& host, std::string
     check_election(site_index);
   } else if (name == "membership.sole_voter_round_repeated" && is_cluster_erased(site_index)) {
     erased_cluster_voter_ = cluster_.get_site(site_index).get_report().process;
-  } else if (name == "revocation.timed_out" || name == "rollback.wait_ended") {
-    const View& view = cluster_.get_site(site_index).get_view();
-    for (const auto& [shard, config] : view.shards) {
-      if (is_shard_suspect(view, config)) {
-        timed_out_shards_.insert(shard);
-      }
-    }
+  } else if (name == "revocation.timed_out") {
+    record_timeouts(cluster_.get_site(site_index).get_view(), host.get_options().limits.blocked_write_timeout);
+  } else if (name == "rollback.wait_ended") {
+    record_timeouts(cluster_.get_site(site_index).get_view(), CheckpointIntervals(host.get_options().limits).min_wait);
   } else if (name == "replication.batch_saved") {
     check_saved_batches(site_index);
   } else if (name == "replication.loans_released") {
@@ -142,6 +140,16 @@ size_t InvariantMonitor::get_site_index(const SimulatedHost& host) const {
   return index;
 }
 
+void InvariantMonitor::record_timeouts(const View& view, Duration timeout) {
+  constexpr int kMaxClockRate = 2;  // A faster clock turns no_lost_frames off.
+  for (const auto& [shard, time] : first_suspicion_times_) {
+    if (view.shards.contains(shard) && is_shard_suspect(view, view.shards.at(shard)) &&
+        cluster_.get_simulator().get_time() - time >= timeout / kMaxClockRate) {
+      timed_out_shards_.insert(shard);
+    }
+  }
+}
+
 void InvariantMonitor::record_view(size_t site_index) {
   Site& site = cluster_.get_site(site_index);
   const View& view = site.get_view();
@@ -149,6 +157,11 @@ void InvariantMonitor::record_view(size_t site_index) {
     return;
   }
   site_indexes_[site.get_report().process] = site_index;
+  for (const auto& [shard, config] : view.shards) {
+    if (is_shard_suspect(view, config)) {
+      first_suspicion_times_.try_emplace(shard, cluster_.get_simulator().get_time());
+    }
+  }
   if (view.number > view_.number) {
     for (const auto& [program, home] : *view.program_homes) {
       if (home.relocation_count > 0) {

@@ -58,6 +58,8 @@ class InvariantMonitor {
   void check_loans() const;
   void check_holder(ShardId shard, const ProcessId& holder, const replication::LogPosition& saved_position);
   void check_owners();
+  /// Permits the loss of the shards that are suspect in `view`, and first were at least `timeout` ago.
+  void record_timeouts(const View& view, Duration timeout);
 
   SimulatedCluster& cluster_;
   uint64_t& checked_batch_count_;
@@ -74,6 +76,7 @@ class InvariantMonitor {
   std::map<std::pair<size_t, ShardId>, replication::LogPosition> checked_positions_;
   uint64_t ownership_event_count_ = 0;
   bool has_lost_shard_ = false;
+  std::map<ShardId, TimePoint> first_suspicion_times_;
   std::set<ShardId> timed_out_shards_;
 };
 

@@ -83,8 +83,8 @@ double measure_mean_stall_s(bool flushes_frequently, Duration crash_interval) {
 }
 
 /// Each takes a minute. --gtest_random_seed selects the seed.
-TEST(ForecastCrash, DISABLED_DefaultFlushes) { EXPECT_LT(measure_mean_stall_s(false, 10s), 6); }
-TEST(ForecastCrash, DISABLED_FrequentFlushes) { EXPECT_LT(measure_mean_stall_s(true, 10s), 4); }
+TEST(ForecastCrash, DefaultFlushes) { EXPECT_LT(measure_mean_stall_s(false, 10s), 6); }
+TEST(ForecastCrash, FrequentFlushes) { EXPECT_LT(measure_mean_stall_s(true, 10s), 4); }
 
 }  // namespace
 }  // namespace neap
