@@ -57,9 +57,10 @@ struct MetaPage {
 
 class PageChecker {
  public:
-  explicit PageChecker(const std::filesystem::path& path) : path_(path), file_(path, O_RDONLY) {}
+  PageChecker(const std::filesystem::path& path, std::string_view start_key, size_t max_record_bytes)
+      : path_(path), file_(path, O_RDONLY), start_key_(start_key), max_record_bytes_(max_record_bytes) {}
 
-  void check_file() {
+  std::string check_file() {
     if (!file_.is_open()) {
       throw StorageError(fmt::format("cannot open {}: {}", path_.string(), std::generic_category().message(errno)));
     }
@@ -84,6 +85,7 @@ class PageChecker {
     const MetaPage& older_meta = metas.at(1 - newest);
     require_valid(older_meta.transaction_id + 1 == std::max<uint64_t>(meta_.transaction_id, 1), "transaction id");
     check_free_tree(older_meta);
+    return end_key_;
   }
 
  private:
@@ -159,16 +161,19 @@ class PageChecker {
     for (size_t position = sizeof header; position < header.lower; position += sizeof(uint16_t)) {
       const size_t offset = parse_value<uint16_t>(bytes, position);
       const auto node = parse_value<NodeHeader>(bytes, offset);
-      const std::string_view key = get_range(bytes, offset + sizeof node, node.key_size);
+      const std::string_view key = read_key(bytes, position);
       size_t end = offset + sizeof node + key.size();
       if (is_leaf || !node_ranges.empty()) {  // The first key of a branch page is unused.
         check_key(std::string(key), is_leaf);
       }
       if (is_leaf) {
         const size_t stored_size = node.flags == kOverflowNodeFlag ? sizeof page : node.value_size;
-        check_value(node, get_range(bytes, end, stored_size));
+        if (const std::string_view value = get_range(bytes, end, stored_size); select_record(key, node.value_size)) {
+          check_value(node, value);
+        }
         end += stored_size;
-      } else {
+      } else if (const size_t next = position + sizeof(uint16_t);
+                 is_free_tree_ || (end_key_.empty() && (next == header.lower || read_key(bytes, next) > start_key_))) {
         check_subtree(uint64_t{node.flags} << 32U | node.value_size, depth - 1);
       }
       node_ranges.emplace_back(offset, end + end % 2);
@@ -176,9 +181,28 @@ class PageChecker {
     std::ranges::sort(node_ranges);
     size_t previous_end = header.upper;
     for (const auto& [begin, end] : node_ranges) {
-      require_valid(begin >= previous_end && begin % 2 == 0 && previous_end % 2 == 0, "node offset");
+      require_valid(begin == previous_end && begin % 2 == 0, "node offset");
       previous_end = end;
     }
+    require_valid(previous_end == kPageBytes, "node offset");  // LMDB leaves no gap, so one would be a missing node.
+  }
+
+  /// Returns the key of the node whose offset is at `position` of the page `bytes`.
+  std::string_view read_key(std::string_view bytes, size_t position) const {
+    const size_t offset = parse_value<uint16_t>(bytes, position);
+    return get_range(bytes, offset + sizeof(NodeHeader), parse_value<NodeHeader>(bytes, offset).key_size);
+  }
+
+  /// Returns whether the next record of the traversal is in the range to check.
+  bool select_record(std::string_view key, size_t value_bytes) {
+    if (is_free_tree_ || key < start_key_ || !end_key_.empty()) {
+      return is_free_tree_;
+    }
+    if (record_bytes_ >= max_record_bytes_) {
+      end_key_ = key;
+    }
+    record_bytes_ += key.size() + value_bytes;
+    return end_key_.empty();
   }
 
   void check_key(std::string key, bool is_leaf) {
@@ -219,6 +243,10 @@ class PageChecker {
 
   const std::filesystem::path& path_;
   FileDescriptor file_;
+  std::string_view start_key_;
+  size_t max_record_bytes_;
+  size_t record_bytes_ = 0;
+  std::string end_key_;
   MetaPage meta_{};
   std::vector<bool> is_page_used_;
   bool is_free_tree_ = false;
@@ -228,7 +256,11 @@ class PageChecker {
 
 }  // namespace
 
-void check_lmdb_pages(const std::filesystem::path& path) { PageChecker(path).check_file(); }
+void check_lmdb_pages(const std::filesystem::path& path) { check_lmdb_page_range(path, "", SIZE_MAX); }
+
+std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count) {
+  return PageChecker(path, start_key, byte_count).check_file();
+}
 
 std::string read_lmdb_meta_page(int descriptor, size_t index) {
   std::string bytes(sizeof(MetaPage), '\0');

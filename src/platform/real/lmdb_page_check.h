@@ -14,6 +14,10 @@ inline constexpr size_t kLmdbMetaPageCount = 2;
 /// LMDB has no checksums and trusts its pages, so a damaged one can make it crash, miss a key or reuse a live page.
 void check_lmdb_pages(const std::filesystem::path& path);
 
+/// Like check_lmdb_pages(), but of the record tree it checks only the pages of about `byte_count` bytes of records,
+/// from `start_key` on. Returns the key of the next record, whose leaf page is checked too, or "" if there is none.
+std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count);
+
 /// Returns the used bytes of a meta page. Those that cannot be read are 0.
 std::string read_lmdb_meta_page(int descriptor, size_t index);
 /// Writes back a result of read_lmdb_meta_page(). Returns whether that succeeded.

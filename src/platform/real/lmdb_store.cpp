@@ -12,6 +12,7 @@
 #include "platform/real/disk_space.h"
 #include "platform/real/file_system.h"
 #include "platform/real/lmdb_page_check.h"
+#include "platform/real/mapped_read_guard.h"
 #include "platform/real/message_stream.h"
 
 namespace neap {
@@ -199,6 +200,7 @@ class LmdbStore::Transaction {
 
   LmdbStore& store_;
   std::string_view action_;
+  MappedReadGuard guard_{&store_.fault_line_};
   std::unique_ptr<MDB_txn, void (*)(MDB_txn*)> transaction_{nullptr, mdb_txn_abort};
   std::unique_ptr<MDB_cursor, void (*)(MDB_cursor*)> cursor_{nullptr, mdb_cursor_close};
   MDB_val key_{};
@@ -208,6 +210,8 @@ class LmdbStore::Transaction {
 
 LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
     : path_(create_data_directory(data_directory) / "store.mdb"),
+      fault_line_(
+          fmt::format("neap: {} is corrupt or unreadable: an access to its pages raised a signal\n", path_.string())),
       lock_file_(data_directory / "lock", O_RDWR | O_CREAT),
       environment_(nullptr, mdb_env_close) {
   if (!lock_file_.is_open() || ::flock(lock_file_.get_number(), LOCK_EX | LOCK_NB) != 0) {
@@ -258,7 +262,9 @@ void LmdbStore::scan_records(std::string_view prefix, const RecordVisitor& visit
     if (!value) {
       fail_corrupt(fmt::format("checksum mismatch for key {:?}", key));
     }
-    visitor(key, std::move(*value), get_stored_checksum(transaction.get_value()));
+    const uint64_t checksum = get_stored_checksum(transaction.get_value());
+    const MappedReadGuard visitor_guard(nullptr);
+    visitor(key, std::move(*value), checksum);
   }
 }
 
@@ -270,24 +276,19 @@ bool LmdbStore::scrub_records() {
     ::madvise(map_.data(), map_.size(), MADV_DONTNEED);
     ::posix_fadvise(get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
+  const std::string end_key = check_lmdb_page_range(path_, scrub_key_, kScrubStepBytes);
   Transaction transaction(*this, MDB_RDONLY);
-  size_t byte_count = 0;
-  for (bool is_found = transaction.seek_from(scrub_key_); is_found && transaction.get_key().starts_with(kDataKeyPrefix);
+  for (bool is_found = transaction.seek_from(scrub_key_);
+       is_found && transaction.get_key().starts_with(kDataKeyPrefix) && transaction.get_key() != end_key;
        is_found = transaction.move_cursor(MDB_NEXT)) {
-    if (byte_count >= kScrubStepBytes) {
-      scrub_key_ = transaction.get_key();
-      return true;
-    }
-    const size_t record_bytes = transaction.get_key().size() + transaction.get_value().size();
-    byte_count += record_bytes;
-    count_touched_bytes(record_bytes);
+    count_touched_bytes(transaction.get_key().size() + transaction.get_value().size());
     const std::string_view key = transaction.get_key().substr(1);
     if (!has_valid_checksum(key, std::as_bytes(std::span(transaction.get_value())))) {
       fail_corrupt(fmt::format("checksum mismatch for key {:?}", key));
     }
   }
-  scrub_key_.clear();
-  return false;
+  scrub_key_ = end_key;
+  return !end_key.empty();
 }
 
 // Pages that were read through the map count as resident memory.

@@ -23,7 +23,8 @@ class StorageLockedError : public StorageError {
   using StorageError::StorageError;
 };
 
-/// A blocking, thread-safe key-value store in one LMDB file. Every failure throws StorageError.
+/// A blocking, thread-safe key-value store in one LMDB file. A failure throws StorageError, or exits the process if it
+/// raises a signal.
 ///
 /// The record "version" holds kDiskFormatVersion in decimal. The record "d<key>" holds a message stream of one message,
 /// followed by a 64-bit checksum of the key and that stream. The record "sum" holds the digest in decimal: the sum of
@@ -36,7 +37,8 @@ class LmdbStore {
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor);
   /// Applies `mutations` atomically and syncs them.
   void commit_mutations(const std::vector<Mutation>& mutations);
-  /// Reads the next few records from the device and verifies their checksums. Returns false at the end of a pass.
+  /// Reads the next few records from the device and verifies them and their index pages. Returns false at the end of a
+  /// pass.
   bool scrub_records();
   /// See Storage::get_file_id().
   uint64_t read_file_id() const;
@@ -62,6 +64,7 @@ class LmdbStore {
   void verify_records();
 
   std::filesystem::path path_;
+  std::string fault_line_;  ///< For a MappedReadGuard.
   FileDescriptor lock_file_;
   /// Replaces LMDB's lock file, and keeps the map from moving during a scan. A visitor may start another scan.
   std::recursive_mutex mutex_;

@@ -103,6 +103,51 @@ TEST_F(LmdbStoreTest, ScrubbingFindsARecordThatIsDamagedWhileTheStoreIsOpen) {
               ThrowsMessage<StorageError>(HasSubstr("checksum mismatch for key \"second\"")));
 }
 
+TEST_F(LmdbStoreTest, ScrubbingFindsEachDamagedIndexPageThatHidesARecord) {
+  std::vector<Mutation> mutations;
+  for (int index = 0; index < 60; ++index) {
+    mutations.push_back({.key = std::to_string(index) + std::string(300, 'k'),
+                         .value = make_text_message(std::string(index == 30 ? size_t{1} << 20U : 10, 'v'))});
+  }
+  store->commit_mutations(mutations);
+  const Records expected = read_records();
+  const std::string bytes = read_file();
+  const auto is_damage_found = [this] {
+    try {
+      while (store->scrub_records()) {
+      }
+      return false;
+    } catch (const StorageError&) {
+      return true;
+    }
+  };
+  constexpr size_t kPageTypeOffset = 10;
+  constexpr size_t kDamagedBytes = 24;  // The header, and the offsets of the first nodes.
+  size_t detection_count = 0;
+  for (size_t page = kLmdbMetaPageCount * kPageBytes; page < bytes.size(); page += kPageBytes) {
+    const bool is_index_page = bytes[page + kPageTypeOffset] == 1 || bytes[page + kPageTypeOffset] == 2;
+    for (size_t offset = page; is_index_page && offset < page + kDamagedBytes; ++offset) {
+      std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(bytes[offset] - 2));
+      if (is_damage_found()) {
+        ++detection_count;
+      } else {
+        ASSERT_TRUE(read_records() == expected) << offset;
+      }
+      std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(bytes[offset]);
+      ASSERT_FALSE(is_damage_found());
+    }
+  }
+  EXPECT_GT(detection_count, 100);
+}
+
+// A page beyond the end of the file raises SIGBUS, like an unreadable sector.
+TEST_F(LmdbStoreTest, UnreadablePageEndsTheProcessWithAnError) {
+  put_record("key", "value");
+  std::filesystem::resize_file(path, kLmdbMetaPageCount * kPageBytes);
+  EXPECT_EXIT(read_records(), testing::ExitedWithCode(1), "store.mdb is corrupt or unreadable");
+  EXPECT_EXIT(put_record("key", "other"), testing::ExitedWithCode(1), "store.mdb is corrupt or unreadable");
+}
+
 TEST_F(LmdbStoreTest, RepeatsAnInterruptedCreation) {
   store.reset();
   std::filesystem::resize_file(path, 100);
