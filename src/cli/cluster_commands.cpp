@@ -25,6 +25,7 @@ namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(20);
 constexpr auto kStatusTimeout = std::chrono::seconds(3);
+constexpr auto kWaitNoticeDelay = std::chrono::seconds(8);
 /// The sites of a failed `up` leave gracefully if they can: two of them may hold both replicas of a shard by then.
 constexpr auto kRollbackTimeout = std::chrono::seconds(20);
 
@@ -93,6 +94,7 @@ void wait_until_ready(const ClusterDirectory& directory, const std::vector<std::
   Client client =
       Client::connect({.addresses = addresses, .key_file = directory.get_key_file(), .timeout = kStatusTimeout});
   ClusterReadiness readiness(addresses);
+  auto notice_time = std::chrono::steady_clock::now() + kWaitNoticeDelay;
   while (true) {
     std::this_thread::sleep_for(kPollInterval);
     for (size_t index = 0; index < sites.size(); ++index) {
@@ -114,7 +116,20 @@ void wait_until_ready(const ClusterDirectory& directory, const std::vector<std::
     if (wait_reason.empty()) {
       return;
     }
-    if (std::chrono::steady_clock::now() > deadline) {
+    // A site logs why it has not joined.
+    const size_t index =
+        std::ranges::find_if_not(addresses, std::bind_front(&ClusterReadiness::has_joined, &readiness)) -
+        addresses.begin();
+    const auto now = std::chrono::steady_clock::now();
+    if (index < addresses.size() && now > std::min(notice_time, deadline)) {
+      wait_reason += fmt::format("; {} ends with: {}", directory.get_log_path(index).string(),
+                                 directory.read_last_log_line(index));
+    }
+    if (now > notice_time) {
+      print_message("still waiting: " + wait_reason);
+      notice_time = std::chrono::steady_clock::time_point::max();
+    }
+    if (now > deadline) {
       throw std::runtime_error(
           fmt::format("the cluster is not ready after {} s: {}", timeout.count() / 1e3, wait_reason));
     }

@@ -14,6 +14,7 @@ class ClusterReadiness {
 
   /// Returns what the cluster still waits for, or an empty string if it is ready.
   std::string check_status(const ClusterStatus& status);
+  bool has_joined(const std::string& address) const { return !pending_addresses_.contains(address); }
 
  private:
   /// The sites that no report has shown as joined. In a large cluster, each report may lack a few sites' counters.

@@ -128,3 +128,12 @@ def test_first_start_follows_one_that_lost_power(cluster, tmp_path):
     address = reserve_address()
     cluster.start_command(*cluster.make_site_command(address, tmp_path / "data"))
     wait_until(lambda: address in cluster.get_active_addresses(), "the site has joined")
+
+
+def test_cluster_up_says_why_a_copied_one_site_cluster_waits(start_cluster):
+    cluster = start_cluster(1)
+    back_up_sites(cluster)
+    restore_sites(cluster, [0])
+    result = cluster.run_neap("cluster", "up", "--dir", cluster.directory, "--timeout", 12, expected_exit_code=1)
+    assert "the data directory is a copy" in result.stderr.splitlines()[-1]
+    assert "still waiting" in result.stderr
