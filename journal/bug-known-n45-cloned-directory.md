@@ -9,7 +9,15 @@
 **Fix.** A disk records the processes that ran on it. If the view lists another one for its site, at another address, the process waits
 until that address answers or refuses a connection, or the site is removed. It says to start that machine or to empty the directory.
 
-**Limit.** A copy that is as new as the original's last start is admitted as before, and acts like an old disk, which loses nothing. It
-equals a disk that was moved out of a dead machine, whose data the cluster may need.
+**Status.** Open.
 
-**Test.** `ClonedDisk.WaitsForItsPausedOriginal`.
+**Limit.** A copy that is as new as the original's last start is admitted as before, and acts like an old disk, which loses nothing. If the original
+returns, it is the one that exits, and its error names the remedy.
+
+No fix exists. The clone and the cluster see exactly what they see when the directory was rescued from a dead machine: the same records, a new
+file, a new address, and silence from the old one. That site must join with no command, since the cluster may await its vote or its replicas
+(P6). So the file's identity, which protects [a sole voter](bug-known-n5-erased-cluster.md), does not help here. A longer wait only moves the
+limit, since a pause has no bound. Nor may the original displace the clone again: the clone has saved writes by then.
+
+**Tests.** `ClonedDisk.WaitsForItsPausedOriginal`. `RestoreKnownBug.FreshCloneLosesNothingAndYieldsToItsPausedOriginal` demands that no read is
+stale, and is expected to fail in its last check.

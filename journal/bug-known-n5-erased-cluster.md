@@ -12,9 +12,14 @@ store is another file starts no election. It adopts the cluster's view if it mee
 
 **Cost.** A one-site cluster that is moved to another file system needs that confirmation once.
 
+**Status.** Open.
+
 **Limit.** A snapshot of the whole device, or a copy that overwrites `store.mdb` in place, keeps the file's identity. Every bit that a site
 can read then equals that of a new cluster. Only a confirmation at each restart of a sole voter would cover it. That was rejected: the
-first site restarts by itself at each end of a period, and no leave may need a command.
+first site restarts by itself at each end of a period, and no leave may need a command. Nor would it cover a snapshot from before the first
+start, or from just after the confirmation. So no fix exists: no reachable disk has a trace of the old cluster, and a new one must start from
+this very state.
 
 **Tests.** `OldFirstDisk.CopiedStoreBesideEmptyDisksWaitsForARecovery`, and
-`test_early_copy_of_the_first_site_beside_empty_disks_needs_a_recovery`. `OldFirstDisk.ClusterIsErasedIfNoSeedHasItsDisk` shows the limit.
+`test_early_copy_of_the_first_site_beside_empty_disks_needs_a_recovery`. `OldFirstDisk.ClusterIsErasedIfNoSeedHasItsDisk` shows the limit, and
+`RestoreKnownBug.SnapshotOfTheFirstDiskBesideEmptyDisksReportsNoItemAsAbsent` is expected to fail.

@@ -14,8 +14,12 @@ A client does not tell an excluded site to stop, since its file would then stop 
 
 **Cost.** A client's first call waits up to 250 ms if such an address is silent.
 
+**Status.** Open.
+
 **Limit.** A client that has never reached a recovered site still gets old values. No fix exists: it and the excluded sites receive exactly
-the messages of a partition with no recovery, in which a quorum must serve. Changing the key fences them.
+the messages of a partition with no recovery, in which a quorum must serve. A lease would not help, since a quorum
+renews its own. Changing the key fences them.
 
 **Tests.** `ForcedRecovery.NewClientPrefersTheRecoveredSitesToAnExcludedQuorum`, and `test_excluded_voters_serve_no_overwritten_value` in
 tests/cluster/test_restore.py. The original check needs `--accept-stale-data` added to its confirmation.
+`RestoreKnownBug.ClientOfOnlyTheExcludedQuorumReadsNoOldValue` is expected to fail.

@@ -10,15 +10,31 @@ constexpr const char* kEntryKeyPrefix = "w";
 constexpr const char* kForgottenTimeKey = "f";
 constexpr size_t kMaxEntryCount = 16384;
 
+catalog::Failure make_unknown_outcome() {
+  return {catalog::Failure::Code::kOutcomeUnknown,
+          "the write is too old for the cluster to tell whether it was already applied"};
+}
+
 }  // namespace
 
 WriteHistory::WriteHistory(RecordJournal& journal, const RecordMap& records) : journal_(journal) {
   for (const auto& [key, value] : select_records(records, kEntryKeyPrefix)) {
-    insert_entry(read_key_part<Key>(key, 1), decode<Entry>(value));
+    insert_entry(read_key_part<Key>(key, 1), decode_entry(value));
   }
   if (const auto record = records.find(kForgottenTimeKey); record != records.end()) {
     forgotten_unix_ms_ = decode<int64_t>(record->second);
   }
+}
+
+// The layout of the replies to listings changes between releases, so a stored one counts as an unknown outcome.
+WriteHistory::Entry WriteHistory::decode_entry(const Message& record) {
+  Entry entry{.reply = make_unknown_outcome()};
+  int32_t reply_index = 0;
+  Decoder decoder(record);
+  decoder(entry.write_id, reply_index);
+  const bool is_listing = std::cmp_equal(reply_index, catalog::Reply(catalog::ProgramList{}).index()) ||
+                          std::cmp_equal(reply_index, catalog::Reply(catalog::History{}).index());
+  return is_listing ? entry : decode<Entry>(record);
 }
 
 std::optional<catalog::Reply> WriteHistory::find_reply(const std::string& name,
@@ -29,8 +45,7 @@ std::optional<catalog::Reply> WriteHistory::find_reply(const std::string& name,
   }
   if ((found != entries_.end() && found->second.write_id.sequence_number > write_id.sequence_number) ||
       write_id.unix_time_ms <= forgotten_unix_ms_) {
-    return catalog::Failure{catalog::Failure::Code::kOutcomeUnknown,
-                            "the write is too old for the cluster to tell whether it was already applied"};
+    return make_unknown_outcome();
   }
   return std::nullopt;
 }

@@ -46,6 +46,7 @@ class WriteHistory {
     catalog::Reply reply;  ///< A refusal too, which a late copy of the write must get again.
   };
 
+  static Entry decode_entry(const Message& record);
   void insert_entry(const Key& key, Entry entry);
 
   RecordJournal& journal_;

@@ -64,6 +64,23 @@ TEST_P(OperationsTest, RetriedWriteDoesNotUndoALaterWrite) {
   EXPECT_EQ(get_item(client, "name"), "later");
 }
 
+TEST_P(OperationsTest, WriteOfUnknownOutcomeFollowsOnlyTheDeletionOfAnotherClient) {
+  SimulatedClient& other_client = cluster.add_client({1});
+  client.get_status();
+  cluster.get_host(0).pause_process();
+  for (const char* name : {"own", "other"}) {
+    const catalog::PutItem put{.name = name, .value = Buffer::copy_from("late")};
+    EXPECT_THAT([&] { await_success(client.start_timed_request(put, 20ms)); },
+                throws_client_error(Code::kOutcomeUnknown));
+  }
+  delete_item(client, "own");
+  delete_item(other_client, "other");
+  cluster.get_host(0).resume_process();
+  cluster.get_simulator().run_for(10s);
+  EXPECT_THAT([&] { get_item(other_client, "own"); }, throws_client_error(Code::kNotFound));
+  EXPECT_EQ(get_item(other_client, "other"), "late");
+}
+
 TEST_P(OperationsTest, RetriedDeletionReportsItsOriginalResult) {
   client.put_item("name", "value");
   drop_answers_of_site(0);
@@ -84,6 +101,14 @@ TEST_P(OperationsTest, RetriedRemovalSucceeds) {
   drop_answers_of_site(0);
   remove_program(client, program);
   EXPECT_THAT([&] { get_program(client, program); }, throws_client_error(Code::kNotFound));
+}
+
+TEST_P(OperationsTest, RetriedRemovalOfAnUnfinishedProgramHasAnUnknownOutcome) {
+  const ProgramUid program{1, 1};
+  await_success(client.start_request(catalog::CreateProgram{program}));
+  EXPECT_THAT([&] { remove_program(client, program); }, throws_client_error(Code::kInvalid));
+  drop_answers_of_site(0);
+  EXPECT_THAT([&] { remove_program(client, program); }, throws_client_error(Code::kOutcomeUnknown));
 }
 
 TEST_P(OperationsTest, ChunksEndWithTheirValue) {

@@ -29,7 +29,7 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
     return "a part of " + describe_item(id);
   }
   if (!value.is_intact()) {
-    return "";  // Every other leak shows in the key, but this record cannot be decoded until the site repairs it.
+    return "an unrepaired state of " + describe_item(id);
   }
   const auto state = decode<ItemState>(value);
   if (!state.is_owned || !state.holders.empty() || !state.awaited_releases.empty()) {
@@ -43,7 +43,7 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
 
 std::string describe_leak(std::string_view key, const Message& value) {
   // Channel counters, tombstones, the write history, the name table, and the event history without its progress.
-  for (const std::string_view prefix : {"\xffr", "\xffs", "t", "w", "f", "n", "he", "hf", "hr", "hs"}) {
+  for (const std::string_view prefix : {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hr", "hs"}) {
     if (key.starts_with(prefix)) {
       return "";
     }

@@ -86,9 +86,6 @@ TEST(DiskFormat, DecodesTheRecordsOfEveryReleasedVersion) {
     std::erase_if(wire_samples, [&](const auto& sample) { return !decoders.contains(get_type_name(sample.first)); });
     Samples samples = read_golden_file("disk", version);
     samples.merge(wire_samples);
-    // These hold a ProgramList and a History, which no write has ever had as its reply.
-    samples.erase("type:WriteHistoryEntry.8");
-    samples.erase("type:WriteHistoryEntry.9");
     for (const auto& [name, hex] : samples) {
       if (const std::string type_name = get_type_name(name); !type_name.empty()) {
         EXPECT_NO_THROW(decoders.at(type_name)({Buffer::copy_from(parse_hex(hex))}))

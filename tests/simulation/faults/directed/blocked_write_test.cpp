@@ -13,9 +13,12 @@ class BlockedWrite : public testing::Test {
   /// The first sites hold the votes and the catalog, and never fail.
   static constexpr size_t kServerCount = 5;
 
-  static SimulatedClusterOptions make_options() {
+  /// With the default of an hour, only a write ends a shard's grace period, and no program does.
+  explicit BlockedWrite(Duration max_progress_loss = 1h) : cluster(make_options(max_progress_loss)) {}
+
+  static SimulatedClusterOptions make_options(Duration max_progress_loss) {
     SimulatedClusterOptions options = make_cluster_options(kSiteCount, 5ms);
-    options.host.limits.max_progress_loss = 1h;  // So only a write ends a shard's grace period, and no program does.
+    options.host.limits.max_progress_loss = max_progress_loss;
     options.configure_site = [](size_t index, MembershipOptions& site) { site.is_always_on = index < kServerCount; };
     return options;
   }
@@ -62,7 +65,7 @@ class BlockedWrite : public testing::Test {
     EXPECT_EQ(result.status.attempt_number, attempt_number);
   }
 
-  MonitoredCluster cluster{make_options()};
+  MonitoredCluster cluster;
   SimulatedClient& client = cluster.add_client({0});
   ProgramCase program;
   std::array<size_t, 2> holders{};
@@ -109,6 +112,31 @@ TEST_F(BlockedWrite, AWriteToAnotherItemRestartsNothing) {
   ASSERT_TRUE(cluster.wait_until_stable());
   measure_put();
   expect_result(1);
+}
+
+class BlockedWriteWithDefaultLossBound : public BlockedWrite {
+ protected:
+  BlockedWriteWithDefaultLossBound() : BlockedWrite(kDefaultSiteLimits.max_progress_loss) {}
+};
+
+TEST_F(BlockedWriteWithDefaultLossBound, EndsTheGracePeriodOfACrashedPair) {
+  cluster.kill_site(holders[0]);
+  cluster.kill_site(holders[1]);
+  EXPECT_LT(measure_put(), 12s);
+  expect_result(2);
+}
+
+TEST_F(BlockedWriteWithDefaultLossBound, EndsTheGracePeriodOfAnIsolatedPair) {
+  isolate_holders();
+  EXPECT_LT(measure_put(), 15s);
+  expect_result(2);
+}
+
+TEST_F(BlockedWriteWithDefaultLossBound, IsBriefIfThePairHasLongBeenDown) {
+  isolate_holders();
+  cluster.run_for(1min);
+  EXPECT_LT(measure_put(), 2s);
+  expect_result(2);
 }
 
 }  // namespace

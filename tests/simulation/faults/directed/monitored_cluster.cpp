@@ -56,13 +56,15 @@ ProgramResult MonitoredCluster::wait_for_result(const ProgramCase& program) {
   return read_result(client_, program.id);
 }
 
-void MonitoredCluster::expect_single_machine_result(const ProgramCase& program) {
+void MonitoredCluster::expect_single_machine_result(const ProgramCase& program, bool may_roll_back) {
   const ProgramResult result = wait_for_result(program);
   const ProgramResult expected = run_on_single_machine(program.submission);
   EXPECT_EQ(result.status.phase, catalog::ProgramPhase::kSucceeded) << result.status.error;
   EXPECT_EQ(result.format_output(), expected.format_output());
   EXPECT_EQ(result.status.task_count, expected.status.task_count);
-  EXPECT_EQ(result.status.attempt_number, 1);
+  if (!may_roll_back) {
+    EXPECT_EQ(result.status.attempt_number, 1);
+  }
 }
 
 void MonitoredCluster::expect_reclamation() {

@@ -30,7 +30,7 @@ class MonitoredCluster : public SimulatedCluster {
                             bool is_durable = false, SimulatedClient* client = nullptr);
   ProgramResult wait_for_result(const ProgramCase& program);
   /// Expects the output and the task count of a single-machine run, in the first attempt.
-  void expect_single_machine_result(const ProgramCase& program);
+  void expect_single_machine_result(const ProgramCase& program, bool may_roll_back = false);
   /// Removes all programs and named items, and checks that nothing is left.
   void expect_reclamation();
 

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 struct RepairScenario {
   static constexpr size_t kSiteCount = 7;
 
-  explicit RepairScenario(uint64_t seed) : random(seed) {}
+  RepairScenario(uint64_t seed, bool is_rollback_allowed) : may_roll_back(is_rollback_allowed), random(seed) {}
 
   template <class T>
   T draw_value(std::initializer_list<T> values) {
@@ -26,7 +26,9 @@ struct RepairScenario {
     options.host.limits.min_lineage_bytes = draw_value({2048, 16384});
     options.host.limits.flush_run_time_per_byte = draw_value<Duration>({10us, 1ms});
     options.host.limits.permission_fan_out = 2;
-    options.host.limits.max_progress_loss = 1h;  // So no program rolls back merely because that is faster than waiting.
+    if (!may_roll_back) {
+      options.host.limits.max_progress_loss = 1h;
+    }
     options.host.limits.max_unstaged_move_bytes = draw_value({0, 0, 1 << 27});
     return options;
   }
@@ -108,11 +110,12 @@ struct RepairScenario {
       ASSERT_TRUE(heal_cluster());
     }
     for (const ProgramCase& program : programs) {
-      cluster.expect_single_machine_result(program);
+      cluster.expect_single_machine_result(program, may_roll_back);
     }
     cluster.expect_reclamation();
   }
 
+  bool may_roll_back;  ///< With the default loss bound, a program rolls back if that is faster than waiting.
   std::mt19937_64 random;
   MonitoredCluster cluster{draw_options()};
   Simulator& simulator = cluster.get_simulator();
@@ -126,11 +129,20 @@ TEST(OverlappingRepair, RestartsNoProgramAndChangesNoResult) {
   uint64_t replay_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + kSeedCount; ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    RepairScenario scenario(seed);
+    RepairScenario scenario(seed, false);
     scenario.run_programs();
     replay_count += scenario.simulator.get_fault_point_count("lineage.replay_finished");
   }
   EXPECT_GT(replay_count, 2 * kSeedCount);
+}
+
+TEST(OverlappingRepair, ChangesNoResultWithTheDefaultLossBound) {
+  constexpr uint64_t kSeedCount = 16;
+  for (uint64_t index = 0; index < kSeedCount; ++index) {
+    const uint64_t seed = kSeedCount * GTEST_FLAG_GET(random_seed) + index;
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    RepairScenario(seed, true).run_programs();
+  }
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Sites and whole clusters that start again from copies of their disks.
+#include <gtest/gtest-spi.h>
+
 #include "client/recovery_operations.h"
 #include "monitored_cluster.h"
 
@@ -21,6 +23,19 @@ void expect_items(SimulatedClient& client, const std::string& value) {
   for (size_t index = 0; index < kItemCount; ++index) {
     EXPECT_EQ(get_item(client, std::to_string(index)), value);
   }
+}
+
+/// With nullopt, it counts the items that are reported as absent.
+size_t count_items(SimulatedClient& client, const std::optional<std::string>& value) {
+  size_t count = 0;
+  for (size_t index = 0; index < kItemCount; ++index) {
+    try {
+      count += get_item(client, std::to_string(index)) == value ? 1 : 0;
+    } catch (const ClientError& error) {
+      count += !value && error.get_code() == ClientError::Code::kNotFound ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 void restart_with_disk(SimulatedCluster& cluster, size_t index, const SimulatedDisk& disk) {
@@ -137,6 +152,20 @@ TEST(RestoredCluster, TwoOldDisksOfAShardWaitForARecovery) {
   expect_items(client, "recovered");
 }
 
+// An expected failure: journal/bug-known-n13-latent-disk-damage.md.
+TEST(RestoreKnownBug, SnapshotsOfBothRunningReplicasServeNoOldValue) {
+  SimulatedCluster cluster({.site_count = kMemberCount});
+  ASSERT_TRUE(cluster.wait_until_stable());
+  SimulatedClient& client = cluster.add_client({}, 20s);
+  put_items(client, "old");
+  const std::array snapshots{cluster.get_host(0).get_disk(), cluster.get_host(1).get_disk()};
+  put_items(client, "new");
+  restart_with_disk(cluster, 0, snapshots[0]);
+  restart_with_disk(cluster, 1, snapshots[1]);
+  const size_t stale_count = count_items(client, "old");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
+}
+
 /// Returns the first site's disk from before any other site joined. The cluster then holds items.
 SimulatedDisk form_cluster(SimulatedCluster& cluster) {
   EXPECT_TRUE(cluster.get_simulator().run_until([&] { return cluster.get_site(0).is_member(); }, 10s));
@@ -162,6 +191,14 @@ TEST(OldFirstDisk, CopiedStoreBesideEmptyDisksWaitsForARecovery) {
   recover_cluster(client, plan);
   ASSERT_TRUE(cluster.wait_until_stable());
   put_items(client, "new");
+}
+
+// An expected failure: journal/bug-known-n5-erased-cluster.md.
+TEST(RestoreKnownBug, SnapshotOfTheFirstDiskBesideEmptyDisksReportsNoItemAsAbsent) {
+  SimulatedCluster cluster({.site_count = kMemberCount});
+  restore_members(cluster, {form_cluster(cluster), {}, {}});
+  const size_t absent_count = count_items(cluster.add_client({}, 20s), std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(absent_count, 0), "absent_count");
 }
 
 TEST(OldFirstDisk, RejoinsWithAHigherViewNumberThanTheCluster) {
@@ -194,6 +231,26 @@ TEST(ClonedDisk, WaitsForItsPausedOriginal) {
   EXPECT_TRUE(cluster.is_running(3));
 }
 
+// An expected failure: journal/bug-known-n45-cloned-directory.md.
+TEST(RestoreKnownBug, FreshCloneLosesNothingAndYieldsToItsPausedOriginal) {
+  SimulatedCluster cluster({.site_count = 4});
+  ASSERT_TRUE(cluster.wait_until_stable());
+  SimulatedClient& client = cluster.add_client();
+  put_items(client, "old");
+  SimulatedDisk image = cluster.get_host(3).get_disk();
+  ++image.file_id;
+  put_items(client, "new");
+  cluster.get_host(3).pause_process();
+  const size_t clone_index = cluster.add_site();
+  restart_with_disk(cluster, clone_index, image);
+  cluster.get_simulator().run_for(1min);
+  expect_items(cluster.add_client({clone_index, 0}), "new");
+  cluster.get_host(3).resume_process();
+  ASSERT_TRUE(cluster.wait_until_stable());
+  expect_items(client, "new");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.is_running(3)), "is_running");
+}
+
 TEST(ForcedRecovery, ExcludesASiteThatJoinedInTheAbandonedViews) {
   SimulatedCluster cluster({.site_count = kMemberCount});
   ASSERT_TRUE(cluster.wait_until_stable());
@@ -215,8 +272,8 @@ TEST(ForcedRecovery, ExcludesASiteThatJoinedInTheAbandonedViews) {
   }
 }
 
-TEST(ForcedRecovery, NewClientPrefersTheRecoveredSitesToAnExcludedQuorum) {
-  SimulatedCluster cluster({.site_count = kMemberCount});
+/// Site 2 and a new site overwrite all items after a recovery, while they are cut off from sites 0 and 1.
+void exclude_quorum(SimulatedCluster& cluster, bool is_quorum_paused) {
   ASSERT_TRUE(cluster.wait_until_stable());
   put_items(cluster.add_client(), "old");
   const size_t new_index = cluster.add_site();
@@ -228,17 +285,40 @@ TEST(ForcedRecovery, NewClientPrefersTheRecoveredSitesToAnExcludedQuorum) {
     }
   }
   cluster.get_simulator().run_for(10s);
-  cluster.get_host(0).pause_process();
-  cluster.get_host(1).pause_process();
   SimulatedClient& client = cluster.add_client({2});
+  for (const size_t index : {0, 1}) {
+    // The client must not move to the quorum, which has nothing to recover.
+    is_quorum_paused ? cluster.get_host(index).pause_process()
+                     : cluster.get_simulator().block_link(client.get_host(), cluster.get_host(index));
+  }
   recover_cluster(client, plan_recovery(client));
   cluster.restart_site(new_index);
   put_items(client, "new");
-  cluster.get_host(0).resume_process();
-  cluster.get_host(1).resume_process();
-  cluster.get_simulator().run_for(10s);
-  expect_items(cluster.add_client({0, 1}), "old");  // No client can avoid this: it knows no recovered site.
-  expect_items(cluster.add_client({0, 1, 2}), "new");
+  if (is_quorum_paused) {
+    cluster.get_host(0).resume_process();
+    cluster.get_host(1).resume_process();
+    cluster.get_simulator().run_for(10s);
+  }
+}
+
+TEST(ForcedRecovery, NewClientPrefersTheRecoveredSitesToAnExcludedQuorum) {
+  for (const bool is_quorum_paused : {false, true}) {
+    SCOPED_TRACE(is_quorum_paused);
+    SimulatedCluster cluster({.site_count = kMemberCount});
+    exclude_quorum(cluster, is_quorum_paused);
+    ASSERT_EQ(cluster.get_site(2).get_view().recovery.excluded_sites.size(), 2);
+    ASSERT_TRUE(cluster.is_running(0) && cluster.is_running(1));
+    expect_items(cluster.add_client(), "new");
+    expect_items(cluster.add_client({0, 1, 2}), "new");
+  }
+}
+
+// An expected failure: journal/bug-known-n7-excluded-quorum.md.
+TEST(RestoreKnownBug, ClientOfOnlyTheExcludedQuorumReadsNoOldValue) {
+  SimulatedCluster cluster({.site_count = kMemberCount});
+  exclude_quorum(cluster, false);
+  const size_t stale_count = count_items(cluster.add_client({0, 1}, 20s), "old");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
 }
 
 }  // namespace
