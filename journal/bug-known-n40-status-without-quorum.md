@@ -1,14 +1,18 @@
-# known-n40-status-without-quorum
+# A cut-off site showed an ended program as running
 
 **Found by** the fault simulation, before 7f9a980.
 
-**Symptom.** Sites that are cut off show a program as running after it has ended in another catalog shard. A program over 10 s old cannot end or
-be cancelled without the quorum.
+**Symptom.** Sites that were cut off showed a program as running after it had ended in another catalog shard.
 
-**Cause.** `confirm_home` guards the output and the removal, but not `GetProgram` or listings. Guarding those would make them wait whenever the quorum is
-lost; that is untried. The wait at the end is necessary: sites without a quorum cannot tell whether the others have relocated the program, and two
-homes must not publish different outcomes.
+**Cause.** Only the output and the removal waited for a current view, and not `GetProgram` or `ListPrograms`.
 
-**Status.** Open.
+**Fix.** `confirm_homes` guards each reply that calls a relocatable program unfinished. That includes a program whose entry is only proposed.
+One read of the view confirms all the replies that wait in a shard.
 
-**Test.** None yet.
+**Cost.** Such a reply takes a round trip to the voters. Without their quorum, `neap programs` waits if a program is over 10 s old, and says
+why at its timeout. `neap status`, `neap explain` and the history still answer, from what the reachable sites know.
+
+**Not changed.** Such a program cannot end or be cancelled without the quorum. Cut-off sites cannot tell whether the others have relocated it,
+and two homes must not publish different outcomes.
+
+**Test.** `CutOffHome.DoesNotShowARelocatedProgramAsRunning`.

@@ -122,6 +122,7 @@ struct GetOutput {  // -> OutputPage
 
 struct ListPrograms {  // -> ProgramList
   ShardId catalog_shard = kNoShard;
+  AppendedField<ProgramUid> first_program;
 };
 
 // The next two come from auditing sites; see audit/arbiter.h.
@@ -267,8 +268,11 @@ struct Relocations {
 };
 
 struct ProgramList {
+  static constexpr size_t kPageSize = 256;
+
   std::vector<ProgramStatus> programs;
   AppendedField<Relocations> relocations;
+  AppendedField<std::optional<ProgramUid>> next_program;  ///< The first of the next page.
 };
 
 enum class EventKind : uint8_t {

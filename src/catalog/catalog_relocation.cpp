@@ -4,6 +4,12 @@
 #include "memory/record_key.h"
 
 namespace neap {
+namespace {
+
+/// Without a quorum, repeated requests would accumulate. The gateway repeats one whose reply is dropped.
+constexpr size_t kMaxUnconfirmedReplyCount = 4096;
+
+}  // namespace
 
 AdoptionHost::Presence CatalogShard::get_presence(const ProgramUid& program) const {
   if (const auto found = programs_.find(program); found != programs_.end()) {
@@ -68,13 +74,32 @@ void CatalogShard::handle_relocation_end(ShardId sender, const RelocationEnd& en
   context_.shard.send_message(sender, encode_shard_message(RelocationEnd{end.program, end.relocation_count, true}));
 }
 
-void CatalogShard::check_inputs() {
+void CatalogShard::check_orphans() {
   const View& view = context_.membership.get_view();
   if (view.recovery.reset_view_number == 0) {
     return;
   }
   for (const ProgramUid& program : get_shared_items().get_reclaimer().list_input_programs()) {
     context_.shard.send_message(get_home_shard(view, program), encode_shard_message(InputsCheck{program}));
+  }
+  send_uploads_check({context_.shard.get_id(), names_.list_chunk_uploads()});
+}
+
+void CatalogShard::send_uploads_check(UploadsCheck check) {
+  if (!check.upload_ids.empty()) {
+    context_.shard.send_message(context_.shard.get_id() % kCatalogShardCount + 1,
+                                encode_shard_message(std::move(check)));
+  }
+}
+
+// An upload is opened before its first chunk is put, so one that is neither open nor has a manifest never will.
+void CatalogShard::handle_uploads_check(UploadsCheck check) {
+  names_.erase_live_uploads(check.upload_ids);
+  if (check.origin != context_.shard.get_id()) {
+    return send_uploads_check(std::move(check));
+  }
+  for (const Uid& upload_id : check.upload_ids) {
+    names_.erase_chunks(upload_id);
   }
 }
 
@@ -114,24 +139,50 @@ void CatalogShard::repair_results(const ProgramUid& previous_program) {
   schedule_result_repair(CheckpointIntervals(*context_.platform.limits).base_loss);
 }
 
-Responder CatalogShard::confirm_home(const ProgramUid& program, Responder responder) {
-  if (programs_.at(program).has_ended() || !find_program_home(context_.membership.get_view(), program)) {
-    return responder;
-  }
-  return [this, program, responder = std::move(responder)](catalog::Reply reply) mutable {
+Responder CatalogShard::confirm_homes(std::vector<ProgramUid> programs, Responder responder) {
+  return [this, programs = std::move(programs), responder = std::move(responder)](catalog::Reply reply) mutable {
+    std::erase_if(programs, [this](const ProgramUid& program) {
+      const auto found = programs_.find(program);
+      if (found == programs_.end()) {
+        return !is_record_absent(program);
+      }
+      return found->second.has_ended() || (!find_program_home(context_.membership.get_view(), program) &&
+                                           !found->second.get_checkpointer().is_registering());
+    });
+    if (programs.empty()) {
+      return responder(std::move(reply));
+    }
+    if (unconfirmed_replies_->size() >= kMaxUnconfirmedReplyCount) {
+      return;
+    }
     unconfirmed_replies_->emplace_back(
-        [this, program, reply = std::move(reply), responder = std::move(responder)]() mutable {
-          if (programs_.contains(program)) {
+        [this, programs = std::move(programs), reply = std::move(reply), responder = std::move(responder)]() mutable {
+          if (std::ranges::all_of(programs, [this](const ProgramUid& program) {
+                return programs_.contains(program) ||
+                       (is_record_absent(program) &&
+                        get_home_shard(context_.membership.get_view(), program) == context_.shard.get_id());
+              })) {
             responder(std::move(reply));
           }
         });
-    context_.membership.synchronize_view([weak_replies = std::weak_ptr(unconfirmed_replies_)] {
-      if (const auto replies = weak_replies.lock()) {
+    confirm_replies();
+  };
+}
+
+void CatalogShard::confirm_replies() {
+  if (confirming_reply_count_ > 0 || unconfirmed_replies_->empty()) {
+    return;
+  }
+  confirming_reply_count_ = unconfirmed_replies_->size();
+  context_.membership.synchronize_view([this, weak_replies = std::weak_ptr(unconfirmed_replies_)] {
+    if (const auto replies = weak_replies.lock()) {
+      for (; confirming_reply_count_ > 0; --confirming_reply_count_) {
         replies->front()();
         replies->pop_front();
       }
-    });
-  };
+      confirm_replies();
+    }
+  });
 }
 
 void CatalogShard::answer_retention_query(SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots) {

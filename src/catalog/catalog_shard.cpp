@@ -57,19 +57,19 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
       shared_items_(services, shard, ended_programs_, parts_.restore_item_records(records)),
       uploads_(shard, journal_, records),
       names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
-      salvage_barrier_(journal_, records),
+      salvage_barrier_(journal_, shared_items_.get_space(), records),
       restorer_(context_.get_checkpoint_services(), *this, records, [this] { adopter_.handle_view_change(); }) {
   for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
     programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
                           records);
   }
   if (records.contains(kResetMarkerKey)) {
-    resend_dropped_messages(shard, records);
-    begin_salvage();
+    begin_salvage(records);
   }
   handle_view_change();
   schedule_expiry();
-  input_check_timer_.start(CheckpointIntervals(*context_.platform.limits).relocation_delay, [this] { check_inputs(); });
+  input_check_timer_.start(CheckpointIntervals(*context_.platform.limits).relocation_delay,
+                           [this] { check_orphans(); });
 }
 
 void CatalogShard::schedule_expiry() {
@@ -78,7 +78,7 @@ void CatalogShard::schedule_expiry() {
   expiry_timer_.start(interval, [this, interval] {
     expire_programs(interval);
     uploads_.expire_uploads(interval, context_.platform.limits->upload_timeout);
-    check_inputs();
+    check_orphans();
     schedule_expiry();
   });
 }
@@ -97,9 +97,9 @@ void CatalogShard::expire_programs(Duration elapsed) {
   }
 }
 
-void CatalogShard::begin_salvage() {
-  journal_.erase_record(kResetMarkerKey);
-  get_shared_items().get_salvager().reset_coherence();
+void CatalogShard::begin_salvage(const RecordMap& records) {
+  journal_.erase_prefix(kResetMarkerKey);
+  salvage_barrier_.await_shards(context_.shard, records, context_.membership.get_view());
   if (programs_.empty() &&
       context_.membership.get_view().recovery.emptied_catalog_shards.contains(context_.shard.get_id())) {
     restorer_.start_restoration();
@@ -108,10 +108,6 @@ void CatalogShard::begin_salvage() {
     if (!coordinator.has_ended()) {
       coordinator.handle_reset();
     }
-  }
-  salvage_barrier_.await_shards(context_.membership.get_view());
-  if (salvage_barrier_.is_complete()) {
-    get_shared_items().handle_message(kNoShard, SalvageEnd{});
   }
 }
 
@@ -184,6 +180,9 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  [&](InputsRequest& request) { archiver_.handle_request(sender, request); },
                  [&](RelocationEnd& end) { handle_relocation_end(sender, end); },
                  [&](InputsCheck& check) { handle_inputs_check(sender, check); },
+                 [&](UploadsCheck& check) { handle_uploads_check(std::move(check)); },
+                 [&](ItemFragment& fragment) { salvage_barrier_.add_fragment(sender, std::move(fragment)); },
+                 [&](ChannelCounts& counts) { salvage_barrier_.add_counts(sender, std::move(counts)); },
                  [&](ChunkDeletion& deletion) { names_.erase_chunks(deletion.upload_id); },
                  [&](ProgramEnd& end) {
                    if (programs_.contains(end.program) && !programs_.at(end.program).has_ended()) {
@@ -203,10 +202,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
 
 void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {
   if (std::holds_alternative<SalvageEnd>(message)) {
-    salvage_barrier_.remove_shard(sender);
-    if (!salvage_barrier_.is_complete()) {
-      return;
-    }
+    return salvage_barrier_.remove_shard(sender);
   }
   // A straggler of a cancelled or relocated program must not conclude that an input is absent, and act on that.
   if (const auto* request = std::get_if<OwnerMessage>(&message);
@@ -249,8 +245,8 @@ void CatalogShard::handle_program_request(const Request& request, Responder resp
   }
   // Behind a partition, this shard must neither deny that a relocated program has ended nor accept a verdict on it.
   if (std::is_same_v<Request, catalog::GetOutput> || std::is_same_v<Request, catalog::RemoveProgram> ||
-      std::is_same_v<Request, catalog::ReportAudit>) {
-    responder = confirm_home(request.program, std::move(responder));
+      std::is_same_v<Request, catalog::ReportAudit> || std::is_same_v<Request, catalog::GetProgram>) {
+    responder = confirm_homes({request.program}, std::move(responder));
   }
   ProgramCoordinator& coordinator = found->second;
   Overloaded{
@@ -316,21 +312,7 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                         [&](catalog::CreateProgram& create) { responder(create_program(create)); },
                         [&](catalog::PutInput& put) { responder(put_input(put)); },
                         [&](catalog::GetModule& get) { responder(read_module(get.program)); },
-                        [&](catalog::ListPrograms& /*list*/) {
-                          const View& view = context_.membership.get_view();
-                          catalog::ProgramList list{.relocations = AppendedField(list_relocations(view))};
-                          for (const auto& [program, coordinator] : programs_) {
-                            if (coordinator.has_started()) {
-                              list.programs.push_back(coordinator.get_status());
-                            }
-                          }
-                          for (const auto& [program, home] : *view.program_homes) {
-                            if (home.shard == context_.shard.get_id() && is_record_absent(program)) {
-                              list.programs.push_back({.program = program, .phase = catalog::ProgramPhase::kRunning});
-                            }
-                          }
-                          responder(std::move(list));
-                        },
+                        [&](catalog::ListPrograms& list) { list_programs(*list.first_program, std::move(responder)); },
                         [&](catalog::ReportFailure& report) { responder(record_failure(std::move(report))); },
                         [&](catalog::ReportSiteFailure& report) {
                           history_.correct_site_failure(report);
@@ -346,6 +328,35 @@ catalog::Reply CatalogShard::create_program(const catalog::CreateProgram& reques
     return Failure{Failure::Code::kNotFound, fmt::format("program {} has been removed", format_uid(request.program))};
   }
   return programs_.try_emplace(request.program, context_, request).first->second.get_status();
+}
+
+void CatalogShard::list_programs(const ProgramUid& first_program, Responder responder) {
+  constexpr size_t kPageSize = catalog::ProgramList::kPageSize;
+  const View& view = context_.membership.get_view();
+  std::vector<ProgramUid> ids;
+  for (auto entry = programs_.lower_bound(first_program); entry != programs_.end() && ids.size() <= kPageSize;
+       ++entry) {
+    if (entry->second.has_started()) {
+      ids.push_back(entry->first);
+    }
+  }
+  for (const auto& [program, home] : *view.program_homes) {
+    if (program >= first_program && home.shard == context_.shard.get_id() && is_record_absent(program)) {
+      ids.push_back(program);
+    }
+  }
+  std::ranges::sort(ids);
+  catalog::ProgramList list{.relocations = AppendedField(list_relocations(view))};
+  if (ids.size() > kPageSize) {
+    *list.next_program = ids[kPageSize];
+    ids.resize(kPageSize);
+  }
+  for (const ProgramUid& program : ids) {
+    list.programs.push_back(programs_.contains(program)
+                                ? programs_.at(program).get_status()
+                                : catalog::ProgramStatus{.program = program, .phase = catalog::ProgramPhase::kRunning});
+  }
+  confirm_homes(std::move(ids), std::move(responder))(std::move(list));
 }
 
 catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {

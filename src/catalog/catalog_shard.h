@@ -32,11 +32,12 @@ class CatalogShard : public StateMachine, private AdoptionHost {
 
  private:
   bool has_program_ended(const ProgramUid& program) const { return ended_programs_.contains({program}); }
-  void begin_salvage();
+  void begin_salvage(const RecordMap& records);
   ProgramCoordinator* find_coordinator(const AttemptId& attempt);
   void handle_item_message(ShardId sender, ItemMessage& message);
   void handle_report(ShardId sender, AttemptReport& report);
   catalog::Reply create_program(const catalog::CreateProgram& request);
+  void list_programs(const ProgramUid& first_program, Responder responder);
   catalog::Reply get_history(int64_t since_unix_ms) const;
   catalog::Reply record_failure(catalog::ReportFailure request);
   catalog::Reply put_input(catalog::PutInput& request);
@@ -63,15 +64,18 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   void handle_relocations();
   void handle_relocation_end(ShardId sender, const RelocationEnd& end);
   /// Asks the home of each program with inputs in this shard whether it still needs them. A recovery may have lost the
-  /// program's record, or its ProgramEnd.
-  void check_inputs();
+  /// program's record, or its ProgramEnd. Likewise asks for the manifests of this shard's chunks.
+  void check_orphans();
+  void send_uploads_check(UploadsCheck check);
+  void handle_uploads_check(UploadsCheck check);
   void handle_inputs_check(ShardId sender, const InputsCheck& check);
   /// Gives each result after `previous_program` the third copy that it lacks, one at a time.
   void repair_results(const ProgramUid& previous_program);
   void schedule_result_repair(Duration delay);
-  /// Returns a responder that first waits for a current view, if `program` may have been relocated, and drops the reply
-  /// if it was.
-  Responder confirm_home(const ProgramUid& program, Responder responder);
+  /// Returns a responder that first waits for a current view, if one of `programs` may have been relocated, and drops
+  /// the reply if it was.
+  Responder confirm_homes(std::vector<ProgramUid> programs, Responder responder);
+  void confirm_replies();
 
   RecordJournal journal_;
   EventHistory history_;
@@ -88,6 +92,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   ProgramRestorer restorer_;
   /// The replies that await a current view. A responder must not outlive the shard, so the membership holds none.
   std::shared_ptr<std::deque<Callback>> unconfirmed_replies_ = std::make_shared<std::deque<Callback>>();
+  size_t confirming_reply_count_ = 0;  ///< The first of them, which the pending synchronization covers.
   std::map<ProgramUid, CheckpointStore::Handle> file_removals_;
   Timer input_check_timer_{context_.platform.loop};
   Timer result_repair_timer_{context_.platform.loop};

@@ -31,4 +31,11 @@ inline std::string make_chunk_prefix(const Uid& upload_id) {
   return fmt::format("{}chunk/{}/", kReservedNamePrefix, format_uid(upload_id));
 }
 
+/// Returns the upload of the chunk `name`, or nothing for any other name.
+inline std::optional<Uid> parse_chunk_name(std::string_view name) {
+  const std::string_view directory = name.substr(0, name.rfind('/'));
+  const std::optional<Uid> upload_id = parse_uid(directory.substr(directory.rfind('/') + 1));
+  return upload_id && name.starts_with(make_chunk_prefix(*upload_id)) ? upload_id : std::nullopt;
+}
+
 }  // namespace neap

@@ -122,6 +122,30 @@ void NameTable::erase_chunks(const Uid& upload_id) {
   }
 }
 
+std::set<Uid> NameTable::list_chunk_uploads() const {
+  std::set<Uid> upload_ids;
+  for (auto entry = names_.lower_bound(make_chunk_prefix({})); entry != names_.end(); ++entry) {
+    const std::optional<Uid> upload_id = parse_chunk_name(entry->first);
+    if (!upload_id) {
+      break;
+    }
+    upload_ids.insert(*upload_id);
+  }
+  return upload_ids;
+}
+
+void NameTable::erase_live_uploads(std::set<Uid>& upload_ids) {
+  std::erase_if(upload_ids, std::bind_front(&UploadTable::is_open, &uploads_));
+  for (const auto& [name, entry] : names_) {
+    if (const std::optional<ChunkManifest> manifest = parse_manifest(entry.metadata)) {
+      const Item* item = items_.find_item(make_named_item_id(name));
+      if (item != nullptr && (!item->state.is_owned || item->state.value.version == entry.version)) {
+        upload_ids.erase(manifest->upload_id);
+      }
+    }
+  }
+}
+
 void NameTable::read_item(const catalog::GetItem& request, Responder responder) {
   run_with_permission(
       request.name, Permission::kRead, [this, request, responder = std::move(responder)](Item& item) mutable {

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "catalog/part_table.h"
 #include "catalog/responder.h"
@@ -24,6 +25,10 @@ class NameTable {
   catalog::Reply open_upload(const catalog::OpenUpload& request);
   /// Deletes the chunks of an upload that are in this shard.
   void erase_chunks(const Uid& upload_id);
+  /// Returns the uploads with a chunk in this shard.
+  std::set<Uid> list_chunk_uploads() const;
+  /// Erases those of `upload_ids` that are open in this shard, or have their manifest in it.
+  void erase_live_uploads(std::set<Uid>& upload_ids);
   void register_name(const std::string& name);
 
  private:

@@ -17,6 +17,7 @@ class UploadTable {
   UploadTable(Shard& shard, RecordJournal& journal, const RecordMap& records);
 
   void open_upload(const Uid& upload_id) { set_age(upload_id, {}); }
+  bool is_open(const Uid& upload_id) const { return ages_.contains(upload_id); }
   /// Returns whether the upload was open.
   bool close_upload(const Uid& upload_id);
   void delete_chunks(const Uid& upload_id);

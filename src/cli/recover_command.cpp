@@ -41,16 +41,17 @@ void print_plan(const RecoveryPlan& plan) {
             : fmt::format("since {:%Y-%m-%d %H:%M:%S} UTC", fmt::gmtime(plan.unverified_since_unix_ms / 1000)));
   }
   if (plan.lost_catalog_shard_count > 0) {
-    std::cout << fmt::format("LOST: {} of the {} catalog shards, with all their named items, programs and results.\n",
-                             plan.lost_catalog_shard_count, kCatalogShardCount);
+    std::cout << fmt::format(
+        "LOST: {} of the {} catalog shards, with all their named items, and their programs and results that have no "
+        "third copy.\n",
+        plan.lost_catalog_shard_count, kCatalogShardCount);
   }
   if (plan.lost_work_shard_count > 0) {
     std::cout << fmt::format("LOST: {} durable work shards, with the named items that a program last wrote there.\n",
                              plan.lost_work_shard_count);
   }
   if (plan.lost_catalog_shard_count + plan.lost_work_shard_count > 0) {
-    std::cout
-        << "LOST: every unfinished program with no checkpoint, and possibly the named items that were being written.\n";
+    std::cout << "LOST: every unfinished --durable program, and the named items that a lost shard was writing.\n";
   }
 }
 

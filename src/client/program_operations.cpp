@@ -197,13 +197,22 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
   // The third copy of the inputs takes about as long as the first.
   const Duration copy_time = channel.get_time() - upload_start_time;
   start.max_wait_ms = std::min<int64_t>((channel.get_default_timeout() / 2 + copy_time) / milliseconds(1), INT32_MAX);
+  catalog::ProgramStatus status;
   try {
-    await_success(channel.start_timed_request(start, channel.get_default_timeout() + copy_time));
+    status = await_result<catalog::ProgramStatus>(
+        channel.start_timed_request(start, channel.get_default_timeout() + copy_time));
   } catch (const ClientError& error) {
     // The request may have been repeated after the program had run, and its record was removed or lost.
     const bool is_record_gone = error.get_code() == Code::kNotFound || error.get_code() == Code::kLost;
     throw ClientError(is_record_gone ? Code::kOutcomeUnknown : error.get_code(),
                       fmt::format("starting program {}: {}", format_uid(program), error.what()));
+  }
+  // A recovery, which may have lost inputs, or a cancellation has ended it during the upload.
+  if (status.attempt_number == 0) {
+    discard_submission(channel, program);
+    throw ClientError(Code::kUnavailable,
+                      fmt::format("program {} was not started, so submit it again: {}", format_uid(program),
+                                  status.error.empty() ? "its upload was cancelled" : status.error));
   }
 }
 
@@ -295,7 +304,17 @@ std::vector<ProgramInfo> list_programs(RequestChannel& channel) {
       }
     }
     for (auto& [shard, reply] : replies) {
-      lists[shard] = await_result<catalog::ProgramList>(std::move(reply));
+      catalog::ProgramList& list = lists[shard] = await_result<catalog::ProgramList>(std::move(reply));
+      while (const std::optional<ProgramUid> next_program = *list.next_program) {
+        auto page =
+            channel.run_request<catalog::ProgramList>(catalog::ListPrograms{shard, AppendedField(*next_program)});
+        if (page.relocations->counts == list.relocations->counts) {
+          std::ranges::move(page.programs, std::back_inserter(list.programs));
+          list.next_program = page.next_program;
+        } else {
+          list = channel.run_request<catalog::ProgramList>(catalog::ListPrograms{shard});
+        }
+      }
     }
   } while (erase_outdated_replies(lists));
   std::vector<ProgramInfo> programs;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "memory/item_fragment.h"
 #include "memory/local_access.h"
 
 namespace neap {
@@ -12,7 +13,10 @@ class ItemSalvager {
 
   /// Before any other use of the ItemSpace: voids all permissions and requests, and sends the owned items to their
   /// directories. A directory holds back requests for the others until a SalvagedItem or SalvageEnd arrives.
-  void reset_coherence();
+  /// Returns this shard's fragments of the items whose deltas are in several shards.
+  [[nodiscard]] std::vector<ItemFragment> reset_coherence();
+  /// At the directory: becomes the owner of `id`, with `deltas` applied to `value`, if the item awaits its salvage.
+  void restore_item(const ItemId& id, const FragmentValue& value, const DeltaSet& deltas);
 
   void handle_message(ShardId sender, SalvagedItem& salvaged);
   void handle_message(ShardId sender, SalvageEnd& end);

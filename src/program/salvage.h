@@ -1,18 +1,15 @@
 // What the state machines do after a shard reset (see replication/shard_reset.h).
 //
 // A catalog shard restarts or fails its unfinished programs. A work shard drops its attempts, sends each named item
-// that it owns to the item's catalog shard, and then sends SalvageEnd to all of them. An item that a catalog shard
-// still lacks after the last SalvageEnd was in a lost shard or in a dropped message, and is marked as lost.
+// that it owns to the item's catalog shard, and then sends SalvageEnd to all of them. An item that was in a dropped
+// message, or whose deltas are in several shards, is sent as ItemFragments, which the catalog shard assembles after the
+// last SalvageEnd. An item that it still lacks may have had a part in a lost shard, and is marked as lost.
 #pragma once
 
 #include "memory/item_space.h"
-#include "program/record_journal.h"
+#include "program/fragment_table.h"
 
 namespace neap {
-
-/// Repeats the messages that the reset has dropped and that may arrive twice: those that list a name, or release the
-/// chunks of a value or the inputs of a program.
-void resend_dropped_messages(Shard& shard, const RecordMap& records);
 
 /// Empties the work shard that has `records`. Returns the mutations that must precede all others in its next batch.
 std::vector<Mutation> salvage_work_shard(MemoryServices& services, Shard& shard, const RecordMap& records);
@@ -20,17 +17,21 @@ std::vector<Mutation> salvage_work_shard(MemoryServices& services, Shard& shard,
 /// The work shards whose SalvageEnd a catalog shard has yet to receive.
 class SalvageBarrier {
  public:
-  SalvageBarrier(RecordJournal& journal, const RecordMap& records);
+  SalvageBarrier(RecordJournal& journal, ItemSpace& items, const RecordMap& records);
 
-  /// Awaits the work shards of `view` that were reset.
-  void await_shards(const View& view);
+  /// Resets the items of `shard`, which has `records`, and awaits the work shards of `view` that were reset.
+  void await_shards(Shard& shard, const RecordMap& records, const View& view);
+  void add_fragment(ShardId sender, ItemFragment fragment);
+  void add_counts(ShardId sender, ChannelCounts counts);
   void remove_shard(ShardId shard);
-  bool is_complete() const { return awaited_shards_.empty(); }
 
  private:
-  void save_record();
+  /// Ends the salvage if no shard is awaited.
+  void update_state();
 
   RecordJournal& journal_;
+  ItemSpace& items_;
+  FragmentTable fragments_;
   std::set<ShardId> awaited_shards_;
 };
 

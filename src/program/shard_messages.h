@@ -11,10 +11,12 @@
 #include "checkpoint/stored_object.h"
 #include "membership/working_sites.h"
 #include "memory/element_directory.h"
+#include "memory/item_fragment.h"
 #include "memory/item_messages.h"
 #include "program/checkpoint_context.h"
 #include "program/frame.h"
 #include "program/item_use.h"
+#include "replication/shard_reset.h"
 
 namespace neap {
 
@@ -283,12 +285,19 @@ struct InputsCheck {
   bool is_answer = false;
 };
 
+/// Passes from `origin`, which has chunks of these uploads, through all other catalog shards and back. Each erases the
+/// uploads that are open in it or have their manifest in it. The rest were lost in a recovery.
+struct UploadsCheck {
+  ShardId origin = kNoShard;
+  std::set<Uid> upload_ids;
+};
+
 /// A bare ItemMessage concerns a shared item.
 using ShardMessage =
     std::variant<AttemptEnvelope, ItemMessage, AttemptReport, AttemptOutput, AttemptFailure, NameRegistration,
                  AttemptProbe, AttemptShare, AttemptEnd, AttemptStop, AttemptStopped, ProgramEnd, ChunkDeletion,
                  AttemptLoss, CutRequest, CutReport, PartReport, InputsRequest, InputsReport, PartLoadRequest,
-                 PartLoadReport, AttemptFilter, RelocationEnd, InputsCheck>;
+                 PartLoadReport, AttemptFilter, RelocationEnd, InputsCheck, UploadsCheck, ItemFragment, ChannelCounts>;
 
 Message encode_shard_message(const ShardMessage& message);
 ShardMessage decode_shard_message(const Message& message);

@@ -24,11 +24,18 @@ Inbox::Inbox(const ShardContext& context, const ReplicaStore& store, StagingTabl
       borrower_(borrower),
       on_staged_(std::move(on_staged)),
       receipt_timer_(context.get_platform().loop) {
-  store.scan_prefix(kReceivedCountPrefix, [this](std::string_view key, const Message& value) {
-    const auto sender = parse_key_number<ShardId>(key);
-    channels_[sender].window.received_count = decode<uint64_t>(value);
+  for (const auto& [sender, count] : read_counts(store)) {
+    channels_[sender].window.received_count = count;
     drop_if_lost(sender);
+  }
+}
+
+std::map<ShardId, uint64_t> Inbox::read_counts(const ReplicaStore& store) {
+  std::map<ShardId, uint64_t> counts;
+  store.scan_prefix(kReceivedCountPrefix, [&counts](std::string_view key, const Message& value) {
+    counts[parse_key_number<ShardId>(key)] = decode<uint64_t>(value);
   });
+  return counts;
 }
 
 void Inbox::trace_transfer(SiteId source, const ChannelSegment& segment, Channel& channel) const {

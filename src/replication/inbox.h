@@ -27,6 +27,9 @@ class Inbox {
   Inbox(const ShardContext& context, const ReplicaStore& store, StagingTable& stagings, const Borrower& borrower,
         Callback on_staged);
 
+  /// Returns the stored count of delivered packets for each sender.
+  static std::map<ShardId, uint64_t> read_counts(const ReplicaStore& store);
+
   /// Passes the messages of the new packets to `state_machine`. `source` is the site that sent `segment`.
   void deliver_segment(SiteId source, const ChannelSegment& segment, StateMachine& state_machine);
   /// Delivers the packets that need not wait any longer.

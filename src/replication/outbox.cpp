@@ -16,7 +16,15 @@ constexpr std::string_view kErasedCountPrefix = "\xffs";
 static_assert(kPacketPrefix.starts_with(kReservedKeyByte) && kErasedCountPrefix.starts_with(kReservedKeyByte));
 /// A channel that holds more is limited by its link or its receiver, and not by the time of a save.
 constexpr size_t kMaxPreviewedChannelBytes = kWindowBytes / 2;
-constexpr size_t kMaxSmallMessageBytes = 1024;
+/// ChannelCounts::reset_view_number, unless it is 0.
+constexpr std::string_view kResetViewKey = "\xffv";
+
+uint64_t read_reset_view_number(const ReplicaStore& store) {
+  uint64_t number = 0;
+  store.scan_prefix(kResetViewKey,
+                    [&number](std::string_view, const Message& value) { number = decode<uint64_t>(value); });
+  return number;
+}
 
 }  // namespace
 
@@ -48,6 +56,9 @@ void Outbox::Channel::send_segment(const ShardContext& context, BodyPusher& push
 Outbox::Outbox(const ShardContext& context, const ReplicaStore& store,
                const std::unique_ptr<StateMachine>& state_machine, uint64_t first_preview_id)
     : context_(context), state_machine_(state_machine), next_preview_id_(first_preview_id) {
+  if (const uint64_t number = context.get_view().recovery.reset_view_number; number != read_reset_view_number(store)) {
+    uncollected_packets_.push_back({Mutation::Kind::kPut, std::string(kResetViewKey), encode(number)});
+  }
   const auto restore_channel = [this](std::string_view key, uint64_t first_index) -> Channel* {
     const auto receiver = parse_key_number<ShardId>(key);
     if (context_.get_view().is_shard_lost(receiver)) {
@@ -72,21 +83,30 @@ Outbox::Outbox(const ShardContext& context, const ReplicaStore& store,
   });
 }
 
-DroppedMessages Outbox::list_small_messages(const ReplicaStore& store) {
-  DroppedMessages messages;
-  size_t byte_count = 0;
-  store.scan_prefix(kPacketPrefix, [&](std::string_view key, const Message& value) {
+std::vector<DroppedPacket> Outbox::list_packets(const ReplicaStore& store) {
+  std::vector<DroppedPacket> packets;
+  store.scan_prefix(kPacketPrefix, [&packets](std::string_view key, const Message& value) {
+    DroppedPacket packet{parse_key_number<ShardId>(key), parse_key_number<uint64_t>(key.substr(sizeof(ShardId)))};
     const auto contents = decode<PacketContents>(value);
     for (uint32_t index = 0; index < contents.messages.size(); ++index) {
-      const Message& message = contents.messages[index];
-      if (message.get_byte_count() <= kMaxSmallMessageBytes && byte_count < kMaxRecordBytes / 2 &&
-          std::ranges::count(contents.stub_indexes, index) == 0) {
-        messages.emplace_back(parse_key_number<ShardId>(key), message);
-        byte_count += sizeof message + message.get_byte_count();
+      if (std::ranges::count(contents.stub_indexes, index) == 0) {
+        packet.messages.push_back(contents.messages[index]);
       }
     }
+    packets.push_back(std::move(packet));
   });
-  return messages;
+  return packets;
+}
+
+ChannelCounts Outbox::read_counts(const ReplicaStore& store) {
+  ChannelCounts counts{read_reset_view_number(store)};
+  store.scan_prefix(kErasedCountPrefix, [&counts](std::string_view key, const Message& value) {
+    counts.sent_counts[parse_key_number<ShardId>(key)] = decode<uint64_t>(value);
+  });
+  store.scan_prefix(kPacketPrefix, [&counts](std::string_view key, const Message&) {
+    ++counts.sent_counts[parse_key_number<ShardId>(key)];
+  });
+  return counts;
 }
 
 Outbox::Channel& Outbox::open_channel(ShardId receiver, uint64_t first_index) {

@@ -35,8 +35,10 @@ class Outbox {
   Outbox(const ShardContext& context, const ReplicaStore& store, const std::unique_ptr<StateMachine>& state_machine,
          uint64_t first_preview_id);
 
-  /// Returns the saved messages that are unacknowledged and small enough for one record.
-  static DroppedMessages list_small_messages(const ReplicaStore& store);
+  /// Returns the stored packets, without their stubs.
+  static std::vector<DroppedPacket> list_packets(const ReplicaStore& store);
+  /// Leaves `received_counts` empty.
+  static ChannelCounts read_counts(const ReplicaStore& store);
 
   void add_message(ShardId receiver, Message message);
   void push_body(ShardId receiver, const Buffer& body, Callback on_ended);

@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "base/codec.h"
+#include "replication/record_key.h"
 #include "replication/shard_health.h"
 #include "replication/shard_reset.h"
 
@@ -115,11 +116,25 @@ void Replica::update_primary_role(const ViewChange& change, bool is_new_epoch) {
 }
 
 void Replica::reset_copy() {
-  const uint64_t version = context_.get_platform().loop.generate_random();
+  bool has_marker = false;
+  store_.scan_prefix(kResetMarkerKey, [&has_marker](std::string_view, const Message&) { has_marker = true; });
+  std::vector<Change> mutations{{{Mutation::Kind::kErasePrefix, std::string(1, kReservedKeyByte)}}};
+  const auto put_record = [&](std::string key, Message value) {
+    mutations.push_back(
+        {{Mutation::Kind::kPut, std::move(key), std::move(value)}, context_.get_platform().loop.generate_random()});
+  };
+  // Otherwise, the state machine has yet to handle an earlier reset, whose records still describe its state.
+  if (!has_marker) {
+    ChannelCounts counts = Outbox::read_counts(store_);
+    counts.received_counts = Inbox::read_counts(store_);
+    put_record(kResetMarkerKey, {});
+    put_record(kChannelCountsKey, encode(counts));
+    for (const DroppedPacket& packet : Outbox::list_packets(store_)) {
+      put_record(make_key(kDroppedPacketPrefix, packet.receiver, packet.index), encode(packet));
+    }
+  }
   const uint64_t sequence = store_.get_position().value_or(LogPosition{}).sequence;
-  store_.apply_batch({{{Mutation::Kind::kErasePrefix, std::string(1, kReservedKeyByte)}},
-                      {{Mutation::Kind::kPut, kResetMarkerKey, encode(Outbox::list_small_messages(store_))}, version}},
-                     {context_.get_config().epoch, sequence + 1});
+  store_.apply_batch(std::move(mutations), {context_.get_config().epoch, sequence + 1});
 }
 
 bool Replica::is_surplus() const {

@@ -110,6 +110,9 @@ class ProgramCheckpointer {
   /// Returns which of `roots` the site `holder` must keep, and records it as a holder of those.
   checkpoint::RetentionReply retain_objects(SiteId holder, const std::set<BlockId>& roots);
 
+  /// Returns whether the program's entry is proposed, so that a newer view may have it.
+  bool is_registering() const { return is_registering_; }
+
  private:
   bool is_attempt_running() const { return !host_.get_participants().empty() && !state_.attempt.is_loading; }
   bool has_urgent_round() const { return round_ && round_->is_urgent(); }

@@ -67,6 +67,22 @@ TEST_P(LargeReplyTest, OversizedRequestsAreInvalid) {
   EXPECT_THAT(error.message, testing::HasSubstr("the request has"));
 }
 
+TEST_P(LargeReplyTest, ProgramsAreListedInPages) {
+  constexpr size_t kPageSize = catalog::ProgramList::kPageSize;
+  std::vector<std::string> expected_ids;
+  for (ProgramUid program{1, 1}; expected_ids.size() <= 2 * kPageSize; ++program.high) {
+    await_success(client.start_request(catalog::CreateProgram{program}));
+    await_success(client.start_request(catalog::StartProgram{program}));
+    expected_ids.push_back(format_uid(program));
+  }
+  const catalog::ListPrograms request{get_catalog_shard(ProgramUid{1, 1})};
+  EXPECT_EQ(client.run_request<catalog::ProgramList>(request).programs.size(), kPageSize);
+  std::vector<std::string> ids;
+  std::ranges::transform(list_programs(client), std::back_inserter(ids), &ProgramInfo::id);
+  std::ranges::sort(ids);
+  EXPECT_EQ(ids, expected_ids);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeReplyTest, testing::Values(1));
 
 }  // namespace

@@ -54,6 +54,9 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
   types.add_decoded_type<DeltaSet>("DeltaSet");
   types.add_decoded_type<DroppedMessages>("DroppedMessages");
+  types.add_decoded_type<DroppedPacket>("DroppedPacket");
+  types.add_decoded_type<ChannelCounts>("ChannelCounts");
+  types.add_decoded_type<ItemFragment>("ItemFragment");
   types.add_decoded_type<ElementRanges::Range>("ElementRange");
   types.add_decoded_type<catalog::Event>("Event");
   types.add_decoded_type<std::vector<catalog::ProgressSample>>("EventHistoryProgress");
@@ -77,6 +80,7 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<ValuePart>("ValuePart");
   types.add_decoded_type<ViewDelta>("ViewDelta");
   types.add_decoded_type<WriteHistory::Entry>("WriteHistoryEntry");
+  types.decoders["WriteHistoryEntry"] = WriteHistory::decode_entry;
   types.add_decoded_type<WriteHistory::Key>("WriteHistoryKey");
   return types;
 }

@@ -1,0 +1,29 @@
+# Leads in the catalog, storage and recovery
+
+The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real sites.
+
+| Lead | Method | Result |
+|---|---|---|
+| A reset loses an item with remote deltas | Simulation | [Fixed](bug-known-n8-moving-item-lost.md) |
+| A reset drops `NameRegistration`, `ChunkDeletion` and `ProgramEnd` | Reading | They are sent again |
+| `ListPrograms` has no pages | Simulation | [Fixed](bug-program-list-has-no-pages.md) |
+| `confirm_home` does not guard `GetProgram` | Simulation | [Fixed](bug-known-n40-status-without-quorum.md) |
+| `neap cluster up` on a copied one-site cluster names no cause | Run | [Fixed](bug-cluster-up-names-no-cause.md) |
+| The plan calls programs lost that resume | Reading | Its text is corrected |
+| `neap recover --confirm 0` hangs after two always-on sites are killed | Run | Not reproduced: 18 commands in 6 clusters ended within 5.2 s. The test's `kill_both_replicas` has an unbounded loop, which may have been the hang |
+| `admit_process` gives a live site's address to a new process | Run | True if that site is silent for over 1 s. In 3 runs it exited on its return, with the remedy, and no item or output was wrong. The cluster cannot tell this from a reinstalled machine, as with [a clone](bug-known-n45-cloned-directory.md) |
+| A new site at a former address discards that site's recomputable shards | Reading | Only if their other replica is gone too. Programs roll back; durable shards wait |
+| `ReplicaStore::close` on a full disk | Run, with a file size limit | The site exits 1 with the cause, which counts as a crash. In 6 runs no item was lost; the program restarted only if both disks failed, with the same output |
+| `export_attachment` repeats the arguments for each filled slot | Reading | True, as each original token did. A message has one token, so at most 64 MiB. It costs traffic only |
+| `read_disk_value` with large or damaged values | Reading | It waits for one transaction or scrub step. The record's checksum and version are verified; if they fail too, the site exits 1 |
+| `write_batch` blocks the loop at 2 GiB | Reading | It no longer waits |
+| `update_replicas` throws for a shard beyond the view | Reading | The call of `at` is gone |
+| `Supervisor::save_state` truncates on a full disk | Reading | It overwrites in place |
+| A power cut at the first start | Reading | [Fixed earlier](bug-power-cut-at-first-start-corrupts-store.md) |
+| The old home of a removed program returns | Reading | [Fixed earlier](bug-removed-program-reappears.md) |
+| `store_value` says that a lost item did not exist | Simulation | `Recovery` checks that it does not |
+| An `Await` of a lost item waits for ever | Run | It waits for a put, as for an absent item. A failure would also end programs that await a name that never existed |
+| `check_absent_holders` discards a checkpoint whose holders are offline | Reading | Only after waiting as long as the recomputation takes. The output is the same |
+| "another recovery is being planned" | Reading | A refusal that changes nothing, and ends with the other survey, within 5 s |
+| Two recoveries of disjoint parts can meet | Not tested | docs/recovery.md demands one at a time |
+| A task can create a name under `.neap/`, which no client can read or delete | Reading | True, and not changed. It cannot alter a chunk without its random 128-bit id |

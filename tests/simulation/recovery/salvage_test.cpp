@@ -1,0 +1,159 @@
+// Two of three servers are destroyed while named items move, or have deltas in several work shards.
+#include "catalog/chunk_manifest.h"
+#include "client/recovery_operations.h"
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+/// The servers have the votes and the catalog. So the remaining catalog shards stall, with messages on their way.
+class Salvage : public testing::TestWithParam<uint64_t>, public DataflowFixture {
+ protected:
+  static constexpr size_t kServerCount = 3;
+
+  Salvage()
+      : DataflowFixture({.seed = GetParam(),
+                         .site_count = 7,
+                         .executor = {.max_task_duration = 20ms},
+                         .configure_site = [](size_t index, MembershipOptions& site) {
+                           site.is_always_on = index < kServerCount;
+                           site.worker_count = index < kServerCount ? 0 : 1;
+                         }}) {
+    const SiteId survivor = cluster.get_site(kServerCount - 1).get_report().process.site;
+    for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+      if (!cluster.get_site(0).get_view().shards.at(shard).has_holder(survivor)) {
+        lost_shards.insert(shard);
+      }
+    }
+  }
+
+  static std::string encode_counter(uint64_t value) { return {reinterpret_cast<const char*>(&value), sizeof value}; }
+
+  bool is_name_lost(const std::string& name) const {
+    return lost_shards.contains(make_named_item_id(name).directory_shard);
+  }
+
+  std::string find_name(bool is_lost) {
+    while (is_name_lost(std::to_string(++last_name_number_)) != is_lost) {
+    }
+    return std::to_string(last_name_number_);
+  }
+
+  RecoveryPlan destroy_servers() {
+    cluster.kill_site(0);
+    cluster.kill_site(1);
+    cluster.get_simulator().run_for(2s);
+    RecoveryPlan plan = plan_recovery(client);
+    EXPECT_EQ(plan.lost_catalog_shard_count, lost_shards.size());
+    recover_cluster(client, plan);
+    return plan;
+  }
+
+  std::set<ShardId> lost_shards;
+
+ private:
+  int last_name_number_ = 0;
+};
+
+// The bits of the seed choose what moves the items, and whether two desktops are destroyed too.
+TEST_P(Salvage, KeepsEachItemWhoseShardsRemain) {
+  const auto has_bit = [](unsigned bit) { return (GetParam() >> bit) % 2 == 1; };
+  // A work shard keeps its items and deltas while it has any program.
+  const ProgramUid loop = submit_module("named_item_programs", {"loop", "", "8"}, true);
+  cluster.get_simulator().run_for(1s);
+  std::map<std::string, uint64_t> expected_values;
+  std::vector<ProgramUid> programs;
+  for (int index = 0; index < 6; ++index) {
+    const std::string name = find_name(false);
+    client.put_item(name, encode_counter(100));
+    expected_values[name] = 103;
+    for (int count = 0; count < 3; ++count) {
+      programs.push_back(
+          submit_module("named_item_programs", {index % 2 == 0 ? "increment" : "accumulate", name, "1"}, true));
+    }
+  }
+  for (const ProgramUid& program : programs) {
+    ASSERT_EQ(wait_for_output(program), "");
+  }
+  std::vector<ReplyFuture> replies;
+  if (has_bit(0)) {
+    replies.push_back(client.start_request(catalog::CancelProgram{loop}));
+  }
+  for (const auto& [name, value] : expected_values) {
+    if (has_bit(1)) {
+      replies.push_back(client.start_request(catalog::GetItem{name}));
+    }
+  }
+  cluster.get_simulator().run_for(cluster.get_simulator().generate_duration(has_bit(0) ? 60ms : 15ms));
+  if (has_bit(2) && has_bit(3)) {
+    cluster.kill_site(kServerCount);
+    cluster.kill_site(kServerCount + 1 + GetParam() % 3);
+  }
+  const RecoveryPlan plan = destroy_servers();
+  for (const auto& [name, value] : expected_values) {
+    try {
+      EXPECT_EQ(get_item(client, name), encode_counter(value)) << name;
+    } catch (const ClientError& error) {
+      EXPECT_TRUE(error.get_code() == ClientError::Code::kLost && plan.lost_work_shard_count > 0) << error.what();
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Salvage, testing::Range<uint64_t>(1, 65));
+
+using LostCatalogShard = Salvage;
+
+TEST_P(LostCatalogShard, LeavesNoChunkOfItsLargeItems) {
+  const auto list_chunk_names = [](const Uid& upload_id) {
+    std::vector<std::string> names;
+    for (size_t index = 0; index <= abi::kMaxItemBytes / kItemChunkBytes; ++index) {
+      names.push_back(make_chunk_prefix(upload_id) + std::to_string(index));
+    }
+    return names;
+  };
+  const std::string value(abi::kMaxItemBytes + 1, 'x');
+  const std::string remaining_name = find_name(false);
+  Uid upload_id{1, 0};
+  for (const std::string& name : {find_name(true), remaining_name}) {
+    do {
+      ++upload_id.low;
+    } while (
+        std::ranges::any_of(list_chunk_names(upload_id), [this](const auto& chunk) { return is_name_lost(chunk); }));
+    put_item(client, name, value, upload_id);
+  }
+  destroy_servers();
+  cluster.get_simulator().run_for(1min);
+  std::vector<std::string> stored_names;
+  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+    for (const auto& entry : client.run_request<catalog::ItemList>(catalog::ListItems{shard}).entries) {
+      stored_names.push_back(entry.name);
+    }
+  }
+  std::erase(stored_names, remaining_name);
+  EXPECT_THAT(stored_names, testing::UnorderedElementsAreArray(list_chunk_names(upload_id)));
+  EXPECT_TRUE(get_item(client, remaining_name) == value);
+}
+
+TEST_P(LostCatalogShard, FailsASubmissionWhoseUploadItInterrupts) {
+  ProgramUid program{1, 1};
+  while (lost_shards.contains(get_catalog_shard(program))) {
+    ++program.low;
+  }
+  const Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/fibonacci.so", .arguments = {"5"}};
+  const auto declare_work = [this] {
+    destroy_servers();
+    return WorkDeclaration{};
+  };
+  EXPECT_THAT(
+      [&] { submit_program(client, program, read_module_file(submission.module_path), submission, declare_work); },
+      testing::ThrowsMessage<ClientError>(HasSubstr("was not started, so submit it again: a recovery")));
+  EXPECT_THAT([&] { get_program(client, program); }, testing::ThrowsMessage<ClientError>(HasSubstr("no program has")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostCatalogShard, testing::Values(1));
+
+}  // namespace
+}  // namespace neap
