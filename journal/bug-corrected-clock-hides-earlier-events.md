@@ -11,6 +11,7 @@ moves to another site, the failure keeps its wrong date and leaves the last 24 h
 that is off by day. A new primary cannot tell its predecessor's wrong date from an outage, unless every shard saves its clock
 periodically, which makes an idle cluster write.
 
-**Status.** Open.
+**Fix.** A submission carries the client's time. The shard keeps it if it is over a minute ahead of its own, and lists a failure no earlier than
+that time, once its clock has reached it. A client whose clock is ahead can thus make a failure appear later, but never hides one.
 
-**Test.** `test_history_lists_a_failure_after_the_date_is_corrected` in tests/cluster/test_wrong_date.py, expected to fail.
+**Test.** `test_history_lists_a_failure_after_the_date_is_corrected` in tests/cluster/test_wrong_date.py.

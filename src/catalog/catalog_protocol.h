@@ -95,6 +95,7 @@ struct StartProgram {  // -> ProgramStatus
   std::vector<float> declared_round_counts;
   std::set<ShardId> input_shards;  ///< The catalog shards with the module or an input. If empty, any may have one.
   uint32_t max_wait_ms = 0;        ///< Delays the reply until a third site has the program, by at most this long.
+  int64_t client_unix_ms = 0;      ///< Set by the client's session.
 };
 
 struct GetProgram {  // -> ProgramStatus
@@ -155,6 +156,7 @@ struct ReportFailure {  // -> Done
   ProgramUid program;
   std::string program_name;
   std::string error;
+  int64_t client_unix_ms = 0;  ///< As in StartProgram.
 };
 
 /// Corrects the history if an outage kept it from recording the failure in time.
@@ -165,6 +167,7 @@ struct ReportSiteFailure {  // -> Done
   std::string observer_address;
   /// Unless it is 0, the site itself reports that it did not fail, but left gracefully from then until `unix_ms`.
   int64_t leave_start_unix_ms = 0;
+  uint64_t leave_incarnation = 0;  ///< Of the process that left, or 0 if it is unknown.
 };
 
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,

@@ -373,6 +373,7 @@ catalog::Reply CatalogShard::get_history(int64_t since_unix_ms) const {
 
 catalog::Reply CatalogShard::record_failure(catalog::ReportFailure request) {
   const int64_t unix_ms = context_.platform.loop.get_unix_time_ms();
+  history_.record_submit_time(request.program, request.client_unix_ms);
   history_.add_program_event(catalog::EventKind::kProgramEnded, {.program = request.program,
                                                                  .name = std::move(request.program_name),
                                                                  .phase = catalog::ProgramPhase::kFailed,

@@ -13,11 +13,14 @@ constexpr size_t kKeyPrefixLength = 2;
 constexpr const char* kSiteKeyPrefix = "hs";
 constexpr const char* kProgressKeyPrefix = "hp";
 constexpr const char* kUnitKeyPrefix = "hu";
+constexpr const char* kSubmitTimeKeyPrefix = "ht";
+constexpr const char* kJoinKeyPrefix = "hj";
 constexpr const char* kRecoveryKey = "hr";
 constexpr const char* kLostShardsDetail = "shards were lost, so earlier programs and events may be missing";
 constexpr const char* kRestartDetail = "its process restarted";
 /// The usual delay from a failure to its event, which is not corrected.
 constexpr int64_t kMaxDetectionDelayMs = 4000;
+constexpr int64_t kMaxClockErrorMs = 60'000;
 constexpr int64_t kMinSampleIntervalMs = 1000;
 /// Samples are further apart than this fraction of the run time, so that the retained ones cover most of it.
 constexpr uint64_t kSampleSpacingDivisor = 24;
@@ -75,6 +78,12 @@ EventHistory::EventHistory(EventLoop& loop, RecordJournal& journal, const Record
   for (const auto& [key, value] : select_records(records, kUnitKeyPrefix)) {
     unit_declarations_[read_key_part<ProgramUid>(key, kKeyPrefixLength)] = decode<catalog::UnitDeclaration>(value);
   }
+  for (const auto& [key, value] : select_records(records, kSubmitTimeKeyPrefix)) {
+    submit_times_unix_ms_[read_key_part<ProgramUid>(key, kKeyPrefixLength)] = decode<int64_t>(value);
+  }
+  for (const auto& [key, value] : select_records(records, kJoinKeyPrefix)) {
+    join_incarnations_[read_key_part<uint64_t>(key, kKeyPrefixLength)] = decode<uint64_t>(value);
+  }
 }
 
 void EventHistory::add_event(EventLog& log, catalog::Event event) {
@@ -85,6 +94,9 @@ void EventHistory::add_event(EventLog& log, catalog::Event event) {
   if (log.events.size() > log.max_event_count) {
     const auto oldest = log.events.extract(log.events.begin());
     journal_.erase_record(make_record_key(log.key_prefix, oldest.key()));
+    if (&log == &site_events_ && join_incarnations_.erase(oldest.key()) > 0) {
+      journal_.erase_record(make_record_key(kJoinKeyPrefix, oldest.key()));
+    }
     if (const catalog::Event& erased = oldest.mapped(); erased.kind == EventKind::kProgramEnded && erased.program) {
       forget_program(erased.program->program);
     }
@@ -106,8 +118,29 @@ void EventHistory::declare_units(const catalog::StartProgram& request, const Sha
   }
 }
 
+void EventHistory::record_submit_time(const ProgramUid& program, int64_t client_unix_ms) {
+  if (client_unix_ms > loop_.get_unix_time_ms() + kMaxClockErrorMs) {
+    submit_times_unix_ms_[program] = client_unix_ms;
+    journal_.put_record(make_record_key(kSubmitTimeKeyPrefix, program), encode(client_unix_ms));
+  }
+}
+
+int64_t EventHistory::get_event_unix_ms(const catalog::Event& event) const {
+  const bool is_program_failure = event.program && event.program->phase == catalog::ProgramPhase::kFailed;
+  const auto submit_time =
+      is_program_failure ? submit_times_unix_ms_.find(event.program->program) : submit_times_unix_ms_.end();
+  // While the time is in the future, either clock is still wrong, and the reader converts the shard's.
+  return submit_time != submit_times_unix_ms_.end() &&
+                 submit_time->second <= loop_.get_unix_time_ms() + kMaxClockErrorMs
+             ? std::max(event.unix_ms, submit_time->second)
+             : event.unix_ms;
+}
+
 void EventHistory::forget_program(const ProgramUid& program) {
   forget_progress(program);
+  if (!has_end_event(program) && submit_times_unix_ms_.erase(program) > 0) {
+    journal_.erase_record(make_record_key(kSubmitTimeKeyPrefix, program));
+  }
   if (!has_end_event(program) && unit_declarations_.erase(program) > 0) {
     journal_.erase_record(make_record_key(kUnitKeyPrefix, program));
   }
@@ -151,6 +184,10 @@ void EventHistory::record_progress(const ProgramUid& program, uint64_t run_time_
 void EventHistory::add_site_events(const SiteRecord& previous, const SiteRecord& current) {
   const auto add_site_event = [&](EventKind kind, std::string detail = "") {
     add_event(site_events_, {.kind = kind, .address = current.address, .detail = std::move(detail)});
+    if (const uint64_t sequence_number = site_events_.events.rbegin()->first; kind == EventKind::kSiteJoined) {
+      join_incarnations_[sequence_number] = current.incarnation;
+      journal_.put_record(make_record_key(kJoinKeyPrefix, sequence_number), encode(current.incarnation));
+    }
   };
   if (is_running(current) && current.incarnation != previous.incarnation) {
     add_site_event(EventKind::kSiteJoined, is_running(previous) ? kRestartDetail : "");
@@ -224,7 +261,19 @@ void EventHistory::save_site_event(uint64_t sequence_number) {
                       encode(site_events_.events.at(sequence_number)));
 }
 
-void EventHistory::correct_site_leave(const catalog::ReportSiteFailure& report) {
+void EventHistory::correct_site_leave(catalog::ReportSiteFailure report) {
+  // The site's clock may have been set since the leave, so its times must not select another process.
+  for (const auto& [sequence_number, incarnation] : join_incarnations_ | std::views::reverse) {
+    const catalog::Event& join = site_events_.events.at(sequence_number);
+    if (incarnation == report.leave_incarnation && join.address == report.address) {
+      const NumberedEvent* next = find_state_changes(site_events_.events, report.address, join.unix_ms).next;
+      report.leave_start_unix_ms = join.unix_ms;
+      report.unix_ms = std::clamp(
+          report.unix_ms, join.unix_ms,
+          next != nullptr ? next->second.unix_ms - (next->second.kind == EventKind::kSiteJoined ? 1 : 0) : INT64_MAX);
+      break;
+    }
+  }
   StateChanges changes = find_state_changes(site_events_.events, report.address, report.leave_start_unix_ms);
   // The join of the process that left can be dated after the start of its leave.
   while (changes.next != nullptr && changes.next->second.kind == EventKind::kSiteJoined &&
@@ -274,8 +323,11 @@ catalog::History EventHistory::get_history(int64_t since_unix_ms,
                                            std::vector<catalog::ProgramStatus> open_programs) const {
   catalog::History history{.unix_ms = loop_.get_unix_time_ms(), .unit_declarations = AppendedField(unit_declarations_)};
   for (const EventLog* log : {&program_events_, &site_events_}) {
-    std::ranges::copy_if(log->events | std::views::values, std::back_inserter(history.events),
-                         [&](const catalog::Event& event) { return event.unix_ms >= since_unix_ms; });
+    for (const catalog::Event& event : log->events | std::views::values) {
+      if (const int64_t unix_ms = get_event_unix_ms(event); unix_ms >= since_unix_ms) {
+        history.events.emplace_back(event).unix_ms = unix_ms;
+      }
+    }
   }
   for (catalog::ProgramStatus& status : open_programs) {
     std::vector<catalog::ProgressSample> samples;

@@ -49,6 +49,8 @@ class EventHistory {
   void record_progress(const ProgramUid& program, uint64_t run_time_ns, uint64_t completed_units);
   /// Does nothing if `request` has no units. The declaration lasts as long as the program, or the event of its end.
   void declare_units(const catalog::StartProgram& request, const Sha256Digest& module_digest);
+  /// A failure of `program` is listed no earlier than this time of its submitter, whatever the shard's clock showed.
+  void record_submit_time(const ProgramUid& program, int64_t client_unix_ms);
   /// Keeps the program's events.
   void forget_program(const ProgramUid& program);
   void record_site_changes(const View& view);
@@ -77,7 +79,8 @@ class EventHistory {
   void add_site_events(const SiteRecord& previous, const SiteRecord& current);
   void update_site(SiteId site, const SiteRecord& current);
   void record_recovery(const View& view);
-  void correct_site_leave(const catalog::ReportSiteFailure& report);
+  void correct_site_leave(catalog::ReportSiteFailure report);
+  int64_t get_event_unix_ms(const catalog::Event& event) const;
   void save_site_event(uint64_t sequence_number);
 
   EventLoop& loop_;
@@ -88,6 +91,8 @@ class EventHistory {
   std::optional<RecoveryRecord> recovery_;
   std::map<ProgramUid, Progress> progress_;
   std::map<ProgramUid, catalog::UnitDeclaration> unit_declarations_;
+  std::map<ProgramUid, int64_t> submit_times_unix_ms_;  ///< Only those that were far ahead of the shard's clock.
+  std::map<uint64_t, uint64_t> join_incarnations_;      ///< By the sequence number of the event.
 };
 
 }  // namespace neap

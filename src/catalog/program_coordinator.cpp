@@ -97,6 +97,7 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request, Res
   if (record_.status.phase == ProgramPhase::kUploading) {
     record_.status.phase = ProgramPhase::kRunning;
     record_.status.attempt_number = 1;
+    context_.history.record_submit_time(request.program, request.client_unix_ms);
     context_.history.declare_units(request, record_.spec.module_digest);
     save_record();
     send_entry_frame();

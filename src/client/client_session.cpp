@@ -70,8 +70,15 @@ ClientSession::ClientSession(EventLoop& loop, Network& network, const SessionOpt
 void ClientSession::send_request(Request request, Duration timeout, ReplyHandler on_reply) {
   const CallId id = ++last_call_id_;
   PendingCall& call = calls_[id] = {std::move(request), std::move(on_reply), loop_.get_time(), timeout};
-  if (const auto* catalog_request = std::get_if<catalog::Request>(&call.request)) {
+  if (auto* catalog_request = std::get_if<catalog::Request>(&call.request)) {
     call.shard = get_request_shard(*catalog_request);
+    std::visit(
+        [this](auto& fields) {
+          if constexpr (requires { fields.client_unix_ms; }) {
+            fields.client_unix_ms = loop_.get_unix_time_ms();
+          }
+        },
+        *catalog_request);
   }
   queued_calls_.insert(id);
   if (!tick_timer_.is_pending()) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "catalog/event_history.h"
+#include "site/history_report.h"
 
 namespace neap {
 namespace {
@@ -36,9 +37,10 @@ void FailureReporter::add_failure(const SiteFailure& failure) {
 void FailureReporter::send_failures(uint64_t last_id) {
   while (last_sent_id_ < last_id) {
     const SiteFailure& failure = unsaved_failures_.at(++last_sent_id_);
-    engine_.submit_request(catalog::ReportSiteFailure{EventHistory::kSiteEventShard, failure.address, failure.unix_ms,
-                                                      platform_.network.get_local_address()},
-                           [this, id = last_sent_id_](const catalog::Reply&) { unsaved_failures_.erase(id); });
+    submit_history_report(platform_.loop, engine_,
+                          catalog::ReportSiteFailure{EventHistory::kSiteEventShard, failure.address, failure.unix_ms,
+                                                     platform_.network.get_local_address()},
+                          [this, id = last_sent_id_](const catalog::Reply&) { unsaved_failures_.erase(id); });
   }
   if (last_sent_id_ < last_id_) {
     send_timer_.start(kSendDelay, [this, id = last_id_] { send_failures(id); });

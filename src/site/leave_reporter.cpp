@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "catalog/event_history.h"
+#include "site/history_report.h"
 
 namespace neap {
 namespace {
@@ -34,7 +35,8 @@ void LeaveReporter::save_leave(Callback on_saved) {
   if (start_unix_ms_ == 0) {
     return on_saved();
   }
-  const Leave leave{platform_.network.get_local_address(), start_unix_ms_, platform_.loop.get_unix_time_ms()};
+  const Leave leave{platform_.network.get_local_address(), start_unix_ms_, platform_.loop.get_unix_time_ms(),
+                    AppendedField(membership_.get_membership().get_local_process().incarnation)};
   platform_.storage.write_batch({{.key = fmt::format("{}{}", kDiskPrefix, start_unix_ms_), .value = encode(leave)}},
                                 std::move(on_saved));
 }
@@ -49,13 +51,14 @@ void LeaveReporter::await_admission() {
 
 void LeaveReporter::send_leaves() {
   for (const auto& [key, leave] : std::exchange(stored_leaves_, {})) {
-    engine_.submit_request(catalog::ReportSiteFailure{EventHistory::kSiteEventShard, leave.address, leave.end_unix_ms,
-                                                      leave.address, leave.start_unix_ms},
-                           [this, key = key](const catalog::Reply& reply) {
-                             if (std::holds_alternative<catalog::Done>(reply)) {
-                               platform_.storage.write_batch({{Mutation::Kind::kErase, key}}, [] {});
-                             }
-                           });
+    submit_history_report(platform_.loop, engine_,
+                          catalog::ReportSiteFailure{EventHistory::kSiteEventShard, leave.address, leave.end_unix_ms,
+                                                     leave.address, leave.start_unix_ms, *leave.incarnation},
+                          [this, key = key](const catalog::Reply& reply) {
+                            if (std::holds_alternative<catalog::Done>(reply)) {
+                              platform_.storage.write_batch({{Mutation::Kind::kErase, key}}, [] {});
+                            }
+                          });
   }
 }
 

@@ -14,6 +14,7 @@ class LeaveReporter {
     Address address;
     int64_t start_unix_ms = 0;
     int64_t end_unix_ms = 0;
+    AppendedField<uint64_t> incarnation;
   };
 
   LeaveReporter(Platform& platform, MembershipService& membership, Engine& engine);
