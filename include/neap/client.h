@@ -290,7 +290,7 @@ class NEAP_CLIENT_API Client {
   void report_failure(std::string_view name, std::string_view error);
   /// Asks the site that advertises `address` to leave gracefully. Returns once it has begun to.
   void request_leave(std::string_view address);
-  /// Ends the quarantine of the site that advertises `address`, if it has one, and forgets its wrong results.
+  /// Ends any quarantine or suspension of the site that advertises `address`, and forgets its wrong results.
   void readmit_site(std::string_view address);
   /// Changes nothing. The plan is empty if the cluster waits for no absent site.
   RecoveryPlan plan_recovery();
