@@ -2,14 +2,19 @@
 
 **Found by** the random comparison for split-forecast-rain-only.
 
-**Symptom.** If the save time is not a multiple of 300 s from the first start, rapidly varied flow can differ by centimetres from a
-forecast that saves no state at that time.
+**Symptom.** If the save time was not a multiple of 300 s from the first start, rapidly varied flow differed by centimetres from a
+forecast that saved no state at that time.
 
-**Cause.** A round must end at the save time, which the other forecast cannot know.
+**Cause.** A round had to end at the save time, which the other forecast cannot know.
 
-**Attempt.** Aligned rounds fixed all multiples of 300 s. By calculation, an alignment of 60 s would double the steps of some coarse
-terrains and still leave the other times. Replaying from the previous round would need the earlier inputs in the state; it was not built.
+**Fix.** A state has the flow of the previous multiple, and the rain and boundary series since then (state format 4, output format 6).
+The next forecast replays those steps at negative times. A forecast that ends between two multiples keeps the steps of a longer one,
+and interpolates the depths within its last step. Of 150 rapid floods with three random splits each, the worst differs by 2.4 mm.
 
-**Test.** `test_split_between_two_multiples_of_five_minutes_has_the_same_peaks` in tests/cluster/test_flood_split.py, expected to fail.
+**What failed.** The replay alone left 3 of 48 chains over 1 cm, because a forecast that ended at the split shortened its last steps.
+Dividing the last round into rounds of powers of two left 7 of 150, and a shorter last step without interpolation 1.
 
-**Status.** Open.
+**Cost.** A continued forecast repeats up to 300 s. Its peaks include the whole round that contains time 0, and its volumes a
+proportional share of that round. Results change slightly if the end is not at a multiple of 300 s.
+
+**Test.** tests/cluster/test_flood_split.py.

@@ -268,6 +268,29 @@ def test_interval_may_start_before_the_reference_time(tmp_path):
     assert measure_files(tmp_path, [message]) == pytest.approx([30], abs=0.02)
 
 
+@pytest.mark.parametrize("forecast_times_h", [(1, 3), (0, 1)])
+def test_interval_of_ndfd_is_defined_by_its_end(tmp_path, forecast_times_h):
+    """NDFD has the interval's end as the forecast time, or 0 for an interval that has started."""
+
+    def encode_totals(centre):
+        return b"".join(
+            encode_message(
+                2,
+                {
+                    "centre": centre,
+                    "hour": 1,
+                    "stepRange": f"{time_h}-{time_h + 2}",
+                    "hourOfEndOfOverallTimeInterval": end_h,
+                },
+                values=10 * end_h,
+            )
+            for time_h, end_h in zip(forecast_times_h, (2, 4))
+        )
+
+    assert measure_files(tmp_path, [encode_totals(8)]) == pytest.approx([60], abs=0.02)
+    assert "its start and length give" in str(measure_files(tmp_path, [encode_totals(7)]))
+
+
 def test_packing_noise_of_a_running_total_is_not_rain(tmp_path):
     totals_mm = {1: 5.09, 2: 5, 3: 5.09, 4: 6}
     content = b"".join(encode_message(2, make_total_keys(2, 0, hour), values=totals_mm[hour]) for hour in totals_mm)

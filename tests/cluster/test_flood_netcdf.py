@@ -237,3 +237,25 @@ def test_netcdf_terrain_has_the_position_of_its_coordinates(tmp_path: Path) -> N
     assert divmod(output.ReadAsArray().argmax(), 5) == (2, 3)
     write_variables(tmp_path / "terrain.nc", terrain | {"x": ("x", [497, 498, 499, 501, 503], {"units": "km"})})
     assert "x coordinates are unevenly spaced" in run_basin(tmp_path, SETTINGS, "terrain.nc", exit_code=1)["error"]
+
+
+@pytest.mark.parametrize(
+    "accumulation, last_steps, is_valid",
+    [
+        ("running", [3, 3, 6], True),
+        ("interval", [3, 6, 6], True),
+        ("interval", [3, 3, 6], False),
+        ("running", [9, 1, 1], False),
+    ],
+)
+def test_time_steps_may_increase_but_not_have_a_gap(tmp_path, accumulation, last_steps, is_valid):
+    steps = numpy.array([0, *[1] * 8, *last_steps])
+    amounts_mm = (steps.cumsum() if accumulation == "running" else steps)[:, None, None] * numpy.ones((4, 5))
+    variables = {"time": ("time", steps.cumsum() / 10, HOURS), "rain": ("time y x", amounts_mm, {"units": "mm"})}
+    write_variables(tmp_path / "rain.nc", PLAIN | variables)
+    write_level_terrain(tmp_path / "terrain.tif")
+    settings = (
+        f"start_time = 2027-01-13T00:00:00Z\nrainfall_grid = {{file = 'rain.nc', accumulation = '{accumulation}'}}"
+    )
+    report = run_basin(tmp_path, settings, exit_code=int(not is_valid))
+    assert report["max_depth_m"] == pytest.approx(0.02, abs=2e-5) if is_valid else "follows a gap" in report["error"]

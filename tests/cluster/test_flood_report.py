@@ -70,6 +70,8 @@ def test_gauge_netcdf_has_the_series_with_timestamps_and_unchanged_ids(tmp_path)
     compare_local_with_sequential([write_valley_scenario(tmp_path)], tmp_path)
     with xarray.open_dataset(tmp_path / "local" / "gauges.nc") as dataset:
         assert dataset.featureType == "timeSeries" and dataset.station_id.cf_role == "timeseries_id"
+        # cdo skips the data variables otherwise.
+        assert dataset.water_depth.CDI_grid_type == "unstructured" and "positive" not in dataset.z.attrs
         assert dataset.station_id.values.tolist() == ["0731", GAUGE_NAME]
         assert all({"standard_name", "units"} <= set(dataset[name].attrs) for name in [*dataset.data_vars, "x", "y"])
         assert dataset.analysis_time.values == [numpy.datetime64("2027-01-08T23:10")]

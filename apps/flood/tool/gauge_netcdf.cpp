@@ -109,8 +109,7 @@ Attributes add_stations(NetcdfWriter& file, const Dimension& stations, const Sce
     }
     add_field(name, points, field, attributes);
   }
-  add_field("z", scenario.gauges, &Gauge::elevation_m,
-            {{"long_name", "bed elevation"}, {"units", "m"}, {"positive", "up"}});
+  add_field("z", scenario.gauges, &Gauge::elevation_m, {{"long_name", "bed elevation"}, {"units", "m"}});
   std::string coordinates = "station_id x y z";
   if (const auto degrees = convert_to_degrees(georeference, points)) {
     // The last bits of a projection depend on the processor.
@@ -121,7 +120,8 @@ Attributes add_stations(NetcdfWriter& file, const Dimension& stations, const Sce
               {{"standard_name", "latitude"}, {"units", "degrees_north"}});
     coordinates += " lon lat";
   }
-  return {{"coordinates", coordinates}};
+  // Without this attribute, or if z has `positive`, cdo mistakes the axes and skips the data variables.
+  return {{"coordinates", coordinates}, {"CDI_grid_type", "unstructured"}};
 }
 
 void add_times(NetcdfWriter& file, const Dimension& time, const Forecast& forecast, const Timestamp& start) {

@@ -9,6 +9,7 @@ namespace flood {
 namespace {
 
 constexpr int kNcep = 7;
+constexpr int kNwsGateway = 8;
 constexpr int kEcmwf = 98;
 
 absl::Duration read_time_unit(const GribField& field, uint64_t octet) {
@@ -112,9 +113,15 @@ void read_grib2_interval(const GribField& field, uint64_t octet, GribProduct& pr
   product.statistic = range_count != 1 || statistic > 1 ? GribStatistic::kOther
                       : statistic == 0                  ? GribStatistic::kMean
                                                         : GribStatistic::kTotal;
-  product.end_time = product.start_time + read_time_unit(field, octet + 14) * section.read_unsigned(octet + 15, 4);
+  const absl::Duration length = read_time_unit(field, octet + 14) * section.read_unsigned(octet + 15, 4);
+  const absl::Time end_time = read_grib2_date(section, octet);
+  // The forecast time of NDFD may be the interval's end, or the time of issue if the interval has already started.
+  if (field.identification.read_unsigned(6, 2) == kNwsGateway && product.start_time <= end_time) {
+    product.start_time = std::min(product.start_time, end_time - length);
+  }
+  product.end_time = product.start_time + length;
   // GDAL uses the end time, and ecCodes the length.
-  if (const absl::Time end_time = read_grib2_date(section, octet); end_time != product.end_time) {
+  if (end_time != product.end_time) {
     throw_error(
         "the interval ends at {}, but its start and length give {}; correct it with `grib_set -s stepRange=START-END`",
         format_timestamp({end_time, true}), format_timestamp({product.end_time, true}));

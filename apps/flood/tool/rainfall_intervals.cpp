@@ -21,6 +21,18 @@ RainInterval find_interval(std::span<const RainfallBand> previous, std::span<con
               format_timestamp({start_time, true}));
 }
 
+/// Returns whether the step that ends at `index` is a forecast's change to longer steps, so that no later one is
+/// shorter. A last step that is longer than all others may be a missing time, which is harmless only in a running
+/// total.
+bool is_step_increase(std::span<const double> times_s, size_t index, bool is_running_total) {
+  const double step_s = times_s[index] - times_s[index - 1];
+  const std::span later_s = times_s.subspan(index);
+  const auto is_shorter = [&](double start_s, double end_s) { return end_s - start_s < 0.95 * step_s; };
+  const bool is_repeated = index > 1 && !is_shorter(times_s[index - 2], times_s[index - 1]);
+  return (is_running_total || is_repeated || later_s.size() > 1) &&
+         std::ranges::adjacent_find(later_s, is_shorter) == later_s.end();
+}
+
 }  // namespace
 
 std::string describe_band(const RainfallBand& band) {
@@ -84,7 +96,10 @@ std::vector<RainInterval> select_intervals(std::vector<RainInterval> intervals, 
   axis.check_times(
       times_s, [&](size_t index) { return describe_band(*bands[index]); },
       // A band that declares the whole interval since the previous one leaves no gap, however long that is.
-      [&](const TimeGap& gap) { return bands[gap.end_index]->start_time == bands[gap.end_index - 1]->time; });
+      [&](const TimeGap& gap) {
+        return bands[gap.end_index]->start_time == bands[gap.end_index - 1]->time ||
+               is_step_increase(times_s, gap.end_index, intervals.back().baseline != nullptr);
+      });
   if (intervals.front().start_time > start.time || intervals.back().end_time <= start.time) {
     throw_error("its times from {} to {} do not cover the start time {}; check start_time",
                 format_timestamp({intervals.front().start_time, true}),
