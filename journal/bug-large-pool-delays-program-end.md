@@ -1,12 +1,15 @@
-# A large pool can delay a program's end by seconds
+# A large pool could delay a program's end by seconds
 
 **Found by** `HotItems.UpdatesAndCommutativeWritesFillTheLinkOfTheOwner`, after unrelated changes had shifted the simulator's timing.
 
-**Symptom.** On 120 sites, all tasks had run after at most 2.6 s, but the program ended after 5.2 s. Meanwhile `explain` said that two shards did
-not answer. So the test measured 1,480 updates a second. With 118, 119 or 121 sites it measures 3,160 to 3,210.
+**Symptom.** On 120 sites, all tasks had run after 2.6 s, but the program ended after 5.2 s.
 
-**Cause.** Not traced. Required audits are ruled out. The overlay's limited rate of dials after late acknowledgements would fit.
+**Cause.** A new connection shortens a route of the overlay, so a packet can overtake an earlier one. The receiver dropped it, and all
+later ones. A coordinator with no dials left repeated them, with its termination probe, only after 2.8 s.
 
-**Status.** Open.
+**Fix.** The receiver keeps such packets until the gap is filled. Of the pools of 106 to 135 sites, two measured about 1,540 updates a
+second before, and the slowest measures 3,140 now.
 
-**Test.** That test, with the same seed and limit, is expected to fail.
+**Cost.** Memory for up to 64 packets of each sender and priority.
+
+**Test.** That test, and `Overlay.APacketThatOvertakesAnotherNeedsNoTimeout`.

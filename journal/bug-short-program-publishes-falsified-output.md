@@ -27,17 +27,18 @@ checker's exemption is gone. Verified programs and modules of 0.1.0 need no such
 
 ## Cost
 
-A program's end takes one or two more probe rounds, and up to one task's run time. `Shapes.AFewChainsOfLongTasksSpreadAtOnce`, a test of
-speed with 16 long tasks, fell to a speedup of 2.91 against its limit of 3.1. It now runs without audits, with the same limit.
+A program's end takes one or two more probe rounds, and up to one task's run time.
 `Audit.RepeatsOnePercentOfTheTaskTimeWithoutSendingTiles` allows one tile for each required audit, and bounds their number.
 
-Three more tests now run without audits, with their limits unchanged, and nobody else has reviewed that:
+In 0.4.0 and 0.5.0, these tests ran without audits. They are again as at 7f9a980.
 
-| Test | With audits | Limit |
-|---|---|---|
-| `Lineage.LeaverSendsATileToItsNewOwnerOnly` | 5,877,000 bytes | 5,718,470 |
-| `Stencil.StartsWithNoCentralSite` | 62 handshakes | 60 |
-| `Limits.AProducerThatTradesSites...`, whose helper `ProducerDoesNotOutrunItsConsumers` shares | 334 frames in seed 7, cause not traced | 300 |
+| Test | With the audits of 0.4.0 | Limit | Cause |
+|---|---|---|---|
+| `Shapes.AFewChainsOfLongTasksSpreadAtOnce` | A speedup of 2.91 | 3.1 | bug-required-audits-queue-on-one-site.md |
+| `Stencil.StartsWithNoCentralSite` | 62 handshakes | 60 | Not traced; it passed again with no fix aimed at it |
+| Both producer tests of `Limits` | 334 frames in seed 7 | 300 | bug-suspended-consumer-does-not-pause-producer.md |
+
+`Lineage.LeaverSendsATileToItsNewOwnerOnly` also lost its audits, with which it sent 5,877,000 bytes against a limit of 5,718,470.
 
 Keeping inputs of 1 MiB for 30 s let a checkpoint reach an age of 83 s in a drain, so audits with 16 KiB to 8 MiB of inputs are urgent at once.
 

@@ -21,28 +21,53 @@ constexpr Duration kPollInterval = 50ms;
 constexpr double kMinSlowdown = 2.5;
 /// A smaller one than kMinSlowdown suspends no site, but affects which tasks it gets.
 constexpr double kMinReportedSlowdown = 1.08;
+/// A slower site runs a required audit without accepting it, so that a faster one gets it too.
+constexpr double kMaxAcceptingSlowdown = 1.25;
 /// One page fault or preemption can multiply a shorter run time.
 constexpr Duration kMinComparedTime = 1ms;
 
 bool needs_idle_worker(const AuditRequest& request) { return request.required_id != 0 && !request.is_urgent; }
 
+bool has_precedence(const AuditRequest& request, const AuditRequest& other) {
+  if (request.required_id == 0 || other.required_id == 0) {
+    return request.required_id != 0;
+  }
+  // The successor of a slow site must first run the audit that the slow site has not accepted.
+  const auto [short_ns, long_ns] = std::minmax(request.task.run_time_ns, other.task.run_time_ns);
+  if (request.attempt == other.attempt && (is_long(request.task) || is_long(other.task)) &&
+      Duration(long_ns) > kMaxAcceptingSlowdown * Duration(short_ns)) {
+    return request.task.run_time_ns == short_ns;
+  }
+  return request.offer_index < other.offer_index;
+}
+
 }  // namespace
 
 Auditor::Auditor(AuditContext context, Messenger& messenger, SlownessHandler on_slowness)
     : context_(std::move(context)) {
-  messenger.set_message_handler(Service::kAudit, [this, on_slowness = std::move(on_slowness)](const ProcessId& sender,
-                                                                                              const Message& message) {
-    std::visit(Overloaded{[&](AuditRequest&& request) { add_audit(sender.site, std::move(request)); },
-                          [&](const RepeatRequest& request) {
-                            is_working() ? arbiter_.handle_request(sender.site, request)
-                                         : context_.sender.send_message(sender.site, RepeatReply{request.dispute_id});
-                          },
-                          [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); },
-                          [&](const AuditReply& reply) { context_.sender.handle_reply(sender.site, reply); },
-                          [&](const AuditCancellation& cancellation) { cancel_audit(cancellation.required_id); },
-                          [&](const SlownessReport& report) { on_slowness(sender.site, report); }},
-               decode<AuditMessage>(message));
-  });
+  messenger.set_message_handler(
+      Service::kAudit, [this, on_slowness = std::move(on_slowness)](const ProcessId& sender, const Message& message) {
+        std::visit(
+            Overloaded{[&](AuditRequest&& request) { add_audit(sender.site, std::move(request)); },
+                       [&](const RepeatRequest& request) {
+                         is_working() ? arbiter_.handle_request(sender.site, request)
+                                      : context_.sender.send_message(sender.site, RepeatReply{request.dispute_id});
+                       },
+                       [&](const RepeatReply& reply) { arbiter_.handle_reply(sender.site, reply); },
+                       [&](const AuditReply& reply) {
+                         context_.sender.notify_listeners(&AuditListener::handle_reply, sender.site, reply);
+                       },
+                       [&](const AuditAcceptance& acceptance) {
+                         context_.sender.notify_listeners(&AuditListener::handle_acceptance, sender.site, acceptance);
+                       },
+                       [&](const AuditQuery& query) {
+                         context_.sender.notify_listeners(&AuditListener::handle_query, sender.site, query);
+                       },
+                       [&](const AuditOffer& offer) { handle_offer(sender.site, offer); },
+                       [&](const AuditCancellation& cancellation) { cancel_audit(cancellation.required_id); },
+                       [&](const SlownessReport& report) { on_slowness(sender.site, report); }},
+            decode<AuditMessage>(message));
+      });
 }
 
 bool Auditor::is_working() const {
@@ -76,8 +101,9 @@ void Auditor::add_audit(SiteId sender, AuditRequest request) {
       kInputTimeout + (is_required ? compute_repetition_timeout(request.task.run_time_ns) : Duration());
   const TimePoint now = context_.platform.loop.get_time();
   const bool had_idle_worker = has_idle_worker_ || now - idle_end_time_ < Duration(request.task.run_time_ns);
-  audits_.insert(is_required ? std::ranges::find(audits_, 0U, get_required_id) : audits_.end(),
-                 {sender, std::move(request), now + timeout, had_idle_worker});
+  const auto position =
+      std::ranges::find_if(audits_, [&](const Audit& audit) { return has_precedence(request, audit.request); });
+  audits_.insert(position, {sender, std::move(request), now + timeout, had_idle_worker});
   if (audits_.size() > kMaxAuditCount) {
     audits_.pop_back();
   }
@@ -86,7 +112,20 @@ void Auditor::add_audit(SiteId sender, AuditRequest request) {
 
 void Auditor::cancel_audit(uint64_t required_id) {
   audits_.remove_if([=](const Audit& audit) { return audit.request.required_id == required_id; });
-  context_.executor.abandon_repetition(required_id);
+  context_.executor.cancel_repetition(required_id);
+  advance_audits();
+}
+
+void Auditor::handle_offer(SiteId sender, const AuditOffer& offer) {
+  if (is_working() && has_idle_worker_ && !arbiter_.is_busy() && context_.executor.is_idle()) {
+    context_.sender.send_message(sender, AuditAcceptance{offer.required_id});
+  }
+}
+
+bool Auditor::is_slower_than_origin(const AuditRequest& request) const {
+  const uint32_t microthread = decode<TaskInputs>(request.task.inputs).task.microthread;
+  return context_.sender.find_run_time(request.attempt, microthread) >
+         kMaxAcceptingSlowdown * Duration(request.task.run_time_ns);
 }
 
 void Auditor::send_reply(const Audit& audit, bool is_compared) {
@@ -186,9 +225,16 @@ void Auditor::start_audit(const Audit& audit) {
   };
   if (needs_idle_worker(audit.request)) {
     repetition.on_preemption = [this, audit] {
+      if (is_long(audit.request.task)) {
+        context_.sender.send_message(audit.sender, AuditAcceptance{audit.request.required_id, /*is_withdrawn=*/true});
+      }
       audits_.push_front(audit);
       poll_timer_.start(kPollInterval, [this] { advance_audits(); });
     };
+  }
+  if (needs_idle_worker(audit.request) && is_long(audit.request.task) && context_.executor.has_capacity() &&
+      !is_slower_than_origin(audit.request)) {
+    context_.sender.send_message(audit.sender, AuditAcceptance{audit.request.required_id});
   }
   context_.executor.add_repetition(std::move(repetition));
 }

@@ -47,6 +47,8 @@ class Auditor {
   void advance_audits();
   void start_audit(const Audit& audit);
   void cancel_audit(uint64_t required_id);
+  void handle_offer(SiteId sender, const AuditOffer& offer);
+  bool is_slower_than_origin(const AuditRequest& request) const;
   void send_reply(const Audit& audit, bool is_compared);
   void handle_verdict(const AttemptId& attempt, catalog::AuditFinding finding);
   /// Returns whether further audits of `attempt` would only delay those of others.

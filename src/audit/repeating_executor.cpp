@@ -16,6 +16,8 @@ constexpr Duration kMinOverdueTime = 1s;
 constexpr int kOverdueSlowdown = 4;
 constexpr Duration kOverduePollInterval = 20ms;
 constexpr Duration kPreemptionPollInterval = 10ms;
+/// A frame waits for this fraction of the work that a preemption would lose, since an idle site may steal it.
+constexpr int kPreemptionDelayDivisor = 16;
 /// Longer than the gap between the audits of large items, since a new worker first has to fault in its memory.
 constexpr Duration kIdleGroupTimeout = 15s;
 constexpr size_t kMaxOpenGroupCount = 4;
@@ -168,7 +170,14 @@ void RepeatingExecutor::poll_overdue_run(Run& run) {
 }
 
 void RepeatingExecutor::poll_preemption(Run& run) {
+  const TimePoint now = loop_.get_time();
   if (has_capacity() || (run.is_submitted && !host_.has_ready_frames())) {
+    run.preemption_time.reset();
+  } else if (!run.preemption_time) {
+    const Duration age = run.is_submitted && is_long(run.repetition.task) ? now - run.start_time : Duration();
+    run.preemption_time = now + std::min(age / kPreemptionDelayDivisor, kMaxDelay);
+  }
+  if (!run.preemption_time || now + kPreemptionPollInterval <= *run.preemption_time) {
     run.capacity_timer.start(kPreemptionPollInterval, [this, &run] { poll_preemption(run); });
     return;
   }
@@ -194,9 +203,10 @@ void RepeatingExecutor::poll_program(Run& run) {
                 });
 }
 
-void RepeatingExecutor::abandon_repetition(uint64_t required_id) {
+void RepeatingExecutor::cancel_repetition(uint64_t required_id) {
   visit_runs([this, required_id](Run& run) {
     if (run.repetition.required_id == required_id) {
+      run.repetition.on_result = [](auto&&...) {};
       finish_run(run, std::nullopt);
     }
   });

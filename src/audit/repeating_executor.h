@@ -35,7 +35,7 @@ struct Repetition {
   std::optional<Perturbation> perturbation;
   ResultHandler on_result;
   uint64_t required_id = 0;
-  /// If set, the run gives up its worker as soon as a frame of the site needs it, and calls only this.
+  /// If set, the run gives up its worker when a frame of the site needs it, and calls only this.
   Callback on_preemption;
 
   bool is_awaited() const { return (required_id != 0 && !on_preemption) || perturbation; }
@@ -61,8 +61,9 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
   bool may_begin_run(const ProgramUid& program, uint64_t run_time_ns, bool is_awaited) const;
   /// The result handler never runs inside this call.
   void add_repetition(Repetition repetition);
-  /// Ends the run that has `required_id`, if there is one, like a failed one.
-  void abandon_repetition(uint64_t required_id);
+  bool is_idle() const { return runs_.empty(); }
+  /// Drops the run that has `required_id`, if there is one, without calling its handler.
+  void cancel_repetition(uint64_t required_id);
   /// Drops all repetitions without calling their handlers.
   void cancel_repetitions();
 
@@ -78,6 +79,7 @@ class RepeatingExecutor final : public ForwardingExecutor, private ExecutorListe
     bool is_fetching_module = false;
     bool is_submitted = false;
     bool is_overdue = false;
+    std::optional<TimePoint> preemption_time;  ///< Set while a frame waits for its worker.
     size_t request_count = 0;
     TimePoint start_time;
     Timer run_timer{loop};

@@ -215,11 +215,18 @@ void OverlayRouter::receive_packet(Packet packet, bool is_direct) {
   OverlayContent& content = *packet.content;
   uint64_t& received_count = peer.streams.received_counts.at(static_cast<size_t>(content.priority));
   // A gap on the direct path is a loss, which the sender has reported as an interruption.
-  if (content.index < received_count || (content.index > received_count && !is_direct)) {
-    return;
+  if (is_direct) {
+    received_count = std::max(received_count, content.index);
   }
-  received_count = content.index + 1;
-  handlers_.deliver_message(packet.sender, content.service, std::move(content.payload));
+  auto& reorder_buffer = peer.streams.reorder_buffers.at(static_cast<size_t>(content.priority));
+  if (content.index < received_count + kMaxUnacknowledgedCount) {
+    reorder_buffer.try_emplace(content.index, std::move(content));
+  }
+  reorder_buffer.erase(reorder_buffer.begin(), reorder_buffer.lower_bound(received_count));
+  while (auto next = reorder_buffer.extract(received_count)) {
+    ++received_count;
+    handlers_.deliver_message(packet.sender, next.mapped().service, std::move(next.mapped().payload));
+  }
 }
 
 void OverlayRouter::handle_view() {

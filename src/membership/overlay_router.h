@@ -20,6 +20,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "membership/site_transport.h"
@@ -69,6 +70,8 @@ class OverlayRouter {
     PriorityCounts sent_counts{};
     PriorityCounts received_counts{};
     std::vector<OverlayContent> unacknowledged;
+    /// By priority and index: the packets that have overtaken an earlier one, since their route was shorter.
+    std::array<std::map<uint64_t, OverlayContent>, kPriorityCount> reorder_buffers;
     size_t cost_bytes = 0;       ///< Since the last attempt to connect.
     uint32_t timeout_count = 0;  ///< That have passed or were skipped for the unacknowledged packets.
   };

@@ -27,7 +27,9 @@ struct Offer {
   bool has_no_run = false;  ///< It has failed, so the server need not find it overdue.
 };
 
-struct Acceptance {};
+struct Acceptance {
+  int64_t run_time_ns = 0;  ///< The server's estimate for itself, or 0.
+};
 
 /// Carries attachments of the next Payload ahead of it, since one message cannot hold all that a task may use.
 struct Fragment {

@@ -29,6 +29,10 @@ constexpr uint32_t kMaxDoublingCount = 6;
 constexpr size_t kMaxRemoteTasksPerWorker = 4;
 /// A program that the only site with workers cannot run fails if no other has joined after this time.
 constexpr Duration kMaxSiteWaitTime = 10min;
+/// The conditions of should_await_server(), relative to the server's expected run time.
+constexpr Duration kMinAwaitedTime = 200ms;
+constexpr double kAwaitedTimeFactor = 1.1;
+constexpr int kMinAwaitingSlowdown = 2;
 
 int get_backoff_factor(const View& view) { return is_large_pool(view) ? kLargePoolBackoffFactor : 1; }
 
@@ -90,8 +94,8 @@ void RetryingExecutor::submit_task(Task task) {
 void RetryingExecutor::handle_capacity_change() {
   // The workers of the other sites may all have long tasks too.
   for (Retry& retry : std::views::values(retries_)) {
-    if (retry.runs.empty() && retry.failures.is_empty() && !retry.pending_request && may_run_locally_ &&
-        get_worker_count() > 0 && ForwardingExecutor::has_capacity()) {
+    if (retry.runs.empty() && retry.failures.is_empty() && !retry.deferred_result && !retry.pending_request &&
+        may_run_locally_ && get_worker_count() > 0 && ForwardingExecutor::has_capacity()) {
       set_offered_sites(retry, {});
       retry.runs[get_local_site()] = {};
       ForwardingExecutor::submit_task(retry.description.inputs.task);
@@ -266,7 +270,11 @@ void RetryingExecutor::poll_retry(Retry& retry) {
     }
   }
   retry.round_delay -= kPollInterval;
-  if (retry.round_delay <= Duration() && retry.runs.size() < 2 && !retry.pending_request) {
+  if (retry.deferred_result) {
+    if (!should_await_server(retry, *retry.deferred_result)) {
+      deliver_result(retry, *std::move(retry.deferred_result));
+    }
+  } else if (retry.round_delay <= Duration() && retry.runs.size() < 2 && !retry.pending_request) {
     start_round(retry);
   }
 }
@@ -351,9 +359,9 @@ void RetryingExecutor::handle_message(SiteId server, Envelope envelope) {
   if (retry == nullptr) {
     return;
   }
-  if (std::holds_alternative<Acceptance>(envelope.content)) {
+  if (const auto* acceptance = std::get_if<Acceptance>(&envelope.content)) {
     if (std::ranges::count(retry->offered_sites, server) > 0) {
-      handle_acceptance(*retry, server);
+      handle_acceptance(*retry, server, Duration(acceptance->run_time_ns));
     }
   } else if (const auto run = retry->runs.find(server); run != retry->runs.end() && run->second.id == envelope.run_id) {
     run->second.silence = {};
@@ -361,7 +369,7 @@ void RetryingExecutor::handle_message(SiteId server, Envelope envelope) {
   }
 }
 
-void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server) {
+void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server, Duration expected_time) {
   const TaskInputs& inputs = retry.description.inputs;
   Message message = encode(inputs.task);
   if (!message.is_intact() || !std::ranges::all_of(inputs.requested_items, &Buffer::is_intact, &ItemSnapshot::body)) {
@@ -373,7 +381,8 @@ void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server) {
   if (retry.is_transferable) {
     const Duration timeout =
         (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
-    retry.runs[server] = {.id = platform_.loop.generate_random() | 1U, .timeout = timeout};
+    retry.runs[server] = {
+        .id = platform_.loop.generate_random() | 1U, .timeout = timeout, .expected_time = expected_time};
     const Channel channel = get_channel(retry, server);
     channel.send_content(Start{retry.description.module_digest, timeout.count(), retry.runs.size() == 1,
                                channel.send_fragments(std::move(message))});
@@ -413,7 +422,7 @@ void RetryingExecutor::handle_access_request(TaskId task, const abi::Access& acc
 void RetryingExecutor::handle_request(Retry& retry, SiteId site, const abi::Access& access) {
   const std::vector<ItemSnapshot>& answers = retry.description.inputs.requested_items;
   const uint64_t index = retry.runs.at(site).request_count++;
-  if (index == answers.size() && !retry.pending_request) {
+  if (index == answers.size() && !retry.pending_request && !retry.deferred_result) {
     retry.pending_request = access;
     set_offered_sites(retry, {});
     listener_->handle_access_request(retry.get_id(), access);
@@ -447,6 +456,15 @@ void RetryingExecutor::handle_task_result(TaskResult result) {
                    : listener_->handle_task_result(std::move(result));
 }
 
+bool RetryingExecutor::should_await_server(const Retry& retry, const TaskResult& local_result) const {
+  const Task& task = retry.description.inputs.task;
+  return std::ranges::any_of(std::views::values(retry.runs), [&](const Run& run) {
+    return run.expected_time >= kMinAwaitedTime && run.age <= kAwaitedTimeFactor * run.expected_time &&
+           Duration(local_result.run_time_ns) >= kMinAwaitingSlowdown * run.expected_time &&
+           source_->get_peak_run_time(task.program, task.microthread) == Duration();
+  });
+}
+
 void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult result) {
   const Run run = std::move(retry.runs.extract(site).mapped());
   const auto& [task, answers] = retry.description.inputs;
@@ -456,6 +474,16 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
   const bool is_for_listener =
       result.error.empty() || result.error_kind == TaskErrorKind::kDamage ||
       (result.error_kind != TaskErrorKind::kSiteFault && (task.is_fused() || !task.followers.empty()));
+  const bool has_succeeded = is_complete && result.error.empty();
+  if (retry.deferred_result && !has_succeeded) {
+    return deliver_result(retry, *std::move(retry.deferred_result));
+  }
+  if (retry.deferred_result) {
+    result.run_time_ns = retry.deferred_result->run_time_ns;  // As in record_wasted_run().
+  } else if (has_succeeded && site == get_local_site() && should_await_server(retry, result)) {
+    retry.deferred_result = std::move(result);
+    return platform_.reach_fault_point("retry.result_deferred");
+  }
   if (is_complete && is_for_listener) {
     if (site != get_local_site() && result.error.empty()) {
       source_->set_result_site(task.id, site);

@@ -38,6 +38,7 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     uint64_t request_count = 0;
     uint64_t answer_count = 0;
     PayloadAssembler assembler;
+    Duration expected_time{};  ///< See Acceptance.
   };
 
   /// A task that has failed or may be overdue.
@@ -57,6 +58,8 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     uint32_t timeout_count = 0;
     /// Set while the task has failed too often on the only site with workers, and waits for another to join.
     std::optional<Duration> site_wait_time;
+    /// The local result, while the origin waits for the server's instead: see should_await_server().
+    std::optional<TaskResult> deferred_result;
     Duration round_delay{};  ///< Until the next offers.
 
     TaskId get_id() const { return description.inputs.task.id; }
@@ -81,7 +84,10 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
   std::vector<SiteId> list_candidates(const Retry& retry) const;
   std::vector<SiteId> choose_servers(const Retry& retry, std::vector<SiteId> sites) const;
   void set_offered_sites(Retry& retry, std::vector<SiteId> sites);
-  void handle_acceptance(Retry& retry, SiteId server);
+  void handle_acceptance(Retry& retry, SiteId server, Duration expected_time);
+  /// The first result of a microthread on a site requires an audit. If the site is slow and the task long, it takes
+  /// less time to wait for the run that a server has begun.
+  bool should_await_server(const Retry& retry, const TaskResult& local_result) const;
   void handle_run_message(Retry& retry, SiteId server, Content content);
   void handle_request(Retry& retry, SiteId site, const abi::Access& access);
   void answer_requests(Retry& retry);

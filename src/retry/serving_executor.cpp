@@ -151,9 +151,10 @@ void ServingExecutor::accept_offer(bool is_idle) {
   }
   const auto due = std::ranges::find_if(offers_, [&](const auto& entry) { return is_due(entry.second, is_idle); });
   if (due != offers_.end()) {
+    const Duration run_time = estimate_run_time(due->second.offer.program, due->second.offer.microthread);
     accepted_key_ = offers_.extract(due).key();
     Channel{messenger_, accepted_key_.first.site, accepted_key_.second, 0, /*is_server=*/true}.send_content(
-        Acceptance{});
+        Acceptance{run_time.count()});
     reservation_timer_.start(kReservationTimeout, [this] { end_reservation(); });
     platform_.reach_fault_point("retry.accepted");
   }
@@ -194,6 +195,10 @@ void ServingExecutor::fetch_module(const Task& task) {
     run.is_open = open_program(run.task->program, run.module_digest);
     run.is_open ? submit_runs() : abandon_run(entry);
   });
+}
+
+bool ServingExecutor::has_waiting_run() const {
+  return std::ranges::any_of(std::views::values(runs_), [](const Run& run) { return run.is_open && !run.start_time; });
 }
 
 void ServingExecutor::submit_runs() {

@@ -19,6 +19,8 @@ class ServingExecutor final : public ForwardingExecutor, private ExecutorListene
   void handle_message(const ProcessId& origin, Envelope envelope);
   /// Runs no more tasks, because the site leaves.
   void stop_serving();
+  /// Returns whether an accepted task waits for a worker.
+  bool has_waiting_run() const;
 
   void set_listener(ExecutorListener* listener) override;
   bool open_program(const ProgramUid& program, const Sha256Digest& module_digest) override;

@@ -105,8 +105,9 @@ void FrameGraph::handle_preview(const AttemptMessage& message) {
 void FrameGraph::handle_item_message(ShardId sender, ItemMessage message) {
   const auto limit = static_cast<int64_t>(platform_.limits->max_backlog_frame_count);
   const auto* payload = std::get_if<OwnerMessage>(&message);
-  // With no ready frame here, the backlog may be waiting for the producer.
-  if (std::ssize(frames_) > limit && ready_frame_count_ > 0 && payload != nullptr &&
+  // With no ready frame here, the backlog may be waiting for the producer. But a site that may not run frames passes
+  // its ready ones on at once.
+  if (std::ssize(frames_) > limit && (ready_frame_count_ > 0 || !link_.may_run_locally()) && payload != nullptr &&
       std::holds_alternative<Message>(payload->content) && payload->origin != link_.get_shard().get_id()) {
     const int64_t excess_count =
         std::max<int64_t>(ready_update_count_, anchors_.get_frame_count(payload->item)) - limit;

@@ -3,7 +3,10 @@
 //   AuditRequest                 From the *origin*, which ran the task, to the *auditor*, usually the shard's backup.
 //                                The task commits without waiting.
 //   AuditReply                   Answers the request of a required audit (required_audits.h). A sample gets no answer.
-//   AuditCancellation            To the auditors of a required audit, once one of them has compared the results.
+//   AuditAcceptance              The auditor has begun the required audit of a long task, and is not slow.
+//   AuditOffer                   Asks for an AuditAcceptance from an idle site before large inputs are sent.
+//   AuditQuery                   To the origin of a retry. If it has a like audit, it answers as an auditor would.
+//   AuditCancellation            To the other auditors of a required audit, once one has accepted or ended it.
 //   RepeatRequest -> RepeatReply After a mismatch, from the auditor to itself, the origin and a third site.
 //   SlownessReport               To the origin, if a task took it much longer than the auditor.
 //
@@ -36,6 +39,7 @@ struct AuditRequest {
   RepeatableTask task;
   AttemptId attempt;
   std::string microthread_name;
+  uint32_t offer_index = 0;  ///< Among the sites that get a long audit. An auditor runs those with lower ones first.
   ShardId shard = kNoShard;
   std::string body_key_prefix;
   uint64_t first_output_id = 0;  ///< Of a logged task, and otherwise 0.
@@ -45,6 +49,22 @@ struct AuditRequest {
   uint64_t required_id = 0;      ///< 0 for a sample.
   bool is_urgent = false;        ///< Otherwise a required audit uses only an idle worker.
   bool is_speed_sample = false;  ///< It gets a SlownessReport even if the origin was not slow.
+};
+
+struct AuditOffer {
+  uint64_t required_id = 0;
+};
+
+struct AuditQuery {
+  uint64_t required_id = 0;
+  AttemptId attempt;
+  uint32_t microthread = 0;
+  uint32_t effect_bits = 0;
+};
+
+struct AuditAcceptance {
+  uint64_t required_id = 0;
+  bool is_withdrawn = false;  ///< A frame has taken the worker, so the audit is back in the auditor's queue.
 };
 
 struct AuditCancellation {
@@ -77,10 +97,13 @@ struct SlownessReport {
   bool is_speed_sample = false;
 };
 
-using AuditMessage =
-    std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport, AuditReply, AuditCancellation>;
+using AuditMessage = std::variant<AuditRequest, RepeatRequest, RepeatReply, SlownessReport, AuditReply,
+                                  AuditCancellation, AuditOffer, AuditQuery, AuditAcceptance>;
 
 inline constexpr uint64_t kNoDigest = 0;
+
+/// Returns whether it is worth messages to find the auditor that will end `task` first.
+inline bool is_long(const RepeatableTask& task) { return Duration(task.run_time_ns) > std::chrono::milliseconds(200); }
 
 /// Returns the RepeatableTask::inputs with which a repetition must give `result`.
 Message encode_audit_inputs(TaskInputs inputs, const TaskResult& result);

@@ -116,10 +116,12 @@ uint64_t AuditSender::allocate_audit_id() {
   return derive_uid({get_local_site(), membership_.get_local_process().incarnation}, ++required_audit_count_).low | 1U;
 }
 
-void AuditSender::handle_reply(SiteId auditor, const AuditReply& reply) {
-  for (AuditListener* listener : listeners_) {
-    listener->handle_reply(auditor, reply);
+Duration AuditSender::find_run_time(const AttemptId& attempt, uint32_t microthread) const {
+  Duration run_time{};
+  for (const AuditListener* listener : listeners_) {
+    run_time = std::max(run_time, listener->find_run_time(attempt, microthread));
   }
+  return run_time;
 }
 
 bool AuditSender::spend_budget(size_t byte_count) {

@@ -15,9 +15,13 @@ class AuditListener {
  public:
   virtual ~AuditListener() = default;
 
-  /// `reply` may be for another listener.
+  /// Each message may be for another listener.
   virtual void handle_reply(SiteId auditor, const AuditReply& reply) = 0;
+  virtual void handle_acceptance(SiteId auditor, const AuditAcceptance& acceptance) = 0;
+  virtual void handle_query(SiteId sender, const AuditQuery& query) = 0;
   virtual void handle_view_change() = 0;
+  /// Returns the run time of the last task of `microthread` in `attempt` that required an audit, or 0.
+  virtual Duration find_run_time(const AttemptId& attempt, uint32_t microthread) const = 0;
 };
 
 /// Draws a site's sample of tasks, and bounds the bytes that their audits cost.
@@ -50,7 +54,14 @@ class AuditSender {
   uint64_t allocate_audit_id();
   void add_listener(AuditListener& listener) { listeners_.push_back(&listener); }
   void remove_listener(AuditListener& listener) { std::erase(listeners_, &listener); }
-  void handle_reply(SiteId auditor, const AuditReply& reply);
+  /// Returns the maximum of AuditListener::find_run_time().
+  Duration find_run_time(const AttemptId& attempt, uint32_t microthread) const;
+  template <class Content>
+  void notify_listeners(void (AuditListener::*handler)(SiteId, const Content&), SiteId sender, const Content& content) {
+    for (AuditListener* listener : listeners_) {
+      (listener->*handler)(sender, content);
+    }
+  }
 
  private:
   /// A site that has just had a wrong result is audited more, so that a lasting fault is soon certain.

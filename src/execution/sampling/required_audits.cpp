@@ -24,6 +24,8 @@ constexpr int kUrgencyAgeFactor = 100;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kTransferTimePerByte = 80ns;
 constexpr uint32_t kMaxBackoffShift = 6;
+constexpr size_t kMaxOfferCount = 3;
+constexpr Duration kOfferInterval = 50ms;
 
 /// Returns a bit for each kind of effect of `result` that carries bytes. The lowest bit stands for the task itself.
 uint32_t compute_effect_bits(const TaskResult& result) {
@@ -39,7 +41,7 @@ uint32_t compute_effect_bits(const TaskResult& result) {
   return bits;
 }
 
-bool is_long(const RepeatableTask& task) { return Duration(task.run_time_ns) > kMinRetryDelay; }
+bool is_cheap(const RepeatableTask& task) { return task.inputs.get_byte_count() <= kMaxCheapInputBytes; }
 
 /// Returns how long an auditor of the origin's speed needs, with a margin.
 Duration compute_reply_time(const RepeatableTask& task) {
@@ -91,6 +93,7 @@ bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const Ta
   if (record.result_digest == kNoDigest) {
     return false;
   }
+  run_times_[record.microthread] = Duration(result.run_time_ns);
   insert_audit(sender_.allocate_audit_id(), std::move(record));
   link_.get_platform().reach_fault_point("audit.required");
   return true;
@@ -105,9 +108,19 @@ RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record
   Audit& audit = audits_.try_emplace(id, link_.get_platform().loop, std::move(record)).first->second;
   const RepeatableTask& task = audit.record.task;
   audit.has_auditor = select_auditor(audit) != kNoSite;
-  if (task.inputs.get_byte_count() <= kMaxCheapInputBytes) {
-    send_request(id, /*is_urgent=*/false);
+  if (is_cheap(task)) {
+    if (const SiteId origin = audit.record.origin; is_long(task) && origin != sender_.get_local_site()) {
+      sender_.send_message(origin, AuditQuery{id, link_.get_id(), audit.record.microthread, audit.record.effect_bits});
+    } else {
+      send_request(id, /*is_urgent=*/false);
+    }
+    if (is_long(task)) {
+      schedule_offers(id, kMaxOfferCount - audit.requests.size());
+    }
     schedule_urgent_request(id, std::max(kMinUrgencyAge, kUrgencyAgeFactor * Duration(task.run_time_ns)));
+  } else if (is_long(task) && task.inputs.get_byte_count() <= kMaxPromptInputBytes) {
+    search_idle_site(id);
+    schedule_urgent_request(id, kMinRetryDelay);
   } else {
     // Large inputs burden every flush, move and checkpoint for as long as they are kept.
     schedule_urgent_request(
@@ -121,8 +134,11 @@ void RequiredAudits::handle_empty_shard() {
     journal_.erase_record(make_record_key(key_prefix_, id));
   }
   for (auto& [id, audit] : audits_) {
-    if (!audit.is_expedited && !audit.requests.empty() && !std::exchange(audit.is_offer_repeated, true)) {
-      send_request(id, /*is_urgent=*/false);
+    if (!audit.is_expedited && audit.has_auditor && is_cheap(audit.record.task) &&
+        !std::exchange(audit.is_offer_repeated, true)) {
+      if (!is_long(audit.record.task)) {
+        send_request(id, /*is_urgent=*/false);
+      }
       schedule_urgent_request(id, kEmptyShardDelay + compute_reply_time(audit.record.task));
     }
   }
@@ -132,7 +148,8 @@ void RequiredAudits::expedite_audits() {
   for (auto& [id, audit] : audits_) {
     if (!std::exchange(audit.is_expedited, true)) {
       // An auditor may be running a long task already. Repeating a short one costs less than waiting for it.
-      const bool may_be_running = !audit.requests.empty() && is_long(audit.record.task);
+      const bool may_be_running =
+          is_long(audit.record.task) && (is_cheap(audit.record.task) || !audit.requests.empty());
       schedule_urgent_request(id, may_be_running ? compute_reply_time(audit.record.task) : Duration());
     }
   }
@@ -144,8 +161,12 @@ SiteId RequiredAudits::select_auditor(const Audit& audit) const {
   if (audit.last_auditor != kNoSite) {
     return sender_.find_next_working_site(audit.last_auditor, excluded_sites);
   }
+  if (!excluded_sites.contains(audit.accepting_site) && is_working_site(sender_.get_view(), audit.accepting_site)) {
+    return audit.accepting_site;
+  }
   const SiteId backup = sender_.find_working_backup(link_.get_shard().get_id());
-  return backup != kNoSite && backup != audit.record.origin
+  const bool prefers_successor = is_long(audit.record.task) && is_cheap(audit.record.task);
+  return backup != kNoSite && backup != audit.record.origin && !prefers_successor
              ? backup
              : sender_.find_next_working_site(audit.record.origin, excluded_sites);
 }
@@ -158,15 +179,78 @@ void RequiredAudits::send_request(uint64_t id, bool is_urgent) {
     return;
   }
   audit.last_auditor = auditor;
+  const auto offer_index = static_cast<uint32_t>(is_urgent || !is_long(record.task) ? 0 : audit.requests.size());
   audit.requests[auditor] =
       sender_.queue_request(auditor, {.task = record.task,
                                       .attempt = link_.get_id(),
                                       .microthread_name = link_.get_microthread_name(record.microthread),
+                                      .offer_index = offer_index,
                                       .input_digest = record.input_digest,
                                       .result_digest = record.result_digest,
                                       .origin = record.origin,
                                       .required_id = id,
                                       .is_urgent = is_urgent});
+}
+
+void RequiredAudits::schedule_offers(uint64_t id, size_t site_count) {
+  Audit& audit = audits_.at(id);
+  audit.offer_timer.start(kOfferInterval, [=, this, &audit] {
+    if (audit.accepting_site == kNoSite && site_count > 0) {
+      send_request(id, /*is_urgent=*/false);
+      schedule_offers(id, site_count - 1);
+    }
+  });
+}
+
+void RequiredAudits::search_idle_site(uint64_t id) {
+  const Audit& audit = audits_.at(id);
+  std::set<SiteId> excluded_sites{audit.record.origin};
+  for (SiteId site = select_auditor(audit); site != kNoSite && excluded_sites.size() <= kMaxOfferCount;
+       site = sender_.find_next_working_site(audit.record.origin, excluded_sites)) {
+    sender_.send_message(site, AuditOffer{id});
+    excluded_sites.insert(site);
+  }
+}
+
+void RequiredAudits::handle_acceptance(SiteId auditor, const AuditAcceptance& acceptance) {
+  const auto entry = audits_.find(acceptance.required_id);
+  if (entry == audits_.end() || entry->second.urgent_request_count > 0) {
+    return;
+  }
+  auto& [id, audit] = *entry;
+  if (audit.accepting_site != (acceptance.is_withdrawn ? auditor : kNoSite)) {
+    return;
+  }
+  if (acceptance.is_withdrawn) {
+    audit.last_auditor = std::exchange(audit.accepting_site, kNoSite);
+    return schedule_offers(id, kMaxOfferCount - 1);
+  }
+  audit.accepting_site = auditor;
+  if (!is_cheap(audit.record.task)) {
+    schedule_urgent_request(id, {});
+  }
+  for (const SiteId site : std::views::keys(audit.requests)) {
+    if (site != auditor) {
+      sender_.send_message(site, AuditCancellation{id});
+    }
+  }
+  std::erase_if(audit.requests, [auditor](const auto& request) { return request.first != auditor; });
+}
+
+void RequiredAudits::handle_query(SiteId sender, const AuditQuery& query) {
+  const auto audited = audited_effects_.find({sender_.get_local_site(), query.microthread});
+  if (query.attempt != link_.get_id() || audited == audited_effects_.end() ||
+      (query.effect_bits & ~audited->second) != 0) {
+    return;
+  }
+  if (std::ranges::none_of(std::views::values(audits_), [&audited](const Audit& audit) {
+        return std::pair(audit.record.origin, audit.record.microthread) == audited->first;
+      })) {
+    sender_.send_message(sender, AuditReply{query.required_id, /*is_compared=*/true});
+  } else {
+    sender_.send_message(sender, AuditAcceptance{query.required_id});
+    queries_.emplace_back(sender, query);
+  }
 }
 
 void RequiredAudits::schedule_urgent_request(uint64_t id, Duration delay) {
@@ -203,6 +287,9 @@ void RequiredAudits::handle_reply(SiteId auditor, const AuditReply& reply) {
       journal_.erase_record(make_record_key(key_prefix_, id));
     }
     audits_.erase(entry);
+    for (const auto& [sender, query] : std::exchange(queries_, {})) {
+      handle_query(sender, query);
+    }
   } else {
     audit.has_auditor = select_auditor(audit) != kNoSite;
     send_request(id, audit.urgent_request_count > 0);
@@ -220,6 +307,10 @@ void RequiredAudits::handle_view_change() {
       on_change_();
     }
   }
+}
+
+Duration RequiredAudits::find_run_time(const AttemptId& attempt, uint32_t microthread) const {
+  return attempt == link_.get_id() && run_times_.contains(microthread) ? run_times_.at(microthread) : Duration();
 }
 
 bool RequiredAudits::is_pending() const {

@@ -10,6 +10,10 @@
 // passive during an urgent audit, or once it has been probed for termination. An urgent audit is repeated on further
 // sites at growing intervals. It holds up nothing while no other site runs tasks, and is given up once the task has
 // failed on several auditors.
+//
+// The audit of a long task delays the program if it queues behind another or is run twice. So it goes to the origin's
+// successor, which gives each site one, and is offered to further sites only until one *accepts* it. The result of a
+// retry needs none if its origin has one of the same kind in a shard of its own.
 #pragma once
 
 #include "execution/attempt_link.h"
@@ -41,7 +45,7 @@ class RequiredAudits final : private AuditListener {
   /// Returns false if the task cannot be audited, so that a later one must.
   bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
 
-  /// To be called when the shard has no frames left. Offers each audit with small inputs to a second site.
+  /// To be called when the shard has no frames left. Offers each short audit with small inputs to a second site.
   void handle_empty_shard();
   /// To be called when the attempt is about to end.
   void expedite_audits();
@@ -52,7 +56,8 @@ class RequiredAudits final : private AuditListener {
 
  private:
   struct Audit {
-    Audit(EventLoop& loop, Record audit_record) : record(std::move(audit_record)), retry_timer(loop) {}
+    Audit(EventLoop& loop, Record audit_record)
+        : record(std::move(audit_record)), offer_timer(loop), retry_timer(loop) {}
 
     Record record;
     bool is_collected = false;
@@ -60,18 +65,27 @@ class RequiredAudits final : private AuditListener {
     bool is_expedited = false;
     bool has_auditor = false;  ///< Whether any site can run the task now.
     SiteId last_auditor = kNoSite;
+    SiteId accepting_site = kNoSite;
     uint32_t urgent_request_count = 0;
     std::map<SiteId, PendingSend> requests;
     std::set<SiteId> failed_sites;
+    Timer offer_timer;
     Timer retry_timer;
   };
 
   void handle_reply(SiteId auditor, const AuditReply& reply) override;
+  void handle_acceptance(SiteId auditor, const AuditAcceptance& acceptance) override;
+  void handle_query(SiteId sender, const AuditQuery& query) override;
   void handle_view_change() override;
+  Duration find_run_time(const AttemptId& attempt, uint32_t microthread) const override;
   void mark_audited(const Record& record);
   Audit& insert_audit(uint64_t id, Record&& record);
   SiteId select_auditor(const Audit& audit) const;
   void send_request(uint64_t id, bool is_urgent);
+  /// Offers the audit to one site after another, until one accepts it or `site_count` have not.
+  void schedule_offers(uint64_t id, size_t site_count);
+  /// Sends an AuditOffer to a few sites, since the inputs are too large to send to each.
+  void search_idle_site(uint64_t id);
   void schedule_urgent_request(uint64_t id, Duration delay);
 
   AuditSender& sender_;
@@ -80,7 +94,9 @@ class RequiredAudits final : private AuditListener {
   std::function<void()> on_change_;
   /// The bits of the kinds of effects that have had an audit, by origin and microthread.
   std::map<std::pair<SiteId, uint32_t>, uint32_t> audited_effects_;
+  std::map<uint32_t, Duration> run_times_;  ///< By microthread. That of a retry includes its overdue run here.
   std::map<uint64_t, Audit> audits_;
+  std::vector<std::pair<SiteId, AuditQuery>> queries_;  ///< With their senders. They wait for one of `audits_`.
   /// Those that ended after a rollback. Their records stay while the shard has frames, or else frequent rollbacks would
   /// cost an audit of every site each.
   std::vector<uint64_t> ended_ids_;

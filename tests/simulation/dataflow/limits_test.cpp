@@ -158,6 +158,28 @@ TEST(Limits, AProducerThatTradesSitesWithItsConsumersIsStillPaused) {
   }
 }
 
+TEST(Limits, ProducerIsPausedWhileTheSiteOfItsConsumersIsSuspended) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    std::optional<size_t> broken_index;
+    DataflowFixture fixture({.seed = seed,
+                             .host = {.limits = {.max_backlog_frame_count = 100}},
+                             .executor = {.max_task_duration = 20ms},
+                             .select_worker_fault = [&broken_index](size_t index, const Task& /*task*/) {
+                               return index == broken_index ? WorkerFault{WorkerFault::Kind::kKill} : WorkerFault();
+                             }});
+    Simulator& simulator = fixture.cluster.get_simulator();
+    fixture.submit_module("fast_producer", {"keyed", "1000"});
+    simulator.run_for(20s);
+    const std::vector<uint64_t> counts = fixture.read_counter(&EngineCounters::frame_count);
+    broken_index = std::ranges::max_element(counts) - counts.begin();
+    ASSERT_TRUE(simulator.run_until([&] { return simulator.get_fault_point_count("retry.site_suspended") > 0; }, 30s));
+    for (int step = 0; step < 100; ++step) {
+      simulator.run_for(50ms);
+      ASSERT_LT(std::ranges::max(fixture.read_counter(&EngineCounters::frame_count)), 300) << "seed " << seed;
+    }
+  }
+}
+
 TEST(Limits, ProducerDoesNotOutrunItsConsumers) {
   for (const std::string mode : {"spawned", "keyed"}) {
     EXPECT_GT(measure_peak_backlog(mode, 1'000'000), 2000) << mode;

@@ -39,7 +39,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
   void cancel_task(TaskId task) override { executor_.cancel_task(task); }
 
   /// Each run of a recorded task gets another run number in its outputs.
-  bool is_auditable(const ProgramUid& program) const override { return !recorder_.runs_.contains(program); }
+  bool is_auditable(const ProgramUid& program) const override { return !recorder_.watched_programs_.contains(program); }
 
   void submit_task(Task task) override {
     if (recorder_.runs_.contains(task.program)) {

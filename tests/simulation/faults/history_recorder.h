@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "catalog/catalog_protocol.h"
 #include "history/history.h"
@@ -27,7 +28,10 @@ class HistoryRecorder {
   /// Returns an executor that forwards to `executor` and records the runs of watched programs.
   std::unique_ptr<Executor> wrap_executor(Executor& executor);
   /// `program` runs the module named_operations.
-  void watch_program(const ProgramUid& program) { runs_[program]; }
+  void watch_program(const ProgramUid& program) {
+    runs_[program];
+    watched_programs_.insert(program);
+  }
   /// Adds the operations of a program that succeeded with `output`.
   void add_committed_operations(const ProgramUid& program, const std::vector<catalog::OutputEntry>& output);
   /// Adds the writes of all other watched programs, with unknown outcomes.
@@ -52,6 +56,8 @@ class HistoryRecorder {
   int64_t last_timestamp_ = 0;
   std::vector<history::Operation> operations_;
   std::map<ProgramUid, std::vector<TaskRun>> runs_;
+  /// Also those that have ended: a shard behind a partition may yet commit one of their recorded runs.
+  std::set<ProgramUid> watched_programs_;
   /// The most recent task of each frame. Its retries get the answers to its requests, so they share its times.
   std::map<std::pair<ProgramUid, FrameId>, std::shared_ptr<StartedTask>> last_tasks_;
 };

@@ -1,6 +1,4 @@
 // The program of `neap bench hot-items` on one-worker sites with office links. An update takes 10 ms.
-#include <gtest/gtest-spi.h>
-
 #include <neap/value.h>
 
 #include "dataflow_fixture.h"
@@ -142,8 +140,7 @@ TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
     const double small_updates_per_s = run_workload({variant, 40, 32, 2}).updates_per_s;
     EXPECT_GT(small_updates_per_s, kLinkUpdatesPerSecond / 2);
     const double large_updates_per_s = run_workload({variant, 120, 32, 2}).updates_per_s;
-    // An expected failure: journal/bug-large-pool-delays-program-end.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(large_updates_per_s, small_updates_per_s), "large_updates_per_s");
+    EXPECT_GT(large_updates_per_s, small_updates_per_s);
   }
 }
 

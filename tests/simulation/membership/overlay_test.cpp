@@ -60,6 +60,28 @@ TEST_F(Overlay, ALargeMessageDoesNotOvertakeEarlierOnes) {
   EXPECT_GT(cluster.get_simulator().get_fault_point_count("overlay.repeated"), kSiteCount / 2);
 }
 
+TEST_F(Overlay, APacketThatOvertakesAnotherNeedsNoTimeout) {
+  for (size_t index = 0; index < kSiteCount; index += 5) {
+    HostOptions options = cluster.get_host(index).get_options();
+    options.latency = 5ms;
+    cluster.get_host(index).set_options(options);
+  }
+  // Messages of another service open connections, which shorten the routes while packets are on the longer ones.
+  for (size_t round = 0; round < 8; ++round) {
+    send_round();
+    for (size_t index = 0; index < kReceiverIndex; ++index) {
+      const size_t peer_index = (index + 1 + 17 * round) % kReceiverIndex;
+      cluster.get_service(peer_index).get_messenger().set_message_handler(Service::kAudit, [](auto&&...) {});
+      cluster.get_service(index).get_messenger().send_message(cluster.get_site_id(peer_index), Service::kAudit,
+                                                              Priority::kBulk, encode(round));
+    }
+    cluster.get_simulator().run_for(3ms);
+  }
+  cluster.get_simulator().run_for(200ms);
+  EXPECT_EQ(received_counts, sent_counts);
+  EXPECT_EQ(cluster.get_simulator().get_fault_point_count("overlay.timed_out"), 0);
+}
+
 TEST_F(Overlay, SilentHopsLoseNoMessage) {
   for (size_t index = 40; index < 70; ++index) {
     cluster.get_host(index).cut_power();

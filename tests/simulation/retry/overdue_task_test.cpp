@@ -43,12 +43,8 @@ TEST(SlowSite, CostsUnderATenthOfTheRunTime) {
                             {2, 3, 4, 10});
 }
 
-// Expected failures: journal/bug-required-audits-queue-on-one-site.md.
 TEST(SlowSite, CostsUnderATenthOfASinglePhaseOfSeconds) {
-  static constexpr SlowSiteCase kCase{"phases", 9, 1, 2s};
-  expect_cost_under_a_tenth({kCase}, {2, 3});
-  EXPECT_NONFATAL_FAILURE(expect_cost_under_a_tenth({kCase}, {4}), "site 1 at 1/4");
-  EXPECT_NONFATAL_FAILURE(expect_cost_under_a_tenth({kCase}, {10}), "site 1 at 1/10");
+  expect_cost_under_a_tenth({{"phases", 9, 1, 2s}}, {2, 3, 4, 10});
 }
 
 TEST(SlowSite, CostsUnderATenthIfTheProgramHardlyNeedsIt) {

@@ -19,11 +19,9 @@ Duration get_task_time(std::string_view microthread_name, Duration /*drawn_durat
 class Shapes : public testing::TestWithParam<bool> {
  protected:
   /// Returns the mean number of busy workers while the program runs.
-  static double measure_speedup(std::string_view module, std::vector<std::string> arguments,
-                                double audit_fraction = SiteLimits().audit_fraction) {
+  static double measure_speedup(std::string_view module, std::vector<std::string> arguments) {
     SimulatedClusterOptions options{.site_count = kSiteCount, .executor = {.adjust_duration = get_task_time}};
     options.host.trade_offs.balances_pairwise = GetParam();
-    options.host.limits.audit_fraction = audit_fraction;
     ScaleFixture fixture(options);
     fixture.simulator.run_for(1s);
     const TimePoint start_time = fixture.simulator.get_time();
@@ -35,8 +33,7 @@ class Shapes : public testing::TestWithParam<bool> {
 };
 
 TEST_P(Shapes, AFewChainsOfLongTasksSpreadAtOnce) {
-  // Required audits would repeat a quarter of so few tasks.
-  EXPECT_GT(measure_speedup("keyed_shapes", {"chains", "4", "4", "1"}, /*audit_fraction=*/0), 3.1);
+  EXPECT_GT(measure_speedup("keyed_shapes", {"chains", "4", "4", "1"}), 3.1);
 }
 
 TEST_P(Shapes, ChainsOfUnevenWorkEndTogether) {
