@@ -161,7 +161,10 @@ void EventHistory::add_program_event(EventKind kind, catalog::ProgramStatus stat
   }
   if (!has_end_event(status.program)) {
     status.error.resize(std::min(status.error.size(), catalog::kMaxEventErrorBytes));
-    add_event(program_events_, {.kind = kind, .detail = std::move(detail), .program = std::move(status)});
+    // A result that another shard has adopted ended before this call.
+    const int64_t unix_ms = status.end_unix_ms;
+    add_event(program_events_,
+              {.kind = kind, .unix_ms = unix_ms, .detail = std::move(detail), .program = std::move(status)});
   }
 }
 
@@ -230,8 +233,9 @@ void EventHistory::record_site_changes(const View& view) {
   const bool has_lost_records = sites_.empty() && view.recovery.emptied_catalog_shards.contains(kSiteEventShard);
   record_recovery(view);
   for (const auto& [site, record] : *view.audit_records) {
-    if (record.is_quarantined && !view.sites.contains(site)) {
-      sites_.try_emplace(site, SiteRecord{.address = record.address});
+    if (record.is_quarantined && !view.sites.contains(site) && !sites_.contains(site)) {
+      sites_[site].is_quarantined = has_lost_records;  // It then preceded the recovery, and gets no event.
+      update_site(site, {.address = record.address, .is_quarantined = true});
     }
   }
   for (auto entry = sites_.begin(); entry != sites_.end();) {

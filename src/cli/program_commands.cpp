@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <future>
 #include <iostream>
 
 #include "cli/interrupt.h"
@@ -103,6 +104,29 @@ std::string submit_unless_interrupted(Client& client, Submission submission) {
   });
 }
 
+/// A timeout's error names the awaited sites. Without a quorum no view records a crash, so only the status knows them.
+std::vector<std::string> request_explanation(const ConnectOptions& options, const std::string& program_id) {
+  auto lines = std::async(std::launch::async, [&] { return Client::connect(options).explain_program(program_id); });
+  std::vector<std::string> awaited_addresses;
+  if (lines.wait_for(options.timeout / 2) == std::future_status::timeout) {
+    try {
+      awaited_addresses =
+          Client::connect({options.addresses, options.key_file, options.timeout / 2}).get_status().awaited_addresses;
+    } catch (const ClientError&) {
+      return lines.get();
+    }
+  }
+  try {
+    return lines.get();
+  } catch (const ClientError& error) {
+    if (error.get_code() != ClientError::Code::kUnavailable || awaited_addresses.empty()) {
+      throw;
+    }
+    throw ClientError(error.get_code(),
+                      fmt::format("{}; the cluster waits for {}", error.what(), fmt::join(awaited_addresses, ", ")));
+  }
+}
+
 }  // namespace
 
 ExitCode run_program(const ClientOptions& options, const Submission& submission,
@@ -173,7 +197,7 @@ void remove_program(const ClientOptions& options, const std::string& program_id)
 }
 
 void explain_program(const ClientOptions& options, const std::string& program_id) {
-  const std::vector<std::string> lines = Client::connect(options.connection).explain_program(program_id);
+  const std::vector<std::string> lines = request_explanation(options.connection, program_id);
   if (options.is_json) {
     print_json({{"id", program_id}, {"lines", lines}});
     return;

@@ -49,6 +49,17 @@ def test_forecast_that_collect_cannot_write_or_refuses_is_counted_as_failed(star
     wait_until(lambda: b"2 failed" in cluster.run_neap("status").stdout, "status counts the refusal")
 
 
+@pytest.mark.parametrize("names", [[], ["river"], ["river", "hills"]])
+def test_repeated_collect_with_remove_keeps_its_forecasts_and_records_no_failure(start_cluster, tmp_path, names):
+    cluster, output = start_cluster(2), tmp_path / "output"
+    detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, name) for name in ("river", "hills")))
+    collect_forecasts(cluster, output, *names, "--remove")
+    expected_paths = sorted(output.rglob("*"))
+    collect_forecasts(cluster, output, *names, "--remove")
+    assert sorted(output.rglob("*")) == expected_paths
+    assert list_failed_names(cluster) == []
+
+
 def test_interrupt_ends_a_run_whose_cluster_is_unreachable(start_cluster, tmp_path):
     cluster = start_cluster(2)
     scenario = write_scenario(tmp_path, "river", terrain=format_generated_terrain(300, 300), duration_s=2_000_000)

@@ -13,7 +13,8 @@ from ports import reserve_address
 from test_audit import LONG_RING, faulty_site  # noqa: F401
 from test_dashboard import get_text
 from test_flood import format_generated_terrain, write_scenario, write_shaft_scenario
-from test_third_copy import recover_without_servers, start_pool
+from test_recovery import stop_sites
+from test_third_copy import FIBONACCI, recover_without_servers, start_pool
 
 
 def start_dashboard(start_cluster, browser, site_count, *site_options):
@@ -199,12 +200,16 @@ def test_leave_without_a_quorum_is_not_listed_as_a_crash(start_cluster):
     wait_until(lambda: list_kinds()[:2] == ["site_left", "site_joined"], "the leave is listed")
 
 
+def stop_site_after_quarantine(cluster, site):
+    wait_until(lambda: any(event["kind"] == "site_quarantined" for event in list_events(cluster)), "it is quarantined")
+    site.terminate_sites(0)
+    wait_until(lambda: list_leave_times(cluster, *site.addresses), "the site has left")
+
+
 def test_readmission_of_an_absent_site_is_listed(cluster, faulty_site):  # noqa: F811
     [address] = faulty_site.addresses
     cluster.run_neap("run", *LONG_RING)
-    wait_until(lambda: any(event["kind"] == "site_quarantined" for event in list_events(cluster)), "it is quarantined")
-    faulty_site.terminate_sites(0)
-    wait_until(lambda: list_leave_times(cluster, address), "the site has left")
+    stop_site_after_quarantine(cluster, faulty_site)
     cluster.run_neap("readmit", address)
     expected_text = f"{address} was readmitted"
     wait_until(lambda: expected_text in [event["text"] for event in list_events(cluster)], "the readmission is listed")
@@ -220,6 +225,38 @@ def test_history_reports_a_recovery_that_erased_it(start_cluster):
     )
     assert "recovered" in text and "may be missing" in text
     assert not any(event["text"].endswith(" joined") for event in list_events(desktops))
+
+
+def test_recovery_keeps_the_time_of_a_success(start_cluster):
+    servers, desktops = start_pool(start_cluster, 1)
+    program = desktops.get_program(desktops.run_json("run", *FIBONACCI)["id"])
+    recover_without_servers(servers, desktops)
+    times = wait_until(
+        lambda: [event["unix_ms"] for event in list_events(desktops) if event["kind"] == "program_ended"],
+        "the success is listed again",
+    )
+    assert times == [program["end_unix_ms"]]
+
+
+def test_recovery_does_not_repeat_the_quarantine_of_an_absent_site(start_cluster, cluster, faulty_site):  # noqa: F811
+    servers = start_cluster(2, "--always-on", "--workers", 0, join=cluster)
+    program_id = cluster.submit_program(*LONG_RING)
+    stop_site_after_quarantine(cluster, faulty_site)
+    cluster.run_neap("cancel", program_id, expected_exit_code=None)
+    cluster.wait_until_replicated()
+    recover_without_servers(servers, cluster)
+    wait_until(lambda: "cluster_recovered" in [event["kind"] for event in list_events(cluster)], "it is recovered")
+    assert "site_quarantined" not in [event["kind"] for event in list_events(cluster)]
+    cluster.run_neap("readmit", *faulty_site.addresses)
+    wait_until(lambda: "site_readmitted" in [event["kind"] for event in list_events(cluster)], "it is readmitted")
+
+
+def test_explain_without_a_quorum_names_the_awaited_sites(start_cluster):
+    cluster = start_cluster(3)
+    program_id = submit_blocked_program(cluster, "blocked")
+    stop_sites(cluster, [1, 2], signal.SIGKILL)
+    error = cluster.run_neap("explain", program_id, "--timeout", 12, expected_exit_code=1).stderr
+    assert f"the cluster waits for {', '.join(sorted(cluster.addresses[1:]))}" in error
 
 
 def test_history_is_bounded(cluster, tmp_path):

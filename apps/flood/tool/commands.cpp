@@ -317,17 +317,17 @@ void report_command_failure(const CommandOptions& options, neap::Client client, 
 int collect_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending) {
   std::vector<SelectedForecast> forecasts = select_forecasts(client, pending, options.arguments, options.max_age_hours);
   std::set<std::string> current_names;
-  if (options.arguments.empty()) {
-    // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
-    for (const SelectedForecast& forecast : forecasts) {
-      if (const fs::path path = get_output_path(options, forecast.name);
-          forecast.is_removed && (OutputDirectory::has_collection(path, forecast.name, forecast.program_id) ||
-                                  OutputDirectory::restore_collection(path, forecast.name, forecast.program_id))) {
-        print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
-        current_names.insert(forecast.name);
-      }
+  // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
+  for (const SelectedForecast& forecast : forecasts) {
+    if (const fs::path path = get_output_path(options, forecast.name);
+        forecast.is_removed && (OutputDirectory::has_collection(path, forecast.name, forecast.program_id) ||
+                                OutputDirectory::restore_collection(path, forecast.name, forecast.program_id))) {
+      print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
+      current_names.insert(forecast.name);
     }
-    std::erase_if(forecasts, [&](const SelectedForecast& forecast) { return current_names.contains(forecast.name); });
+  }
+  std::erase_if(forecasts, [&](const SelectedForecast& forecast) { return current_names.contains(forecast.name); });
+  if (options.arguments.empty()) {
     withdraw_collected_forecasts(options,
                                  [&](const fs::path& path) { return !current_names.contains(path.filename()); });
   }
