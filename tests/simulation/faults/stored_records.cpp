@@ -43,7 +43,8 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
 
 std::string describe_leak(std::string_view key, const Message& value) {
   // Channel counters, tombstones, the write history, the name table, and the event history without its progress.
-  for (const std::string_view prefix : {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hr", "hs"}) {
+  for (const std::string_view prefix :
+       {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hj", "hr", "hs", "ht"}) {
     if (key.starts_with(prefix)) {
       return "";
     }
