@@ -3,7 +3,7 @@
 **Found by** a reading of the code at 7f9a980. The deltas were a lead of the independent test of the operator's tools.
 
 **Symptom.** A recovery that lost any shard also lost each named item that was moving between two remaining shards, or that had deltas in a
-second shard, even those of a program that had succeeded. It kept the chunks of a large item whose manifest it had lost.
+second shard. It kept the chunks of a large item whose manifest it had lost.
 
 **Cause.** The reset erased all channels, with each `OwnershipTransfer` and `PermissionRelease` in them, and marked an item with remote
 deltas as lost. Only a manifest's shard could delete chunks.

@@ -58,51 +58,58 @@ class Salvage : public testing::TestWithParam<uint64_t>, public DataflowFixture 
   int last_name_number_ = 0;
 };
 
-// The bits of the seed choose what moves the items, and whether two desktops are destroyed too.
 TEST_P(Salvage, KeepsEachItemWhoseShardsRemain) {
-  const auto has_bit = [](unsigned bit) { return (GetParam() >> bit) % 2 == 1; };
-  // A work shard keeps its items and deltas while it has any program.
-  const ProgramUid loop = submit_module("named_item_programs", {"loop", "", "8"}, true);
-  cluster.get_simulator().run_for(1s);
-  std::map<std::string, uint64_t> expected_values;
-  std::vector<ProgramUid> programs;
-  for (int index = 0; index < 6; ++index) {
-    const std::string name = find_name(false);
-    client.put_item(name, encode_counter(100));
-    expected_values[name] = 103;
-    for (int count = 0; count < 3; ++count) {
-      programs.push_back(
-          submit_module("named_item_programs", {index % 2 == 0 ? "increment" : "accumulate", name, "1"}, true));
-    }
-  }
-  for (const ProgramUid& program : programs) {
-    ASSERT_EQ(wait_for_output(program), "");
-  }
+  constexpr size_t kItemCount = 6;
+  constexpr size_t kWriterCount = 3;
+  Simulator& simulator = cluster.get_simulator();
+  std::map<std::string, std::vector<ProgramUid>> writers;  // Each adds 1.
   std::vector<ReplyFuture> replies;
-  if (has_bit(0)) {
-    replies.push_back(client.start_request(catalog::CancelProgram{loop}));
-  }
-  for (const auto& [name, value] : expected_values) {
-    if (has_bit(1)) {
-      replies.push_back(client.start_request(catalog::GetItem{name}));
+  const Buffer module = read_module_file(NEAP_MODULE_DIRECTORY "/named_item_programs.so");
+  ProgramUid program{1, 0};
+  for (size_t index = 0; index < kItemCount; ++index) {
+    const std::string name = find_name(false);
+    client.put_item(name, encode_counter(0));
+    while (writers[name].size() < kWriterCount) {
+      if (++program.low; !lost_shards.contains(get_catalog_shard(program))) {
+        const catalog::ProgramSpec spec{.module_digest = compute_sha256(module.as_span()),
+                                        .arguments = {index % 2 == 0 ? "increment" : "accumulate", name, "1"},
+                                        .is_durable = true};
+        await_success(client.start_request(catalog::CreateProgram{program, spec}));
+        await_success(client.start_request(catalog::PutInput{program, "", module}));
+        writers[name].push_back(program);
+      }
     }
   }
-  cluster.get_simulator().run_for(cluster.get_simulator().generate_duration(has_bit(0) ? 60ms : 15ms));
-  if (has_bit(2) && has_bit(3)) {
+  for (const auto& [name, programs] : writers) {
+    for (const ProgramUid& writer : programs) {
+      replies.push_back(client.start_request(catalog::StartProgram{writer}));
+    }
+  }
+  const char* fault_point = std::array{"ownership.sent", "permission.received", "permission.released"}[GetParam() % 3];
+  const uint64_t count = 1 + simulator.generate_random() % (2 * kItemCount);
+  (void)simulator.run_until([&] { return simulator.get_fault_point_count(fault_point) >= count; }, 1s);
+  simulator.run_for(simulator.generate_duration(12ms));
+  if (GetParam() % 4 == 0) {
     cluster.kill_site(kServerCount);
-    cluster.kill_site(kServerCount + 1 + GetParam() % 3);
+    cluster.kill_site(kServerCount + 1 + simulator.generate_random() % 3);
   }
   const RecoveryPlan plan = destroy_servers();
-  for (const auto& [name, value] : expected_values) {
+  for (const auto& [name, programs] : writers) {
+    std::vector<std::string> possible_values{encode_counter(kWriterCount)};
+    for (const ProgramUid& writer : programs) {
+      if (!wait_for_output(writer).empty()) {
+        possible_values.push_back(encode_counter(kWriterCount - possible_values.size()));
+      }
+    }
     try {
-      EXPECT_EQ(get_item(client, name), encode_counter(value)) << name;
+      EXPECT_THAT(get_item(client, name), testing::AnyOfArray(possible_values)) << name;
     } catch (const ClientError& error) {
       EXPECT_TRUE(error.get_code() == ClientError::Code::kLost && plan.lost_work_shard_count > 0) << error.what();
     }
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Salvage, testing::Range<uint64_t>(1, 65));
+INSTANTIATE_TEST_SUITE_P(Seeds, Salvage, testing::Range<uint64_t>(1, 97));
 
 using LostCatalogShard = Salvage;
 
