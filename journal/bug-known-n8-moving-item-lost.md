@@ -20,4 +20,5 @@ knows. A list of live uploads from the moment of the reset would not do, since s
 
 **Cost.** New records and messages in disk format and wire protocol 6.
 
-**Tests.** `Salvage.KeepsEachItemWhoseShardsRemain` and `LostCatalogShard.LeavesNoChunkOfItsLargeItems`.
+**Tests.** `FragmentTableTest`, `LostCatalogShard.LeavesNoChunkOfItsLargeItems`, and `Salvage.KeepsEachItemWhoseShardsRemain`, of whose 96 seeds 12
+fail without the assembly. Its first version passed without the fix: the voters kept their quorum, so the channels drained before the reset.

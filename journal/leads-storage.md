@@ -22,7 +22,7 @@ The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real 
 | A power cut at the first start | Reading | [Fixed earlier](bug-power-cut-at-first-start-corrupts-store.md) |
 | The old home of a removed program returns | Reading | [Fixed earlier](bug-removed-program-reappears.md) |
 | `store_value` says that a lost item did not exist | Simulation | `Recovery` checks that it does not |
-| An `Await` of a lost item waits for ever | Run | It waits for a put, as for an absent item. A failure would also end programs that await a name that never existed |
+| An `Await` of a lost item waits for ever | Run | True. `neap explain` now names the loss and the remedy, a put (`IsNamedInTheExplanationOfAnAwait`). A failure would also end programs that await a name that never existed |
 | `check_absent_holders` discards a checkpoint whose holders are offline | Reading | Only after waiting as long as the recomputation takes. The output is the same |
 | "another recovery is being planned" | Reading | A refusal that changes nothing, and ends with the other survey, within 5 s |
 | Two recoveries of disjoint parts can meet | Not tested | docs/recovery.md demands one at a time |

@@ -39,13 +39,13 @@ void FragmentTable::add_counts(ShardId origin, ChannelCounts counts) {
   counts_[origin] = std::move(counts);
 }
 
-void FragmentTable::assemble_items(ItemSalvager& salvager) const {
+void FragmentTable::assemble_items(const ItemHandler& on_item) const {
   for (const auto& [item, fragments] : fragments_) {
-    assemble_item(fragments, salvager);
+    assemble_item(fragments, on_item);
   }
 }
 
-void FragmentTable::assemble_item(const Fragments& fragments, ItemSalvager& salvager) const {
+void FragmentTable::assemble_item(const Fragments& fragments, const ItemHandler& on_item) const {
   const auto base = std::ranges::find_if(fragments, [this](const auto& entry) {
     return std::holds_alternative<FragmentValue>(entry.second.content) && is_current(entry.first, entry.second);
   });
@@ -65,7 +65,7 @@ void FragmentTable::assemble_item(const Fragments& fragments, ItemSalvager& salv
       return;  // Racing range writes leave the value undefined.
     }
   }
-  salvager.restore_item(base->second.item, value, merged);
+  on_item(base->second.item, value, merged);
 }
 
 bool FragmentTable::are_consistent(ShardId first, ShardId second) const {

@@ -132,7 +132,7 @@ void SalvageBarrier::update_state() {
     return journal_.put_record(kBarrierKey, encode(awaited_shards_));
   }
   journal_.erase_record(kBarrierKey);
-  fragments_.assemble_items(items_.get_salvager());
+  fragments_.assemble_items(std::bind_front(&ItemSalvager::restore_item, &items_.get_salvager()));
   fragments_.erase_records();
   items_.handle_message(kNoShard, SalvageEnd{});
 }

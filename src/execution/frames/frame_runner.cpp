@@ -527,6 +527,10 @@ void FrameRunner::describe_runs(std::vector<std::string>& lines) const {
     if (const abi::Access* access = run.transaction.get_awaited_access()) {
       lines.push_back(fmt::format("{} waits for {}{}", name, link_.get_item_description(access->item),
                                   access->mode == AccessMode::kAwait ? " to exist" : ""));
+      if (const Item* item = memory_.shared_items.find_item(access->item);
+          item != nullptr && item->state.value.is_lost) {
+        lines.back() += "; it was lost in a recovery, if it existed: put it";
+      }
     } else if (run.name_wait_timer != nullptr) {
       lines.push_back(fmt::format("{} waits for the catalog to save the names that it has looked up", name));
     } else if (run.stage == Stage::kRunning) {

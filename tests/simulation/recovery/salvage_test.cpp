@@ -1,4 +1,4 @@
-// Two of three servers are destroyed while named items move, or have deltas in several work shards.
+// Three of five servers are destroyed while named items move, or have deltas in several work shards.
 #include "catalog/chunk_manifest.h"
 #include "client/recovery_operations.h"
 #include "dataflow_fixture.h"
@@ -12,19 +12,23 @@ using testing::HasSubstr;
 /// The servers have the votes and the catalog. So the remaining catalog shards stall, with messages on their way.
 class Salvage : public testing::TestWithParam<uint64_t>, public DataflowFixture {
  protected:
-  static constexpr size_t kServerCount = 3;
+  static constexpr size_t kServerCount = 5;
+  static constexpr std::array<size_t, 3> kDestroyedIndexes{0, 1, 2};
 
   Salvage()
       : DataflowFixture({.seed = GetParam(),
-                         .site_count = 7,
+                         .site_count = 9,
                          .executor = {.max_task_duration = 20ms},
                          .configure_site = [](size_t index, MembershipOptions& site) {
                            site.is_always_on = index < kServerCount;
                            site.worker_count = index < kServerCount ? 0 : 1;
                          }}) {
-    const SiteId survivor = cluster.get_site(kServerCount - 1).get_report().process.site;
     for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-      if (!cluster.get_site(0).get_view().shards.at(shard).has_holder(survivor)) {
+      const auto is_holder = [&](size_t index) {
+        Site& site = cluster.get_site(index);
+        return site.get_view().shards.at(shard).has_holder(site.get_report().process.site);
+      };
+      if (std::ranges::count_if(kDestroyedIndexes, is_holder) == 2) {
         lost_shards.insert(shard);
       }
     }
@@ -43,10 +47,12 @@ class Salvage : public testing::TestWithParam<uint64_t>, public DataflowFixture 
   }
 
   RecoveryPlan destroy_servers() {
-    cluster.kill_site(0);
-    cluster.kill_site(1);
+    for (const size_t index : kDestroyedIndexes) {
+      cluster.kill_site(index);
+    }
     cluster.get_simulator().run_for(2s);
     RecoveryPlan plan = plan_recovery(client);
+    EXPECT_TRUE(plan.replaces_voters && !lost_shards.empty());
     EXPECT_EQ(plan.lost_catalog_shard_count, lost_shards.size());
     recover_cluster(client, plan);
     return plan;
@@ -85,8 +91,8 @@ TEST_P(Salvage, KeepsEachItemWhoseShardsRemain) {
       replies.push_back(client.start_request(catalog::StartProgram{writer}));
     }
   }
-  const char* fault_point = std::array{"ownership.sent", "permission.received", "permission.released"}[GetParam() % 3];
-  const uint64_t count = 1 + simulator.generate_random() % (2 * kItemCount);
+  const char* fault_point = std::array{"ownership.sent", "ownership.returned", "permission.released"}[GetParam() % 3];
+  const uint64_t count = 1 + simulator.generate_random() % kItemCount;
   (void)simulator.run_until([&] { return simulator.get_fault_point_count(fault_point) >= count; }, 1s);
   simulator.run_for(simulator.generate_duration(12ms));
   if (GetParam() % 4 == 0) {
@@ -158,6 +164,17 @@ TEST_P(LostCatalogShard, FailsASubmissionWhoseUploadItInterrupts) {
       [&] { submit_program(client, program, read_module_file(submission.module_path), submission, declare_work); },
       testing::ThrowsMessage<ClientError>(HasSubstr("was not started, so submit it again: a recovery")));
   EXPECT_THAT([&] { get_program(client, program); }, testing::ThrowsMessage<ClientError>(HasSubstr("no program has")));
+}
+
+TEST_P(LostCatalogShard, IsNamedInTheExplanationOfAnAwait) {
+  const std::string name = find_name(true);
+  client.put_item(name, "old");
+  destroy_servers();
+  const ProgramUid program = submit_module("named_item_programs", {"await", name});
+  cluster.get_simulator().run_for(5s);
+  EXPECT_THAT(explain_program(client, program), testing::Contains(HasSubstr("was lost in a recovery")));
+  client.put_item(name, "new");
+  EXPECT_THAT(wait_for_output(program), HasSubstr("new"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostCatalogShard, testing::Values(1));
