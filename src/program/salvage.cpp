@@ -102,9 +102,9 @@ void SalvageBarrier::await_shards(Shard& shard, const RecordMap& records, const 
     fragments_.add_counts(shard.get_id(), *std::move(counts));
   }
   awaited_shards_.clear();
-  for (const auto& [shard, config] : view.shards) {
+  for (const auto& [id, config] : view.shards) {
     if (config.kind == ShardKind::kDurable && config.reset_epoch > 0) {
-      awaited_shards_.insert(shard);
+      awaited_shards_.insert(id);
     }
   }
   update_state();

@@ -105,7 +105,9 @@ TEST_F(LmdbStoreTest, ScrubbingFindsARecordThatIsDamagedWhileTheStoreIsOpen) {
 
 TEST_F(LmdbStoreTest, ScrubbingFindsEachDamagedIndexPageThatHidesARecord) {
   std::vector<Mutation> mutations;
-  for (int index = 0; index < 60; ++index) {
+  constexpr int kRecordCount = 60;
+  mutations.reserve(kRecordCount);
+  for (int index = 0; index < kRecordCount; ++index) {
     mutations.push_back({.key = std::to_string(index) + std::string(300, 'k'),
                          .value = make_text_message(std::string(index == 30 ? size_t{1} << 20U : 10, 'v'))});
   }
