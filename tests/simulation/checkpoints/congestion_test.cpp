@@ -1,4 +1,6 @@
 // Checkpoints on links whose queues hold many seconds of data.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "../faults/directed/forwarding_network.h"
@@ -74,6 +76,31 @@ TEST_F(CongestedCheckpointTest, RepeatsTheBlocksThatAResetHasLost) {
   fixture.run_until_fault_point("checkpoint.committed");
   EXPECT_EQ(std::ranges::max(std::views::values(send_counts)), 2);
   EXPECT_EQ(fixture.count_fault_point("checkpoint.failed"), 0);
+}
+
+// Two copies of the state take 135 s on the links of the servers. A site saves what is left after 240 s.
+TEST(CongestedDrain, EndsInTimeIfTheShardsNeedHalfOfThat) {
+  constexpr size_t kServerCount = 5;
+  SimulatedClusterOptions options = CheckpointFixture::make_options(30);
+  options.configure_site = [](size_t index, MembershipOptions& site) { site.is_always_on = index < kServerCount; };
+  CheckpointFixture fixture(options);
+  for (int count = 0; count < 4; ++count) {
+    fixture.submit_module("memory_load", {"hold", "200", "262144"});
+  }
+  fixture.run_for(2min);
+  for (const size_t index : fixture.list_running_sites()) {
+    fixture.cluster.get_host(index).set_options({.link_mbit = 5});
+  }
+  const TimePoint start_time = fixture.client.get_time();
+  for (size_t index = kServerCount; index < options.site_count; ++index) {
+    fixture.cluster.stop_site(index);
+  }
+  for (size_t index = kServerCount; index < options.site_count; ++index) {
+    ASSERT_TRUE(fixture.cluster.wait_until_exited(index, 20min));
+  }
+  const int64_t drain_s = (fixture.client.get_time() - start_time) / 1s;
+  // An expected failure: journal/bug-drain-to-few-servers-is-late.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(drain_s, 240), "drain_s");
 }
 
 }  // namespace

@@ -13,13 +13,17 @@ using bench::Action;
 /// For the five tiles of the busiest site.
 constexpr double kPartTransferS = 5 * 10.4e6 / (MachineModel().link_mbit * 1e6 / 8);
 
-cli::Json simulate_member(std::vector<Incident> incidents) {
+NightOptions make_member_options(std::vector<Incident> incidents) {
   NightOptions options{
       .size = bench::kLoneMemberSize, .forecast = {.tile_size = 804}, .incidents = std::move(incidents)};
   options.size.cell_count = 4000 * 4000;
   options.benchmark.site_count = 8;
   options.benchmark.has_churn = false;
-  cli::Json report = simulate_night(options);
+  return options;
+}
+
+cli::Json simulate_member(std::vector<Incident> incidents) {
+  cli::Json report = simulate_night(make_member_options(std::move(incidents)));
   EXPECT_EQ(report.at("errors"), cli::Json::array());
   EXPECT_EQ(report.at("fault_points").value("attempt.restarted", 0), 0);
   return report;
@@ -37,10 +41,18 @@ double sum_stalls_s(const cli::Json& report, double time_s, double period_s) {
 }
 
 TEST(MemberStall, ALeaveCostsOneTransferOfTheLeaversTiles) {
-  const cli::Json report = simulate_member({{8, Action::kLeave}});
-  const double stall_s = sum_stalls_s(report, 8, 0.5);
+  // One sample changes with any change of timing.
+  std::vector<double> stalls_s{sum_stalls_s(simulate_member({{8, Action::kLeave}}), 8, 0.5)};
+  for (uint64_t seed = 2; seed <= 15; ++seed) {
+    NightOptions options = make_member_options({{8, Action::kLeave}});
+    options.benchmark.seed = seed;
+    options.benchmark.run_timeout_s = 11;
+    stalls_s.push_back(sum_stalls_s(simulate_night(options), 8, 0.5));
+  }
+  std::ranges::sort(stalls_s);
+  EXPECT_LT(stalls_s[stalls_s.size() / 2], 1.25 * kPartTransferS);
   // An expected failure: journal/bug-leave-to-one-site-stalls-longer.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 1.25 * kPartTransferS), "kPartTransferS");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stalls_s.back(), 1.25 * kPartTransferS), "kPartTransferS");
 }
 
 TEST(MemberStall, RepeatedCrashesShortenTheReplay) {
