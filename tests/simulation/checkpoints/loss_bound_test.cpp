@@ -46,6 +46,22 @@ int64_t measure_age_during_repair_s(double link_mbit, int shard_mib) {
   return std::max(first_age_s, measure_max_checkpoint_age_s(fixture, 100s));
 }
 
+// The fault simulation omits its check of the bound for programs of so many steps.
+TEST(LossBound, HoldsForShortTasks) {
+  for (const Duration delay : {20s, 35s, 50s}) {
+    SimulatedClusterOptions options = CheckpointFixture::make_options(3);
+    options.executor.min_task_duration = options.executor.max_task_duration = 5ms;
+    CheckpointFixture fixture(options);
+    fixture.submit_chains({.chain_count = 3, .duration = 10h, .input_count = 0});
+    fixture.run_for(delay);
+    const uint64_t promised_task_count = fixture.get_info().task_count;
+    fixture.run_for(kLossBoundS * 1s);
+    fixture.interrupt_power(fixture.list_running_sites());
+    fixture.run_until_fault_point("rollback.resumed");
+    EXPECT_GE(fixture.get_info().checkpoint_task_count, promised_task_count);
+  }
+}
+
 TEST(LossBound, HoldsWhileLargeShardsAreRepaired) { EXPECT_LT(measure_age_during_repair_s(40, 200), kLossBoundS); }
 
 // An expected failure: journal/bug-large-shard-copy-delays-checkpoints.md.
