@@ -14,6 +14,9 @@ site has run it, the first site's runs count as one.
 **What remains.** An exception or a crash on the only site fails the program at once, as on a single machine. It cannot be told from the
 program's own error, whose author would otherwise wait 10 minutes for each message.
 
+**The fault simulation** let any frame succeed after seven injected failures (W4). It now does so only if these were on several sites. With no
+such rule, seeds 808, 1345 and 2147 fail a program after eight runs on two or three broken sites, as documented.
+
 **Cost.** In such a cluster, a program that needs too much memory for every machine fails 10 minutes later. `neap explain` shows the error.
 
 **Tests.** `FailedTask.WaitsForASecondSiteWithWorkersAndBlocksNoOtherProgram`, and `test_first_site_with_workers_does_not_fail_a_program`

@@ -20,6 +20,11 @@ by sites.
 **Rejected.** Offers outside the filter: a needless retry that wins makes the runs overlap, and one that only measures needs the other
 site to know the microthread's run time.
 
+**What failed.** With samples only 100 ms apart, equal sites of an overloaded host were suspended within two seconds: most of their task
+time was preemption too, which an auditor's single run seldom shows. Samples after an outlier are now a second of task time apart. In fault
+seed 287, a site with tasks of 40 s kept a run: it counted as part of a spanning stencil although its run had no other site, and six samples
+took minutes. Three long ones now suffice.
+
 **Result.** The tester's check took 14 and 15 s with the throttled site and 9 s without.
 
 **Limit.** With two working sites, a slow one that fails no task still computes a whole run: see [N28](bug-n28-verified-run-on-slow-site.md).

@@ -8,9 +8,6 @@ namespace {
 
 using catalog::ProgramPhase;
 
-/// A run gets a new filter if that has over this many times the workers of its current one.
-constexpr uint64_t kMaxWorkerCountRatio = 2;
-
 /// Returns whether a site with workers is suspect or suspended, and so may work again soon.
 bool has_interrupted_site(const View& view) {
   return std::ranges::any_of(view.sites, [&view](const auto& entry) {
@@ -30,6 +27,17 @@ bool has_only_long_suspensions(const View& view, Duration min_period) {
     }
   }
   return !is_long.empty() && std::ranges::count(is_long, false) == 0;
+}
+
+/// Adds the sites of `filter` that may have run a task which no shard has reported yet: all but those that have just
+/// joined.
+void add_unreported_sites(const View& view, const SiteFilter& filter, std::set<SiteId>& sites) {
+  constexpr uint64_t kMaxNewSiteViewCount = 4;
+  for (const SiteId site : list_working_sites(view, filter)) {
+    if (view.sites.at(site).join_view_number + kMaxNewSiteViewCount <= view.number) {
+      sites.insert(site);
+    }
+  }
 }
 
 }  // namespace
@@ -54,14 +62,14 @@ bool ProgramCoordinator::update_site_filter() {
   Verification& verification = **record_.verification;
   const View& view = context_.membership.get_view();
   verification.forget_quarantined_runs(view);
-  // Programs start in different halves of the pool, so that several of them fill it.
-  const auto selection = verification.select_filter(view, *record_.task_sites, *record_.blamed_sites,
-                                                    record_.status.program.high % 2 == 0);
-  const uint64_t worker_count =
-      record_.participants.empty() ? 0 : count_workers(view, list_working_sites(view, verification.site_filter));
+  std::set<SiteId> used_sites = *record_.task_sites;
+  if (!record_.participants.empty()) {
+    add_unreported_sites(view, verification.site_filter, used_sites);
+  }
+  const auto selection =
+      verification.select_filter(view, used_sites, *record_.blamed_sites, starts_on_high_ids(record_.status.program));
   const bool is_due =
-      selection && !(selection->wastes_run && worker_count > 0) &&
-      count_workers(view, list_working_sites(view, selection->filter)) > kMaxWorkerCountRatio * worker_count;
+      selection && (record_.participants.empty() || verification.is_filter_due(view, used_sites, *selection));
   // A site whose suspensions outlast the wait has failed repeatedly, and is not worth waiting for.
   if (is_due && selection->wastes_run &&
       !has_only_long_suspensions(view, context_.platform.limits->max_progress_loss) && wait_for_sites()) {
@@ -130,11 +138,9 @@ bool ProgramCoordinator::verify_output() {
     recompute_program(reason);
     return false;
   }
-  if (unpaired_count > 1 || !error.empty()) {
+  if (unpaired_count > 1) {
     context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(),
-                                       error.empty()
-                                           ? "its last two runs had a site in common, so another one verifies them"
-                                           : "other sites verify the failure of its last run: " + error);
+                                       "its last two runs had a site in common, so another one verifies them");
   }
   start_next_attempt();
   return false;

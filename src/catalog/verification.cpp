@@ -7,6 +7,9 @@ namespace {
 
 using Run = Verification::Run;
 
+/// A run keeps its filter while its workers differ from those of the best one by at most this part.
+constexpr uint64_t kWorkerToleranceDivisor = 8;
+
 bool are_disjoint(const std::set<SiteId>& first, const std::set<SiteId>& second) {
   return std::ranges::none_of(first, [&second](SiteId site) { return second.contains(site); });
 }
@@ -48,20 +51,39 @@ size_t find_middle_index(const View& view, std::span<const SiteId> sites, bool p
   return index;
 }
 
-/// Narrows `filter` to half of `sites`, which ascend. A range of ids also divides the sites that join later, even if
-/// `sites` has only one.
+/// Narrows `filter` to half of two or more ascending `sites`. A range of ids also divides the sites that join later.
 SiteFilter halve_filter(const View& view, SiteFilter filter, const std::vector<SiteId>& sites, bool prefers_high_ids) {
-  SiteId boundary = filter.max_site / 2;
-  if (sites.size() == 1) {
-    prefers_high_ids = sites.front() >= boundary;
-  } else {
-    const size_t middle = find_middle_index(view, sites, prefers_high_ids);
-    boundary = std::clamp(boundary, sites[middle - 1] + 1, sites[middle]);
-  }
+  const size_t middle = find_middle_index(view, sites, prefers_high_ids);
+  const SiteId boundary = std::clamp(filter.max_site / 2, sites[middle - 1] + 1, sites[middle]);
   if (prefers_high_ids) {
     filter.min_site = boundary;
   } else {
     filter.max_site = boundary - 1;
+  }
+  return filter;
+}
+
+/// Returns the workers that a first run with `filter` leaves for the second.
+uint64_t count_spare_workers(const View& view, const SiteFilter& filter, const std::set<SiteId>& used_sites) {
+  std::vector<SiteId> sites = list_working_sites(view);
+  std::erase_if(sites, [&](SiteId site) { return used_sites.contains(site) || may_run_tasks(view, site, filter); });
+  return count_workers(view, sites);
+}
+
+/// Narrows `filter` to the preferred half of its sites, unless that leaves the second run far fewer workers than the
+/// other half.
+SiteFilter select_half(const View& view, SiteFilter filter, const std::set<SiteId>& used_sites, bool prefers_high_ids) {
+  const std::vector<SiteId> sites = list_working_sites(view, filter);
+  if (sites.size() > 1) {
+    SiteFilter preferred_half = halve_filter(view, filter, sites, prefers_high_ids);
+    filter = halve_filter(view, filter, sites, !prefers_high_ids);
+    if (2 * count_spare_workers(view, preferred_half, used_sites) >= count_spare_workers(view, filter, used_sites)) {
+      return preferred_half;
+    }
+  }
+  // The run takes no site that joins, so that it can still move to the preferred half.
+  if (const std::vector<SiteId> half = list_working_sites(view, filter); half.size() == 1) {
+    filter.min_site = filter.max_site = half.front();
   }
   return filter;
 }
@@ -110,14 +132,26 @@ std::optional<Verification::Selection> Verification::select_filter(const View& v
   }
   // The other half may be able to run all tasks itself.
   prefers_high_ids ^= count_unpaired_runs() % 2 == 1;
-  const std::vector<SiteId> sites = list_working_sites(view, filter);
-  filter = std::ranges::max(
-      {halve_filter(view, filter, sites, prefers_high_ids), halve_filter(view, filter, sites, !prefers_high_ids)}, {},
-      [&](const SiteFilter& half) {
-        return std::ranges::count_if(used_sites, [&](SiteId site) { return is_working_site(view, site, half); });
-      });
+  filter = select_half(view, filter, used_sites, prefers_high_ids);
   reserve_always_on_site(view, used_sites, filter);
   return Selection{filter, has_open_pair || (working_count == 1 && !used_sites.empty())};
+}
+
+bool Verification::is_filter_due(const View& view, const std::set<SiteId>& used_sites,
+                                 const Selection& selection) const {
+  const uint64_t old_count = count_workers(view, list_working_sites(view, site_filter));
+  const uint64_t new_count = count_workers(view, list_working_sites(view, selection.filter));
+  if (old_count == 0 || selection.wastes_run) {
+    return old_count == 0;
+  }
+  const uint64_t old_spare_count = count_spare_workers(view, site_filter, used_sites);
+  const uint64_t new_spare_count = count_spare_workers(view, selection.filter, used_sites);
+  const bool is_released =
+      site_filter.min_site == site_filter.max_site && selection.filter.min_site != selection.filter.max_site;
+  const bool grows = new_count > old_count + old_count / kWorkerToleranceDivisor;
+  const bool shrinks = old_count > new_count + new_count / kWorkerToleranceDivisor;
+  return ((is_released || grows) && (new_spare_count > 0 || old_spare_count == 0)) ||
+         (shrinks && new_spare_count > old_spare_count);
 }
 
 bool Verification::confirms_run(const Run& run) const {

@@ -5,7 +5,7 @@
 // second the others. If the first pair disagrees, a second pair avoids the sites of run 1, and then a third those of
 // run 2. So with three or more sites, one faulty site cannot prevent an agreement.
 //
-// The filter only steers a run, and changes while it goes on if its sites disappear. What counts are the sites that
+// The filter only steers a run, and changes while it goes on if sites join or disappear. What counts are the sites that
 // did run its tasks. A run that shares a site with the first of its pair becomes the first of the pair itself.
 #pragma once
 
@@ -47,6 +47,8 @@ struct Verification {
   /// It avoids `blamed_sites` if two others work.
   std::optional<Selection> select_filter(const View& view, const std::set<SiteId>& used_sites,
                                          const std::set<SiteId>& blamed_sites, bool prefers_high_ids) const;
+  /// Returns whether `selection` should replace `site_filter` while the run goes on.
+  bool is_filter_due(const View& view, const std::set<SiteId>& used_sites, const Selection& selection) const;
   /// Returns whether an earlier run on other sites has the output of `run`.
   bool confirms_run(const Run& run) const;
   /// Returns whether the outcome of `run` may be published if no run on other sites is possible.

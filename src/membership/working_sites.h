@@ -26,6 +26,9 @@ struct SiteFilter {
   }
 };
 
+/// Returns which half of the pool the first run of a verified program prefers: see client/half_selector.h.
+inline bool starts_on_high_ids(const Uid& program) { return program.high % 2 == 0; }
+
 inline std::optional<Suspension> find_suspension(const View& view, SiteId site) {
   const auto found = view.suspensions->find(site);
   return found == view.suspensions->end() ? std::nullopt : std::optional(found->second);

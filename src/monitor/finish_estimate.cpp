@@ -253,6 +253,22 @@ std::vector<double> simulate_pool(std::vector<SimulatedProgram> programs, bool i
 
 double compute_latest_ms(double remaining_ms) { return kMaxCostFactor * remaining_ms + kMaxTailMs; }
 
+/// Widens the range of a verified program, since its last run gets the other half of the pool. Early in that run, the
+/// measured cores are still those of the previous one.
+void widen_verified_range(const ProgramInfo& program, const PoolLoad& pool, FinishEstimate& estimate) {
+  const double remaining_unit_count = program.total_units - program.completed_units;
+  if (program.verification_run_count < 2 || remaining_unit_count == 0 || pool.min_half_core_count == 0) {
+    return;
+  }
+  const double last_run_fraction =
+      std::min(program.total_units / remaining_unit_count / program.verification_run_count, 1.0);
+  const double min_time_ratio =
+      pool.min_half_core_count / std::max(pool.core_count - pool.min_half_core_count, pool.min_half_core_count);
+  estimate.earliest_remaining_ms *= std::lerp(1.0, min_time_ratio, last_run_fraction < 1 ? last_run_fraction : 0);
+  estimate.latest_remaining_ms *=
+      std::lerp(1.0, std::max(estimate.core_count / pool.min_half_core_count, 1.0), last_run_fraction);
+}
+
 /// Widens the ranges of programs that compete for cores. Their shares are hard to predict, but the end of the last one
 /// does not depend on the shares, and none is faster than with all the cores of `group`.
 void widen_shared_ranges(std::span<const SimulatedProgram> group, std::span<const RemainingWork> work,
@@ -330,6 +346,9 @@ std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> progr
     if (is_pool_busy && group.size() > 1) {
       widen_shared_ranges(group, work, estimates);
     }
+  }
+  for (size_t index = 0; index < programs.size(); ++index) {
+    widen_verified_range(programs[index].program, pool, estimates[index]);
   }
   return estimates;
 }

@@ -17,6 +17,7 @@ struct PoolLoad {
   double busy_core_count = 0;  ///< At one instant.
   size_t site_count = 0;
   int64_t last_end_age_ms = INT64_MAX;  ///< Since any program ended.
+  double min_half_core_count = 0;       ///< A lower bound on the cores that one run of a verified program may use.
 };
 
 /// The times are from now. If unknown, the minimum is 0 and the others are infinite.

@@ -126,10 +126,28 @@ bool has_stalled_with_free_cores(const OpenProgram& open, std::span<const BusyPe
   return false;
 }
 
-bool is_pool_full(const PoolLoad& pool, std::span<const FinishEstimate> estimates) {
+/// The halves of the pool differ by at most one site's cores: see catalog/verification.cpp.
+uint64_t count_min_half_cores(const ClusterStatus& status) {
+  uint64_t max_count = 0;
+  uint64_t divisor = 0;
+  for (const SiteStatus& site : status.sites) {
+    const uint64_t core_count = count_cores({.sites = {site}});
+    max_count = std::max(max_count, core_count);
+    divisor = std::gcd(divisor, core_count);
+  }
+  const uint64_t other_count = count_cores(status) - max_count;
+  return other_count == 0 ? max_count : (other_count / divisor + 1) / 2 * divisor;
+}
+
+/// Returns the cores that other programs must occupy to keep `program` waiting.
+double count_usable_cores(const ProgramInfo& program, const PoolLoad& pool) {
+  return program.verification_run_count > 0 ? pool.min_half_core_count : pool.core_count;
+}
+
+double count_used_cores(const PoolLoad& pool, std::span<const FinishEstimate> estimates) {
   const double mean_core_count = std::transform_reduce(estimates.begin(), estimates.end(), 0.0, std::plus(),
                                                        std::mem_fn(&FinishEstimate::core_count));
-  return std::max(pool.busy_core_count, mean_core_count) >= kFullPoolFraction * pool.core_count;
+  return std::max(pool.busy_core_count, mean_core_count);
 }
 
 /// The programs with earlier deadlines than a given one.
@@ -184,11 +202,12 @@ Outlook compare_with_deadline(const ProgramProgress& progress) {
 }
 
 ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimate& estimate,
-                                    const Predecessors& predecessors, const ClusterStatus& status, int64_t unix_ms) {
+                                    const Predecessors& predecessors, const PoolLoad& pool, const ClusterStatus& status,
+                                    int64_t unix_ms) {
   const auto get_finish_unix_ms = [&](double remaining_ms) {
     return unix_ms + std::llround(std::min(remaining_ms, kMaxRemainingMs));
   };
-  const bool is_queued = 2 * predecessors.core_count > count_cores(status) &&
+  const bool is_queued = 2 * predecessors.core_count > count_usable_cores(open.program, pool) &&
                          estimate.core_count < kMaxQueuedShare * predecessors.core_count &&
                          estimate.expected_remaining_ms >= predecessors.min_remaining_ms;
   const ProgramProgress* predecessor = is_queued ? predecessors.last_to_end : nullptr;
@@ -251,6 +270,7 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
   });
   PoolLoad pool{static_cast<double>(count_cores(status)), static_cast<double>(count_busy_cores(status)),
                 status.sites.size()};
+  pool.min_half_core_count = static_cast<double>(count_min_half_cores(status));
   std::vector<ProgramInfo> ended;
   for (const ClusterEvent& event : history.events) {
     if (event.kind == Kind::kProgramEnded && event.program) {
@@ -261,13 +281,14 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
   const std::vector<FinishEstimate> estimates = estimate_finishes(history.open_programs, ended, pool);
   std::vector<ProgramProgress> programs;
   programs.reserve(history.open_programs.size() + ended.size());
-  const bool is_full = is_pool_full(pool, estimates);
+  const double used_core_count = count_used_cores(pool, estimates);
   const std::vector<BusyPeriod> busy_periods = list_busy_periods(history, estimates, status, unix_ms);
   for (const OpenProgram& open : history.open_programs) {
+    const bool is_full = used_core_count >= kFullPoolFraction * count_usable_cores(open.program, pool);
     const Predecessors predecessors = is_full && !has_stalled_with_free_cores(open, busy_periods, unix_ms)
                                           ? find_predecessors(open.program, programs, estimates)
                                           : Predecessors{};
-    programs.push_back(assess_open_program(open, estimates[programs.size()], predecessors, status, unix_ms));
+    programs.push_back(assess_open_program(open, estimates[programs.size()], predecessors, pool, status, unix_ms));
   }
   erase_superseded_programs(ended);
   std::transform(ended.rbegin(), ended.rend(), std::back_inserter(programs), assess_ended_program);

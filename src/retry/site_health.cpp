@@ -62,7 +62,11 @@ bool SiteHealth::may_suspend_site(bool is_for_slowness) const {
 
 bool SiteHealth::record_slowness(SiteId auditor, const SlownessReport& report) {
   const uint64_t slowdown = report.origin_time_ns / report.auditor_time_ns;
-  const int step = slowdown >= kHarmfulSlowdown ? kHarmfulSlowdownScore : report.was_auditor_available ? 1 : -1;
+  // As with overdue runs, three suffice if each has wasted much time.
+  const bool is_long = Duration(report.origin_time_ns) - Duration(report.auditor_time_ns) >= kMinWastedTime;
+  const int step = slowdown >= kHarmfulSlowdown   ? kHarmfulSlowdownScore * (is_long ? 2 : 1)
+                   : report.was_auditor_available ? 1
+                                                  : -1;
   if (report.is_speed_sample || slowness_score_ == 0) {
     slowness_score_ = std::clamp(slowness_score_ + step, 0, kMaxSlownessScore);
   }

@@ -213,8 +213,10 @@ class SiteEngine final : public Engine {
       balancer_.handle_message(auditor, SpeedReport{speed});
     }
     // The plans of a spanning collection size each part by its site's speed, so a slow part delays no other.
-    const bool is_planned = std::ranges::any_of(
-        dispatcher_.get_runners(), [](const FrameRunner* runner) { return runner->get_graph().is_coupled(); });
+    const bool is_planned = std::ranges::any_of(dispatcher_.get_runners(), [this](const FrameRunner* runner) {
+      return runner->get_graph().is_coupled() &&
+             list_working_sites(membership_.get_view(), runner->get_link().get_site_filter()).size() > 1;
+    });
     if (!is_planned && health_.record_slowness(auditor, report)) {
       audit_sender_.get_speed_sampler().request_sample(Duration(report.origin_time_ns));
     }

@@ -95,6 +95,17 @@ def submit_to_both_halves(cluster, *arguments):
     return list(program_ids.values())
 
 
+def test_verified_programs_start_in_different_halves(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--workers", 0)
+    paths = [write_scenario(tmp_path, f"river{index}", terrain=format_generated_terrain(90, 70)) for index in range(8)]
+    for _ in range(3):
+        cluster.run_command(NEAP_FLOOD, "run", *paths, "--detach")
+        for _ in range(2):
+            cluster.submit_program("--verify", get_module_path("fibonacci"), "--", 5)
+        programs = [program for program in cluster.run_json("programs")["programs"] if program["state"] == "running"]
+        assert 2 * sum(int(program["id"][:16], 16) % 2 for program in programs) == len(programs) >= 10
+
+
 def test_one_crash_does_not_restart_a_verified_program(start_cluster):
     cluster = start_cluster(3)
     cluster.wait_until_replicated()

@@ -120,7 +120,7 @@ class FaultInjector {
   Counters aimed_counts_by_group_;
   std::set<TaskValueObserver::Role> corrupted_roles_;
   std::map<size_t, BrokenWorkers> broken_workers_;  ///< By site index.
-  std::map<std::pair<ProgramUid, FrameId>, uint32_t> failure_counts_;
+  std::map<std::pair<ProgramUid, FrameId>, std::multiset<SiteId>> failure_sites_;
   bool is_shard_loss_permitted_ = false;
   TimePoint last_undo_time_;
   bool is_healed_ = false;

@@ -304,7 +304,7 @@ void FaultInjector::break_workers(size_t index, WorkerFault fault) {
 }
 
 WorkerFault FaultInjector::select_worker_fault(size_t index, const Task& task) {
-  // After one more, a program is rightly blamed if no healthy site is available.
+  // After one more, a program is rightly blamed if its task has failed on several sites.
   constexpr uint32_t kMaxFailureCount = 7;
   const auto broken = broken_workers_.find(index);
   if (broken == broken_workers_.end() || !random_.draw_chance(broken->second.probability)) {
@@ -318,9 +318,12 @@ WorkerFault FaultInjector::select_worker_fault(size_t index, const Task& task) {
                               return entry.first != broken_site && entry.second.is_live() &&
                                      entry.second.worker_count > 0 && !is_quarantined(view, entry.first);
                             });
-  const bool is_fatal =
-      fault.kind != WorkerFault::Kind::kNone && ++failure_counts_[{task.program, task.frame}] > kMaxFailureCount;
-  return is_only_site || is_fatal ? WorkerFault() : fault;
+  if (is_only_site || fault.kind == WorkerFault::Kind::kNone) {
+    return is_only_site ? WorkerFault() : fault;
+  }
+  std::multiset<SiteId>& sites = failure_sites_[{task.program, task.frame}];
+  sites.insert(broken_site);
+  return sites.size() > kMaxFailureCount && sites.count(broken_site) < sites.size() ? WorkerFault() : fault;
 }
 
 void FaultInjector::fill_disk(size_t index) {

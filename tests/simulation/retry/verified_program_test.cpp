@@ -1,5 +1,6 @@
 // Verified programs in pools whose sites come, go, or cannot run every task.
 #include "catalog/verification.h"
+#include "client/half_selector.h"
 #include "retry_fixture.h"
 
 namespace neap {
@@ -225,6 +226,49 @@ TEST_P(VerifiedProgram, UsesSitesThatJoinASingleOne) {
   ASSERT_TRUE(fixture.cluster.wait_until_stable());
   EXPECT_GT(fixture.observe_attempt(1).size(), 1);
   fixture.expect_success(2);
+}
+
+TEST(VerifiedRun, StartsInTheHalfWithFewerRuns) {
+  VerifiedFixture fixture(4, 1);
+  HalfSelector selector;
+  for (const uint32_t attempt_number : {1, 2}) {
+    fixture.observe_attempt(attempt_number);
+    for (const ProgramUid random_id : {ProgramUid{2, 1}, ProgramUid{3, 1}}) {
+      const ProgramUid program = selector.reserve_id(fixture.client, random_id);
+      EXPECT_EQ(starts_on_high_ids(program) == starts_on_high_ids(fixture.last_program), attempt_number == 2);
+      selector.release_id(program);
+    }
+  }
+  fixture.finish_program();
+  const ProgramUid uploading_program = selector.reserve_id(fixture.client, {2, 1});
+  EXPECT_NE(starts_on_high_ids(selector.reserve_id(fixture.client, {2, 2})), starts_on_high_ids(uploading_program));
+}
+
+TEST(VerifiedRun, FillsThePoolWithAnotherIfSitesJoinOneByOne) {
+  constexpr size_t kSiteCount = 8;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    VerifiedFixture fixture(0, seed, true);
+    fixture.submission.arguments = {"phases", "32", "60"};
+    cancel_program(fixture.client, fixture.last_program);
+    std::map<bool, ProgramUid> programs;
+    while (programs.size() < 2) {
+      if (const ProgramUid program = fixture.client.submit_program(fixture.submission);
+          !programs.emplace(starts_on_high_ids(program), program).second) {
+        cancel_program(fixture.client, program);
+      }
+    }
+    for (size_t count = 0; count < kSiteCount; ++count) {
+      fixture.cluster.add_site();
+      fixture.cluster.get_simulator().run_for(1s);
+    }
+    fixture.last_program = programs.at(true);
+    EXPECT_EQ(fixture.observe_attempt(1).size(), kSiteCount) << seed;
+    for (const ProgramUid& program : std::views::values(programs)) {
+      const ProgramInfo info = fixture.client.wait_for_program(program, 1h);
+      EXPECT_TRUE(info.is_verified);
+      EXPECT_EQ(info.attempt_number, 2);
+    }
+  }
 }
 
 TEST_P(VerifiedProgram, FinishesOnTheLastSiteIfVerificationIsOptional) {

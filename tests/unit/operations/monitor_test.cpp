@@ -60,6 +60,36 @@ TEST(ProgramOutlookTest, ProgramsAreExpectedToFinishInDeadlineOrderAndProblemsCo
                            HasEstimate("second", 60, Outlook::kQueued), HasEstimate("third", 90, Outlook::kQueued)));
 }
 
+OpenProgram make_verified(OpenProgram open) {
+  open.program.verification_run_count = 2;
+  return open;
+}
+
+TEST(ProgramOutlookTest, VerifiedProgramIsQueuedIfAnEarlierOneFillsItsHalf) {
+  ClusterStatus status = make_busy_cluster(4);
+  status.sites[0].counters = status.sites[1].counters = {};
+  OpenProgram later = make_verified(make_running_program("later", 9000, 0, 300));
+  later.samples.back().age_ms = 90'000;
+  const auto programs = assess_programs(
+      {.open_programs = {make_verified(make_running_program("early", 8000, 4, 900)), later}}, status, kNowUnixMs);
+  EXPECT_EQ(programs.at(0).outlook, Outlook::kQueued);
+}
+
+TEST(ProgramOutlookTest, RangeOfAVerifiedProgramAllowsForTheCoresOfItsSecondRun) {
+  ClusterStatus status = make_busy_cluster(2);
+  status.sites[0].worker_count = 6;
+  status.sites[1].worker_count = 1;
+  for (const int64_t core_count : {1, 6}) {
+    // The first run ends in 10 s.
+    const int64_t run_time_s = 100 + 110 * core_count;
+    const int64_t end_unix_ms = kNowUnixMs + 1000 * (10 + run_time_s / (7 - core_count));
+    const OpenProgram open = make_verified(make_running_program("river", 0, core_count, 10 * core_count + run_time_s));
+    const ProgramProgress progress = assess_programs({.open_programs = {open}}, status, kNowUnixMs).at(0);
+    EXPECT_LE(progress.earliest_finish_unix_ms, end_unix_ms);
+    EXPECT_GE(progress.latest_finish_unix_ms, end_unix_ms);
+  }
+}
+
 TEST(ProgramOutlookTest, ProgramsWithNoDeadlineAreExpectedToFinishLastAndShareTheCores) {
   EXPECT_THAT(assess_on_ten_cores({make_running_program("none", 0, 0, 300), make_running_program("second", 70, 0, 300),
                                    make_running_program("first", 60, 10, 300)}),
