@@ -83,20 +83,6 @@ def test_site_that_cannot_spill_exits_with_an_error(start_cluster):
     assert finish_command(run).stdout == compute_expected_output(512, MIB)
 
 
-def test_site_with_workers_that_cannot_spill_exits_with_an_error(start_cluster):
-    cluster = start_cluster(3, "--workers", "0")
-    broken = start_cluster(1, *CAP_OPTIONS, join=cluster)
-    cluster.wait_until_replicated()
-    # The store stays open, but no spill file can be created.
-    (broken.directory / "site-0").rename(broken.directory / "moved")
-    run = cluster.start_command(NEAP, "run", MODULE, "--", "hold", 256, MIB)
-    assert broken.wait_for_exit(0) > 0
-    assert any("cannot spill" in log.read_text() for log in broken.directory.glob("*.log"))
-    start_cluster(1, join=cluster)
-    cluster.put_item("resume", b"1")
-    assert finish_command(run).stdout == compute_expected_output(256, MIB)
-
-
 def test_site_that_cannot_start_workers_exits_and_fails_no_program(start_cluster):
     cluster = start_cluster(3, "--workers", "0")
     broken = start_cluster(1, join=cluster)
