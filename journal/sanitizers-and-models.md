@@ -51,5 +51,6 @@ of the event loop in the code.
 | | 2, 1, 2; 1, 2, 2; 1, 1, 3 | stopped after 60 s on a loaded machine | no |
 | `ownership_transfer` | | 285,733 | yes |
 
-No mutation covers the rule that a position's epoch outranks its sequence number. It matters only when two disks hold
-divergent batches after two restarts, which is beyond these bounds.
+The rule that a position's epoch outranks its sequence number matters only when two disks hold divergent batches, which these bounds
+cannot produce. So a site may now restart with a batch that an earlier epoch abandoned. The model passes, with 1,193,985 and 976,205
+states for the first two rows, and the mutation `ignored_position_epoch` is caught.

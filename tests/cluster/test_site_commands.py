@@ -7,11 +7,12 @@ import shutil
 import signal
 import socket
 import stat
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from commands import NEAP, finish_command, run_command, wait_until
+from commands import NEAP, finish_command, get_module_path, run_command, wait_until
 from ports import reserve_address
 
 
@@ -194,3 +195,11 @@ def test_up_remembers_a_relative_token_file(start_cluster, tmp_path, monkeypatch
 def test_down_refuses_another_directory(tmp_path):
     for directory in (tmp_path, tmp_path / "missing"):
         assert str(directory) in run_command(NEAP, "cluster", "down", "--dir", directory, expected_exit_code=1).stderr
+
+
+def test_site_that_inherits_an_ignored_sigchld_learns_how_a_worker_ended(start_cluster, tmp_path):
+    cluster = start_cluster(2, "--workers", 0)
+    command = cluster.make_site_command(reserve_address(), tmp_path / "data")
+    cluster.start_command("env", "--ignore-signal=CHLD", *command, stderr=subprocess.DEVNULL)
+    result = cluster.run_neap("run", get_module_path("scripted_actions"), "--", "abort", expected_exit_code=1)
+    assert "crashed with SIGABRT" in result.stderr

@@ -22,6 +22,7 @@ endfunction()
 # Raising all bounds at once gives too many states. Each mutation runs with bounds under which the model passes.
 set(two_restarts -DMAX_EPOCH=2 -DMAX_RESTART_COUNT=2)
 set(trusted_old_disk_bounds ${two_restarts})
+set(ignored_position_epoch_bounds ${two_restarts})
 add_model_test(shard_failover OneRestart)
 add_model_test(shard_failover TwoRestarts ${two_restarts})
 add_model_test(shard_failover TwoBatches -DMAX_BATCH_COUNT=2 -DMAX_RESTART_COUNT=0)

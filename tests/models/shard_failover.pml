@@ -20,6 +20,7 @@
 #define incomplete_candidate (MUTATION == 6) /* A candidate is proposed before it holds every saved batch. */
 #define accepted_old_primary (MUTATION == 7) /* A follower opens a stream of another epoch. */
 #define trusted_old_disk (MUTATION == 8) /* A shard recovers from one disk. */
+#define ignored_position_epoch (MUTATION == 9) /* Copies are compared by their sequence numbers alone. */
 
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 3
@@ -36,6 +37,8 @@
 #define NONE 255
 #define NO_COPY 0
 #define INITIAL_BATCH 1
+/* An old disk can hold a batch that an earlier epoch never saved. Its sequence number exceeds all others. */
+#define ABANDONED_BATCH (INITIAL_BATCH + MAX_BATCH_COUNT + 1)
 
 mtype = { CATCHING_UP, REQUIRED, PROPOSED };
 
@@ -61,7 +64,7 @@ typedef Site {
 Config configs[MAX_EPOCH + 1];
 byte epoch = 1;
 Proposal proposals[PROCESS_COUNT]; /* A proposal outlives its process. */
-Batch batches[INITIAL_BATCH + MAX_BATCH_COUNT + 1];
+Batch batches[ABANDONED_BATCH + 1];
 byte last_batch = INITIAL_BATCH;
 Site sites[SITE_COUNT];
 byte restart_count;
@@ -75,7 +78,7 @@ hidden byte loop_index, partner; /* Temporaries of one step. */
 #define IS_PRIMARY (CONFIG.primary == SELF.process)
 #define IS_SUBSET(left, right) (((left) & (right)) == (left))
 #define INCLUDES(copy, batch) IS_SUBSET(batches[batch].contents, batches[copy].contents)
-#define POSITION(copy) (batches[copy].cut_epoch * 16 + batches[copy].sequence)
+#define POSITION(copy) ((ignored_position_epoch -> 0 : batches[copy].cut_epoch * 16) + batches[copy].sequence)
 
 /* The invariants: both replicas of the newest configuration hold every saved batch, in memory and on disk. */
 #define IS_COMPLETE(copy) IS_SUBSET(saved_contents, batches[copy].contents)
@@ -265,6 +268,7 @@ end:
   :: STEP(CAN_RESTART, close_and_restart())
   :: STEP(CAN_RESTART && damaged_site == NONE && SELF.disk > NO_COPY, restart_with_disk(NO_COPY))
   :: STEP(CAN_RESTART && damaged_site == NONE && SELF.disk > INITIAL_BATCH, restart_with_disk(INITIAL_BATCH))
+  :: STEP(CAN_RESTART && damaged_site == NONE, restart_with_disk(ABANDONED_BATCH))
   od
 }
 
@@ -284,6 +288,8 @@ init {
     saved_contents = 1 << INITIAL_BATCH;
     batches[INITIAL_BATCH].contents = saved_contents;
     batches[INITIAL_BATCH].cut_epoch = 1;
+    batches[ABANDONED_BATCH].contents = 1 << ABANDONED_BATCH;
+    batches[ABANDONED_BATCH].sequence = MAX_BATCH_COUNT + 1;
     sites[0].to_backup.follower = 1;
     for (number : 0 .. SITE_COUNT - 1) {
       sites[number].process = number;

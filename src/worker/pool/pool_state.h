@@ -29,6 +29,7 @@ struct TaskState {
   uint32_t kill_count = 0;
   uint32_t observation_count = 0;  ///< See ReportCollector::verify_long_run().
   bool is_cancelled = false;
+  bool has_exceeded_memory_cap = false;
 };
 
 /// One start, resumption or cancellation of a task: a command that is still to be sent or answered.

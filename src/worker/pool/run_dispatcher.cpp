@@ -11,9 +11,8 @@ namespace {
 constexpr uint64_t kMinBatchNs = 50'000;
 /// The site spends at least this long on each task, so it cannot feed N workers with tasks under N times as long.
 constexpr uint64_t kSiteTaskCostNs = 2'000;
-/// A move costs its task's run time and at least kMinReplayNs. The limit keeps a task with many requests linear.
+/// A move costs its task's run time and at least kMinReplayNs.
 constexpr uint64_t kMinReplayNs = 200'000;
-constexpr uint64_t kMaxTotalReplayNs = 2'000'000;
 /// Copying a smaller body costs less than a block's page tables and system call.
 constexpr size_t kMinOutputBlockBytes = 128U << 10U;
 constexpr uint32_t kContendedRunCountPerWorker = 32;
@@ -237,7 +236,7 @@ Worker* RunDispatcher::select_worker(const Run& run, Worker* suspending_worker, 
     if (suspending_worker->runs.empty()) {
       return may_wake_worker || is_audit ? suspending_worker : nullptr;
     }
-    const bool may_move = !task.is_cancelled && task.replay_time_ns + task.run_time_ns <= kMaxTotalReplayNs;
+    const bool may_move = !task.is_cancelled && task.replay_time_ns + task.run_time_ns <= max_replay_time_ns_;
     if (!may_move || can_hold_run(*suspending_worker, run)) {
       return suspending_worker;
     }

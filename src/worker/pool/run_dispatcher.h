@@ -24,8 +24,13 @@ class RunDispatcher {
   using FailureHandler = std::function<void(std::shared_ptr<TaskState>, std::string_view reason)>;
 
   /// `on_failure` receives each task of a program that has an error.
-  RunDispatcher(EventLoop& loop, WorkerSet& workers, uint32_t worker_count, FailureHandler on_failure)
-      : loop_(loop), workers_(workers), worker_count_(worker_count), on_failure_(std::move(on_failure)) {}
+  RunDispatcher(EventLoop& loop, WorkerSet& workers, uint32_t worker_count, uint64_t max_replay_time_ns,
+                FailureHandler on_failure)
+      : loop_(loop),
+        workers_(workers),
+        worker_count_(worker_count),
+        max_replay_time_ns_(max_replay_time_ns),
+        on_failure_(std::move(on_failure)) {}
 
   bool has_capacity() const {
     return waiting_weight_ns_ + sent_weight_ns_ < uint64_t{worker_count_} * kWorkerCapacityNs &&
@@ -85,6 +90,7 @@ class RunDispatcher {
   EventLoop& loop_;
   WorkerSet& workers_;
   uint32_t worker_count_;
+  uint64_t max_replay_time_ns_;
   FailureHandler on_failure_;
   /// Exactly the programs that have waiting runs.
   std::deque<Program*> waiting_programs_;

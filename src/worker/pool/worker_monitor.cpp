@@ -86,6 +86,9 @@ void WorkerMonitor::reduce_memory() {
         std::max<size_t>(std::min(program.max_tasks_per_worker, workers[0]->count_tasks()) / 2, 1);
     program.estimator.disable_queueing();
     dispatcher_.remove_worker(*workers[0]);
+  } else if (is_largest_over_cap && !workers[0]->runs.empty() &&
+             !std::exchange(workers[0]->runs.front().task->has_exceeded_memory_cap, true)) {
+    dispatcher_.remove_worker(*workers[0]);  // Earlier tasks may have leaked the memory, so this one runs again.
   } else if (is_largest_over_cap) {
     collector_.fail_worker(*workers[0],
                            {.is_external = true,

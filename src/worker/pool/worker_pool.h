@@ -33,6 +33,9 @@ struct WorkerPoolOptions {
   uint64_t memory_cap_bytes = UINT64_MAX;
   /// A busy worker that gets no CPU time for this long is killed.
   std::chrono::nanoseconds stall_timeout = std::chrono::nanoseconds::max();
+  /// A suspended task moves to another worker only while the run time that it repeats totals at most this. The limit
+  /// keeps a task with many requests linear.
+  uint64_t max_replay_time_ns = 2'000'000;
   /// Learns after each long task by what factor other processes steadily stretch the run times. See PreemptionFilter.
   std::function<void(double ratio)> on_preemption_ratio = [](double /*ratio*/) {};
 };

@@ -45,6 +45,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     context.assign(context.get_named_item(operand), arguments.get(2));
   } else if (action == "crash") {
     context.spawn<dereference_null>();
+  } else if (action == "abort") {
+    std::abort();
   } else if (action == "throw") {
     context.spawn<throw_exception>(operand);
   } else if (action == "open") {

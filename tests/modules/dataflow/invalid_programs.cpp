@@ -20,6 +20,27 @@ void free_and_reuse(neap::Context& context, neap::Read<int> values, bool frees_a
   }
 }
 
+neap::Done write_element(neap::Context& context, neap::Item<int> item, size_t index) {
+  context.write_range(item, index, 1);
+  return {};
+}
+
+void publish_value(neap::Context& context, neap::Read<int> values, neap::Tokens<neap::Done> /*writers*/) {
+  context.replace(context.get_named_item<int>("published"), 1)[0] = values[0];
+}
+
+neap::Item<int> create_values(neap::Context& context, size_t count) { return context.create_item<int>(count); }
+
+/// Only the writers `racing_index` and 0 race. The last of `items` is the likeliest to have another owner.
+void start_range_writers(neap::Context& context, size_t racing_index, neap::Tokens<neap::Item<int>> items) {
+  const neap::Item<int> item = items[items.size() - 1];
+  const auto slots = context.create_frame<publish_value>(item, neap::SlotCount(items.size()));
+  for (size_t index = 0; index < items.size(); ++index) {
+    context.spawn<write_element>(slots[index], item, index == racing_index ? 0 : index);
+  }
+  context.free(context.get_named_item<int>("published"));  // So that publish_value need not wait for it.
+}
+
 }  // namespace
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
@@ -46,6 +67,15 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     context.spawn<add_value>(item, size_t{4});
   } else if (fault == "write_named") {
     context.replace(context.get_named_item("gauge"), 1);
+  } else if (fault == "reserved_name") {
+    context.replace(context.get_named_item(".neap/gauge"), 1);
+  } else if (fault == "racing_ranges") {
+    constexpr size_t kWriterCount = 32;
+    const auto slots =
+        context.create_frame<start_range_writers>(arguments.get<size_t>(1), neap::SlotCount(kWriterCount));
+    for (size_t index = 0; index < kWriterCount; ++index) {
+      context.spawn<create_values>(slots[index], kWriterCount);
+    }
   } else if (fault == "deadlock") {
     context.send(std::get<0>(context.create_frame<await_pair>()), 1);
   } else if (fault == "repeated_token") {

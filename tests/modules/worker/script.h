@@ -47,6 +47,7 @@ enum class Operation : uint32_t {
   kCreateSocket,
   kReadClock,
   kOverwriteMemory,  ///< Sets `size` bytes at the address `value` to `slot_count`.
+  kLeakMemory,
 };
 
 struct Step {

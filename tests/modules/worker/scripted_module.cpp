@@ -114,6 +114,12 @@ class Interpreter {
         for (const uint64_t begin = __rdtsc(); __rdtsc() - begin < step.value;) {
         }
         break;
+      case Operation::kLeakMemory: {
+        static char* volatile leaked_block;
+        leaked_block = new char[step.size];
+        std::fill_n(leaked_block, step.size, 1);
+        break;
+      }
       case Operation::kPrint:
         std::printf("printed %g\n", 0.5);
         std::fprintf(stderr, "printed %d\n", 2);

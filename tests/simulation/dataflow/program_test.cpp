@@ -65,6 +65,21 @@ TEST(Program, InvalidProgramsFailWithTheCause) {
   fixture.expect_no_program_state();
 }
 
+TEST(Program, ValueOfRacingRangeWritesReachesNoTask) {
+  DataflowFixture fixture({.site_count = 4,
+                           .executor = {.min_task_duration = 1ms,
+                                        .max_task_duration = 1ms,
+                                        .adjust_duration = [](std::string_view name, Duration duration) {
+                                          return name == "publish_value" ? Duration() : 50 * duration;
+                                        }}});
+  for (int racing_index = 1; racing_index < 32; ++racing_index) {
+    const ProgramUid program =
+        fixture.submit_module("invalid_programs", {"racing_ranges", std::to_string(racing_index)}, true);
+    EXPECT_THAT(fixture.wait_for_output(program), AllOf(HasSubstr("data race"), HasSubstr("write_element")));
+    EXPECT_TRUE(list_items(fixture.client).empty()) << racing_index;
+  }
+}
+
 TEST(Program, AwaitsANamedItemAndExplainsTheWait) {
   DataflowFixture fixture({.site_count = 4});
   const ProgramUid program = fixture.submit_module("named_item_programs", {"await", "gauge"});

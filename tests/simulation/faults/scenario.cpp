@@ -12,6 +12,7 @@
 #include "faults/seed_range.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
+#include "simulation_support/recalling_executor.h"
 
 namespace neap::faults {
 namespace {
@@ -95,6 +96,29 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   return options;
 }
 
+/// Owns a decorator and the executor that it decorates.
+class ExecutorStack final : public ForwardingExecutor {
+ public:
+  ExecutorStack(std::unique_ptr<Executor> inner, std::unique_ptr<Executor> outer)
+      : ForwardingExecutor(*outer), inner_(std::move(inner)), outer_(std::move(outer)) {}
+
+ private:
+  std::unique_ptr<Executor> inner_;
+  std::unique_ptr<Executor> outer_;
+};
+
+SimulatedClusterOptions add_recalls(SimulatedClusterOptions options, uint64_t seed, ScenarioReport& report) {
+  if (is_in_range(seed, SeedRange::kRecalls)) {
+    options.wrap_executor = [wrap_executor = options.wrap_executor, &report](Executor& executor, EventLoop& loop) {
+      // The HistoryRecorder must see a task at its submission, before any other site runs it.
+      auto inner = std::make_unique<RecallingExecutor>(executor, loop, report.counters["scenario.recalled_tasks"]);
+      auto outer = wrap_executor(*inner, loop);
+      return std::make_unique<ExecutorStack>(std::move(inner), std::move(outer));
+    };
+  }
+  return options;
+}
+
 std::string describe_cluster(SimulatedCluster& cluster, const View& view) {
   const auto describe_site = [&view](SiteId site) {
     const SiteInfo* info = view.find_site(site);
@@ -127,14 +151,17 @@ class Scenario {
  public:
   Scenario(uint64_t seed, const ModuleLibrary& modules)
       : random_(seed),
-        has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork)),
-        has_transactions_(is_in_range(seed, SeedRange::kTransactions)),
+        has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork) || is_in_range(seed, SeedRange::kBulkTransactions)),
+        has_transactions_(is_in_range(seed, SeedRange::kTransactions) ||
+                          is_in_range(seed, SeedRange::kBulkTransactions)),
         has_verified_programs_(is_in_range(seed, SeedRange::kVerification)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
         faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification)),
-        cluster_(draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_)),
+        cluster_(add_recalls(
+            draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_), seed,
+            report_)),
         simulator_(cluster_.get_simulator()),
         monitor_(cluster_, report_.counters),
         injector_(cluster_, monitor_, report_.counters, report_.aimed_counts, random_.draw_bits(),

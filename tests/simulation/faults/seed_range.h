@@ -8,10 +8,12 @@ namespace neap::faults {
 /// N * kSeedRangeSize, so a new kind changes no existing seed.
 enum class SeedRange : uint8_t {
   kGeneral = 0,
-  kBulkWork = 1,        ///< See bulk_work_check.h.
-  kTransactions = 2,    ///< Tasks conflict on named and private items.
-  kVerification = 7,    ///< Each episode has a program with optional verification, like a forecast.
-  kFalsification = 12,  ///< A site falsifies every result of a program that is not verified.
+  kBulkWork = 1,           ///< See bulk_work_check.h.
+  kTransactions = 2,       ///< Tasks conflict on named and private items.
+  kVerification = 7,       ///< Each episode has a program with optional verification, like a forecast.
+  kFalsification = 12,     ///< A site falsifies every result of a program that is not verified.
+  kBulkTransactions = 20,  ///< Both kBulkWork and kTransactions.
+  kRecalls = 21,           ///< Executors offer queued tasks back; see RecallingExecutor.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

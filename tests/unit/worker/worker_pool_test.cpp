@@ -271,19 +271,24 @@ TEST_F(WorkerPoolTest, WorkerDiesWithItsParent) {
 }
 
 TEST_F(WorkerPoolTest, BrieflyRunTaskResumesElsewhereIfItsWorkerIsOccupied) {
-  start_pool({.worker_count = 2});
-  // A task that is preempted before its request counts as long and stays, so the scenario may need repeating.
-  for (int attempt = 0; attempt < 20 && results.empty(); ++attempt) {
-    executor->close_program(program);
-    open_program();
-    const TaskId task = submit_script({{kRead, {kItem}}});
-    wait_until([&] { return requests.contains(task); });
-    submit_script({kSpinForever});
-    answer_request(task, "a");
-    std::ignore = loop.run_until([&] { return !results.empty(); }, 10s);
+  // With the default limit, a task that is preempted before its request would count as long.
+  start_pool({.worker_count = 2, .max_replay_time_ns = UINT64_MAX});
+  const TaskId task = submit_script({{kRead, {kItem}}});
+  wait_until([&] { return requests.contains(task); });
+  submit_script({kSpinForever});
+  answer_request(task, "a");
+  EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre("a"));
+}
+
+TEST_F(WorkerPoolTest, MemoryThatEarlierTasksHaveLeakedFailsNoTask) {
+  start_pool({.reports_site_faults = true, .memory_cap_bytes = 128U << 20U});
+  std::set<std::string> pids;
+  for (int index = 0; index < 24; ++index) {
+    const TaskResult result = run_script({{kLeakMemory, {}, 8U << 20U}, {kSpin, {}, 0, 300'000'000}, {kEmitProcessId}});
+    ASSERT_EQ(result.error, "");
+    pids.insert(get_outputs(result).at(0));
   }
-  ASSERT_EQ(results.size(), 1);
-  EXPECT_THAT(get_outputs(results.begin()->second), ElementsAre("a"));
+  EXPECT_GT(pids.size(), 1);
 }
 
 TEST_F(WorkerPoolTest, OffersBackTheTasksBehindAnUnexpectedlyLongOne) {
