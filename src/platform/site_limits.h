@@ -29,6 +29,8 @@ struct SiteLimits {
   Duration input_eviction_interval = std::chrono::seconds(10);
   /// Above this many spawned frames, updates or frames of one anchor in a shard, consumers run before producers.
   size_t max_backlog_frame_count = 32768;
+  /// The runs of consecutive keys that may fire on one anchor. They must fit in one message with its body.
+  size_t max_key_range_count = size_t{2} << 20U;
   /// A microthread whose calls take longer does not run in fused tasks.
   Duration max_fused_call_time = std::chrono::microseconds(250);
   /// A task with at least this many bytes of large outputs may be logged instead of having them replicated.

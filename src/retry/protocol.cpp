@@ -14,6 +14,13 @@ void Channel::send_content(Content content) const {
 }
 
 Payload Channel::send_fragments(Message message) const {
+  uint32_t header_part_count = 0;
+  if (message.header.size() > kMaxFragmentBytes) {
+    const Buffer header = std::exchange(message.header, {});
+    for (size_t offset = 0; offset < header.size(); offset += kMaxFragmentBytes, ++header_part_count) {
+      message.attachments.push_back(header.get_slice(offset, std::min(kMaxFragmentBytes, header.size() - offset)));
+    }
+  }
   Fragment fragment;
   size_t byte_count = 0;
   for (Buffer& attachment : message.attachments) {
@@ -23,10 +30,8 @@ Payload Channel::send_fragments(Message message) const {
       byte_count = 0;
     }
   }
-  return {fragment.first_index, {std::move(message.header), std::move(fragment.attachments)}};
+  return {fragment.first_index, {std::move(message.header), std::move(fragment.attachments)}, header_part_count};
 }
-
-bool is_transferable(const Message& message) { return message.header.size() <= kMaxMessageBytes / 2; }
 
 void PayloadAssembler::add_fragment(Fragment fragment) {
   if (fragment.first_index == attachments_.size()) {
@@ -39,6 +44,13 @@ std::optional<Message> PayloadAssembler::complete_payload(Payload payload) {
     return std::nullopt;
   }
   add_fragment({payload.first_index, std::move(payload.rest.attachments)});
+  if (payload.header_part_count > attachments_.size()) {
+    return std::nullopt;
+  }
+  if (payload.header_part_count > 0) {
+    payload.rest.header = Buffer::join_parts(std::span(attachments_).last(payload.header_part_count));
+    attachments_.resize(attachments_.size() - payload.header_part_count);
+  }
   return Message{std::move(payload.rest.header), std::exchange(attachments_, {})};
 }
 

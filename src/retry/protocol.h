@@ -40,6 +40,7 @@ struct Fragment {
 struct Payload {
   uint64_t first_index = 0;  ///< The number of attachments that came in fragments.
   Message rest;
+  uint32_t header_part_count = 0;  ///< If not 0, the header is the concatenation of this many last attachments.
 };
 
 struct Start {
@@ -59,6 +60,7 @@ struct Completion {
 
 struct Heartbeat {
   uint64_t sent_count = 0;  ///< Of the sender's requests or snapshots.
+  bool is_queued = false;  ///< From the server: the run waits for a worker.
 };
 
 struct Cancellation {};
@@ -86,11 +88,9 @@ struct Channel {
   bool is_server = false;
 
   void send_content(Content content) const;
-  /// Sends the attachments that do not fit into one message, and returns the rest. is_transferable(message) holds.
+  /// Sends what does not fit into one message, and returns the rest.
   Payload send_fragments(Message message) const;
 };
-
-bool is_transferable(const Message& message);
 
 class PayloadAssembler {
  public:

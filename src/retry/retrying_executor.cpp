@@ -148,7 +148,7 @@ bool RetryingExecutor::is_task_queued(TaskId task) const {
   const auto entry = retries_.find(task);
   return entry == retries_.end() || entry->second.runs.contains(get_local_site())
              ? ForwardingExecutor::is_task_queued(task)
-             : entry->second.runs.empty();
+             : std::ranges::all_of(std::views::values(entry->second.runs), &Run::is_queued);
 }
 
 std::string RetryingExecutor::explain_task(TaskId task) const {
@@ -307,12 +307,12 @@ void RetryingExecutor::start_round(Retry& retry) {
     retry.round_delay = kMaxOfferInterval;
     sites = list_working_sites(membership_.get_view());
   }
-  if (has_no_run && (sites.empty() || (!retry.is_transferable && retry.failures.has_reached_limit()))) {
+  if (has_no_run && sites.empty()) {
     deliver_result(retry, retry.failures.make_verdict());
     return;
   }
   std::erase_if(sites, [&](SiteId site) {
-    return site == get_local_site() || retry.runs.contains(site) || !retry.is_transferable;
+    return site == get_local_site() || retry.runs.contains(site);
   });
   set_offered_sites(retry, choose_servers(retry, std::move(sites)));
   for (const SiteId site : retry.offered_sites) {
@@ -322,9 +322,6 @@ void RetryingExecutor::start_round(Retry& retry) {
   if (has_no_run && retry.offered_sites.empty() && get_worker_count() > 0) {
     retry.runs[get_local_site()] = {};
     ForwardingExecutor::submit_task(task);
-  } else if (has_no_run && !retry.is_transferable) {
-    deliver_result(retry, {.error = "this site has no workers, and the task is too large to send to another site",
-                           .error_kind = TaskErrorKind::kSiteFault});
   }
 }
 
@@ -377,8 +374,6 @@ void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server, Duration e
                            .error_kind = TaskErrorKind::kDamage});
     return;
   }
-  retry.is_transferable = is_transferable(message);
-  if (retry.is_transferable) {
     const Duration timeout =
         (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
     retry.runs[server] = {
@@ -388,7 +383,6 @@ void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server, Duration e
                                channel.send_fragments(std::move(message))});
     platform_.trace.add_count("retry_started_count", 1);
     platform_.reach_fault_point("retry.started");
-  }
   set_offered_sites(retry, {});
 }
 
@@ -402,6 +396,7 @@ void RetryingExecutor::handle_run_message(Retry& retry, SiteId server, Content c
                                   : stop_run(retry, server);
                         },
                         [&](Heartbeat& heartbeat) {
+run.is_queued = heartbeat.is_queued;
                           if (heartbeat.sent_count != run.request_count) {
                             stop_run(retry, server);
                           }

@@ -37,6 +37,7 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     Duration timeout{};
     uint64_t request_count = 0;
     uint64_t answer_count = 0;
+    bool is_queued = false;  ///< According to the server's last heartbeat.
     PayloadAssembler assembler;
     Duration expected_time{};  ///< See Acceptance.
   };
@@ -53,7 +54,6 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     std::string local_error;
     Duration local_run_time{};
     std::vector<SiteId> offered_sites;
-    bool is_transferable = true;
     uint32_t round_count = 0;
     uint32_t timeout_count = 0;
     /// Set while the task has failed too often on the only site with workers, and waits for another to join.

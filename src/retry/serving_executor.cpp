@@ -103,7 +103,7 @@ void ServingExecutor::handle_run_message(Runs::iterator entry, Content content) 
                         },
                         [&](Heartbeat& heartbeat) {
                           run.task&& heartbeat.sent_count == run.answer_count
-                              ? run.channel.send_content(Heartbeat{run.request_count})
+                              ? run.channel.send_content(Heartbeat{run.request_count, !run.start_time || is_task_queued(run.task->id)})
                               : abandon_run(entry);
                         },
                         [&](auto& /*cancellation*/) {
@@ -245,10 +245,6 @@ void ServingExecutor::handle_task_result(TaskResult result) {
   run.has_ended = true;
   result.anchor.steady_time_ns = 0;  // It would hide the slowness of the anchor's site.
   Message message = encode(result);
-  if (!is_transferable(message)) {
-    message = encode(
-        TaskResult{.error = "the result of a task is too large to be sent", .error_kind = TaskErrorKind::kSiteFault});
-  }
   if (message.is_intact()) {
     run.channel.send_content(Completion{run.channel.send_fragments(std::move(message))});
     erase_run(entry);
@@ -296,11 +292,12 @@ void ServingExecutor::poll_runs() {
   const TimePoint now = platform_.loop.get_time();
   std::erase_if(offers_, [now](const auto& entry) { return now - entry.second.arrival_time > 2 * kMaxOfferInterval; });
   const bool has_ready_frames = source_->has_ready_frames();
+  const bool is_worker_needed = has_ready_frames || std::ranges::any_of(std::views::values(offers_), [](const StoredOffer& stored) { return stored.offer.has_no_run; });
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
     if (const Run& run = entry->second;
         now - run.heartbeat_time > run.timeout ||
-        (has_ready_frames && !has_precedence(run) && !ForwardingExecutor::has_capacity())) {
+        (is_worker_needed && !has_precedence(run) && !ForwardingExecutor::has_capacity())) {
       abandon_run(entry);
     }
   }

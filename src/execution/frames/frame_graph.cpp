@@ -11,8 +11,8 @@ namespace neap {
 namespace {
 
 constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
-/// The fired keys of an anchor must fit in one message together with its body.
-constexpr size_t kMaxKeyRangeCount = size_t{2} << 20U;
+/// Above this sum of the copies of its spec, a waiting keyed frame moves whole, instead of as one token for each slot.
+constexpr size_t kMaxRepeatedSpecBytes = size_t{64} << 10U;
 constexpr size_t kMaxTokensPerMessage = 1024;
 constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(8);
 constexpr size_t kMaxDescribedFrameCount = 3;
@@ -34,6 +34,21 @@ std::optional<ItemId> select_anchor(const FrameSpec& spec, bool is_update, const
   const auto write = std::ranges::find_if(
       spec.accesses, [](const abi::Access& access) { return is_write(access.mode) && !is_shared_item(access.item); });
   return write == spec.accesses.end() ? std::nullopt : std::optional(write->item);
+}
+
+void export_keyed_frame(const Frame& frame, std::vector<Message>& payloads) {
+  const FrameSpec& spec = frame.header.spec;
+  const size_t spec_bytes = spec.arguments.size() + spec.accesses.size() * sizeof(abi::Access);
+  if (const size_t token_count = frame.slots.size() - frame.empty_slot_count;
+      token_count > 1 && token_count * spec_bytes > kMaxRepeatedSpecBytes) {
+    payloads.push_back(encode(AnchorPayload(ReadyFrame{frame.header, {frame.slots.begin(), frame.slots.end()}})));
+    return;
+  }
+  for (uint32_t index = 0; index < frame.slots.size(); ++index) {
+    if (frame.slots[index].depth > 0) {
+      payloads.push_back(encode(AnchorPayload(KeyedSlotToken{frame.header.key, spec, index, frame.slots[index]})));
+    }
+  }
 }
 
 }  // namespace
@@ -305,8 +320,23 @@ void FrameGraph::handle_payload(const ItemId& item, const Message& payload) {
 
 void FrameGraph::accept_payload(const ItemId& anchor, AnchorPayload payload) {
   std::visit(Overloaded{[&](KeyedSlotToken& token) { accept_keyed_token(anchor, std::move(token)); },
-                        [&](ReadyFrame& frame) { add_frame(std::move(frame.header), std::move(frame.slots)); }},
+                        [&](ReadyFrame& frame) {
+frame.header.kind == FrameKind::kKeyed ? merge_keyed_frame(anchor, std::move(frame)) : add_frame(std::move(frame.header), std::move(frame.slots)); }},
              payload);
+}
+
+void FrameGraph::merge_keyed_frame(const ItemId& anchor, ReadyFrame moved) {
+  bool is_spec_checked = false;
+  for (uint32_t index = 0; index < moved.slots.size() && !link_.has_failed(); ++index) {
+    SlotValue& slot = moved.slots[index];
+    if (slot.depth == 0) {
+      continue;
+    }
+    Frame* frame = frames_.find_frame(moved.header.id);
+    is_spec_checked = frame != nullptr && (is_spec_checked || frame->header.spec == moved.header.spec);
+    is_spec_checked ? fill_slot(*frame, index, std::move(slot))
+                    : accept_keyed_token(anchor, {moved.header.key, moved.header.spec, index, std::move(slot)});
+  }
 }
 
 void FrameGraph::handle_undeliverable_payload(const ItemId& item, const Message& payload) {
@@ -354,9 +384,9 @@ void FrameGraph::accept_keyed_token(const ItemId& anchor, KeyedSlotToken token) 
       link_.fail_program(fmt::format("{} gets a token after it has fired", describe_frame(header)));
       return;
     }
-    if (anchors_.count_key_ranges(anchor) >= kMaxKeyRangeCount) {
+    if (anchors_.count_key_ranges(anchor) >= platform_.limits->max_key_range_count) {
       link_.fail_program(fmt::format("{} exceeds the limit of {} runs of consecutive keys on one anchor",
-                                     describe_frame(header), kMaxKeyRangeCount));
+                                     describe_frame(header), platform_.limits->max_key_range_count));
       return;
     }
     frame = insert_frame(std::move(header));
@@ -510,12 +540,7 @@ Message FrameGraph::export_attachment(const ItemId& item, std::vector<Message>& 
   AnchorTable::Anchor anchor = anchors_.take_anchor(item);
   for (const FrameId& id : anchor.waiting_frames) {
     Frame& frame = *frames_.find_frame(id);
-    for (uint32_t index = 0; index < frame.slots.size(); ++index) {
-      if (frame.slots[index].depth > 0) {
-        payloads.push_back(
-            encode(AnchorPayload(KeyedSlotToken{frame.header.key, frame.header.spec, index, frame.slots[index]})));
-      }
-    }
+    export_keyed_frame(frame, payloads);
     erase_frame(frame);
   }
   if (frames_.size() <= platform_.limits->max_backlog_frame_count) {

@@ -122,6 +122,8 @@ class FrameGraph : private ItemSpaceHost {
   void add_frame(FrameHeader header, std::vector<SlotValue> slots);
   void accept_token(SlotToken token);
   void accept_keyed_token(const ItemId& anchor, KeyedSlotToken token);
+  /// Accepts the filled slots of a waiting frame. Other tokens for it may have arrived first.
+  void merge_keyed_frame(const ItemId& anchor, ReadyFrame moved);
   void fill_slot(Frame& frame, uint32_t slot_index, SlotValue slot);
   void mark_ready(Frame& frame);
   /// Returns whether `frame`, which has just become ready, is left to place_homed_frames().

@@ -41,6 +41,13 @@ void start_range_writers(neap::Context& context, size_t racing_index, neap::Toke
   context.free(context.get_named_item<int>("published"));  // So that publish_value need not wait for it.
 }
 
+void fire_keys(neap::Context& context, neap::Item<int> anchor, uint64_t key_step, uint64_t remaining_count) {
+  if (remaining_count > 0) {
+    context.send(context.get_keyed_frame<fire_keys>(anchor, remaining_count * key_step, anchor, key_step),
+                 remaining_count - 1);
+  }
+}
+
 }  // namespace
 
 void neap_main(neap::Context& context, const neap::Arguments& arguments) {
@@ -76,6 +83,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     for (size_t index = 0; index < kWriterCount; ++index) {
       context.spawn<create_values>(slots[index], kWriterCount);
     }
+  } else if (fault == "keys") {
+    context.spawn<fire_keys>(item, arguments.get<uint64_t>(2), arguments.get<uint64_t>(1));
   } else if (fault == "deadlock") {
     context.send(std::get<0>(context.create_frame<await_pair>()), 1);
   } else if (fault == "repeated_token") {

@@ -62,6 +62,12 @@ void write_undeclared_forever(neap::Context& context, Counter counter) {
   context.spawn<write_undeclared_forever>(counter);
 }
 
+void write_and_read(neap::Context& context, neap::Write<int64_t> counter, neap::Collection<char> absent_items) {
+  for (uint64_t index = 0; index < 200 && !context.read(absent_items[index]).exists(); ++index) {
+    ++counter.at(0);
+  }
+}
+
 void run_slowly() {}
 
 Counter get_account(neap::Context& context, uint64_t index) {
@@ -147,6 +153,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     context.spawn<write_forever>(counter);
   } else if (name == "write_undeclared_forever") {
     context.spawn<write_undeclared_forever>(counter);
+  } else if (name == "write_and_read") {
+    context.spawn<write_and_read>(counter, context.create_collection<char>());
   } else if (name == "read_accounts_forever") {
     for (uint64_t seed = 0; seed < count; ++seed) {
       context.spawn<read_accounts_forever>(seed, count);
