@@ -11,7 +11,8 @@ running.
 worker, before its start or after an access, releases its contended pins after 0.5 to 1 s, and the timeout doubles. A started task goes
 on with values that were current together, and its commit is validated as before. The poll replaces a timer for each run.
 
-**Left.** If a task has no local run because it failed here, and its run on another site waits for a worker there, it keeps its pins.
+In 0.5.0, a task that had failed here still kept its pins while its run on another site waited for a worker. That site's heartbeat now
+reports the wait (`RemoteRun.ReleasesItsPinsWhileItWaitsForAWorker`).
 
 **Test.** `Transactions.SuspendedTaskThatWaitsForAWorkerBlocksNoClient` fails with 0.4.0. `test_suspended_task_behind_a_long_task_blocks_no_put`
 covers worker processes.

@@ -6,11 +6,9 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "task/item_id.h"
 
 namespace neap {
-
-/// Users cannot put, get or list the names with this prefix.
-inline constexpr std::string_view kReservedNamePrefix = ".neap/";
 
 /// The metadata of a named item whose value is stored in chunks.
 struct ChunkManifest {

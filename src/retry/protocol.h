@@ -60,7 +60,7 @@ struct Completion {
 
 struct Heartbeat {
   uint64_t sent_count = 0;  ///< Of the sender's requests or snapshots.
-  bool is_queued = false;  ///< From the server: the run waits for a worker.
+  bool is_queued = false;   ///< From the server: the run waits for a worker.
 };
 
 struct Cancellation {};

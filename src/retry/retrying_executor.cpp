@@ -311,9 +311,7 @@ void RetryingExecutor::start_round(Retry& retry) {
     deliver_result(retry, retry.failures.make_verdict());
     return;
   }
-  std::erase_if(sites, [&](SiteId site) {
-    return site == get_local_site() || retry.runs.contains(site);
-  });
+  std::erase_if(sites, [&](SiteId site) { return site == get_local_site() || retry.runs.contains(site); });
   set_offered_sites(retry, choose_servers(retry, std::move(sites)));
   for (const SiteId site : retry.offered_sites) {
     get_channel(retry, site).send_content(Offer{task.program, task.microthread, age.count(), has_no_run});
@@ -374,15 +372,15 @@ void RetryingExecutor::handle_acceptance(Retry& retry, SiteId server, Duration e
                            .error_kind = TaskErrorKind::kDamage});
     return;
   }
-    const Duration timeout =
-        (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
-    retry.runs[server] = {
-        .id = platform_.loop.generate_random() | 1U, .timeout = timeout, .expected_time = expected_time};
-    const Channel channel = get_channel(retry, server);
-    channel.send_content(Start{retry.description.module_digest, timeout.count(), retry.runs.size() == 1,
-                               channel.send_fragments(std::move(message))});
-    platform_.trace.add_count("retry_started_count", 1);
-    platform_.reach_fault_point("retry.started");
+  const Duration timeout =
+      (kMinHeartbeatTimeout + retry.transfer_time) * (1U << std::min(retry.timeout_count, kMaxDoublingCount));
+  retry.runs[server] = {
+      .id = platform_.loop.generate_random() | 1U, .timeout = timeout, .expected_time = expected_time};
+  const Channel channel = get_channel(retry, server);
+  channel.send_content(Start{retry.description.module_digest, timeout.count(), retry.runs.size() == 1,
+                             channel.send_fragments(std::move(message))});
+  platform_.trace.add_count("retry_started_count", 1);
+  platform_.reach_fault_point("retry.started");
   set_offered_sites(retry, {});
 }
 
@@ -396,7 +394,7 @@ void RetryingExecutor::handle_run_message(Retry& retry, SiteId server, Content c
                                   : stop_run(retry, server);
                         },
                         [&](Heartbeat& heartbeat) {
-run.is_queued = heartbeat.is_queued;
+                          run.is_queued = heartbeat.is_queued;
                           if (heartbeat.sent_count != run.request_count) {
                             stop_run(retry, server);
                           }

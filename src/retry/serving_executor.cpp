@@ -103,7 +103,8 @@ void ServingExecutor::handle_run_message(Runs::iterator entry, Content content) 
                         },
                         [&](Heartbeat& heartbeat) {
                           run.task&& heartbeat.sent_count == run.answer_count
-                              ? run.channel.send_content(Heartbeat{run.request_count, !run.start_time || is_task_queued(run.task->id)})
+                              ? run.channel.send_content(
+                                    Heartbeat{run.request_count, !run.start_time || is_task_queued(run.task->id)})
                               : abandon_run(entry);
                         },
                         [&](auto& /*cancellation*/) {
@@ -292,7 +293,9 @@ void ServingExecutor::poll_runs() {
   const TimePoint now = platform_.loop.get_time();
   std::erase_if(offers_, [now](const auto& entry) { return now - entry.second.arrival_time > 2 * kMaxOfferInterval; });
   const bool has_ready_frames = source_->has_ready_frames();
-  const bool is_worker_needed = has_ready_frames || std::ranges::any_of(std::views::values(offers_), [](const StoredOffer& stored) { return stored.offer.has_no_run; });
+  const bool is_worker_needed =
+      has_ready_frames || std::ranges::any_of(std::views::values(offers_),
+                                              [](const StoredOffer& stored) { return stored.offer.has_no_run; });
   for (auto next = runs_.begin(); next != runs_.end();) {
     const auto entry = next++;
     if (const Run& run = entry->second;

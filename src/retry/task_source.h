@@ -20,6 +20,7 @@ class TaskSource {
   virtual void set_result_site(TaskId task, SiteId site) = 0;
   /// Returns about the longest recent run time of `microthread` on this site, or 0 if it has not run here.
   virtual Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const = 0;
+  /// Returns whether frames or a replay wait for a worker.
   virtual bool has_ready_frames() const = 0;
   /// Sets the number of workers that tasks of other sites occupy, and will not give up for a ready frame.
   virtual void set_reserved_worker_count(size_t count) = 0;

@@ -307,7 +307,8 @@ Duration Dispatcher::get_peak_run_time(const ProgramUid& program, uint32_t micro
 }
 
 bool Dispatcher::has_ready_frames() const {
-  return is_replay_waiting_ || std::ranges::any_of(runners_, [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
+  return is_replay_waiting_ ||
+         std::ranges::any_of(runners_, [](const FrameRunner* runner) { return runner->get_backlog_count() > 0; });
 }
 
 void Dispatcher::set_reserved_worker_count(size_t count) {

@@ -18,6 +18,9 @@ using abi::SlotId;
 /// Random, and chosen by the submitting client, so a repeated submission counts once.
 using ProgramUid = Uid;
 
+/// Clients and tasks cannot use the names with this prefix.
+inline constexpr std::string_view kReservedNamePrefix = ".neap/";
+
 ItemId make_named_item_id(std::string_view name);
 /// A program's module is stored as its input with the empty key.
 ItemId make_input_item_id(const ProgramUid& program, std::string_view key);

@@ -72,6 +72,9 @@ class TaskHost {
     if (kind == ItemKind::kInput) {
       *item = make_input_item_id(task_.program, name);
     } else if (kind == ItemKind::kNamed) {
+      if (name.starts_with(kReservedNamePrefix)) {
+        throw TaskError("item name '{}' has the reserved prefix '{}'", name, kReservedNamePrefix);
+      }
       *item = make_named_item_id(name);
       if (resolved_items_.insert(*item).second) {
         budget_.add_effect(name.size());

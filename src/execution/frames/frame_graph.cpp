@@ -321,7 +321,10 @@ void FrameGraph::handle_payload(const ItemId& item, const Message& payload) {
 void FrameGraph::accept_payload(const ItemId& anchor, AnchorPayload payload) {
   std::visit(Overloaded{[&](KeyedSlotToken& token) { accept_keyed_token(anchor, std::move(token)); },
                         [&](ReadyFrame& frame) {
-frame.header.kind == FrameKind::kKeyed ? merge_keyed_frame(anchor, std::move(frame)) : add_frame(std::move(frame.header), std::move(frame.slots)); }},
+                          frame.header.kind == FrameKind::kKeyed
+                              ? merge_keyed_frame(anchor, std::move(frame))
+                              : add_frame(std::move(frame.header), std::move(frame.slots));
+                        }},
              payload);
 }
 

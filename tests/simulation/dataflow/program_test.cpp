@@ -59,6 +59,7 @@ TEST(Program, InvalidProgramsFailWithTheCause) {
   EXPECT_THAT(run_with_remote_frees("remote_double_free", 2), AllOf(HasSubstr("free_item"), HasSubstr("freed")));
   EXPECT_THAT(run_program("out_of_range"), HasSubstr("bytes 16 to 20"));
   EXPECT_THAT(run_program("write_named"), HasSubstr("--durable"));
+  EXPECT_THAT(run_program("reserved_name"), HasSubstr("reserved prefix"));
   EXPECT_THAT(run_program("deadlock"), AllOf(HasSubstr("deadlock"), HasSubstr("await_pair"), HasSubstr("slot 1")));
   EXPECT_THAT(run_program("repeated_token"), HasSubstr("already filled"));
   EXPECT_THAT(run_program("late_token"), HasSubstr("key 7"));

@@ -10,12 +10,16 @@ constexpr WorkerFault kLongRun{.slowdown = 1e7};
 
 TEST(RemoteRun, ReleasesItsPinsWhileItWaitsForAWorker) {
   size_t run_count = 0;
-  DataflowFixture fixture({.site_count = 2, .host = {.latency = 30ms},
-    .executor = {.max_task_duration = 1ms, .adjust_duration = [](std::string_view name, Duration drawn) -> Duration { return name == "run_slowly" ? 1h : drawn; }},
-    .select_worker_fault = [&](size_t /*index*/, const Task& task) {
-      const bool is_first_run = !task.items.empty() && ++run_count == 1;
-      return is_first_run ? WorkerFault{WorkerFault::Kind::kKill} : WorkerFault();
-    }});
+  DataflowFixture fixture({.site_count = 2,
+                           .host = {.latency = 30ms},
+                           .executor = {.max_task_duration = 1ms,
+                                        .adjust_duration = [](std::string_view name, Duration drawn) -> Duration {
+                                          return name == "run_slowly" ? 1h : drawn;
+                                        }},
+                           .select_worker_fault = [&](size_t /*index*/, const Task& task) {
+                             const bool is_first_run = !task.items.empty() && ++run_count == 1;
+                             return is_first_run ? WorkerFault{WorkerFault::Kind::kKill} : WorkerFault();
+                           }});
   const std::string counter(sizeof(int64_t), '\1');
   fixture.client.put_item("counter", counter);
   const ProgramUid writer = fixture.submit_module("transaction_cases", {"write_and_read"}, true);
