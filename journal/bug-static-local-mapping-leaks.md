@@ -7,9 +7,11 @@ healthy sites were suspended.
 
 **Cause.** Each call repeats the initializer. Only the mappings made while the module loaded were undone, and no mapping counted as a leak.
 
-**Fix.** `mmap` follows the policy of `malloc`: in any initializer it takes pages of the static heap, and elsewhere its bytes count towards
-the 256 MiB after which a worker is replaced. Counting alone would have replaced the worker after each call that reserves a large arena.
+**Fix.** What the initializer of a static local leaves mapped is unmapped when the call ends. Other mappings of a call count towards the
+256 MiB after which a worker is replaced. Counting alone would have replaced the worker after each call that reserves a large arena.
 
-**Cost.** Pages that an initializer unmaps are not reused before its call ends.
+**Failed attempt.** ebe13bc took these mappings from the static heap. An independent test found that `munmap` then freed nothing, so
+an initializer with scratch mappings exceeded the cap, and that none could reserve 64 GiB.
+`test_initializer_of_a_static_local_can_unmap_and_reserve_memory` covers both.
 
 **Tests.** `test_mapping_of_a_static_local_is_reused` and `test_worker_that_leaks_mappings_is_replaced` in tests/cluster/test_worker_reuse.py.

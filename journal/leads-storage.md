@@ -14,7 +14,6 @@ The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real 
 | `admit_process` gives a live site's address to a new process | Run | True if that site is silent for over 1 s. In 3 runs it exited on its return, with the remedy, and no item or output was wrong. The cluster cannot tell this from a reinstalled machine, as with [a clone](bug-known-n45-cloned-directory.md) |
 | A new site at a former address discards that site's recomputable shards | Reading | Only if their other replica is gone too. Programs roll back; durable shards wait |
 | `ReplicaStore::close` on a full disk | Run, with a file size limit | The site exits 1 with the cause, which counts as a crash. In 6 runs no item was lost; the program restarted only if both disks failed, with the same output |
-| `export_attachment` repeats the arguments for each filled slot | Reading | True, as each original token did. A message has one token, so at most 64 MiB. It costs traffic only |
 | `read_disk_value` with large or damaged values | Reading | It waits for one transaction or scrub step. The record's checksum and version are verified; if they fail too, the site exits 1 |
 | `write_batch` blocks the loop at 2 GiB | Reading | It no longer waits |
 | `update_replicas` throws for a shard beyond the view | Reading | The call of `at` is gone |
@@ -26,4 +25,3 @@ The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real 
 | `check_absent_holders` discards a checkpoint whose holders are offline | Reading | Only after waiting as long as the recomputation takes. The output is the same |
 | "another recovery is being planned" | Reading | A refusal that changes nothing, and ends with the other survey, within 5 s |
 | Two recoveries of disjoint parts can meet | Not tested | docs/recovery.md demands one at a time |
-| A task can create a name under `.neap/`, which no client can read or delete | Reading | True, and not changed. It cannot alter a chunk without its random 128-bit id |

@@ -70,8 +70,8 @@ def test_releasing_a_reserved_arena_commits_no_memory(start_cluster):
 def test_mapping_of_a_static_local_is_reused():
     result = run_local("library_state", ["mapped_static_local", 300], "--workers", 1)
     assert result.stdout == b"300"
-    addresses = set(re.findall(r"table at (\w+)", result.stderr))
-    assert 1 <= len(addresses) <= result.stderr.count("loading the module")
+    # Leaked tables would have at least 64 addresses before their worker is replaced.
+    assert 1 <= len(set(re.findall(r"table at (\w+)", result.stderr))) < 32
 
 
 def test_mapping_of_a_static_local_outlasts_a_suspension():
@@ -87,3 +87,12 @@ def test_worker_that_leaks_mappings_is_replaced():
 @pytest.mark.parametrize("case, suspends", [("dates", 0), ("dates", 1), ("perror", 0)])
 def test_library_function_needs_no_forbidden_system_call(case, suspends):
     assert run_local("library_state", [case, 300, suspends], "--workers", 1).stdout == b"300"
+
+
+def test_initializer_of_a_static_local_can_unmap_and_reserve_memory(start_cluster):
+    cluster = start_cluster(2, "--workers", 1, "--worker-memory", "128M")
+    assert cluster.run_neap("run", get_module_path("library_state"), "--", "scratch_mappings", 2).stdout == b"2"
+
+
+def test_global_reference_to_the_result_of_gmtime_keeps_its_value():
+    assert run_local("library_state", ["global_date", 20], "--workers", 1).stdout == b"20"

@@ -1,5 +1,6 @@
-// The worker's replacements of the functions that map memory. The anonymous mappings of a module's initializers come
-// from the static heap, so that each call's changes to them are undone. Its other mappings count as its allocations.
+// The worker's replacements of the functions that map memory. The anonymous mappings of a module's initializers at
+// namespace scope come from the static heap, so that each call's changes to them are undone. Those of the initializers
+// of static locals end with their call. All but the first kind count as the module's allocations.
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -36,14 +37,28 @@ void* assign_pages(void* destination, const void* source, size_t size) {
   return destination;
 }
 
-/// Returns `result`, which is that of a system call that resizes a mapping from `old_size` to `new_size` bytes.
-intptr_t count_mapped_bytes(intptr_t result, size_t old_size, size_t new_size) {
-  const auto count_pages = [](size_t size) { return (size + kPageBytes - 1) / kPageBytes; };
-  if (result != -1 && running_call.is_in_module) {
-    allocation_policy.allocated_bytes +=
-        static_cast<int64_t>((count_pages(new_size) - count_pages(old_size)) * kPageBytes);
+std::span<std::byte> get_pages(void* address, size_t size) {
+  return {static_cast<std::byte*>(address), (size + kPageBytes - 1) / kPageBytes * kPageBytes};
+}
+
+/// Returns `address`, which may be MAP_FAILED.
+void* record_mapping(void* address, size_t size, bool ends_with_call) {
+  if (address != MAP_FAILED && running_call.is_in_module) {
+    allocation_policy.allocated_bytes += std::ssize(get_pages(address, size));
+    if (ends_with_call) {
+      ModuleState::get_instance()->add_mapping(get_pages(address, size));
+    }
   }
-  return result;
+  return address;
+}
+
+/// Precedes the system call, after which another thread can get `address`. Returns whether it was to end with the call.
+bool record_unmapping(void* address, size_t size) {
+  if (!running_call.is_in_module) {
+    return false;
+  }
+  allocation_policy.allocated_bytes -= std::ssize(get_pages(address, size));
+  return ModuleState::get_instance()->remove_mapping(get_pages(address, size));
 }
 
 }  // namespace
@@ -58,15 +73,17 @@ void* mmap(void* address, size_t size, int protection, int flags, int descriptor
     return neap::assign_pages(address, nullptr, size);
   }
   if (is_plain_memory && (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0 && neap::running_call.is_in_module &&
-      neap::allocation_policy.uses_static_heap) {
+      neap::ModuleState::get_instance()->is_loading_module()) {
     if (void* pages = neap::ModuleState::get_instance()->get_static_heap().allocate_pages(size)) {
       return pages;
     }
     errno = ENOMEM;
     return MAP_FAILED;
   }
-  return reinterpret_cast<void*>(
-      neap::count_mapped_bytes(::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset), 0, size));
+  // A fixed mapping replaces memory that has another owner.
+  return neap::record_mapping(
+      reinterpret_cast<void*>(::syscall(SYS_mmap, address, size, protection, flags, descriptor, offset)),
+      (flags & MAP_FIXED) == 0 ? size : 0, (flags & MAP_FIXED) == 0 && neap::allocation_policy.uses_static_heap);
 }
 
 void* mmap64(void* address, size_t size, int protection, int flags, int descriptor, off64_t offset) noexcept {
@@ -74,7 +91,11 @@ void* mmap64(void* address, size_t size, int protection, int flags, int descript
 }
 
 int munmap(void* address, size_t size) noexcept {
-  return neap::is_static_mapping(address) ? 0 : neap::count_mapped_bytes(::syscall(SYS_munmap, address, size), size, 0);
+  if (neap::is_static_mapping(address)) {
+    return 0;
+  }
+  neap::record_unmapping(address, size);
+  return ::syscall(SYS_munmap, address, size);
 }
 
 int mprotect(void* address, size_t size, int protection) noexcept {
@@ -104,8 +125,12 @@ void* mremap(void* address, size_t old_size, size_t new_size, int flags, ...) no
     va_start(arguments, flags);
     void* new_address = (flags & MREMAP_FIXED) != 0 ? va_arg(arguments, void*) : nullptr;
     va_end(arguments);
-    return reinterpret_cast<void*>(neap::count_mapped_bytes(
-        ::syscall(SYS_mremap, address, old_size, new_size, flags, new_address), old_size, new_size));
+    const bool ends_with_call = neap::record_unmapping(address, old_size);
+    void* result = reinterpret_cast<void*>(::syscall(SYS_mremap, address, old_size, new_size, flags, new_address));
+    if (result == MAP_FAILED) {
+      neap::record_mapping(address, old_size, ends_with_call);
+    }
+    return neap::record_mapping(result, new_size, ends_with_call);
   }
   if (new_size <= old_size && (flags & MREMAP_FIXED) == 0) {
     return address;

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 #include <link.h>
+#include <sys/mman.h>
 #include <x86gprintrin.h>
 
 #include "worker/module_loader.h"
@@ -86,6 +87,7 @@ void ModuleState::load_and_track_module() {
   has_thread_local_block_ = !variables.thread_local_block.empty();
   memory_.add_compared_region(variables.thread_local_block);
   baseline_streams_ = {};
+  baseline_library_state_ = library_state;
   memory_.set_baseline();
   isolated_module_ = *module_;
   isolated_module_.run_microthread = [](uint32_t microthread, const abi::Invocation* invocation) {
@@ -103,7 +105,7 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
   }
   select_loop_runner();
   errno = 0;
-  library_state = {};
+  library_state = baseline_library_state_;
   std::exception_ptr escaped_exception;
   {
     const ModuleCodeScope module_code(true);
@@ -119,6 +121,11 @@ void ModuleState::run_call(uint32_t microthread, const abi::Invocation& invocati
       destructor.function(destructor.object);
     }
     baseline_streams_.restore_settings();
+    while (!call.mapping_begins.empty()) {
+      const auto [end, begin] = *call.mapping_begins.begin();
+      remove_mapping({begin, end});
+      ::munmap(begin, end - begin);
+    }
   }
   memory_.undo_changes();
   call_ = nullptr;
@@ -237,6 +244,32 @@ void ModuleState::end_initializer() {
   if (tick_count >= kMinReportedInitializerTicks) {
     discarded_initializer_ticks_ += tick_count;
   }
+}
+
+void ModuleState::add_mapping(std::span<std::byte> pages) {
+  const ModuleCodeScope host_code(false);
+  const std::scoped_lock lock(mutex_);
+  call_->mapping_begins[std::to_address(pages.end())] = pages.data();
+}
+
+bool ModuleState::remove_mapping(std::span<std::byte> pages) {
+  const ModuleCodeScope host_code(false);
+  const std::scoped_lock lock(mutex_);
+  auto& begins = call_->mapping_begins;
+  std::byte* const removed_end = std::to_address(pages.end());
+  bool has_overlap = false;
+  for (auto entry = begins.upper_bound(pages.data()); entry != begins.end() && entry->second < removed_end;) {
+    const auto [end, begin] = *entry;
+    entry = begins.erase(entry);
+    has_overlap = true;
+    if (begin < pages.data()) {
+      begins[pages.data()] = begin;
+    }
+    if (removed_end < end) {
+      begins[end] = removed_end;
+    }
+  }
+  return has_overlap;
 }
 
 void ModuleState::add_destructor(const Destructor& destructor) {

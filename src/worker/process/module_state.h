@@ -15,6 +15,7 @@
 
 #include <ctime>
 #include <exception>
+#include <map>
 #include <string>
 
 #include "worker/process/static_heap.h"
@@ -58,14 +59,20 @@ class ModuleState {
 
   // For the replacements of the C++ runtime's functions, while RunningCall::is_in_module is set.
   bool is_module_variable(void* address) const;
+  bool is_loading_module() const { return module_ == nullptr; }
   StaticHeap& get_static_heap() { return static_heap_; }
   void begin_initializer();
   void end_initializer();
   void add_destructor(const Destructor& destructor);
+  /// `pages` will be unmapped when the call ends.
+  void add_mapping(std::span<std::byte> pages);
+  /// Undoes add_mapping() for `pages`, and returns whether it had included any of them.
+  bool remove_mapping(std::span<std::byte> pages);
 
  private:
   struct Call {
     std::vector<Destructor> destructors;
+    std::map<std::byte*, std::byte*> mapping_begins;  ///< By the mappings' ends.
     uint32_t initializer_depth = 0;
     uint64_t initializer_begin_ticks = 0;
     const abi::Invocation* invocation = nullptr;  ///< Set while `exit_point` is valid.
@@ -92,6 +99,7 @@ class ModuleState {
   TrackedMemory memory_;
   StaticHeap static_heap_;
   StreamState baseline_streams_;
+  LibraryState baseline_library_state_;
   const abi::Module* module_ = nullptr;
   abi::Module isolated_module_;
   Call* call_ = nullptr;

@@ -96,8 +96,9 @@ uint64_t release_arena(const CaseTask& /*task*/) {
   return hide_pointer(bytes)[kArenaBytes - 1] == 0 ? 1 : 0;
 }
 
+constexpr size_t kTableBytes = size_t{4} << 20U;
+
 uint8_t* map_table() {
-  constexpr size_t kTableBytes = size_t{4} << 20U;
   void* table = ::mmap(nullptr, kTableBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   return hide_pointer(static_cast<uint8_t*>(std::memset(table, 1, kTableBytes)));
 }
@@ -107,6 +108,26 @@ uint64_t change_mapped_static_local(const CaseTask& task) {
   std::fprintf(stderr, "table at %p\n", static_cast<void*>(kTable));
   task.suspend_if_enabled();
   return kTable[0]++;
+}
+
+uint64_t use_scratch_mappings_in_initializer(const CaseTask& /*task*/) {
+  static const bool kIsReserved = [] {
+    for (int index = 0; index < 200; ++index) {
+      ::munmap(map_table(), kTableBytes);
+    }
+    void* reserved = ::mmap(nullptr, size_t{1} << 37U, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    return reserved != MAP_FAILED && ::munmap(static_cast<char*>(reserved) + kTableBytes, kTableBytes) == 0;
+  }();
+  return kIsReserved ? 1 : 0;
+}
+
+const std::time_t kStartTime = 1'800'000'000;
+const std::tm& kStartDate = *std::gmtime(&kStartTime);
+
+uint64_t read_global_date(const CaseTask& /*task*/) {
+  const bool is_initial = kStartDate.tm_year == 127;
+  const std::time_t epoch = 0;
+  return is_initial && std::gmtime(&epoch)->tm_year == 70 ? 1 : 0;
 }
 
 uint64_t leak_mapping(const CaseTask& /*task*/) { return *map_table(); }
@@ -160,6 +181,8 @@ const CaseTable kCases = {
     {"mapped_static_local", change_mapped_static_local},
     {"leaked_mapping", leak_mapping},
     {"dates", convert_dates},
+    {"global_date", read_global_date},
+    {"scratch_mappings", use_scratch_mappings_in_initializer},
     {"perror", print_error},
     {"stream_settings", change_stream_settings},
     {"dead_facet", leave_dead_facet},
