@@ -23,7 +23,8 @@ site to know the microthread's run time.
 **What failed.** With samples only 100 ms apart, equal sites of an overloaded host were suspended within two seconds: most of their task
 time was preemption too, which an auditor's single run seldom shows. Samples after an outlier are now a second of task time apart. In fault
 seed 287, a site with tasks of 40 s kept a run: it counted as part of a spanning stencil although its run had no other site, and six samples
-took minutes. Three long ones now suffice.
+took minutes. Three long ones now suffice, and one after a suspension. Its auditor also miscomputed, so a disputed sample now reports its
+run time too.
 
 **Result.** The tester's check took 14 and 15 s with the throttled site and 9 s without.
 

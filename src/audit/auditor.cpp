@@ -272,6 +272,9 @@ void Auditor::compare_result(const Audit& audit, uint64_t digest, TaskResult& re
   } else if (compute_digest(request.task.inputs) == request.input_digest) {
     ++context_.counters.audited_task_count;
     ++context_.counters.audit_mismatch_count;
+    if (request.is_speed_sample) {
+      compare_run_times(audit, result);  // Otherwise a miscomputing auditor would hide a slow origin.
+    }
     arbiter_.open_dispute(request, digest, [this, audit] { send_reply(audit, /*is_compared=*/true); });
   } else {
     context_.platform.logger.warn("an audit of program {} is void: this site has other inputs than the origin",

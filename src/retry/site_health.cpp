@@ -96,6 +96,8 @@ void SiteHealth::suspend_site(const std::string& reason, bool is_for_slowness) {
     resume_site();
     // Until tasks have succeeded for this long, one more wasted run suspends the site again.
     wasted_time_ = kMinWastedTime;
+    slowness_score_ =
+        is_for_slowness_ ? kMaxSlownessScore : 0;  // So does a slow speed sample, unless a fast one precedes it.
     update_view();
   });
   update_view();
