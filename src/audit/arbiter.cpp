@@ -14,6 +14,7 @@ constexpr std::array kPerturbations{Perturbation::kNone, Perturbation::kLargeNum
 constexpr uint64_t kMinRunCount = kPerturbations.size();
 constexpr uint64_t kMaxRunCount = 9;
 constexpr uint64_t kRepetitionTimeNs = 10'000'000'000;
+constexpr Duration kPollInterval = std::chrono::seconds(10);
 
 uint8_t count_runs(const RepeatableTask& task) {
   return static_cast<uint8_t>(std::clamp(kRepetitionTimeNs / (task.run_time_ns + 1), kMinRunCount, kMaxRunCount));
@@ -31,16 +32,19 @@ void Arbiter::open_dispute(const AuditRequest& request, uint64_t local_digest, C
   dispute_ = Dispute{context_.platform.loop.generate_random(), request, std::move(digests)};
   const Duration verdict_timeout = 3 * compute_reply_timeout(dispute_->request.task);
   // The verdict must not overtake this report.
-  context_.send_request(catalog::ReportAudit{.program = dispute_->request.attempt.program,
-                                             .attempt_number = dispute_->request.attempt.number,
-                                             .dispute_id = dispute_->id,
-                                             .verdict_timeout_ns = verdict_timeout.count()},
-                        [this, on_reported = std::move(on_reported)](const catalog::Reply& /*reply*/) mutable {
-                          on_reported();
-                          const SiteId origin = dispute_->request.origin;
-                          request_repetitions({context_.membership.get_local_process().site, origin,
-                                               context_.sender.find_working_peer(origin)});
-                        });
+  context_.send_request(
+      catalog::ReportAudit{.program = dispute_->request.attempt.program,
+                           .attempt_number = dispute_->request.attempt.number,
+                           .dispute_id = dispute_->id,
+                           .verdict_timeout_ns = verdict_timeout.count(),
+                           .arbiter_site = context_.membership.get_local_process().site,
+                           .arbiter_incarnation = context_.membership.get_local_process().incarnation},
+      [this, on_reported = std::move(on_reported)](const catalog::Reply& /*reply*/) mutable {
+        on_reported();
+        const SiteId origin = dispute_->request.origin;
+        request_repetitions(
+            {context_.membership.get_local_process().site, origin, context_.sender.find_working_peer(origin)});
+      });
   context_.platform.reach_fault_point("audit.disputed");
 }
 
@@ -48,17 +52,28 @@ void Arbiter::request_repetitions(std::set<SiteId> sites) {
   Dispute& dispute = *dispute_;
   sites.erase(kNoSite);
   dispute.requested_sites.insert(sites.begin(), sites.end());
-  dispute.awaited_sites = std::move(sites);
-  for (const SiteId site : dispute.awaited_sites) {
+  dispute.awaited_sites.clear();
+  for (const SiteId site : sites) {
+    const SiteInfo* info = context_.membership.get_view().find_site(site);
+    dispute.awaited_sites[site] = info != nullptr ? info->process : ProcessId();
     context_.sender.send_message(site, RepeatRequest{dispute.id, dispute.request.task});
   }
   timeout_timer_.start(compute_reply_timeout(dispute.request.task), [this] { end_round(); });
+  poll_timer_.start(kPollInterval, [this] { poll_awaited_sites(); });
+}
+
+void Arbiter::poll_awaited_sites() {
+  std::erase_if(dispute_->awaited_sites, [&view = context_.membership.get_view()](const auto& entry) {
+    return !view.has_process(entry.second) || !view.is_site_live(entry.first);
+  });
+  dispute_->awaited_sites.empty() ? end_round() : poll_timer_.start(kPollInterval, [this] { poll_awaited_sites(); });
 }
 
 void Arbiter::end_round() {
   std::set<SiteId> further_sites;
   std::set<SiteId>& requested_sites = dispute_->requested_sites;
-  while (requested_sites.size() < kMaxDisputeSiteCount && may_have_two_faulty_sites(dispute_->digests)) {
+  while (requested_sites.size() < kMaxDisputeSiteCount &&
+         (dispute_->digests.size() + further_sites.size() < 3 || may_have_two_faulty_sites(dispute_->digests))) {
     const SiteId site = context_.sender.find_next_working_site(dispute_->id, requested_sites);
     if (site == kNoSite) {
       further_sites.clear();
@@ -126,6 +141,7 @@ std::string Arbiter::describe_verdict(const Verdict& verdict) const {
 
 void Arbiter::close_dispute() {
   timeout_timer_.cancel();
+  poll_timer_.cancel();
   const AuditRequest& request = dispute_->request;
   const Verdict verdict = judge_results(dispute_->digests, request.result_digest);
   const std::string description = describe_verdict(verdict);

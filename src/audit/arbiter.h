@@ -3,7 +3,7 @@
 //  1. The auditor reports the dispute to the program's coordinator, which then publishes no output.
 //  2. The auditor, the origin and a third site each run the task several times, in new processes on different garbage.
 //     A module that depends on addresses or uninitialized memory then disagrees with itself on healthy sites.
-//     If two of the three may be faulty, two more sites follow.
+//     If two of the three may be faulty, two more sites follow. So does one if the third has no result.
 //  3. The verdict (verdict.h) goes to the coordinator, and that of a faulty site to the view.
 #pragma once
 
@@ -41,11 +41,13 @@ class Arbiter {
     AuditRequest request;
     DigestsBySite digests;
     std::set<SiteId> requested_sites;
-    std::set<SiteId> awaited_sites;
+    std::map<SiteId, ProcessId> awaited_sites;
     std::set<SiteId> failed_sites;  ///< Those on which a run has failed.
   };
 
   void request_repetitions(std::set<SiteId> sites);
+  /// Stops waiting for the sites that have crashed, restarted or left.
+  void poll_awaited_sites();
   void end_round();
   void close_dispute();
   std::string describe_verdict(const Verdict& verdict) const;
@@ -54,6 +56,7 @@ class Arbiter {
   VerdictHandler on_verdict_;
   std::optional<Dispute> dispute_;
   Timer timeout_timer_{context_.platform.loop};
+  Timer poll_timer_{context_.platform.loop};
 };
 
 }  // namespace neap

@@ -143,6 +143,8 @@ struct ReportAudit {  // -> Done
   std::string description;
   int64_t verdict_timeout_ns = 0;  ///< For kDisputed: the result counts as wrong if no verdict follows in this time.
   uint64_t origin = 0;             ///< For a verdict: the SiteId of the site whose result the program has used.
+  uint64_t arbiter_site = 0;       ///< For kDisputed: the ProcessId from which the verdict will come.
+  uint64_t arbiter_incarnation = 0;
 };
 
 /// The reply is not confirmed by a backup, so that it is available during an outage.

@@ -76,6 +76,7 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<std::set<SiteId>> blamed_sites;  ///< The program avoids them, since an audit found them wrong.
     AppendedField<std::set<SiteId>> output_sites;  ///< Those that computed the output, unless it is verified.
     AppendedField<uint32_t> undecided_count;       ///< Of the verdicts that could not tell which site was wrong.
+    AppendedField<std::map<uint64_t, ProcessId>> arbiters;  ///< By dispute id. It may also have ended disputes.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -167,6 +168,9 @@ class ProgramCoordinator final : private CheckpointHost {
 
   // program_integrity.cpp
   void schedule_dispute_timeout();
+  bool has_absent_arbiter() const;
+  /// A dispute's own timeout is a large multiple of its task's run time. This one applies while its arbiter is absent.
+  void schedule_arbiter_timeout();
   bool has_pending_failure() const { return record_.pending_outcome && !record_.pending_outcome->empty(); }
   /// Returns whether the pending outcome waits for an audit or its verdict.
   bool awaits_audits() const;
@@ -211,6 +215,7 @@ class ProgramCoordinator final : private CheckpointHost {
   /// Expires with the coordinator or the attempt, which voids a view synchronization that is under way.
   std::shared_ptr<bool> confirmation_token_;
   Timer dispute_timer_{context_.platform.loop};
+  Timer arbiter_timer_{context_.platform.loop};
   std::optional<TimePoint> site_wait_end_time_;
   Timer site_wait_timer_{context_.platform.loop};
   std::set<ShardId> audited_shards_;  ///< Those that have reported HaltState::kAudited.

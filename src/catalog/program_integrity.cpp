@@ -12,6 +12,7 @@ using catalog::AuditFinding;
 using catalog::ProgramPhase;
 
 constexpr uint32_t kMaxUndecidedCount = 3;
+constexpr Duration kArbiterTimeout = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -48,6 +49,9 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   } else {
     if (report.finding == AuditFinding::kDisputed) {
       record_.dispute_timeouts_ns->emplace(report.dispute_id, report.verdict_timeout_ns);
+      record_.arbiters->emplace(report.dispute_id, ProcessId{report.arbiter_site, report.arbiter_incarnation});
+      std::erase_if(*record_.arbiters,
+                    [this](const auto& entry) { return !record_.dispute_timeouts_ns->contains(entry.first); });
     } else {
       record_.dispute_timeouts_ns->erase(report.dispute_id);
     }
@@ -59,7 +63,29 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   }
 }
 
+bool ProgramCoordinator::has_absent_arbiter() const {
+  const View& view = context_.membership.get_view();
+  return std::ranges::any_of(*record_.arbiters, [&](const auto& entry) {
+    const auto& [dispute_id, arbiter] = entry;
+    return record_.dispute_timeouts_ns->contains(dispute_id) && arbiter.site != kNoSite &&
+           !(view.has_process(arbiter) && view.is_site_live(arbiter.site));
+  });
+}
+
+void ProgramCoordinator::schedule_arbiter_timeout() {
+  if (!has_absent_arbiter()) {
+    arbiter_timer_.cancel();
+  } else if (!arbiter_timer_.is_pending()) {
+    arbiter_timer_.start(kArbiterTimeout, [this] {
+      if (has_absent_arbiter()) {
+        discard_results("an audit found a mismatch, and the auditing site crashed or left before its verdict");
+      }
+    });
+  }
+}
+
 void ProgramCoordinator::schedule_dispute_timeout() {
+  schedule_arbiter_timeout();
   if (record_.dispute_timeouts_ns->empty()) {
     dispute_timer_.cancel();
   } else {
@@ -168,6 +194,7 @@ void ProgramCoordinator::correct_site_filter(ShardId shard, const AttemptReport&
 }
 
 void ProgramCoordinator::check_task_sites() {
+  schedule_arbiter_timeout();
   if (record_.participants.empty() || record_.stop) {
     return;
   }

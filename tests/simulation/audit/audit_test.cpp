@@ -138,6 +138,25 @@ TEST(Audit, DisputeWithoutAVerdictWithholdsTheOutputAndRecomputes) {
   EXPECT_EQ(fixture.cluster.get_simulator().get_fault_point_count("audit.judged"), 0);
 }
 
+TEST(Audit, DisputeEndsSoonAfterTheCrashOrLeaveOfAnySite) {
+  const Submission ring = AuditFixture::make_ring(2);
+  const std::string expected_output = AuditFixture::compute_expected_output(ring);
+  for (size_t variant = 0; variant < 10; ++variant) {
+    AuditFixture fixture(5, SiteLimits().audit_fraction, 1, 1s);
+    Simulator& simulator = fixture.cluster.get_simulator();
+    fixture.select_error = [count = 0](size_t /*index*/, const Task& /*task*/) mutable { return ++count == 1; };
+    const ProgramUid program = fixture.client.submit_program({ring.module_path, ring.arguments});
+    fixture.wait_for_fault_point("audit.disputed");
+    simulator.run_for(1s);
+    variant % 2 == 0 ? fixture.cluster.kill_site(variant / 2) : fixture.cluster.stop_site(variant / 2);
+    const TimePoint start_time = simulator.get_time();
+    ASSERT_TRUE(simulator.run_until([&] { return simulator.get_fault_point_count("attempt.restarted") > 0; }, 1h));
+    EXPECT_LT((simulator.get_time() - start_time) / 1s, 30) << variant;
+    fixture.client.wait_for_program(program, 1h);
+    EXPECT_EQ(fixture.wait_for_output(program), expected_output) << variant;
+  }
+}
+
 TEST(Audit, FaultySiteIsQuarantinedUntilItIsReadmitted) {
   AuditFixture fixture(4);
   SimulatedCluster& cluster = fixture.cluster;
