@@ -7,6 +7,6 @@ audits were required. At caf1e16 with later fixes, 1 of 120 seeds had 352, and t
 the site passed each ready frame on at once. It thus had none, and only a shard with ready frames paused producers. A frame that it
 passed to a paused shard also waited for the end of the pause.
 
-**Fix.** A shard that may not run frames pauses producers too, and a paused shard runs one task when a keyed frame arrives.
+**Fix.** A shard that may not run frames pauses producers too, and a shard is not paused while it has such a frame.
 
-**Test.** `Limits.ProducerIsPausedWhileTheSiteOfItsConsumersIsSuspended` fails with neither part, and with only the first.
+**Test.** `Limits.ProducerIsPausedWhileTheSiteOfItsConsumersIsSuspended` fails if either part is missing.

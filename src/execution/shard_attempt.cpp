@@ -152,11 +152,6 @@ void ShardAttempt::handle_envelope(ShardId sender, AttemptEnvelope envelope) {
   }
   recorder_.record_envelope(sender, envelope);
   link_.count_received(envelope);
-  if (const auto* frames = std::get_if<std::vector<ReadyFrame>>(&envelope.message);
-      frames != nullptr &&
-      std::ranges::any_of(*frames, [](const ReadyFrame& frame) { return frame.header.kind == FrameKind::kKeyed; })) {
-    link_.get_backlog_throttle().exempt_next_task();
-  }
   execution_->graph.handle_message(sender, std::move(envelope.message));
   execution_->schedule_report();
 }

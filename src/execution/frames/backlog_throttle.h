@@ -6,6 +6,7 @@
 
 #include "base/shard_id.h"
 #include "platform/event_loop.h"
+#include "program/frame.h"
 
 namespace neap {
 
@@ -18,10 +19,7 @@ class BacklogThrottle {
  public:
   explicit BacklogThrottle(const EventLoop& loop) : loop_(loop) {}
 
-  void record_run_time(Duration run_time) {
-    mean_run_time_ = (7 * mean_run_time_ + run_time) / 8;
-    is_next_task_exempt_ = false;
-  }
+  void record_run_time(Duration run_time) { mean_run_time_ = (7 * mean_run_time_ + run_time) / 8; }
 
   /// Returns the pause to send to `producer`, unless the last one covers at least half of it.
   std::optional<Duration> plan_pause(ShardId producer, int64_t excess_frame_count) {
@@ -40,13 +38,18 @@ class BacklogThrottle {
   void end_exemption() { exemption_end_time_ = TimePoint::min(); }
 
   /// Call it when a keyed frame arrives without its anchor, since the backlog on that anchor may wait for it.
-  void exempt_next_task() { is_next_task_exempt_ = true; }
+  void exempt_frame(const FrameId& frame) { exempt_frame_ = frame; }
+  void record_frame_removal(const FrameId& frame) {
+    if (exempt_frame_ == frame) {
+      exempt_frame_.reset();
+    }
+  }
 
   void start_pause(Duration pause) { pause_end_time_ = std::max(pause_end_time_, loop_.get_time() + pause); }
 
   bool is_paused() const {
     return pause_end_time_ != TimePoint::min() && loop_.get_time() < pause_end_time_ &&
-           loop_.get_time() >= exemption_end_time_ && !is_next_task_exempt_;
+           loop_.get_time() >= exemption_end_time_ && !exempt_frame_;
   }
 
  private:
@@ -56,7 +59,7 @@ class BacklogThrottle {
 
   const EventLoop& loop_;
   Duration mean_run_time_{};
-  bool is_next_task_exempt_ = false;
+  std::optional<FrameId> exempt_frame_;  ///< The shard is not paused while it has this frame.
   std::map<ShardId, TimePoint> producer_pause_end_times_;
   TimePoint exemption_end_time_ = TimePoint::min();
   TimePoint pause_end_time_ = TimePoint::min();

@@ -94,6 +94,9 @@ void FrameGraph::handle_message(ShardId sender, AttemptMessage message) {
                  },
                  [&](std::vector<ReadyFrame>& frames) {
                    for (ReadyFrame& frame : frames) {
+                     if (frame.header.kind == FrameKind::kKeyed) {
+                       link_.get_backlog_throttle().exempt_frame(frame.header.id);
+                     }
                      add_frame(std::move(frame.header), std::move(frame.slots));
                    }
                  }},
@@ -144,6 +147,7 @@ Frame* FrameGraph::insert_frame(FrameHeader header) {
 }
 
 void FrameGraph::erase_frame(Frame& frame) {
+  link_.get_backlog_throttle().record_frame_removal(frame.header.id);
   if (frame.header.kind == FrameKind::kKeyed) {
     anchors_.remove_live_frame(frame.header.anchor);
     reclaimer_.add_candidate(frame.header.anchor);

@@ -159,7 +159,7 @@ TEST(Limits, AProducerThatTradesSitesWithItsConsumersIsStillPaused) {
 }
 
 TEST(Limits, ProducerIsPausedWhileTheSiteOfItsConsumersIsSuspended) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
     std::optional<size_t> broken_index;
     DataflowFixture fixture({.seed = seed,
                              .host = {.limits = {.max_backlog_frame_count = 100}},
