@@ -1,4 +1,5 @@
 // The program of `neap bench hot-items` on one-worker sites with office links. An update takes 10 ms.
+#include <gtest/gtest-spi.h>
 #include <neap/value.h>
 
 #include "dataflow_fixture.h"
@@ -142,6 +143,13 @@ TEST(HotItems, UpdatesAndCommutativeWritesFillTheLinkOfTheOwner) {
     const double large_updates_per_s = run_workload({variant, 120, 32, 2}).updates_per_s;
     EXPECT_GT(large_updates_per_s, small_updates_per_s);
   }
+}
+
+// An expected failure: journal/bug-known-n26-hot-writes-slow-down.md. Both pools make the same number of updates.
+TEST(HotItemsKnownBug, CommutativeWritesAreNoSlowerWith300WritersThanWith75) {
+  const double small_updates_per_s = run_workload({HotVariant::kWrite, 75, 32, 2, true}).updates_per_s;
+  const double large_updates_per_s = run_workload({HotVariant::kWrite, 300, 8, 2, true}).updates_per_s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(large_updates_per_s, small_updates_per_s), "large_updates_per_s");
 }
 
 // Prints the tables of journal/hot-item-rounds.md. It runs only with --gtest_also_run_disabled_tests.
