@@ -6,7 +6,7 @@
 |---|---|
 | The slowest leaver of each night had a runnable worker for 1.6 to 5 s, although workers "stop at once" | Not reproduced, and nothing was changed. The first step of a leave closes all programs, audits and served runs, which sends SIGKILL to their workers. |
 | 146 of 476 leaves on 1,000 sites, and 10 of 200 on 420, were late | A missed speed target, of 3 s plus 1.5 times the transfer time. The longest of the 200 took 32 s, and no data was lost. No promise bounds a leave's time. |
-| A leave ends after 30 s at a suspend, or 5 minutes at a shutdown | The machine must stop at some time. The cluster then handles a crash. |
+| A leave ends after 30 s at a suspend, or 5 minutes at a shutdown | The machine must stop at some time. The cluster then handles a crash. [A drain to a few servers](bug-drain-to-few-servers-is-late.md) can exceed 5 minutes, which is open. |
 
 **Measurement.** With 0.5.0, a worker in an endless task had stopped at the first poll, 0.05 s after SIGTERM, in four runs. In one of them the
 leave took 8 s, because the voters were silent.
