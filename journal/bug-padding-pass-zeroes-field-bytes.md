@@ -12,7 +12,8 @@ lack the array's size.
 65,536 array elements took 45 s to compile, and without it 2 s, so the function is not optimized. An aggregate of over 16 KiB is split into
 its fields, with the mask that Clang builds already use.
 
-**Cost.** One call for each padded element. Modules must be rebuilt, since the faulty code is in them.
+**Cost.** One call for each padded element. A class that cannot be split, with a million padded elements, compiles in 25 s and 3.2 GB instead of 0.6 s.
+Modules must be rebuilt, since the faulty code is in them.
 
 **Tests.** `SdkPadding.KeepsTheFieldsOfALongArrayBeforeFurtherPadding`, and test_random_padding.py, which lists the fields of random types by
 itself. With the old header, 80 of its 180 types fail under g++. With the fix, none of 2,400 further types did.

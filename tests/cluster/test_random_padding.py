@@ -1,10 +1,12 @@
 """The SDK's zeroing of padding, on random types whose fields the test lists by itself."""
 
 import random
+import subprocess
 
 import pytest
 
 from commands import SOURCE_DIRECTORY, run_command
+from known_bugs import mark_known_bug, verify_promise
 
 TYPE_COUNT = 60
 SCALAR_SIZES = {"bool": 1, "short": 2, "float": 4, "double": 8}
@@ -61,3 +63,17 @@ def test_exactly_the_padding_of_random_types_is_zeroed(tmp_path, compiler, seed)
     source.write_text(generate_program(random.Random(seed)))
     run_command(compiler, "-std=c++20", "-O2", f"-I{SOURCE_DIRECTORY}/include", source, "-o", program)
     assert run_command(program).stdout.splitlines() == [b"equal"] * TYPE_COUNT
+
+
+@mark_known_bug("element-type-stops-compiling")
+def test_field_with_an_unconstrained_constructor_compiles():
+    source = """
+        #include <neap/detail/padding.h>
+        struct Doubled { Doubled() = default; constexpr Doubled(auto&& number) : value(number * 2) {} double value; };
+        struct Element { bool is_set; Doubled field; };
+        void clear_element(Element& element) { neap::internal::clear_padding(std::span(&element, 1)); }
+    """
+    command = ["g++", "-std=c++20", "-fsyntax-only", f"-I{SOURCE_DIRECTORY}/include", "-xc++", "-"]
+    result = subprocess.run(command, input=source, text=True, capture_output=True)
+    verify_promise("Doubled::Doubled" not in result.stderr, "the SDK instantiates the constructor with a probe")
+    assert result.returncode == 0

@@ -130,7 +130,11 @@ consteval FieldList inspect_later_fields(std::index_sequence<kBefore...> /*befor
   constexpr bool kHasAlternatives = requires {
     T{AnyFieldAt<kBefore>()..., FieldWithAlternatives(), AnyFieldAt<kAfter>()...};
   };
-  FieldList fields{sizeof...(kBefore) + 1};
+  // A field with a constructor template can refuse an AnyField, and so be missing from the count.
+  constexpr bool kHasFurtherField = requires {
+    T{AnyFieldAt<kBefore>()..., detail::AnyField(), AnyFieldAt<kAfter>()..., {}};
+  };
+  FieldList fields{kHasFurtherField ? 0 : sizeof...(kBefore) + 1};
   if constexpr (sizeof...(kAfter) > 0) {
     fields = inspect_later_fields<T>(std::make_index_sequence<sizeof...(kBefore) + 1>(),
                                      std::make_index_sequence<sizeof...(kAfter) - 1>());

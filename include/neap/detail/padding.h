@@ -48,6 +48,16 @@ consteval bool may_have_padding() {
 /// The code of clear_gaps() grows with the size of its type, so a larger one is split into its fields if possible.
 inline constexpr size_t kMaxUnrolledBytes = 16 << 10;
 
+/// A bit-field has no address, and binds to no mutable reference.
+template <class T>
+consteval bool is_split_into_fields() {
+  if constexpr (constexpr size_t kCount = inspect_fields<T>().count; sizeof(T) > kMaxUnrolledBytes && kCount > 0) {
+    const auto bind_fields = [](auto&... /*fields*/) {};
+    return decltype(detail::apply_to_counted_fields<kCount, true>(std::declval<T&>(), bind_fields))::value;
+  }
+  return false;
+}
+
 /// Outside a union, GCC 12 clears an array of over 64 bytes in a loop, and then zeroes fields instead of the later
 /// padding. Optimizing the unrolled stores would take minutes for a large T.
 template <class T>
@@ -112,7 +122,7 @@ class FieldMask {
   template <class Field>
   void add_class(const Field& field, [[maybe_unused]] size_t offset) {
 #if __has_builtin(__builtin_clear_padding)
-    if constexpr (sizeof(Field) > kMaxUnrolledBytes && inspect_fields<Field>().count > 0) {
+    if constexpr (is_split_into_fields<Field>()) {
       detail::apply_to_counted_fields<inspect_fields<Field>().count>(
           field, [this](const auto&... fields) { (add_field(fields), ...); });
     } else {

@@ -25,14 +25,19 @@ consteval size_t count_fields() {
   }
 }
 
-#define NEAP_APPLY_FIELDS(count, ...)   \
-  if constexpr (kFieldCount == count) { \
-    auto& [__VA_ARGS__] = value;        \
-    return function(__VA_ARGS__);       \
+#define NEAP_APPLY_FIELDS(count, ...)                                     \
+  if constexpr (kFieldCount == count) {                                   \
+    [[maybe_unused]] auto& [__VA_ARGS__] = value;                         \
+    if constexpr (kIsProbe) {                                             \
+      return std::bool_constant<(requires { function(__VA_ARGS__); })>(); \
+    } else {                                                              \
+      return function(__VA_ARGS__);                                       \
+    }                                                                     \
   }
 
-/// Returns `function(fields of value...)`, for a T that has `kFieldCount` fields.
-template <size_t kFieldCount, class T, class Function>
+/// Returns `function(fields of value...)`, for a T that has `kFieldCount` fields. With `kIsProbe`, returns whether that
+/// call compiles, as a std::bool_constant.
+template <size_t kFieldCount, bool kIsProbe = false, class T, class Function>
 constexpr auto apply_to_counted_fields(T& value, Function&& function) {
   static_assert(kFieldCount <= kMaxFieldCount, "a serialized struct has at most 20 fields: group some in a struct");
   if constexpr (kFieldCount == 0) {

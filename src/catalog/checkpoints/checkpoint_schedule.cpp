@@ -62,8 +62,9 @@ size_t CheckpointSchedule::count_lost_copies() const {
   const View& view = services_.get_view();
   size_t max_count = 0;
   const auto add_object = [&](const StoredObject& object) {
-    // A copy that only a larger pool permits counts as lost.
-    const size_t missing_count = checkpoint::lacks_copies(view, object) ? 1 : 0;
+    // A copy that only a larger pool permits counts as lost, and twice if two failures could lose the object.
+    const size_t weight = object.holders.size() < StoredObject::kCopyCount ? 2 : 1;
+    const size_t missing_count = checkpoint::lacks_copies(view, object) ? weight : 0;
     max_count = std::max({max_count, missing_count, object.holders.size() - object.count_live_holders(view)});
   };
   std::ranges::for_each(std::views::values(state_.inputs), add_object);

@@ -5,6 +5,15 @@
 #include "catalog/program_output.h"
 
 namespace neap {
+namespace {
+
+bool has_third_site(const View& view) {
+  return std::cmp_greater_equal(
+      std::ranges::count(std::views::values(view.sites), SiteState::kActive, &SiteInfo::state),
+      StoredObject::kCopyCount);
+}
+
+}  // namespace
 
 bool ProgramCheckpointer::is_archive_due() const {
   const View& view = services_.get_view();
@@ -17,12 +26,16 @@ bool ProgramCheckpointer::is_archive_due() const {
   if (state_.manifest && !checkpoint::lacks_copies(view, *state_.manifest) && list_due_input_shards().empty()) {
     return false;
   }
-  return std::cmp_greater_equal(
-      std::ranges::count(std::views::values(view.sites), SiteState::kActive, &SiteInfo::state),
-      StoredObject::kCopyCount);
+  return has_third_site(view);
 }
 
-bool ProgramCheckpointer::awaits_archive() const { return !state_.manifest && (round_ || is_archive_due()); }
+bool ProgramCheckpointer::awaits_archive() const {
+  if (!state_.manifest) {
+    return round_ || is_archive_due();
+  }
+  // A round omits the inputs of an unavailable shard.
+  return !is_ending_ && state_.archived_shards.size() < kCatalogShardCount && has_third_site(services_.get_view());
+}
 
 void ProgramCheckpointer::start_archive_round() {
   round_ = std::make_shared<CheckpointRound>(services_, host_.get_attempt(), ++state_.last_cut_number);

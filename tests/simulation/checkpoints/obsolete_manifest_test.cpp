@@ -38,11 +38,12 @@ TEST_P(ObsoleteManifest, IsNotAdoptedWhileTheCurrentOneMayReturn) {
 TEST_P(ObsoleteManifest, RestartsTheProgramIfTheCurrentOneNeverReturns) {
   const size_t early_holder = crash_early_holder();
   const std::vector<size_t> replicas = find_replicas(get_catalog_shard(program));
-  // The quorum can need the third holder, so it loses only its files.
+  // The quorum can need the third holder, so it loses only its manifest.
   for (const size_t index : list_object_holders(".manifest")) {
     if (std::ranges::count(replicas, index) == 0) {
       cut_power({index});
-      cluster.get_host(index).get_disk().files.clear();
+      std::erase_if(cluster.get_host(index).get_disk().files,
+                    [](const auto& file) { return file.first.ends_with(".manifest"); });
       restart_sites({index});
       run_for(2s);
     }
@@ -75,7 +76,7 @@ TEST(WaitingProgram, GetsAThirdCopyOfItsCheckpointWhenThePoolGrows) {
   fixture.submit_chains({.chain_count = 1});
   fixture.run_until_fault_point("checkpoint.committed");
   fixture.cluster.add_site();
-  fixture.run_for(60s);
+  fixture.run_for(15s);
   EXPECT_EQ(fixture.get_info().task_count, 0);
   EXPECT_THAT(fixture.list_object_holders(".manifest"), testing::Contains(2));
 }

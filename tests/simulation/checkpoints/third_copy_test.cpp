@@ -50,6 +50,31 @@ TEST_P(ThirdCopy, ProgramOutlivesAnInputOnceItIsAcknowledged) {
   expect_undisturbed_result();
 }
 
+TEST_P(ThirdCopy, SubmissionWaitsForAnInputWhoseShardIsUnavailable) {
+  program = {GetParam(), 1};
+  const std::vector<size_t> record_sites = find_replicas(get_catalog_shard(program));
+  std::string key;
+  std::vector<size_t> input_sites = record_sites;
+  while (std::ranges::find_first_of(input_sites, record_sites) != input_sites.end()) {
+    key += 'a';
+    input_sites = find_replicas(make_input_item_id(program, key).directory_shard);
+  }
+  const Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/long_chains.so",
+                              .arguments = {"1", "1000", "1", "0", "0"},
+                              .inputs = {{key, "value"}}};
+  TimePoint restart_time;
+  submit_program(client, program, read_module_file(submission.module_path), submission, [&] {
+    cut_power(input_sites);
+    run_for(4s);
+    restart_time = cluster.get_simulator().get_time() + 3s;
+    cluster.get_simulator().add_host("operator").start_process().loop.schedule_timer(3s, [&] {
+      restart_sites(input_sites);
+    });
+    return WorkDeclaration();
+  });
+  EXPECT_GT(cluster.get_simulator().get_time(), restart_time);
+}
+
 TEST_P(ThirdCopy, ResultOutlivesItsRecordOnceItIsPublished) {
   const ProgramInfo info = run_short_program(GetParam() % 2 == 0);
   lose_shard(get_catalog_shard(program));

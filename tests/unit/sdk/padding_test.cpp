@@ -85,6 +85,20 @@ struct Column {
   std::array<Cell, kCellCount> cells;
   bool is_active;
 };
+struct ColumnWithBitField {
+  unsigned level : 8;
+  std::array<Cell, 2000> cells;
+};
+struct Convertible {
+  Convertible() = default;
+  Convertible(auto number) : value(number) {}
+  char value = 0;
+};
+struct WithConstructorTemplate {
+  NoDefault field;
+  std::optional<char> flag;
+  Convertible last;
+};
 struct Point {
   float x;
   float y[2];
@@ -134,6 +148,7 @@ TEST(SdkPadding, ClearsExactlyThePadding) {
   EXPECT_EQ(count_cleared_bytes<Encapsulated>(), 7);
   EXPECT_EQ(count_cleared_bytes<Outer>(), 7 + 3 * 14);
   EXPECT_EQ(count_cleared_bytes<WithBitFields>(), __has_builtin(__builtin_clear_padding) ? 5 : 0);
+  EXPECT_EQ(count_cleared_bytes<ColumnWithBitField>(), __has_builtin(__builtin_clear_padding) ? 7 * 2001 : 0);
 }
 
 TEST(SdkPadding, ClearsTheUnusedStorageOfOptionalsAndVariants) {
@@ -157,6 +172,7 @@ TEST(SdkPadding, ClearsOptionalsBesideFieldsWithNoDefaultOrTypeName) {
   EXPECT_EQ(count_cleared_bytes<WithRequiredField>([](auto& element) { element.flag.reset(); }), 1);
   EXPECT_EQ(count_cleared_bytes<WithUnnamedType>([](auto& element) { element.flag.reset(); }), 1);
   EXPECT_EQ(count_cleared_bytes<WithRequiredArray>(), 0);
+  EXPECT_EQ(count_cleared_bytes<WithConstructorTemplate>(), 0);
 }
 
 template <size_t kCellCount>
