@@ -9,4 +9,5 @@
 **Fix.** Two other fixes remove both causes: a task holds each body once (bug-retry-sends-item-for-each-range.md), and messages
 are fragmented (bug-oversized-reply-aborts-site.md). The original case passes.
 
-**Test.** `test_dispute_about_many_ranges_of_a_large_item_stops_no_site`, and those of the two fixes.
+**Test.** `test_dispute_about_many_ranges_of_a_large_item_stops_no_site`, and those of the two fixes. Without the first fix it fails,
+since the inputs are then too large for a required audit.
