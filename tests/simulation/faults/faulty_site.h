@@ -39,8 +39,15 @@ class FaultySite {
       return 0;
     }
     site_ = site_ == kNoSite ? site : site_;
-    return site == site_ && random_.draw_chance(error_probability_) ? 1 : 0;
+    const bool is_wrong = site == site_ && random_.draw_chance(error_probability_);
+    if (is_wrong && !task.is_audit) {
+      miscomputed_programs_.insert(task.program);
+    }
+    return is_wrong ? 1 : 0;
   }
+
+  /// Returns whether a task of `program`, other than an audit, had a wrong result.
+  bool has_miscomputed(const ProgramUid& program) const { return miscomputed_programs_.contains(program); }
 
   /// Returns whether the faulty site has run a task of `program`, other than an audit, and is quarantined in `view`.
   bool is_quarantined_site_of(const ProgramUid& program, const View& view) const {
@@ -72,6 +79,7 @@ class FaultySite {
   bool has_lacked_auditor_ = false;
   SimulatedCluster* cluster_;
   std::set<std::pair<ProgramUid, SiteId>> task_sites_;
+  std::set<ProgramUid> miscomputed_programs_;
   std::optional<ProgramUid> program_;
   double error_probability_ = 0;
   SiteId site_ = kNoSite;

@@ -97,7 +97,7 @@ std::string ProgramWorkload::explain_unfinished_programs() {
 }
 
 bool ProgramWorkload::accept_refusal(const Run& run, ClientError::Code code) {
-  if (code != ClientError::Code::kLost || !run.has_unverified_output || !has_quarantined_site_(run.program.id)) {
+  if (code != ClientError::Code::kLost || !run.has_unverified_output || !may_refuse_output_(run.program.id)) {
     return false;
   }
   ++counters_["program.refused_output"];

@@ -13,12 +13,12 @@ class ProgramWorkload {
   using ProgramPredicate = std::function<bool(const ProgramUid& program)>;
 
   /// Adds the outcomes of the programs to `counters`. An output may be refused only if it is not verified and
-  /// `has_quarantined_site` is true of its program.
-  ProgramWorkload(SimulatedCluster& cluster, Counters& counters, ProgramPredicate has_quarantined_site)
+  /// `may_refuse_output` is true of its program.
+  ProgramWorkload(SimulatedCluster& cluster, Counters& counters, ProgramPredicate may_refuse_output)
       : simulator_(cluster.get_simulator()),
         client_(cluster.add_client()),
         counters_(counters),
-        has_quarantined_site_(std::move(has_quarantined_site)) {}
+        may_refuse_output_(std::move(may_refuse_output)) {}
 
   void start_program(ProgramCase program);
   bool is_idle() const { return open_count_ == 0; }
@@ -49,7 +49,7 @@ class ProgramWorkload {
   Simulator& simulator_;
   SimulatedClient& client_;
   Counters& counters_;
-  ProgramPredicate has_quarantined_site_;
+  ProgramPredicate may_refuse_output_;
   std::deque<Run> runs_;
   size_t open_count_ = 0;
 };

@@ -169,7 +169,8 @@ class Scenario {
         generator_(modules, recorder_, random_.draw_bits(), cluster_.get_site_count(), key_count_),
         programs_(cluster_, report_.counters,
                   [this](const ProgramUid& program) {
-                    return faulty_site_.is_quarantined_site_of(program, monitor_.get_newest_view());
+                    return faulty_site_.has_miscomputed(program) ||
+                           faulty_site_.is_quarantined_site_of(program, monitor_.get_newest_view());
                   }),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
     // Items move only if some sites are under memory pressure and others are not.

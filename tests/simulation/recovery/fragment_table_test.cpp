@@ -26,7 +26,8 @@ class FragmentTableTest : public testing::Test {
 
   void add_delta(ShardId origin, uint32_t offset, std::optional<FragmentPacket> packet = {}) {
     DeltaSet deltas;
-    deltas.add_delta({.mode = AccessMode::kWriteRange, .offset = offset, .data = Buffer::copy_from(std::string("x"))}, {});
+    deltas.add_delta({.mode = AccessMode::kWriteRange, .offset = offset, .data = Buffer::copy_from(std::string("x"))},
+                     {});
     table.add_fragment(origin, {{}, deltas, packet});
   }
 
@@ -39,9 +40,10 @@ class FragmentTableTest : public testing::Test {
       records[mutation.key] = mutation.value;
     }
     std::string text = "lost";
-    FragmentTable(journal, records).assemble_items([&text](const ItemId&, const FragmentValue& value, const DeltaSet& deltas) {
-      text = deltas.apply_to(value.body, value.delta_mode).as_string_view();
-    });
+    FragmentTable(journal, records)
+        .assemble_items([&text](const ItemId&, const FragmentValue& value, const DeltaSet& deltas) {
+          text = deltas.apply_to(value.body, value.delta_mode).as_string_view();
+        });
     return text;
   }
 
