@@ -226,6 +226,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [detach-fails-after-recovery](bug-detach-fails-after-recovery.md) | Fixed |
 | Later | [discarded-run-anchors-frame-on-freed-item](bug-discarded-run-anchors-frame-on-freed-item.md) | Fixed |
 | Later | [dispute-waits-for-absent-site](bug-dispute-waits-for-absent-site.md) | Fixed |
+| Later | [element-type-stops-compiling](bug-element-type-stops-compiling.md) | Open: no probe avoids the instantiation; four of six types are fixed |
 | Later | [explain-names-no-awaited-site](bug-explain-names-no-awaited-site.md) | Fixed |
 | Later | [failed-collect-withdraws-removed-forecast](bug-failed-collect-withdraws-removed-forecast.md) | Fixed |
 | Later | [first-desktop-fails-waiting-programs](bug-first-desktop-fails-waiting-programs.md) | Fixed, with a stated limit |
@@ -240,6 +241,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [inflow-leaks-in-wide-or-winding-river](bug-inflow-leaks-in-wide-or-winding-river.md) | Fixed |
 | Later | [key-change-forgets-failed-detach](bug-key-change-forgets-failed-detach.md) | Fixed |
 | Later | [key-file-of-other-user-accepted](bug-key-file-of-other-user-accepted.md) | Fixed |
+| Later | [large-bit-field-type-keeps-padding](bug-large-bit-field-type-keeps-padding.md) | Fixed |
 | Later | [large-pool-delays-program-end](bug-large-pool-delays-program-end.md) | Fixed |
 | Later | [large-result-fails-retried-task](bug-large-result-fails-retried-task.md) | Fixed |
 | Later | [large-shard-copy-delays-checkpoints](bug-large-shard-copy-delays-checkpoints.md) | Open: repairs go first on links of 16 Mbit/s or less |
@@ -276,6 +278,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [recover-dates-stale-data-too-late](bug-recover-dates-stale-data-too-late.md) | Fixed |
 | Later | [recovery-redates-events](bug-recovery-redates-events.md) | Fixed |
 | Later | [recovery-serves-refused-output](bug-recovery-serves-refused-output.md) | Fixed, with a stated limit |
+| Later | [rejoined-site-gets-third-copy-late](bug-rejoined-site-gets-third-copy-late.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |
 | Later | [required-audits-queue-on-one-site](bug-required-audits-queue-on-one-site.md) | Fixed |
 | Later | [reused-call-id-exits-site](bug-reused-call-id-exits-site.md) | Fixed |
@@ -296,6 +299,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [stale-read-causes-false-race](bug-stale-read-causes-false-race.md) | Fixed |
 | Later | [static-heap-reused-under-library](bug-static-heap-reused-under-library.md) | Fixed |
 | Later | [static-local-mapping-leaks](bug-static-local-mapping-leaks.md) | Fixed |
+| Later | [submission-acknowledged-without-input-copy](bug-submission-acknowledged-without-input-copy.md) | Fixed |
 | Later | [submission-during-recovery-never-runs](bug-submission-during-recovery-never-runs.md) | Fixed |
 | Later | [suspended-consumer-does-not-pause-producer](bug-suspended-consumer-does-not-pause-producer.md) | Fixed |
 | Later | [suspended-task-blocks-named-item](bug-suspended-task-blocks-named-item.md) | Fixed |
