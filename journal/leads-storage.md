@@ -25,3 +25,17 @@ The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real 
 | `check_absent_holders` discards a checkpoint whose holders are offline | Reading | Only after waiting as long as the recomputation takes. The output is the same |
 | "another recovery is being planned" | Reading | A refusal that changes nothing, and ends with the other survey, within 5 s |
 | Two recoveries of disjoint parts can meet | Not tested | docs/recovery.md demands one at a time |
+
+## The operator's load scripts
+
+They ran on a build with the recovery fixes above, from seed 7100, on an overloaded machine. Upgrades were from 0.5.0.
+
+| Load | Runs | Result |
+|---|---|---|
+| Recovery after lost sites | 8 | No wrong value and no unreported loss |
+| Daily cycle; full disks; upgrades under load | 4 each | No problem |
+| Opening frozen, online and damaged copies of a store | 90 s | All 135 frozen copies opened, and no start ended with a signal |
+| Procedures during a forecast | 8 | No wrong raster. 4 had no problem; the others follow |
+| Seeds 7108 and 7111 | | A contended durable counter was unfinished, and `get` (once `list` too) timed out. In repeats of 7108's procedure it advanced by about 9 tasks a second, so it is [slow](bug-known-n4-contended-items.md), not stalled |
+| Seed 7109 | | The forecast failed with its cause after four of six sites were lost, which P8 does not cover |
+| Seed 7110 | | All sites restarted within 2 s of a recovery, while a lost site was still a voter. They then had no quorum, and named `neap recover`. That matches [a known wait](bug-known-n20-n21-waits.md); it was not repeated |
