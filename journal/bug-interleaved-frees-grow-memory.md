@@ -9,6 +9,9 @@ the depth rises by one every n indexes, so at best n elements share one.
 depths of its frees, and read each bit back through that rule, so no exact encoding is bounded. Rounding up fails race-free programs, and
 rounding down hides races. Ranges with a stride would cover this one pattern; they change a stored type, and were not built.
 
+A second design, on paper only, failed too. The stride must be guessed, and 64 chains in step also fit a stride of 63 for a while. A directory
+holds only blocks of a collection, 256 for each doubling of the index, so each chain would still need a range in each block.
+
 **Workaround.** Give each chain consecutive indexes, or use single items, which keep nothing.
 
 **Status.** Open.

@@ -30,8 +30,9 @@ calls and every caveat in `docs/`. It did not read `src/replication`, Raft or th
 
 On an older commit, that script also reports `FrameHeader`, `FrameKind` and `Hello`.
 
-These fixes have no test of their own: the bound on fired keys, the stall after a merge, the retried `remove`, the
-directory sync and `SIGCHLD`.
+These fixes had no test of their own: the bound on fired keys, the stall after a merge, the retried `remove`, the
+directory sync and `SIGCHLD`. Three have one now: `AnchorLimits.TooManyRunsOfFiredKeysFailOnlyTheirProgram`,
+`Program.ValueOfRacingRangeWritesReachesNoTask` and `test_site_that_inherits_an_ignored_sigchld_learns_how_a_worker_ended`.
 
 The seeded simulation missed the first two rows because its values are small. It missed the expiry because its clock
 offsets are at most a day.

@@ -15,7 +15,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+#ifdef __SANITIZE_THREAD__  // It leaves too little address space for two files of 1 TiB.
+constexpr size_t kMaxSpillFileBytes = size_t{1} << 36U;
+#else
 constexpr size_t kMaxSpillFileBytes = size_t{1} << 40U;
+#endif
 /// For what is allocated between two samples, and for a disk transaction. It is at most half of the cap.
 constexpr uint64_t kReservedBytes = uint64_t{192} << 20U;
 /// The share of the cap that spilled pages may occupy before they are evicted, and its upper bound.

@@ -54,6 +54,7 @@ class HistoryRecorder::RecordingExecutor final : public Executor, private Execut
 
  private:
   void handle_capacity_change() override { listener_->handle_capacity_change(); }
+  bool take_back_task(TaskId task) override { return listener_->take_back_task(task); }
 
   void handle_access_request(TaskId task, const abi::Access& access) override {
     if (const auto entry = tasks_.find(task); entry != tasks_.end()) {

@@ -83,6 +83,7 @@ class TaskValueObserver::ObservingExecutor final : public ForwardingExecutor, pr
     listener_->handle_access_request(task, access);
   }
   void handle_capacity_change() override { listener_->handle_capacity_change(); }
+  bool take_back_task(TaskId task) override { return listener_->take_back_task(task); }
 
   TaskValueObserver& observer_;
   std::unique_ptr<Executor> owned_executor_;

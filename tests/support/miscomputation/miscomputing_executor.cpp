@@ -35,6 +35,7 @@ class MiscomputingExecutor final : public ForwardingExecutor, private ExecutorLi
     listener_->handle_access_request(task, access);
   }
   void handle_capacity_change() override { listener_->handle_capacity_change(); }
+  bool take_back_task(TaskId task) override { return listener_->take_back_task(task); }
 
   std::function<uint8_t(const Task&)> select_error_;
   ExecutorListener* listener_ = nullptr;

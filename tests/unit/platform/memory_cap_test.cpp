@@ -8,9 +8,6 @@ namespace neap {
 namespace {
 
 TEST(MemoryCap, ColdBuffersSpillFirstAndCauseNoPressure) {
-#ifdef __SANITIZE_THREAD__
-  GTEST_SKIP() << "two spill files of 1 TiB exceed the address space that ThreadSanitizer leaves";
-#endif
   constexpr size_t kBufferBytes = size_t{1} << 20U;
   const size_t cap_bytes = (size_t{4} << 30U) + 4 * read_resident_memory().get_total_bytes();
   RealEventLoop loop;
