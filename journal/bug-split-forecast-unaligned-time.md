@@ -7,14 +7,17 @@ forecast that saved no state at that time.
 
 **Cause.** A round had to end at the save time, which the other forecast cannot know.
 
-**Fix.** A state has the flow of the previous multiple, and the rain and boundary series since then (state format 4, output format 6).
+**Attempt** (4598a5c, undone). A state has the flow of the previous multiple, and the rain and boundary series since then (state format 4, output format 6).
 The next forecast replays those steps at negative times. A forecast that ends between two multiples keeps the steps of a longer one,
 and interpolates the depths within its last step. Of 150 rapid floods with three random splits each, the worst differs by 2.4 mm.
 
 **What failed.** The replay alone left 3 of 48 chains over 1 cm, because a forecast that ended at the split shortened its last steps.
 Dividing the last round into rounds of powers of two left 7 of 150, and a shorter last step without interpolation 1.
 
-**Cost.** A continued forecast repeats up to 300 s. Its peaks include the whole round that contains time 0, and its volumes a
-proportional share of that round. Results change slightly if the end is not at a multiple of 300 s.
+**Why it was undone.** It caused [replayed-state-changes-volume](bug-replayed-state-changes-volume.md) and
+[fractional-split-loses-rain](bug-fractional-split-loses-rain.md), which are worse. A right replay needs the whole earlier scenario in the state:
+its boundaries, storms, losses and member factors. The alternative is to store both flows, and to replay only if a checksum of those settings matches.
 
-**Test.** tests/cluster/test_flood_split.py.
+**Test.** `test_split_between_two_multiples_of_five_minutes_has_the_same_peaks` in tests/cluster/test_flood_split.py, expected to fail.
+
+**Status.** Open.

@@ -107,3 +107,12 @@ def test_collect_after_a_recovery_needs_only_the_attempt_item(start_cluster, tmp
             assert report.get("program_id") == program_id, report
         else:
             assert program_id in report["error"]
+
+
+def test_forecast_that_cannot_be_restored_withdraws_no_other(start_cluster, tmp_path):
+    cluster, output = start_cluster(2), tmp_path / "output"
+    detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, name) for name in ("river", "hills")))
+    collect_forecasts(cluster, output, "river", "hills", "--remove")
+    (output / "river" / "report.html").unlink()
+    collect_forecasts(cluster, output, "river", "hills", "--remove", expected_exit_code=1)
+    assert (output / "hills" / "summary.json").exists()

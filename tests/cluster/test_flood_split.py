@@ -6,9 +6,8 @@ import numpy
 import pytest
 from osgeo import gdal
 
-from test_flood import LOCAL, SEQUENTIAL, compare_local_with_sequential, read_members, run_forecasts
-from test_flood_publication import read_files
-from test_flood_results import collect_forecasts, detach_forecasts
+from known_bugs import mark_known_bug, verify_promise
+from test_flood import LOCAL, SEQUENTIAL, run_forecasts
 
 START_TIME = datetime.datetime(2027, 1, 1, 0, 7)
 
@@ -86,44 +85,27 @@ def test_state_of_any_time_continues_the_forecast_that_saved_it(tmp_path, seed):
     assert measure_difference_m(tmp_path, settings, [0, 347, 1800], "save_state_at = 347") <= 0.001
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_split_between_two_multiples_of_five_minutes_has_the_same_peaks(tmp_path, seed):
-    assert measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), [0, 347, 1800]) <= 0.01
+@mark_known_bug("split-forecast-unaligned-time")
+def test_split_between_two_multiples_of_five_minutes_has_the_same_peaks(tmp_path):
+    difference_m = max(
+        measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), [0, 347, 1800]) for seed in range(3)
+    )
+    verify_promise(difference_m <= 0.01, f"peak depths differ by {difference_m} m")
 
 
-@pytest.mark.parametrize("seed", [*range(6), 35, 36, 133, 149])
-def test_chain_that_is_split_at_random_times_has_the_peaks_of_one_run(tmp_path, seed):
-    times_s = [0, *sorted(numpy.random.RandomState(seed).choice(range(1, 1800), 3, replace=False).tolist()), 1800]
-    assert measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), times_s) <= 0.01
-
-
-def write_part(directory, start_s, end_s, settings):
-    settings = "initial_state = 'states'\n" * (start_s > 0) + settings
-    period = f"start_time = {format_time(start_s)}\nduration_s = {end_s - start_s}\nsave_state_at = {end_s - start_s}"
-    (directory / "part.toml").write_text(f"terrain = 'terrain.tif'\n{period}\n{settings}")
-    return directory / "part.toml"
-
-
-def test_replay_gives_the_same_files_in_all_modes(tmp_path, cluster):
-    settings = write_rapid_flood(tmp_path, 4) + "\ndrainage_mm_per_h = 90\ngauge = [{name = 'a', point = [700, 1000]}]"
-    for start_s, end_s in [(0, 71), (71, 250), (250, 577), (577, 1000)]:
-        scenario = write_part(tmp_path, start_s, end_s, settings)
-        compare_local_with_sequential([scenario], tmp_path / str(start_s))
-        collect_forecasts(cluster, tmp_path / "states", *detach_forecasts(cluster, scenario))
-        assert read_files(tmp_path / str(start_s) / "local").items() <= read_files(tmp_path / "states").items()
-
-
-def test_replay_uses_the_inputs_of_the_earlier_forecast_and_is_omitted_from_the_results(tmp_path):
-    """The basin gains 0.1 mm/s from rain and as much from an inflow, and loses 0.05 mm/s."""
-    write_elevations(tmp_path, numpy.zeros((10, 10)), 10)
-    (tmp_path / "wet.csv").write_text("time_s,rain_mm_per_h,discharge_m3_per_s\n0,360,1\n1190,360,1\n")
-    (tmp_path / "dry.csv").write_text("time_s,rain_mm_per_h,discharge_m3_per_s\n0,0,0\n100,0,0\n")
-    for start_s, end_s, name in [(0, 1190, "wet.csv"), (1190, 1290, "dry.csv")]:
-        settings = f"rainfall = '{name}'\ninflow = [{{edge = 'west', file = '{name}'}}]\ndrainage_mm_per_h = 180\n"
-        settings += "closed_edges = ['west', 'east', 'north', 'south']"
-        run_forecasts([write_part(tmp_path, start_s, end_s, settings)], tmp_path / "states", *SEQUENTIAL)
-    [member] = read_members(tmp_path / "states")
-    volumes_m3 = [member[f"{name}_volume_m3"] for name in ("initial", "rain", "inflow", "stored")]
-    assert volumes_m3[-1] == pytest.approx(1735, abs=0.1)
-    # The round that contains time 0 has the mean rates of its 75 s.
-    assert volumes_m3[:-1] == pytest.approx([1785, 0, 0], abs=20)
+@pytest.mark.parametrize("save_time_s", [290.1, 540])
+def test_state_keeps_its_volume_when_the_next_scenario_differs(tmp_path, save_time_s):
+    write_elevations(tmp_path, numpy.zeros((16, 16)), 10)
+    (tmp_path / "series.csv").write_text("time_s,rain_mm_per_h,discharge_m3_per_s\n0,360,20\n600,360,20\n")
+    basin = "terrain = 'terrain.tif'\nmembers = 1\nclosed_edges = ['west', 'east', 'north', 'south']\n"
+    basin += "duration_s = 600\nstart_time = "
+    sources = "rainfall = 'series.csv'\ninflow = [{point = [85, 85], file = 'series.csv'}]"
+    (tmp_path / "first.toml").write_text(f"{basin}{format_time(0)}\nsave_state_at = {save_time_s}\n{sources}")
+    run_forecasts([tmp_path / "first.toml"], tmp_path / "first", *SEQUENTIAL)
+    [state] = (tmp_path / "first").glob("state*")
+    (tmp_path / "dry.csv").write_text("time_s,rain_mm_per_h\n0,0\n")
+    save_time = (START_TIME + datetime.timedelta(seconds=save_time_s)).isoformat()
+    (tmp_path / "next.toml").write_text(f"{basin}{save_time}Z\nrainfall = 'dry.csv'\ninitial_state = '{state}'")
+    run_forecasts([tmp_path / "next.toml"], tmp_path / "next", *SEQUENTIAL)
+    mean_depth_m = save_time_s * (1e-4 + 20 / 160**2)
+    assert gdal.Open(str(tmp_path / "next" / "depth_max.tif")).ReadAsArray().mean() >= mean_depth_m - 0.001

@@ -31,7 +31,6 @@ struct Member {
   int index = 0;
   InitialState initial_state;
   double origin_s = 0;  ///< The time since the start of the first forecast that this one continues, at time 0.
-  double start_s = 0;   ///< The time of the initial flow, at most 0.
 };
 
 /// Member 0 is unperturbed. A member does not depend on `forecast.member_count`.

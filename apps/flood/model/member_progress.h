@@ -8,10 +8,10 @@
 
 namespace flood {
 
-/// What the steps after a time depend on, besides the inputs. Its times are relative to the time of its state.
+/// What the steps after a time depend on, besides the inputs. Its times are relative to that time.
 struct StepHistory {
-  double origin_s = 0;     ///< See Member.
-  TimeWindow last_window;  ///< It ends at the time of the flow.
+  double origin_s = 0;  ///< See Member.
+  TimeWindow last_window;
   /// For the next rounds, the largest depth kPlanLag rounds earlier, extrapolated if it was rising.
   std::array<Depth, kPlanLag> expected_depths = {};
   Depth last_depth = 0;
@@ -29,7 +29,7 @@ struct MemberProgress {
   /// After the last recorded round, except that it has the origin, the window and the floors of time 0.
   StepHistory history;
   int unrecorded_round_count = 0;
-  std::optional<StepHistory> saved_history;  ///< Of the saved flow, once that round has been recorded.
+  std::optional<StepHistory> saved_history;  ///< At the save time, once that round has been recorded.
 
   /// Returns the member at time 0.
   static MemberProgress start_attempt(const Member& member, std::vector<DepthFloor> floors,

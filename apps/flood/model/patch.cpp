@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <climits>
-#include <utility>
 
 #include "model/strip_division.h"
 
@@ -131,11 +130,6 @@ RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
     next_overwritten.assign_box(is_needed ? Box{{columns.end - get_halo_width(step_count), columns.end}, rows} : Box{});
     advance_strip(round, strip, {overwritten.box, {}, overwritten.words.data()}, next_overwritten, ring, result);
     std::swap(overwritten, next_overwritten);
-  }
-  const TimeWindow window = round.plan.window;
-  for (int step = 0; step < step_count && std::lerp(window.start_s, window.end_s, (step + 0.5) / step_count) < 0;
-       ++step) {
-    result.report.initial_volume -= std::exchange(result.step_outflows[step], 0);
   }
   // Which dry cells are skipped depends on the tiling, and the time step must not.
   if (result.report.max_depth <= kDryDepth) {

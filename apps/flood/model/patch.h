@@ -39,8 +39,8 @@ struct PatchInput {
 struct RoundReport {
   Depth max_depth = 0;  ///< At any step. Depths of at most kDryDepth are reported as 0.
   uint64_t rain_volume = 0;
-  uint64_t inflow_volume = 0;   ///< From inflow and stage boundaries.
-  uint64_t initial_volume = 0;  ///< Minus the outflow of replayed steps, modulo 2^64.
+  uint64_t inflow_volume = 0;  ///< From inflow and stage boundaries.
+  uint64_t initial_volume = 0;
   uint64_t loss_volume = 0;
   Box wet_box;  ///< Contains the cells that can change without rain, at the end of the round.
 };
@@ -89,7 +89,7 @@ struct PatchRound {
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
   /// Returns the water that the round adds to the dry old state, if it is the first.
   [[nodiscard]] std::span<const WaterRun> select_initial_water(Interval rows) const {
-    return plan.is_first ? select_runs(input.initial_water, rows) : std::span<const WaterRun>();
+    return plan.window.start_s == 0 ? select_runs(input.initial_water, rows) : std::span<const WaterRun>();
   }
 };
 

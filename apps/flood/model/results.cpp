@@ -142,7 +142,7 @@ OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> 
   const double start = plan.window.start_s / plan.outflow_interval_s;
   const double end = plan.window.end_s / plan.outflow_interval_s;
   const double step_length = (end - start) / static_cast<double>(step_outflows.size());
-  OutflowSlice slice{.first_interval = static_cast<size_t>(std::max(start, 0.0))};
+  OutflowSlice slice{.first_interval = static_cast<size_t>(start)};
   slice.volumes.resize(static_cast<size_t>(std::ceil(end)) - slice.first_interval);
   size_t index = 0;
   for (size_t step = 0; step < step_outflows.size(); ++step) {
@@ -168,16 +168,13 @@ size_t get_series_size(const Forecast& forecast) {
 
 void accumulate_series(const RoundPlan& plan, size_t interval_count, const RoundResult& result,
                        const SeriesAccumulator& accumulate) {
-  if (plan.window.end_s <= 0) {
-    return;
-  }
   const OutflowSlice outflow = distribute_outflow(plan, result.step_outflows);
   accumulate(outflow.first_interval, outflow.volumes);
 
   // Times are in intervals here.
   const double start = plan.window.start_s / plan.outflow_interval_s;
   const double end = plan.window.end_s / plan.outflow_interval_s;
-  const auto first_interval = static_cast<size_t>(std::max(start, 0.0));
+  const auto first_interval = static_cast<size_t>(start);
   std::vector<int64_t> terms(static_cast<size_t>(std::ceil(end)) - first_interval);
   for (const auto& [series_index, sums] : result.probe_sums) {
     const bool is_rise = static_cast<GaugeQuantity>(series_index % kGaugeQuantityCount) == GaugeQuantity::kPeakRise;

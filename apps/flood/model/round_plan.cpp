@@ -16,6 +16,8 @@ constexpr double kDepthFactor = 1.35;
 constexpr double kDepthMarginM = 0.5;
 constexpr double kMaxStepS = 5;
 constexpr double kMaxStepGrowth = 1.25;
+/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
+constexpr double kMaxRoundS = 120;
 constexpr double kMaxStormTravelRadii = 0.25;
 
 /// Linear waves of Courant number C are stable if C * (C + 2 * damping) <= 1. The kernel's damping is within 7%.
@@ -35,12 +37,14 @@ std::vector<float> transform_series(const Forecast& forecast, RainSeries rain, c
   return values;
 }
 
-/// Rounds the totals since the last limit (align_time_s), and not their difference, so that rounding errors do not
+/// Rounds the totals since the last limit (find_next_limit_s), and not their difference, so that rounding errors do not
 /// add up over rounds. Evenly distributed offsets cancel the errors of successive limits.
 std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, const Member& member,
                                     TimeWindow window) {
   const double index = std::floor((member.origin_s + window.start_s) / kAlignmentS);
-  const double limit_s = std::max(index * kAlignmentS - member.origin_s, member.start_s);
+  const double save_time_s = forecast.cycle.save_time_s;
+  const double limit_s =
+      std::max(index * kAlignmentS - member.origin_s, save_time_s <= window.start_s ? save_time_s : 0);
   const double offset = std::fmod(0.5 + index * std::numbers::phi, 1);
   return transform_series(forecast, rain, [&](RainSeries series) {
     const double earlier_m = get_cumulative_rain_m(series, limit_s);
@@ -52,9 +56,10 @@ std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, c
   });
 }
 
-/// Returns the last time up to `time_s` at which a round must end.
-double align_time_s(const Member& member, double time_s) {
-  return std::floor((member.origin_s + time_s) / kAlignmentS) * kAlignmentS - member.origin_s;
+/// Returns the first time after `time_s` at which a round must end.
+double find_next_limit_s(const Forecast& forecast, const Member& member, double time_s) {
+  const double aligned_s = (std::floor((member.origin_s + time_s) / kAlignmentS) + 1) * kAlignmentS - member.origin_s;
+  return std::min(aligned_s, time_s < forecast.cycle.save_time_s ? forecast.cycle.save_time_s : forecast.duration_s);
 }
 
 TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double limit_s, double depth_m) {
@@ -68,42 +73,7 @@ TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double lim
   const double remaining_s = limit_s - previous.end_s;
   const double round_count = std::ceil(remaining_s / max_length_s);
   const double length_s = std::ceil(remaining_s / round_count / kTimeResolutionS) * kTimeResolutionS;
-  return {previous.end_s, std::min(previous.end_s + length_s, limit_s), step_count};
-}
-
-/// Ends a forecast with the steps of a longer one: the round that would pass the end keeps the steps before it, and a
-/// round of one shorter step follows. Also returns RoundPlan::step_fraction.
-std::pair<TimeWindow, double> truncate_window(const Forecast& forecast, TimeWindow previous, TimeWindow window) {
-  constexpr double kMinStepFraction = 1e-3;
-  const bool is_after_truncation =
-      previous.step_count > 0 && previous.step_count < window.step_count && previous.end_s > 0;
-  if (!is_after_truncation && window.end_s <= forecast.duration_s) {
-    return {window, 1};
-  }
-  const TimeWindow model = is_after_truncation ? previous : window;
-  const double step_s = model.get_length_s() / model.step_count;
-  const double remaining_count = (forecast.duration_s - window.start_s) / step_s;
-  const int step_count = std::max(static_cast<int>(remaining_count + kMinStepFraction), 1);
-  const bool is_last = remaining_count < step_count + kMinStepFraction;
-  return {{window.start_s, is_last ? forecast.duration_s : window.start_s + step_count * step_s, step_count},
-          std::min(remaining_count, 1.0)};
-}
-
-/// A truncated round has the inflow rate of the whole one, if the series covers that.
-BoundaryPlan plan_round_boundary(const Forecast& forecast, const Boundary& boundary, const Member& member,
-                                 TimeWindow window, double limit_s) {
-  if (!boundary.is_stage && window.step_count < forecast.steps_per_round &&
-      (window.step_count > 1 || window.end_s < forecast.duration_s)) {
-    const double length_s = window.get_length_s() / window.step_count * forecast.steps_per_round;
-    const double end_s = limit_s - std::floor((limit_s - window.get_midpoint_s()) / length_s) * length_s;
-    if (end_s <= boundary.get_series(member.index).back().time_s) {
-      BoundaryPlan plan = plan_boundary(forecast.grid, boundary, member, std::max(end_s - length_s, member.start_s),
-                                        end_s, forecast.steps_per_round);
-      plan.cell_inflow = plan.cell_inflow * window.step_count / forecast.steps_per_round;
-      return plan;
-    }
-  }
-  return plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s, window.step_count);
+  return {previous.end_s, round_count == 1 ? limit_s : std::min(previous.end_s + length_s, limit_s), step_count};
 }
 
 Interval bound_segment(double centre_m, double radius_m, double cell_size_m, int cell_count) {
@@ -141,16 +111,6 @@ double compute_max_round_s(const Forecast& forecast, double depth_m) {
   return length_s;
 }
 
-double round_time_s(double time_s) { return std::round(time_s / kTimeResolutionS) * kTimeResolutionS; }
-
-std::optional<double> find_saved_flow_time_s(const Forecast& forecast, const Member& member) {
-  if (forecast.cycle.save_time_s == 0) {
-    return std::nullopt;
-  }
-  return std::clamp(align_time_s(member, round_time_s(forecast.cycle.save_time_s)), member.start_s,
-                    forecast.duration_s);
-}
-
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors) {
   double depth_m = convert_to_metres(observed_depth);
@@ -159,35 +119,29 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
       depth_m = std::max(depth_m, floor.depth_m);
     }
   }
-  const double limit_s = align_time_s(member, previous.end_s) + kAlignmentS;
+  const double limit_s = find_next_limit_s(forecast, member, previous.end_s);
   for (const Boundary& boundary : forecast.boundaries) {
     depth_m = std::max(depth_m, estimate_boundary_depth_m(forecast.grid, boundary, member, previous.end_s,
                                                           std::min(previous.end_s + kMaxRoundS, limit_s)));
   }
-  const auto [window, step_fraction] =
-      truncate_window(forecast, previous, plan_window(forecast, previous, limit_s, depth_m));
+  const TimeWindow window = plan_window(forecast, previous, limit_s, depth_m);
   std::vector<float> rain_quanta = list_rain_quanta(forecast, rain, member, window);
-  const bool is_first = window.start_s == member.start_s;
   RoundPlan plan{.grid = forecast.grid,
                  .window = window,
-                 .max_step_count = forecast.steps_per_round,
-                 .step_fraction = step_fraction,
                  .outflow_interval_s = forecast.outflow_interval_s,
                  .manning_n = member.manning_n,
                  .peak_rain = std::ranges::max(rain_quanta),
                  .storm_radius_m = forecast.storms.radius_m,
                  .arrival_depth = static_cast<Depth>(forecast.arrival_depth_m * kQuantaPerMetre),
-                 .is_first = is_first,
-                 .is_aligned = is_first || window.start_s + kAlignmentS == limit_s,
                  .is_last = window.end_s == forecast.duration_s,
-                 .saves_initial_flow = is_first && window.start_s == find_saved_flow_time_s(forecast, member),
-                 .saves_flow = window.end_s == find_saved_flow_time_s(forecast, member),
+                 .saves_flow = window.end_s == forecast.cycle.save_time_s,
                  .rounding_offset = compute_rounding_offset(member.origin_s + window.start_s)};
   if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
     plan.grid_rain = std::move(rain_quanta);
   }
   for (const Boundary& boundary : forecast.boundaries) {
-    plan.boundaries.push_back(plan_round_boundary(forecast, boundary, member, window, limit_s));
+    plan.boundaries.push_back(
+        plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s, window.step_count));
   }
   for (const StormTrack& storm : member.storms) {
     if (plan.peak_rain > 0) {
@@ -225,12 +179,12 @@ double bound_end_of_next_rounds(TimeWindow window) {
 
 std::vector<Box> bound_sources(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow window) {
   // A saved flow includes the films that are too thin to keep a tile active.
-  if (const auto time_s = find_saved_flow_time_s(forecast, member); window.start_s < time_s && time_s <= window.end_s) {
+  if (window.start_s < forecast.cycle.save_time_s && forecast.cycle.save_time_s <= window.end_s) {
     return {forecast.grid.get_raster_box()};
   }
   std::vector<Box> boxes(forecast.boundaries.size());
   std::ranges::transform(forecast.boundaries, boxes.begin(), &Boundary::box);
-  if (window.start_s == member.start_s) {
+  if (window.start_s == 0) {
     boxes.push_back(forecast.cycle.initial_wet_box);
   }
   const auto has_rain = [&](RainSeries series) {

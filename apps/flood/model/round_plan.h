@@ -8,12 +8,9 @@
 //
 // The steps decide the last centimetres of a depth, so a continued forecast must take those of an unsplit one. A round
 // therefore ends at each multiple of kAlignmentS, no plan depends on later inputs, and a state has the StepHistory.
-// A state of another time has the flow of the multiple before it. The next forecast *replays* the steps from there at
-// negative times, and omits them from its results.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "model/boundary.h"
@@ -36,9 +33,6 @@ struct TimeWindow {
 struct RoundPlan {
   Grid grid;
   TimeWindow window;
-  int max_step_count = 0;  ///< Of any round. It determines the halo of a patch's rasters.
-  /// Below 1 if a forecast ends within the round's only step, whose change of the depths is then interpolated.
-  double step_fraction = 1;
   double outflow_interval_s = 0;
   double manning_n = 0;
   double peak_rain = 0;  ///< Quanta in the round: at the centre of a storm, or everywhere if `storms` is empty.
@@ -47,11 +41,8 @@ struct RoundPlan {
   std::vector<float> grid_rain;  ///< Quanta in the round for each cell of a rainfall grid. `peak_rain` is the largest.
   std::vector<BoundaryPlan> boundaries;
   Depth arrival_depth = 0;
-  bool is_first = false;
-  bool is_aligned = false;  ///< It is the first round, or may be that of a continued forecast.
   bool is_last = false;
-  bool saves_initial_flow = false;
-  bool saves_flow = false;     ///< At its end.
+  bool saves_flow = false;
   double rounding_offset = 0;  ///< From compute_rounding_offset.
 };
 
@@ -64,8 +55,6 @@ struct DepthFloor {
 inline constexpr int kMaxStepsPerRound = 64;
 /// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
 inline constexpr int kPlanLag = 4;
-/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
-inline constexpr double kMaxRoundS = 120;
 inline constexpr double kAlignmentS = 300;
 /// The times of rounds are multiples of this, so that a change of their origin is exact.
 inline constexpr double kTimeResolutionS = 0x1p-20;
@@ -78,13 +67,7 @@ double get_cumulative_rain_m(RainSeries rain, double time_s);
 /// Returns the limit of a round's length if the largest observed depth is `depth_m`.
 double compute_max_round_s(const Forecast& forecast, double depth_m);
 
-double round_time_s(double time_s);
-
-/// Returns nothing if the forecast saves no state.
-std::optional<double> find_saved_flow_time_s(const Forecast& forecast, const Member& member);
-
-/// Plans the round after `previous`, which at first ends at `member.start_s`. The last round ends exactly at
-/// `forecast.duration_s`.
+/// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors);
 

@@ -32,12 +32,6 @@ bool is_closed_by_stage(const RoundPlan& plan, const Outlet& outlet) {
   return false;
 }
 
-/// The kernel spreads a cell's rain over `max_step_count` steps. Returns the value that gives `rain` in the round's.
-int32_t scale_truncated_rain(const RoundPlan& plan, int32_t rain) {
-  const int step_count = plan.window.step_count;
-  return rain <= 0 ? rain : (rain / step_count + 1) * plan.max_step_count - step_count + rain % step_count;
-}
-
 /// `features` are sorted by row and column.
 template <typename Feature>
 std::span<const Feature> select_features(std::span<const Feature> features, Interval columns, int row) {
@@ -130,7 +124,7 @@ void StripPass::load_terrain(int row) {
   round_.kernels.prepare_row(buffer, get_indexes(columns), &input.bed_m[offset], bed_box_.columns.get_length(),
                              rain_weights_.data(), plan.grid_rain.empty() ? static_cast<float>(plan.peak_rain) : 1,
                              static_cast<float>(plan.rounding_offset));
-  if (plan.is_aligned) {  // Steps record only the depths at their ends.
+  if (plan.window.start_s == 0) {  // Steps record only the depths at their ends.
     std::copy_n(&buffer.depth[get_index(columns.begin)], columns.get_length(),
                 &buffer.peak_depth[get_index(columns.begin)]);
   }
@@ -139,11 +133,6 @@ void StripPass::load_terrain(int row) {
   }
   if (!input.loss_rates.empty()) {
     subtract_losses_from_rain(row);
-  }
-  if (step_count_ < plan.max_step_count) {
-    for (int32_t& rain : std::span(&buffer.rain[get_index(columns.begin)], columns.get_length())) {
-      rain = scale_truncated_rain(plan, rain);
-    }
   }
   if (!input.roughness.empty()) {
     std::copy_n(&input.roughness[offset - 1], columns.get_length() + 1,

@@ -14,16 +14,16 @@ constexpr int kReleaseRowCount = 4;
 StepCoefficients compute_coefficients(const RoundPlan& plan) {
   static_assert(kQuantaPerMetre == 0x1p23);
   constexpr double kQuantaPerMetreToFourThirds = 0x1p30 * 1.5874010519681994;
-  const double step_s = plan.window.get_length_s() / plan.window.step_count / plan.step_fraction;
+  const double step_s = plan.window.get_length_s() / plan.window.step_count;
   const auto compute_axis = [&](double cell_size_m) {
-    const double damping = kDivergenceDamping * plan.grid.get_wave_spacing_m() / cell_size_m / plan.step_fraction;
+    const double damping = kDivergenceDamping * plan.grid.get_wave_spacing_m() / cell_size_m;
     return AxisCoefficients{static_cast<float>(kGravityMPerS2 * step_s / (cell_size_m * kQuantaPerMetre)),
-                            static_cast<float>(plan.step_fraction * step_s / cell_size_m),
+                            static_cast<float>(step_s / cell_size_m),
                             static_cast<float>(damping * damping * kGravityMPerS2 / kQuantaPerMetre)};
   };
   return {compute_axis(plan.grid.cell_width_m), compute_axis(plan.grid.cell_height_m),
           static_cast<float>(kGravityMPerS2 * step_s * plan.manning_n * plan.manning_n * kQuantaPerMetreToFourThirds),
-          std::countr_zero(static_cast<unsigned>(plan.max_step_count))};
+          std::countr_zero(static_cast<unsigned>(plan.window.step_count))};
 }
 
 std::byte* get_plane_bytes(RowBuffer& buffer, Plane plane, int index) {
@@ -54,7 +54,7 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
       result_(result),
       step_count_(round.plan.window.step_count),
       coefficients_(compute_coefficients(round.plan)),
-      bed_box_(get_bed_box(round.input.cells, round.plan.max_step_count)),
+      bed_box_(get_bed_box(round.input.cells, step_count_)),
       first_column_(align_to_blocks(strip.window.columns).begin - kBlockWidth) {}
 
 void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
@@ -225,14 +225,7 @@ void StripPass::store_row(int row) {
       round_.kernels.store_cells(buffer, *get_row(row + 1).buffer, indexes, state.get_cells(columns.begin, row),
                                  earlier_state.get_cells(columns.begin, row).peak_depths, round_.plan.arrival_depth);
   result_.report.max_depth = std::max(result_.report.max_depth, peaks.max_depth);
-  const bool is_replayed = round_.plan.window.end_s <= 0;
-  if (is_replayed) {
-    // A film remains as the peak, because whether a later round computes its cell depends on the tiling.
-    const StoredCells cells = state.get_cells(columns.begin, row);
-    std::transform(cells.depths, cells.depths + columns.get_length(), cells.peak_depths,
-                   [](Depth depth) { return std::min(depth, kDryDepth); });
-  }
-  for (uint64_t flags = is_replayed ? 0 : peaks.arrival_block_flags; flags != 0; flags &= flags - 1) {
+  for (uint64_t flags = peaks.arrival_block_flags; flags != 0; flags &= flags - 1) {
     const int first_column = first_column_ + std::countr_zero(flags) * kBlockWidth;
     for (int column = first_column; column < first_column + kBlockWidth; ++column) {
       if (buffer.peak_depth[get_index(column)] != 0) {

@@ -94,8 +94,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
   std::vector<TileIndex> next_tiles;
   if (!state.is_unstable && progress.has_more_rounds(forecast)) {
     plan = progress.plan_next_round(forecast, rain);
-    const TimeWindow rain_window{round < kPlanLag ? progress.member.start_s : state.rounds.front().window.end_s,
-                                 bound_end_of_next_rounds(plan->window)};
+    const TimeWindow rain_window{state.rounds.front().window.end_s, bound_end_of_next_rounds(plan->window)};
     std::ranges::copy(bound_sources(forecast, rain, progress.member, rain_window), std::back_inserter(sources));
     next_tiles = select_active_tiles(items.tiling, state, sources);
     if (round == 0) {

@@ -35,23 +35,19 @@ class TaskExecutor final : public RoundExecutor {
 
 RoundResult run_round(neap::Context& context, PatchRound round, const MemberItems& items, TileIndex tile,
                       const neap::Accumulate<int64_t>& series, RowRing& ring) {
-  context.set_anchor_progress(std::max(round.plan.window.end_s, 0.0) / items.duration_s);
+  context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
   Flow initial_flow;
   Halo initial_halo;
-  if (round.plan.is_first && items.initial_flow_count > 0) {
+  if (round.plan.window.start_s == 0 && items.initial_flow_count > 0) {
     const std::string key = get_initial_flow_input_key(items.member_index % items.initial_flow_count, tile);
     initial_flow = unpack_flow(context.read_input<PackedFlow>(key), items.tiling.get_cells_with_halo(tile));
     initial_halo = initial_flow.get_halo();
     round.halos = {&initial_halo, 1};
   }
   RoundResult result = advance_patch(round, ring);
-  if (round.plan.saves_flow || (round.plan.saves_initial_flow && items.initial_flow_count > 0)) {
+  if (round.plan.saves_flow) {
     StateOutput output{items.member_index, items.restart_count};
-    if (round.plan.saves_flow) {
-      pack_flow<StateView>(round.new_state, round.input.cells, output.flow);
-    } else {
-      pack_flow(initial_flow, round.input.cells, output.flow);
-    }
+    pack_flow<StateView>(round.new_state, round.input.cells, output.flow);
     context.emit_value({kStateOutputPrefix, items.member_index, tile}, output);
   }
   accumulate_series(round.plan, items.interval_count, result,

@@ -31,19 +31,14 @@ std::vector<BoundarySample> select_boundary_samples(const SeriesFile& file, doub
     throw_error("{} is {} s before the end; a boundary's series must cover the forecast",
                 file.describe_time(times_s.size() - 1), duration_s - times_s.back());
   }
-  // The last rounds are planned from the same rows as in a longer forecast.
-  const double end_s = duration_s + kMaxRoundS;
   std::vector<BoundarySample> samples;
   for (size_t index = std::ranges::upper_bound(times_s, 0.0) - times_s.begin() - 1;
-       index < times_s.size() && (samples.empty() || samples.back().time_s < end_s); ++index) {
-    if (samples.size() == kMaxBoundarySampleCount && samples.back().time_s < duration_s) {
+       samples.empty() || samples.back().time_s < duration_s; ++index) {
+    if (samples.size() == kMaxBoundarySampleCount) {
       throw_error("{} exceeds the limit of {} rows within the forecast", file.describe_time(index),
                   kMaxBoundarySampleCount);
     }
     samples.push_back({times_s[index], file.get_values()[index] - datum});
-  }
-  if (samples.back().time_s > end_s && samples.rbegin()[1].time_s >= duration_s) {
-    samples.back() = clip_series(samples, end_s, end_s).back();
   }
   return samples;
 }

@@ -177,6 +177,17 @@ void withdraw_collected_forecasts(const CommandOptions& options, const auto& is_
   }
 }
 
+/// Returns whether `path` has `forecast`, after restoring it if a failure has withdrawn it.
+bool keep_collection(const fs::path& path, const SelectedForecast& forecast) {
+  try {
+    return OutputDirectory::has_collection(path, forecast.name, forecast.program_id) ||
+           OutputDirectory::restore_collection(path, forecast.name, forecast.program_id);
+  } catch (const std::exception& error) {
+    print_text(stderr, fmt::format("{}: cannot restore the forecast: {}\n", forecast.name, error.what()));
+    return false;
+  }
+}
+
 }  // namespace
 
 void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has_failed) {
@@ -320,8 +331,7 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
   // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
   for (const SelectedForecast& forecast : forecasts) {
     if (const fs::path path = get_output_path(options, forecast.name);
-        forecast.is_removed && (OutputDirectory::has_collection(path, forecast.name, forecast.program_id) ||
-                                OutputDirectory::restore_collection(path, forecast.name, forecast.program_id))) {
+        forecast.is_removed && keep_collection(path, forecast)) {
       print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
       current_names.insert(forecast.name);
     }

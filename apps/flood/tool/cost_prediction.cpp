@@ -72,7 +72,7 @@ class ModelRun {
     while (progress.has_more_rounds(forecast_)) {
       const RoundPlan plan = progress.plan_next_round(forecast_, rain);
       const RoundResult result =
-          plan.is_first && !original_.initial_flows.empty()
+          plan.window.start_s == 0 && !original_.initial_flows.empty()
               ? patch_.advance_round(plan, std::array{model_.scale_initial_flow(progress.member.index).get_halo()})
               : patch_.advance_round(plan);
       if (!progress.record_round(forecast_, plan.window, result.report)) {

@@ -188,13 +188,11 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
         read_state_file(is_directory(path) ? path / get_state_file_name(start, 0) : path, start, scenario.terrain);
     scenario.initial_flows = std::move(state.members.flows);
     scenario.initial_histories = std::move(state.members.histories);
-    scenario.initial_replay_inputs = std::move(state.replay_inputs);
     if (state.permanent_water) {
       scenario.forecast.permanent_water = intersect_runs(scenario.forecast.permanent_water, *state.permanent_water);
       return;
     }
-  } else if (has_level_raster || scenario.stage_water.size() > 1 ||
-             find_saved_flow_time_s(scenario.forecast, {}) == 0) {
+  } else if (has_level_raster || scenario.stage_water.size() > 1) {
     const std::vector<float> depths_m =
         has_level_raster ? read_initial_depths_m(reader, scenario) : std::vector<float>();
     for (const std::vector<WaterRun>& water : scenario.stage_water) {

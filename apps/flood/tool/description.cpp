@@ -9,15 +9,10 @@
 namespace flood {
 namespace {
 
-/// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix, and format 6 the ReplayInputs.
-constexpr int kFormatVersion = 6;
+/// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix.
+constexpr int kFormatVersion = 5;
 constexpr int kOldestFormatVersion = 3;
 constexpr size_t kWordBits = 32;
-
-struct ExtendedDescription {
-  Description description;
-  ReplayInputs replay_inputs;
-};
 
 std::string make_format_tag(int version) { return fmt::format("flood results {}\n", version); }
 
@@ -58,8 +53,7 @@ std::string encode_description(const Scenario& scenario) {
                           scenario.shading,
                           scenario.warnings};
   description.forecast.boundaries.clear();
-  return make_format_tag(kFormatVersion) +
-         neap::encode_value(ExtendedDescription{std::move(description), scenario.saved_replay_inputs});
+  return make_format_tag(kFormatVersion) + neap::encode_value(description);
 }
 
 int get_format_version(std::string_view description) {
@@ -79,10 +73,7 @@ MemberTotals decode_member_totals(int format_version, std::string_view bytes) {
 Scenario decode_description(std::string_view bytes) {
   const int version = get_format_version(bytes);
   bytes.remove_prefix(make_format_tag(version).size());
-  const auto [description, replay_inputs] =
-      version >= 6 ? neap::decode_value<ExtendedDescription>(bytes)
-                   : ExtendedDescription{version == 3 ? format_3::decode_description(bytes)
-                                                      : neap::decode_value<Description>(bytes)};
+  const auto description = version == 3 ? format_3::decode_description(bytes) : neap::decode_value<Description>(bytes);
   const Grid& grid = description.forecast.grid;
   return {.name = description.name,
           .forecast = description.forecast,
@@ -93,8 +84,7 @@ Scenario decode_description(std::string_view bytes) {
           .start_time = parse_timestamp(description.start_time),
           .shading = description.shading,
           .tiling = description.tiling,
-          .warnings = description.warnings,
-          .saved_replay_inputs = replay_inputs};
+          .warnings = description.warnings};
 }
 
 }  // namespace flood

@@ -188,8 +188,6 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
   scenario.start_time = axis.start;
   read_cycle_settings(reader, scenario);
   read_ensemble_settings(reader, scenario.forecast);
-  prepend_replay_inputs(scenario.initial_replay_inputs, scenario);
-  scenario.saved_replay_inputs = extract_replay_inputs(scenario);
   read_gauges(reader, scenario);
   scenario.tiling = make_tiling(scenario.forecast, tiling_options);
   return scenario;

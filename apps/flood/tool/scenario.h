@@ -9,7 +9,6 @@
 #include "model/packed_flow.h"
 #include "model/results.h"
 #include "model/tiling.h"
-#include "tool/replay_inputs.h"
 #include "tool/result_raster.h"
 #include "tool/terrain.h"
 #include "tool/time_axis.h"
@@ -47,8 +46,6 @@ struct Scenario {
   std::vector<std::vector<WaterRun>> stage_water = {{}};
   std::vector<PackedFlow> initial_flows;                         ///< One for each of `forecast.cycle.initial_states`.
   std::vector<StepHistory> initial_histories = {StepHistory{}};  ///< One for each of those, and at least one.
-  ReplayInputs initial_replay_inputs;
-  ReplayInputs saved_replay_inputs;
 
   [[nodiscard]] const StepHistory& get_initial_history(size_t member_index) const {
     return initial_histories[member_index % initial_histories.size()];

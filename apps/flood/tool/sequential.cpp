@@ -31,20 +31,17 @@ std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, 
   MemberRun run;
   std::vector<int64_t> series(get_series_size(forecast));
   const double start_s = get_thread_cpu_s();
-  const double total_s = forecast.duration_s - progress.member.start_s;
   while (progress.has_more_rounds(forecast)) {
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        plan.is_first && !initial_flow.empty()
+        plan.window.start_s == 0 && !initial_flow.empty()
             ? patch.advance_round(plan, std::array{unpack_flow(initial_flow, forecast.grid.get_model_box()).get_halo()})
             : patch.advance_round(plan);
     if (plan.saves_flow) {
       pack_flow<StateView>(patch.get_state(), forecast.grid.get_model_box(), run.saved_flow);
-    } else if (plan.saves_initial_flow) {
-      run.saved_flow.assign(initial_flow.begin(), initial_flow.end());
     }
     if (!progress.record_round(forecast, plan.window, result.report)) {
-      on_progress((progress.member.start_s - plan.window.start_s) / total_s);
+      on_progress(-plan.window.start_s / forecast.duration_s);
       return std::nullopt;
     }
     accumulate_series(plan, forecast.get_outflow_interval_count(), result,
@@ -52,7 +49,7 @@ std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, 
                         std::transform(terms.begin(), terms.end(), &series[offset], &series[offset], std::plus());
                       });
     run.update_counts.add_counts(result.update_counts);
-    on_progress(plan.window.get_length_s() / total_s);
+    on_progress(plan.window.get_length_s() / forecast.duration_s);
   }
   run.useful_cpu_s = (get_thread_cpu_s() - start_s) * (1 - run.update_counts.get_halo_fraction());
   run.totals = progress.totals;

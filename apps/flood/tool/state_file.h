@@ -18,7 +18,6 @@ void write_state_file(const std::filesystem::path& directory, const Scenario& sc
 struct SavedState {
   SavedMembers members;
   std::optional<std::vector<WaterRun>> permanent_water;  ///< Format 1 does not store it.
-  ReplayInputs replay_inputs;
 };
 
 /// Throws if the file is damaged, or is not of `time` and `terrain`.

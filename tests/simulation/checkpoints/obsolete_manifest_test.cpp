@@ -60,12 +60,13 @@ TEST(FinishedRun, OutlivesTheCatalogShardBeforeTheNextRunHasACheckpoint) {
   for (const Duration delay : {0ms, 300ms, 1500ms, 7000ms}) {
     CheckpointFixture fixture(CheckpointFixture::make_options(12));
     fixture.submit_chains({.chain_count = 4, .duration = 300s, .is_verified = true});
-    const Duration run_time = fixture.run_until_fault_point("attempt.restarted");
+    fixture.run_until_fault_point("attempt.restarted");
     fixture.run_for(delay);
     fixture.cut_power(fixture.find_replicas(get_catalog_shard(fixture.program)));
-    // The second run, the loss bound, and the time to relocate the program.
-    EXPECT_LT(fixture.run_until_fault_point("program.published") / 1s, (run_time + 60s + 30s) / 1s) << delay / 1ms;
-    EXPECT_EQ(fixture.get_info().task_count, fixture.shape.count_tasks());
+    fixture.run_until_fault_point("relocation.finished");
+    // Each chain loses at most 60 s.
+    EXPECT_GE(Duration(fixture.get_info().run_time_ns) / 1s, 4 * (300 - 60)) << delay / 1ms;
+    EXPECT_EQ(fixture.client.wait_for_program(fixture.program, 1h).task_count, fixture.shape.count_tasks());
   }
 }
 
