@@ -60,6 +60,8 @@ class Pool:
         command += ["--counter-file", self.directory / f"site-{index}.csv", "--counter-interval-ms", "2000"]
         is_server = index < self._options.servers
         command += ["--always-on", "--workers", "3"] if is_server else ["--workers", "1"]
+        # With an equal share of a busy host, a voter gets a twentieth of a core.
+        command = command if is_server else ["nice", "-n", "10", *command]
         with (self.directory / f"site-{index}.log").open("a") as log:
             self.processes[index] = subprocess.Popen(command + self._options.site_option, stderr=log)
 
