@@ -101,6 +101,11 @@ void SiteSupervisor::restart_all_sites() {
       sites_[index].is_destroyed = true;
     }
     set_downtime(index, {});
+    // The original of an admitted clone waits until the clone's machine refuses a connection, which needs power.
+    if (SimulatedHost& host = cluster_.get_host(index); sites_[index].has_run_clone && !host.is_powered()) {
+      host.start_process();
+      host.crash_process();
+    }
   }
 }
 
@@ -137,6 +142,7 @@ void SiteSupervisor::end_duplicate() {
   if (has_disk_copy) {
     // Each machine is a seed of the others, and a restarted sole voter waits for all of its seeds.
     sites_[index].is_destroyed = monitor_.get_newest_view().voters.size() > 1;
+    sites_[index].has_run_clone = true;
     sites_[index].old_disk.reset();
     host.get_disk() = {};
     monitor_.handle_disk_rollback(original_index);

@@ -44,6 +44,7 @@ class SiteSupervisor {
     Duration downtime{};
     std::optional<TimePoint> exit_time;
     std::optional<SimulatedDisk> old_disk;
+    bool has_run_clone = false;
     bool was_admitted = false;  ///< Of the last process.
     bool is_destroyed = false;
   };
