@@ -12,17 +12,20 @@ failed request name the awaited `--join` addresses. The waits themselves stay, b
 | A restarted sole voter lacks a member or a seed | Its disk is a device snapshot, and the absent site became a voter |
 | One site remains, and successors join after the leavers have exited | See [the bug](bug-quorum-lost-during-joins-and-leaves.md) |
 
-**A leave with no quorum** was not recorded, so the voters later took that site for crashed, and programs rolled back. The leaver now sends a notice
-to the voters and its connected peers. They store it, and have the site listed as offline once there is a quorum (`departure_relay.h`). Its shards are then
-awaited like those of any offline site. This adds a stored record, a message and a proposal.
+**A leave with no quorum** is not recorded, so the voters later take that site for crashed. If both replicas of a shard left that way and stay away
+for longer than a rollback costs, the program rolls back, with the same output. `LeaveWithoutQuorum.RollsNothingBack` is expected to fail.
 
-If no notified site reaches the voters before a rollback is due, the program still rolls back, with the same output. No fix is possible there: the
-voters see the same as after a power cut, for which they must not wait. `LeaveWithoutQuorum.RollsNothingBackIfNoOtherSiteIsReachable` is expected to fail.
+A fix passed that test and was undone. The leaver notified the sites that it could reach, which had it listed as offline once there was a quorum. An independent
+test of real sites then found two worse faults, each after one desktop had left during a power cut of the servers:
+
+- Programs were blocked after the servers had returned. Offline replicas are awaited, whereas a crash costs only a rollback.
+- Four of five voters regained no quorum. `plan_voter_change` removed a restarting, suspect server before the offline desktop, and the change could not commit.
+
+For a leaver that reaches no site, no fix is possible: the voters see the same as after a power cut, for which they must not wait.
 
 **A disk that is newer than every view** made `neap recover` refuse, with no way out if the voters were lost. A site that is no voter stores its
 view up to 10 s late, so a power cut after a failover was enough. The plan now continues from the newest copy of each such shard, in a later
 epoch, and marks it possibly stale. Work shards that the view does not know are lost. Storing each view at once was rejected: it would cost every
 site a write of the whole view for each change of its shards, and a backup can still get a batch before its view.
 
-**Tests.** `LeaveWithoutQuorum.RollsNothingBack` and `RollsNothingBackIfTheNotifiedSiteRestarts` fail without the notice. Also
-`StaleRecovery.ContinuesFromCopiesThatAreNewerThanEveryView`, `GracefulStop.StatusNamesTheMemberThatASoleVoterAwaits`, `LeavesAndJoins.LongAbsencesRollNoProgramBack`.
+**Tests.** `StaleRecovery.ContinuesFromCopiesThatAreNewerThanEveryView`, `GracefulStop.StatusNamesTheMemberThatASoleVoterAwaits`, `LeavesAndJoins.LongAbsencesRollNoProgramBack`.

@@ -15,5 +15,5 @@ if it is cut off, or if so many voters have refused a connection or restarted th
 
 **Cost.** If most voters of a large pool lose power, a desktop's shutdown takes up to two minutes instead of 8 s.
 
-**Test.** `SilentVoters.LeaversOfALargePoolWaitAndHandEverythingOver` fails without the fix. The original case passes: see
+**Test.** `SilentVoters.LeaversOfALargePoolWaitAndHandEverythingOver` fails without the fix. The original case passed in two of three runs: see
 [the drain](drain-of-420-sites.md).

@@ -46,3 +46,12 @@
 | faults/stored_records.cpp, monitor_test | Allow the recovery marker; select a program by name |
 
 `PartialPartition.StallsAStencilForUnderOneSecond` lost 2.2 s at dbe9a85, and passed after unrelated changes. Its cause is unknown.
+
+## Restored after 0.5.0
+
+| Test | Now |
+|---|---|
+| `LeaverSendsATile...` | Its limit holds at all eight instants, with audits ([fix](bug-leaver-flushes-departing-tiles.md)) |
+| `OfMinutesIsLegal...` | Unchanged. `ChainOfLongTasks` requires 50 minutes for the output without audits, and for the last commit with them |
+| transfer_test | A durable submission has the old bound. An ordinary one has three transfers, since its third copy also goes to the backup |
+| `MemberStall` | Still an expected failure, over nine seeds; [0.4.0 misses the limit as often](bug-leave-to-one-site-stalls-longer.md) |

@@ -99,15 +99,8 @@ struct ReplaceSuspension {
   bool operator==(const ReplaceSuspension&) const = default;
 };
 
-/// Lists a process as offline on its behalf: see departure_relay.h.
-struct RecordDeparture {
-  ProcessId process;
-
-  bool operator==(const RecordDeparture&) const = default;
-};
-
 using ViewProposal = std::variant<ReconfigureShard, AbandonReplica, AbandonShard, ReportShardSize, ReplaceAuditRecord,
-                                  ReplaceProgramHome, AddShards, ReplaceLenders, ReplaceSuspension, RecordDeparture>;
+                                  ReplaceProgramHome, AddShards, ReplaceLenders, ReplaceSuspension>;
 
 /// The entries that were added, modified or removed since the previous notification.
 struct ViewChange {

@@ -252,7 +252,6 @@ class MembershipService::Components final : public Membership {
                    },
                    [&](const Hello&) { handle_hello(origin); },
                    [](const ForkNotice&) {},
-                   [&](const DepartureNotice& notice) { departure_.handle_notice(notice); },
                    [&](const Referral& referral) { disseminator_.handle_referral(referral); },
                    [&](const SoleVoterQuery& query) { guard_.handle_query(origin, query); },
                    [&](const SoleVoterConfirmation& confirmation) { guard_.handle_confirmation(origin, confirmation); },

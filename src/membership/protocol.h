@@ -99,14 +99,8 @@ struct ReadReply {
   uint64_t read_id = 0;
 };
 
-/// The processes that have exited gracefully without a view that records it: see departure_relay.h.
-struct DepartureNotice {
-  std::map<ProcessId, uint64_t> view_numbers;  ///< The last view of each, which lists it.
-};
-
-using MembershipMessage =
-    std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest, ReadReply, RaftMessage,
-                 Referral, RequestBatch, SoleVoterQuery, SoleVoterConfirmation, IdentityQuery, IdentityReply,
-                 ConflictNotice, ForkNotice, DepartureNotice>;
+using MembershipMessage = std::variant<Probe, ProbeReply, Hello, ViewRequest, ViewUpdate, ChangeRequest, ReadRequest,
+                                       ReadReply, RaftMessage, Referral, RequestBatch, SoleVoterQuery,
+                                       SoleVoterConfirmation, IdentityQuery, IdentityReply, ConflictNotice, ForkNotice>;
 
 }  // namespace neap

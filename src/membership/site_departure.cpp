@@ -228,7 +228,6 @@ void SiteDeparture::handle_view() {
     sender_.announce_state(SiteState::kLeaving);
   }
   unanswered_check_count_ = 0;
-  relay_.handle_view();
   update_suspicions();
   update_successor_deadline();
   check_release();
@@ -319,7 +318,6 @@ void SiteDeparture::finish_departure() {
     return;
   }
   platform_.reach_fault_point("membership.departure_finishing");
-  relay_.send_notices();
   if (view_.is_voter(replica_.get_process().site)) {
     replica_.close_voter(select_witness());
   }

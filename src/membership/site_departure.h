@@ -10,7 +10,7 @@
 
 #include <string>
 
-#include "membership/departure_relay.h"
+#include "membership/request_sender.h"
 
 namespace neap {
 
@@ -40,7 +40,6 @@ class SiteDeparture {
   void record_contact(SiteId site);
   void handle_probe_reply(const ProcessId& process);
   void handle_refusal(SiteId site);
-  void handle_notice(const DepartureNotice& notice) { relay_.handle_notice(notice); }
 
  private:
   bool is_released() const;
@@ -71,7 +70,6 @@ class SiteDeparture {
   RequestSender& sender_;
   RoutingMessenger& messenger_;
   const FailureDetector& detector_;
-  DepartureRelay relay_{platform_, replica_, sender_, messenger_};
   Callback on_finished_;
   bool is_join_pending_ = false;
   bool is_saving_replicas_ = false;

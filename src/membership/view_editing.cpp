@@ -142,10 +142,6 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
            replacement->suspension != replacement->expected_suspension &&
            (!replacement->is_for_slowness || may_suspend_for_slowness(view));
   }
-  if (const auto* departure = std::get_if<RecordDeparture>(&proposal)) {
-    const SiteInfo* info = view.find_site(departure->process.site);
-    return view.has_process(departure->process) && info->state != SiteState::kOffline && !info->is_replaced;
-  }
   if (const auto* addition = std::get_if<AddShards>(&proposal)) {
     return addition->first_shard == view.next_shard_id && addition->shard_count > 0;
   }
@@ -215,8 +211,6 @@ void apply_proposal(View& draft, const ViewProposal& proposal, uint64_t sender_v
     for (size_t index = 0; index < std::min<size_t>(addition->shard_count, kMaxSiteCount); ++index) {
       draft.shards[draft.next_shard_id++] = {.kind = ShardKind::kRecomputable};
     }
-  } else if (const auto* departure = std::get_if<RecordDeparture>(&proposal)) {
-    set_state(draft, draft.sites.at(departure->process.site), SiteState::kOffline);
   } else if (const auto* loss = std::get_if<AbandonShard>(&proposal)) {
     draft.shards.erase(loss->shard);
   } else if (const auto* report = std::get_if<ReportShardSize>(&proposal)) {

@@ -69,22 +69,7 @@ TEST(SilentVoters, LeaversOfALargePoolWaitAndHandEverythingOver) {
 }
 
 TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
-  stop_desktops_without(4);
-  fixture.cluster.get_simulator().heal_network();
-  EXPECT_EQ(finish_program(), 0);
-}
-
-TEST_P(LeaveWithoutQuorum, RollsNothingBackIfTheNotifiedSiteRestarts) {
-  stop_desktops_without(4);
-  fixture.cluster.stop_site(4);
-  ASSERT_TRUE(fixture.cluster.wait_until_exited(4, 1min));
-  fixture.restart_sites({4});
-  fixture.cluster.get_simulator().heal_network();
-  EXPECT_EQ(finish_program(), 0);
-}
-
-TEST_P(LeaveWithoutQuorum, RollsNothingBackIfNoOtherSiteIsReachable) {
-  stop_desktops_without(kVoterCount);
+  stop_desktops_without(kVoterCount - 1);
   fixture.cluster.get_simulator().heal_network();
   const uint64_t rollback_count = finish_program();
   // An expected failure: journal/bug-known-n20-n21-waits.md.

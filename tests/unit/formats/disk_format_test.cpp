@@ -3,7 +3,6 @@
 #include "catalog/event_history.h"
 #include "execution/lineage/lineage_records.h"
 #include "execution/lineage/parked_envelopes.h"
-#include "membership/protocol.h"
 #include "membership/site_record.h"
 #include "platform/real/lmdb_store.h"
 #include "replication/replica_store.h"
@@ -25,7 +24,6 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<SiteRecord>("SiteRecord");
   types.add_decoded_type<ViewReceipt>("ViewReceipt");
   types.add_decoded_type<DiskProvenance>("DiskProvenance");
-  types.add_decoded_type<DepartureNotice>("DepartureNotice");
   types.add_decoded_type<LeaveReporter::Leave>("SiteLeave");
   types.add_decoded_type<EventHistory::RecoveryRecord>("EventHistoryRecovery");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
