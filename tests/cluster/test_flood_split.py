@@ -7,7 +7,7 @@ import pytest
 from osgeo import gdal
 
 from known_bugs import mark_known_bug, verify_promise
-from test_flood import LOCAL, SEQUENTIAL, run_forecasts
+from test_flood import LOCAL, SEQUENTIAL, compare_local_with_sequential, run_forecasts
 
 START_TIME = datetime.datetime(2027, 1, 1, 0, 7)
 
@@ -109,3 +109,14 @@ def test_state_keeps_its_volume_when_the_next_scenario_differs(tmp_path, save_ti
     run_forecasts([tmp_path / "next.toml"], tmp_path / "next", *SEQUENTIAL)
     mean_depth_m = save_time_s * (1e-4 + 20 / 160**2)
     assert gdal.Open(str(tmp_path / "next" / "depth_max.tif")).ReadAsArray().mean() >= mean_depth_m - 0.001
+
+
+@pytest.mark.parametrize("time_s", [10, 120])
+def test_short_forecast_with_a_dry_member_saves_the_same_state_in_all_modes(tmp_path, time_s):
+    for name, rate in [("dry", 0), ("wet", 100)]:
+        (tmp_path / f"{name}.csv").write_text(f"time_s,rain_mm_per_h\n0,{rate}\n300,0\n")
+    (tmp_path / "short.toml").write_text(
+        "terrain = {columns = 60, rows = 60, cell_size_m = 30}\nrainfall = ['dry.csv', 'wet.csv']\nmembers = 2\n"
+        f"tile_size = 32\nstart_time = {format_time(0)}\nduration_s = {time_s}\nsave_state_at = {time_s}"
+    )
+    compare_local_with_sequential([tmp_path / "short.toml"], tmp_path)

@@ -43,17 +43,9 @@ Floats compute_flow_depth(Floats before, Floats after, Floats rise) {
   return max_positive(before - max_positive(rise), after + min_positive(rise));
 }
 
-/// On level ground, the depth of the deeper cell makes a wave's front run ahead. So a face takes a share of its depth
-/// from the shallower cell, as far as the bed does not account for their difference. Uniform flow is unaffected.
-Floats compute_front_correction(Floats depth_rise, Floats bed_rise) {
-  constexpr float kShallowerCellWeight = 0.1F;
-  const auto get_magnitude = [](Floats values) { return cast_bits<Floats>(cast_bits<Words>(values) & 0x7fffffffU); };
-  return kShallowerCellWeight * max_positive(get_magnitude(depth_rise) - get_magnitude(bed_rise));
-}
-
 Prediction predict_face(AxisCoefficients axis, Floats before, Floats after, Floats rise, Floats discharge,
                         Floats divergence_rise) {
-  const Floats flow_depth = compute_flow_depth(before, after, rise) - compute_front_correction(after - before, rise);
+  const Floats flow_depth = compute_flow_depth(before, after, rise);
   const Floats damping = estimate_geometric_mean(flow_depth, 4 * axis.squared_damping) * divergence_rise;
   const Floats accelerated = (2 * discharge + damping) - 2 * axis.gravity * (rise + (after - before)) * flow_depth;
   return {cast_bits<Integers>(flow_depth) > cast_bits<Integers>(kDry) ? accelerated : Floats{},
@@ -133,11 +125,7 @@ void predict_x_faces(StepCoefficients step, RowBuffer& row, Interval columns) {
 
 /// Replaces the prediction of an outlet by that for a water surface parallel to the bed.
 void predict_x_outlet(StepCoefficients step, RowBuffer& row, int index) {
-  const auto get_depth = [&](int cell_index) { return Floats{} + static_cast<float>(row.depth[cell_index]); };
-  if (const float flow_depth =
-          compute_flow_depth(get_depth(index - 1), get_depth(index), Floats{} + row.bed_rise_x[index])[0];
-      flow_depth > kDryDepth) {
-    row.flow_depth_x[index] = flow_depth;
+  if (const float flow_depth = row.flow_depth_x[index]; flow_depth > kDryDepth) {
     row.predicted_x[index] = 2 * row.discharge_x[index] - 2 * step.x.gravity * row.bed_rise_x[index] * flow_depth;
   }
 }
