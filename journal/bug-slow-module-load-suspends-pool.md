@@ -10,6 +10,4 @@ loaded the module again.
 **Fix.** The timers restart while the audit's worker loads the module. `WorkerMonitor` still ends a worker that gets no
 CPU time.
 
-**Not fixed.** Suspensions for truly overdue audits are not limited to a third of the pool.
-
 **Test.** `test_busy_sites_audit_a_module_that_loads_slowly` fails without the fix.

@@ -1,5 +1,6 @@
 #include "task/preemption_filter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace neap {
@@ -29,6 +30,22 @@ TEST(PreemptionFilter, TheSitesOwnTrafficIsNoSlowdown) {
   while (now < 20s) {
     ASSERT_EQ(filter.filter_run_time(64ms, 16ms, now += 64ms), 16ms);
   }
+}
+
+// Expected to fail: journal/bug-known-n30-healthy-sites-suspended.md.
+TEST(PreemptionFilterKnownBug, AThrottledSiteIsStillSlowAfterAnIdlePeriod) {
+  PreemptionFilter::Time now{};
+  PreemptionFilter filter([&now] { return now / 50; });
+  const auto run_tasks = [&] {
+    PreemptionFilter::Time steady_time{};
+    for (int count = 0; count < 20; ++count) {
+      steady_time = filter.filter_run_time(160ms, 16ms, now += 160ms);
+    }
+    return steady_time;
+  };
+  EXPECT_GT(run_tasks(), 120ms);
+  now += 1min;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(run_tasks(), 120ms), "run_tasks");
 }
 
 TEST(PreemptionFilter, ASiteThatStartsSlowIsSlowAtOnce) {
