@@ -1,13 +1,21 @@
 # N30: healthy sites are suspended
 
-**Found by** the night benchmarks of 0.3.0; see [retries.md](retries.md#starved-sites).
+**Found by** the real nights before release 0.3.0.
 
-| Part | Outcome |
-|---|---|
-| Simultaneous decisions could suspend over a third of the pool for slowness | Fixed. Each site decided alone; the voters now enforce the limit when they edit the view. |
-| One to three sites with no injected fault were suspended in five of six nights | Those reasons were not recorded. Where one was, the site had really been four or more times slower, and a suspension is then intended. Slowness is now judged by [samples drawn by run time](bug-verified-forecast-stays-on-throttled-site.md), and [a module's load time](bug-slow-module-load-suspends-pool.md) no longer counts. The nights were not run again. |
-| The speed estimates of slow sites jumped back | Not traced. It affects only the size of a site's part of a stencil; see [N27](bug-known-n27-slow-site-cost.md). |
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Over a third of the pool is suspended | Each site decided by its own view, and overdue audits had no limit | The view refuses a suspension for slowness beyond the limit | `SlowSite.KeepsWorkingIfMostSitesBecomeSlowAtOnce` |
+| "Its tasks take 5 times as long" on a healthy site | Six audits in a row were of consecutive tasks, so one burst delayed them all | [Speed samples](bug-verified-forecast-stays-on-throttled-site.md) are at least 100 ms apart | `SlowSite.IsNotInferredFromShortBursts` |
+| "Had not ended after 60 ms, and took 0 ms" | By reading, a task's wait for a busy worker counted as waste | It no longer does | None |
 
-A suspension loses no data, and the first lasts 15 s.
+These causes were shown in the simulator or read from the code. No night on separate machines has been run since.
 
-**Tests.** `SlowSite.KeepsWorkingIfMostSitesBecomeSlowAtOnce` and `SlowSite.IsNotInferredFromShortBursts`.
+**Status.** Open, in two parts.
+
+- Equal sites of an overloaded host are still suspended: 52 times in a [night](night-correctness.md) of 52 sites on 8 cores that other tests
+  also used. Samples that are drawn by run time find a preempted site sooner than before.
+- A slow site's speed estimate returns to 1. It doubles each minute without anchors, on purpose. Also, `PreemptionFilter` excuses delays with
+  the daemon's CPU time since its last window, which includes idle periods. Starting a new window after 2 s without a task fixed the unit test,
+  and passed the night and example simulations. It was left out, since the scale simulations did not finish with it in the time available.
+
+**Test.** `PreemptionFilterKnownBug.AThrottledSiteIsStillSlowAfterAnIdlePeriod`, expected to fail.
