@@ -12,4 +12,4 @@ keep the finished run's last checkpoint.
 
 **Cost.** One manifest and one view for each restart.
 
-**Test.** `FinishedRun`. Without the fix, the program took over 1,200 s after the crash in 3 of 4 cases, against a limit of 692 s.
+**Test.** `FinishedRun`. Without the fix, the program took over 1,200 s after the crash in 3 of 4 cases, instead of under 700 s.

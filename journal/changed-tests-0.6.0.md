@@ -2,6 +2,10 @@
 
 An independent review of caf1e16..4cd3fa5, by reading. No test was run. Files that only gain tests, cases or build dependencies are not listed.
 
+Three notes were added after the review. The kernel's change was undone, so the two rows of the flood wave no longer apply, and W8 is weakened as before.
+The author of `FinishedRun` replaced its time limit after it had failed with 694 s against 692: the second run alone varies from 603 to 651 s, which that
+limit took for lost progress. The fault harness now powers a former clone's machine when all faults end (39a68ef, seed 62082843); that change has had no review.
+
 ## The fault simulation
 
 | Check | Change | Verdict |
