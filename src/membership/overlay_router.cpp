@@ -128,7 +128,8 @@ void OverlayRouter::start_timeout(Peer& peer) {
 }
 
 bool OverlayRouter::has_dial_budget() const {
-  return dial_budget_refill_time_ <= platform_.loop.get_time() + (kMaxDialBurstCount - 1) * kDialInterval;
+  return handlers_.is_partitioned() ||
+         dial_budget_refill_time_ <= platform_.loop.get_time() + (kMaxDialBurstCount - 1) * kDialInterval;
 }
 
 void OverlayRouter::handle_timeout(Peer& peer) {
@@ -143,7 +144,7 @@ void OverlayRouter::handle_timeout(Peer& peer) {
   }
   const bool is_adjacent = find_next_hop(receiver) == receiver;
   if (++streams.timeout_count == kAcknowledgementTimeouts.size() || is_adjacent || has_dial_budget()) {
-    if (!is_adjacent && has_dial_budget()) {
+    if (!is_adjacent && has_dial_budget() && !handlers_.is_partitioned()) {
       dial_budget_refill_time_ = std::max(dial_budget_refill_time_, platform_.loop.get_time()) + kDialInterval;
     }
     use_direct_path(peer);

@@ -52,6 +52,8 @@ class OverlayRouter {
     std::function<void(SiteId receiver, Service service, Priority priority, Message message)> send_directly;
     std::function<void(SiteId peer)> open_connection;
     std::function<void(const ProcessId& sender, Service service, Message message)> deliver_message;
+    /// Returns whether links are known to be blocked, so that a timeout is no sign of overload.
+    std::function<bool()> is_partitioned;
   };
 
   OverlayRouter(Platform& platform, const ProcessId& process, const View& view, SiteTransport& transport,

@@ -47,7 +47,8 @@ RoutingMessenger::RoutingMessenger(Platform& platform, const ProcessId& process,
       overlay_(platform, process, view, transport,
                {.send_directly = std::bind_front(&RoutingMessenger::send_on_path, this),
                 .open_connection = [this](SiteId peer) { send_probe(peer, kNoSite); },
-                .deliver_message = std::bind_front(&RoutingMessenger::deliver_message, this)}),
+                .deliver_message = std::bind_front(&RoutingMessenger::deliver_message, this),
+                .is_partitioned = [this] { return is_partitioned(); }}),
       search_timer_(platform.loop) {
   loopback_.set_message_handler(Service::kOverlay, std::bind_front(&OverlayRouter::handle_packet, &overlay_));
   platform_.network.add_disconnect_handler(

@@ -41,9 +41,13 @@ void Balancer::place_anchors() {
   size_t absent_count = 0;
   for (FrameRunner* runner : dispatcher_.get_runners()) {
     AnchorPlacement& placement = runner->get_graph().get_placement();
-    if (is_transferring) {
-      placement.get_congestion_meter().skip_sample();  // Or each transfer would cause the next.
-    } else {
+    if (CongestionMeter& meter = placement.get_congestion_meter(); meter.compute_core_fraction() < 1) {
+      // A site that its link has stalled runs no frames, and would otherwise get its anchors back.
+      meter.record_frame({}, runner->get_link().get_shard().get_congested_time(), true);
+    } else if (is_transferring) {
+      meter.skip_sample();  // Or each transfer would cause the next.
+    }
+    if (!is_transferring) {
       parts_.sample_save_time(*runner);
     }
     for (const AnchorPlacement::Move& move : placement.take_moves()) {
