@@ -1,0 +1,11 @@
+# Programs waited for a desktop that had left during a power cut
+
+**Found by** the independent test of the changes to leaves after caf1e16. 59b9ce6 caused it, and no release has it.
+
+**Symptom.** The servers crashed, a desktop left, and the servers returned. Programs that were rolling back waited for its shard, in 3 of 6 runs.
+
+**Cause.** The leaver was recorded as offline, and `is_shard_suspect` gives an offline replica no timeout.
+
+**Fix.** a13748d undoes [the late recording of leaves](bug-known-n20-n21-waits.md).
+
+**Test.** None in the project. The finder's check passes again.
