@@ -91,7 +91,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Hangs | [declared-writes-stall-daemon](bug-declared-writes-stall-daemon.md) | Fixed |
 | Hangs | [many-element-commit-stalls](bug-many-element-commit-stalls.md) | Fixed |
 | Hangs | [suspended-tasks-exceed-worker-memory](bug-suspended-tasks-exceed-worker-memory.md) | Fixed, with a stated limit |
-| Hangs | [slow-module-load-suspends-pool](bug-slow-module-load-suspends-pool.md) | Fixed, with a stated limit |
+| Hangs | [slow-module-load-suspends-pool](bug-slow-module-load-suspends-pool.md) | Fixed |
 | Hangs | [noexcept-read-aborts-worker](bug-noexcept-read-aborts-worker.md) | Fixed, with a stated limit |
 | Hangs | [sparse-global-writes-crash](bug-sparse-global-writes-crash.md) | Fixed |
 | Hangs | [idle-connections-exhaust-descriptors](bug-idle-connections-exhaust-descriptors.md) | Fixed |
@@ -181,7 +181,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | N27 | [known-n27-slow-site-cost](bug-known-n27-slow-site-cost.md) | Open: speed |
 | N28 | [n28-verified-run-on-slow-site](bug-n28-verified-run-on-slow-site.md) | Fixed, with a stated limit |
 | N29 | [n29-leaves-restart-verified-run](bug-n29-leaves-restart-verified-run.md) | Fixed |
-| N30 | [known-n30-healthy-sites-suspended](bug-known-n30-healthy-sites-suspended.md) | Fixed in simulation; the nights were not run again |
+| N30 | [known-n30-healthy-sites-suspended](bug-known-n30-healthy-sites-suspended.md) | Open: partly fixed; overloaded hosts and speed estimates remain |
 | N31 | [known-n31-one-crash-rolls-back](bug-known-n31-one-crash-rolls-back.md) | Open: an irreproducible task cannot be replayed |
 | N32 | [catch-up-exceeds-memory-cap](bug-catch-up-exceeds-memory-cap.md) | Open: frames and small values are not spilled; the catch-up of a new copy is fixed |
 | N32 | [design-limits](design-limits.md) | No bug: a design limit |
@@ -226,11 +226,13 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [detach-fails-after-recovery](bug-detach-fails-after-recovery.md) | Fixed |
 | Later | [discarded-run-anchors-frame-on-freed-item](bug-discarded-run-anchors-frame-on-freed-item.md) | Fixed |
 | Later | [dispute-waits-for-absent-site](bug-dispute-waits-for-absent-site.md) | Fixed |
+| Later | [dry-member-shifts-state-histories](bug-dry-member-shifts-state-histories.md) | Fixed |
 | Later | [element-type-stops-compiling](bug-element-type-stops-compiling.md) | Open: no probe avoids the instantiation; four of six types are fixed |
 | Later | [explain-names-no-awaited-site](bug-explain-names-no-awaited-site.md) | Fixed |
 | Later | [failed-collect-withdraws-removed-forecast](bug-failed-collect-withdraws-removed-forecast.md) | Fixed |
 | Later | [first-desktop-fails-waiting-programs](bug-first-desktop-fails-waiting-programs.md) | Fixed, with a stated limit |
 | Later | [flood-silent-misreads](bug-flood-silent-misreads.md) | Fixed |
+| Later | [fractional-split-loses-rain](bug-fractional-split-loses-rain.md) | Fixed |
 | Later | [gauge-row-limit-ignores-members](bug-gauge-row-limit-ignores-members.md) | Fixed |
 | Later | [grib-bulletin-header-refused](bug-grib-bulletin-header-refused.md) | Fixed |
 | Later | [grib-mercator-date-line-refused](bug-grib-mercator-date-line-refused.md) | Fixed |
@@ -248,6 +250,8 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [lateral-inflow-closes-distributary](bug-lateral-inflow-closes-distributary.md) | Fixed |
 | Later | [lateral-inflow-closes-downstream-edge](bug-lateral-inflow-closes-downstream-edge.md) | Fixed |
 | Later | [leaked-memory-fails-later-task](bug-leaked-memory-fails-later-task.md) | Fixed |
+| Later | [leave-during-power-cut-blocks-programs](bug-leave-during-power-cut-blocks-programs.md) | Fixed |
+| Later | [leave-during-power-cut-loses-quorum](bug-leave-during-power-cut-loses-quorum.md) | Fixed |
 | Later | [leave-stops-site-of-other-cluster](bug-leave-stops-site-of-other-cluster.md) | Fixed |
 | Later | [leave-to-one-site-stalls-longer](bug-leave-to-one-site-stalls-longer.md) | Open: speed |
 | Later | [leaver-flushes-departing-tiles](bug-leaver-flushes-departing-tiles.md) | Fixed |
@@ -264,9 +268,10 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [optional-beside-array-not-zeroed](bug-optional-beside-array-not-zeroed.md) | Fixed |
 | Later | [optional-storage-not-zeroed](bug-optional-storage-not-zeroed.md) | Fixed, with a stated limit |
 | Later | [padding-pass-zeroes-field-bytes](bug-padding-pass-zeroes-field-bytes.md) | Fixed |
+| Later | [partial-partition-exhausts-dial-budget](bug-partial-partition-exhausts-dial-budget.md) | Fixed |
 | Later | [paused-third-site-leaves-two-voters](bug-paused-third-site-leaves-two-voters.md) | Fixed |
 | Later | [period-start-with-full-disk-stops-pool](bug-period-start-with-full-disk-stops-pool.md) | Fixed |
-| Later | [plain-river-refused](bug-plain-river-refused.md) | Fixed |
+| Later | [plain-river-refused](bug-plain-river-refused.md) | Open: its fix lost water, and was undone |
 | Later | [power-cut-at-first-start-corrupts-store](bug-power-cut-at-first-start-corrupts-store.md) | Fixed |
 | Later | [private-contention-livelock](bug-private-contention-livelock.md) | Fixed |
 | Later | [private-item-newer-than-named-view](bug-private-item-newer-than-named-view.md) | Fixed |
@@ -280,7 +285,9 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [recovery-serves-refused-output](bug-recovery-serves-refused-output.md) | Fixed, with a stated limit |
 | Later | [rejoined-site-gets-third-copy-late](bug-rejoined-site-gets-third-copy-late.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |
+| Later | [replayed-state-changes-volume](bug-replayed-state-changes-volume.md) | Fixed |
 | Later | [required-audits-queue-on-one-site](bug-required-audits-queue-on-one-site.md) | Fixed |
+| Later | [restore-error-withdraws-all-forecasts](bug-restore-error-withdraws-all-forecasts.md) | Fixed |
 | Later | [reused-call-id-exits-site](bug-reused-call-id-exits-site.md) | Fixed |
 | Later | [river-runs-backwards](bug-river-runs-backwards.md) | Fixed |
 | Later | [running-total-decrease-refused](bug-running-total-decrease-refused.md) | Fixed |
@@ -291,12 +298,13 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [silent-first-address-hides-host](bug-silent-first-address-hides-host.md) | Fixed |
 | Later | [site-clock-hides-failed-programs](bug-site-clock-hides-failed-programs.md) | Fixed |
 | Later | [slow-desktop-clock-rewrites-crash-as-leave](bug-slow-desktop-clock-rewrites-crash-as-leave.md) | Fixed |
-| Later | [split-forecast-unaligned-time](bug-split-forecast-unaligned-time.md) | Fixed |
+| Later | [split-forecast-unaligned-time](bug-split-forecast-unaligned-time.md) | Open: its fix lost water, and was undone |
 | Later | [stage-edge-omits-receded-coast](bug-stage-edge-omits-receded-coast.md) | Fixed |
 | Later | [stage-edge-skips-bay](bug-stage-edge-skips-bay.md) | Fixed |
 | Later | [stage-peak-between-rounds-is-cut](bug-stage-peak-between-rounds-is-cut.md) | Fixed |
 | Later | [stale-manifest-discards-checkpoint](bug-stale-manifest-discards-checkpoint.md) | Fixed |
 | Later | [stale-read-causes-false-race](bug-stale-read-causes-false-race.md) | Fixed |
+| Later | [stalled-site-regains-anchors](bug-stalled-site-regains-anchors.md) | Fixed |
 | Later | [static-heap-reused-under-library](bug-static-heap-reused-under-library.md) | Fixed |
 | Later | [static-local-mapping-leaks](bug-static-local-mapping-leaks.md) | Fixed |
 | Later | [submission-acknowledged-without-input-copy](bug-submission-acknowledged-without-input-copy.md) | Fixed |
@@ -305,6 +313,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [suspended-task-blocks-named-item](bug-suspended-task-blocks-named-item.md) | Fixed |
 | Later | [task-writes-reserved-name](bug-task-writes-reserved-name.md) | Fixed |
 | Later | [thread-exit-hangs-worker](bug-thread-exit-hangs-worker.md) | Fixed |
+| Later | [tributary-inflow-opens-upstream-edge](bug-tributary-inflow-opens-upstream-edge.md) | Open: no fix has been tried yet |
 | Later | [truncated-text-file-accepted](bug-truncated-text-file-accepted.md) | Open: the remaining cases are those of N15 |
 | Later | [unbounded-round-counts-abort-sites](bug-unbounded-round-counts-abort-sites.md) | Fixed |
 | Later | [verified-finish-range-ignores-second-half](bug-verified-finish-range-ignores-second-half.md) | Fixed, with a stated limit |

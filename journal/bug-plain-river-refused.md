@@ -7,14 +7,18 @@
 **Cause.** The profile joined the paths from the inflow to both ends, so it climbed a tributary and descended it again. The gap in
 a bank at a confluence hid the banks' trend. Each inflow was judged alone, and a stage did not confirm a weak trend.
 
-**Fix.** `trace_course` follows the river from end to end. The banks' trend ignores outliers. The stage and all inflows on the
+**Attempt** (86707be, undone). `trace_course` follows the river from end to end. The banks' trend ignores outliers. The stage and all inflows on the
 course together suggest a direction. The only inflow within eight cells of an end overrules a trend that is not certain.
 
-Nine of the 705 are still refused. In each the inflow is far from the upstream end and one weak trend is the only evidence, or the
+With it, nine of the 705 were still refused. In each the inflow is far from the upstream end and one weak trend is the only evidence, or the
 bed rises by over 0.25 m. 0.4.0 accepted such evidence, and so was wrong in 30 of the generators' 800 rivers. Now one misses its
 discharge: a ditch with a hump of 3 m, which does drain backwards.
 
 **What failed.** Ignoring the bed's outliers too turned pools into trends, and refused three rivers that 0.5.0 accepts.
 
-**Test.** `test_inflows_of_a_river_and_its_tributary_arrive_downstream` (6 of 32 seeds fail with 0.5.0) and
-`test_only_inflow_at_the_edge_decides_against_a_pool` in tests/cluster/test_flood_river_course.py.
+**Why it was undone.** Of 502 rivers of an independent test, five that 0.5.0 refuses were accepted and
+[lost 8 to 65% of their water](bug-tributary-inflow-opens-upstream-edge.md). That bug must be fixed first.
+
+**Test.** `test_only_inflow_at_the_edge_decides_against_a_pool` in tests/cluster/test_known_flood.py, expected to fail.
+
+**Status.** Open.

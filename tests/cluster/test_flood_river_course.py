@@ -197,28 +197,6 @@ def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_
         assert actual == pytest.approx(expected, rel=0.01)
 
 
-@pytest.mark.parametrize("seed", range(32))
-def test_inflows_of_a_river_and_its_tributary_arrive_downstream(tmp_path, seed):
-    random = numpy.random.RandomState(seed)
-    slope, side_slope = random.choice([0.0002, 0.0005, 0.002]), random.choice([0.005, 0.03])
-    inflow_row, tributary_row = random.choice([0, 2, 14, 40]), random.choice([25, 50, 65])
-    distances_m = 10 * numpy.maximum(abs(numpy.arange(44) - 21.5) - 1.5, 0)
-    elevations = make_plain(slope) + side_slope * distances_m + random.normal(0, 0.01, (90, 44))
-    elevations[tributary_row - 1 : tributary_row + 2, 24:] -= 2.8
-    x, y = random.choice([305, 355, 415]), 895 - 10 * tributary_row
-    lines = [[[185, 895 - 10 * inflow_row], [255, 895 - 10 * inflow_row]], [[x, y - 30], [x, y + 30]]]
-    settings = "gauge = [{name = 'section', line = [[435, 100], [5, 100]]}]\n"
-    settings += "".join(f"[[inflow]]\nline = {line}\nfile = 'series.csv'\n" for line in lines[:: 1 - 2 * (seed % 2)])
-    assert run_terrain(tmp_path, elevations, f"manning_n = 0.02\n{settings}") is None
-    assert float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"]) == pytest.approx(40, rel=0.02)
-
-
-def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
-    elevations = make_plain()
-    elevations[:45, CHANNEL] -= 0.8
-    assert run_river(tmp_path, elevations, 3) == DISCHARGE
-
-
 def test_edge_inflow_across_a_valley_with_a_ditch_is_refused(tmp_path):
     elevations = make_leveed_plain()
     elevations[:, [0, 1, 42, 43]] += 8

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <queue>
-#include <ranges>
 #include <set>
-#include <utility>
 
 #include "model/units.h"
 #include "tool/error.h"
@@ -24,8 +23,6 @@ constexpr int kBedRadius = 2;
 constexpr int kBankWidth = 8;
 constexpr size_t kMinOutletDistance = 16;
 constexpr int kMaxDepressionLength = 36;
-/// A river's only inflow marks its upstream end if it is this near to it.
-constexpr size_t kMaxEntryDistance = 8;
 /// A profile has a direction if its fall is this many times the RMS of its undulations.
 constexpr double kMinSignalToNoiseRatio = 3;
 /// Undulations that are longer than the profile can reach that ratio, but hardly this one.
@@ -137,73 +134,36 @@ std::vector<ChannelEnd> list_channel_ends(const SubmergedRegion& region, std::sp
   return ends;
 }
 
-struct ProfileSample {
-  double position = 0;  ///< From 0 at the first end of a course to 1 at the second.
-  double level_m = 0;
-};
-
 /// The least-squares line through a profile.
 struct Trend {
-  double fall_m = 0;  ///< From the first end to the second.
+  double fall_m = 0;  ///< From the first sample to the last.
   int direction = 0;  ///< The sign of `fall_m`, or 0 if undulations may account for it.
   bool is_certain = false;
 };
 
-Trend fit_trend(std::span<const ProfileSample> samples) {
-  if (samples.size() < 3) {
+Trend fit_trend(std::span<const double> levels_m) {
+  if (levels_m.size() < 3) {
     return {};
   }
-  const auto count = static_cast<double>(samples.size());
-  ProfileSample mean;
-  for (const auto [position, level_m] : samples) {
-    mean = {mean.position + position / count, mean.level_m + level_m / count};
-  }
+  const auto count = static_cast<double>(levels_m.size());
+  const double mean_m = std::accumulate(levels_m.begin(), levels_m.end(), 0.0) / count;
   double covariance = 0;
   double position_variance = 0;
   double level_variance = 0;
-  for (const auto [position, level_m] : samples) {
-    covariance += (position - mean.position) * (level_m - mean.level_m) / count;
-    position_variance += (position - mean.position) * (position - mean.position) / count;
-    level_variance += (level_m - mean.level_m) * (level_m - mean.level_m) / count;
+  for (double position = (1 - count) / 2; const double level_m : levels_m) {
+    covariance += position * (level_m - mean_m) / count;
+    position_variance += position * position / count;
+    level_variance += (level_m - mean_m) * (level_m - mean_m) / count;
+    ++position;
   }
-  const double fall_m = -covariance / position_variance;
-  const double noise_m = std::sqrt(std::max(level_variance + fall_m * covariance, 0.0));
+  const double slope = covariance / position_variance;
+  const double noise_m = std::sqrt(std::max(level_variance - slope * covariance, 0.0));
+  const double fall_m = slope * (1 - count);
   const auto exceeds_noise = [&](double ratio) {
     return std::abs(fall_m) > ratio * noise_m + convert_to_metres(kDryDepth);
   };
   return {fall_m, exceeds_noise(kMinSignalToNoiseRatio) ? static_cast<int>(std::copysign(1, fall_m)) : 0,
           exceeds_noise(kCertainSignalToNoiseRatio)};
-}
-
-/// Returns the median of `get_value(index)` for the indexes below `count`.
-double compute_median(size_t count, const auto& get_value) {
-  std::vector<double> values(count);
-  std::ranges::transform(std::views::iota(size_t{0}, count), values.begin(), get_value);
-  std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
-  return values[count / 2];
-}
-
-/// Ignores outliers, such as the gap in a bank at a confluence, unless only they give the profile a direction.
-Trend fit_robust_trend(std::vector<ProfileSample> samples) {
-  /// Three standard deviations of a normal distribution.
-  constexpr double kMaxDeviationToMedianRatio = 4.5;
-  const size_t count = samples.size();
-  if (count < 3) {
-    return {};
-  }
-  const Trend unfiltered = fit_trend(samples);
-  const double rise_m = compute_median(count / 2, [&](size_t index) {
-    const ProfileSample& later = samples[index + count / 2];
-    return (later.level_m - samples[index].level_m) / (later.position - samples[index].position);
-  });
-  const auto get_intercept_m = [&](ProfileSample sample) { return sample.level_m - rise_m * sample.position; };
-  const double intercept_m = compute_median(count, [&](size_t index) { return get_intercept_m(samples[index]); });
-  const auto get_deviation_m = [&](ProfileSample sample) { return std::abs(get_intercept_m(sample) - intercept_m); };
-  const double limit_m =
-      kMaxDeviationToMedianRatio * compute_median(count, [&](size_t index) { return get_deviation_m(samples[index]); });
-  std::erase_if(samples, [&](ProfileSample sample) { return get_deviation_m(sample) > limit_m; });
-  const Trend filtered = fit_trend(samples);
-  return filtered.direction == 0 && unfiltered.direction != 0 ? unfiltered : filtered;
 }
 
 /// Returns the lowest and the highest bed level in `box`.
@@ -227,84 +187,58 @@ float measure_bank_level_m(const Terrain& terrain, Cell cell, float depth_m) {
                   measure_top_m(sections.front().last_bank, kBankWidth));
 }
 
-/// Returns the channel's cells from `first` to `second`, which are connected below `max_level_m`. Unlike the paths from
-/// an inflow, it enters no tributary.
-std::vector<Cell> trace_course(const Terrain& terrain, Cell first, Cell second, float max_level_m) {
-  for (float depth_m = kTraceDepthsM.front();; depth_m *= 2) {
-    const float level_m = std::max(terrain.get_bed_m(first), terrain.get_bed_m(second)) + depth_m;
-    if (const SubmergedRegion region(terrain, first, std::min(level_m, max_level_m), terrain.grid.get_raster_box());
-        region.contains(second)) {
-      return region.trace_path(second);
-    }
-  }
-}
-
-/// Returns the sorted indexes in `course` of those `inflow_cells` that are within their channel's width of it.
-std::vector<size_t> locate_inflows(const Terrain& terrain, std::span<const Cell> course,
-                                   std::span<const Cell> inflow_cells, float depth_m) {
-  std::vector<size_t> indexes;
-  for (const Cell cell : inflow_cells) {
-    const auto get_distance = [&](Cell other) { return measure_distance(other, cell.get_box()); };
-    const auto nearest = std::ranges::min_element(course, {}, get_distance);
-    const std::vector<CrossSection> sections = list_cross_sections(terrain, cell, terrain.get_bed_m(cell) + depth_m);
-    if (std::cmp_less_equal(get_distance(*nearest),
-                            sections.empty() ? kBankWidth : sections.front().get_box().get_cell_count())) {
-      indexes.push_back(nearest - course.begin());
-    }
-  }
-  std::ranges::sort(indexes);
-  return indexes;
-}
-
-/// Returns 1 if the river runs along `course`, -1 if it runs against it, or 0 if that is undetermined.
-/// `stage_direction` is likewise towards the only end with a stage. The channel was traced at `depth_m`.
-int find_flow_direction(const Terrain& terrain, std::span<const Cell> course, std::span<const Cell> inflow_cells,
-                        int stage_direction, float depth_m) {
-  std::vector<ProfileSample> bed_samples;
-  std::vector<ProfileSample> bank_samples;
+/// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined. `section` is at the
+/// inflow, and `depth_m` is the depth at which the channel was traced.
+std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
+                                   std::span<const ChannelEnd> other_inflows, const CrossSection& section,
+                                   float depth_m) {
+  std::vector<Cell> course(first.path.rbegin(), first.path.rend());
+  course.insert(course.end(), second.path.begin() + 1, second.path.end());
+  std::vector<double> bed_m;
+  std::vector<double> banks_m;
   for (const Cell cell : course) {
-    const double position = static_cast<double>(bed_samples.size()) / static_cast<double>(course.size());
-    bed_samples.push_back({position, measure_relief_m(terrain, dilate(cell.get_box(), kBedRadius)).first});
+    bed_m.push_back(measure_relief_m(terrain, dilate(cell.get_box(), kBedRadius)).first);
     if (const float level_m = measure_bank_level_m(terrain, cell, std::max(depth_m, kMinBankDepthM));
         level_m != kWallBed) {
-      bank_samples.push_back({position, level_m});
+      banks_m.push_back(level_m);
     }
   }
-  const Trend bed = fit_trend(bed_samples);
-  const Trend banks = 2 * bank_samples.size() > course.size() ? fit_robust_trend(bank_samples) : Trend{};
+  const Trend bed = fit_trend(bed_m);
+  const Trend banks = 2 * banks_m.size() > course.size() ? fit_trend(banks_m) : Trend{};
   // No pool accounts for a fall that exceeds the channel's depth.
-  if ((bed.direction != 0 || bed.fall_m * banks.fall_m > 0) && std::abs(bed.fall_m) > kTraceDepthsM.back()) {
-    return bed.fall_m > 0 ? 1 : -1;
-  }
-  // The scenario suggests a direction: towards its only stage, or else away from the end that is nearer to an inflow
-  // by a factor of two.
-  int suggested_direction = stage_direction;
-  if (const std::vector<size_t> indexes = locate_inflows(terrain, course, inflow_cells, depth_m); !indexes.empty()) {
-    const size_t first_distance = indexes.front() + 1;
-    const size_t second_distance = course.size() - indexes.back();
-    const auto [min_distance, max_distance] = std::minmax(first_distance, second_distance);
-    const int direction = first_distance < second_distance ? 1 : -1;
-    if (2 * min_distance < max_distance && stage_direction != -direction) {
-      const auto is_contradicted_by = [&](Trend trend) { return trend.is_certain && trend.direction != direction; };
-      if (min_distance <= (indexes.size() == 1 ? kMaxEntryDistance : kBedRadius) && !is_contradicted_by(bed) &&
-          !is_contradicted_by(banks)) {
-        return direction;
-      }
-      suggested_direction = direction;
-    }
+  if (bed.direction != 0 && std::abs(bed.fall_m) > kTraceDepthsM.back()) {
+    return bed.direction > 0;
   }
   if (bed.direction * banks.direction < 0) {
-    return 0;
+    return std::nullopt;
   }
-  const int direction = bed.direction != 0 ? bed.direction : banks.direction;
-  if (direction == 0) {
-    return stage_direction != 0 || suggested_direction * bed.fall_m > -kBedNoiseM ? suggested_direction : 0;
+  if (bed.direction + banks.direction != 0) {
+    const bool is_ordered = bed.direction + banks.direction > 0;
+    const size_t upstream_length = (is_ordered ? first : second).path.size();
+    // A long pool looks like a fall of the bed. So the farther downstream a trend puts the inflow, the more it needs.
+    const bool is_confirmed = 3 * upstream_length < course.size() || banks.is_certain ||
+                              (3 * upstream_length < 2 * course.size() && bed.fall_m * banks.fall_m > 0 &&
+                               (banks.direction != 0 || bed.is_certain));
+    return is_confirmed ? std::optional(is_ordered) : std::nullopt;
   }
-  // A long pool looks like a fall of the bed. So the less the scenario suggests a trend, the more evidence it needs.
-  const bool is_confirmed = direction == suggested_direction || banks.is_certain ||
-                            ((suggested_direction == 0 || stage_direction != 0) && bed.fall_m * banks.fall_m > 0 &&
-                             (banks.direction != 0 || bed.is_certain));
-  return is_confirmed ? direction : 0;
+  // A reach with no trend runs towards its only stage, or away from an inflow in its first third.
+  if (first.low_point_index.has_value() != second.low_point_index.has_value()) {
+    return first.low_point_index.has_value();
+  }
+  const ChannelEnd& far_end = first.path.size() < second.path.size() ? second : first;
+  if (std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
+        return section.is_left_backwards(other.path) == section.is_left_backwards(far_end.path) &&
+               3 * far_end.path.size() < 3 * other.path.size() + course.size();
+      })) {
+    return std::nullopt;  // Another inflow is in the last third.
+  }
+  if (2 * first.path.size() < second.path.size() && bed.fall_m > -kBedNoiseM) {
+    return true;
+  }
+  if (2 * second.path.size() < first.path.size() && bed.fall_m < kBedNoiseM) {
+    return false;
+  }
+  return std::nullopt;
 }
 
 std::vector<size_t> list_low_points(std::span<const ChannelEnd> ends) {
@@ -353,26 +287,23 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
       break;  // The inflow is in a basin, which overflows at both ends.
     }
     std::vector<ChannelEnd> other_inflows;
-    std::vector<Cell> connected_inflow_cells = {inflow_cell};
     for (const Cell cell : all_inflow_cells) {
       const SubmergedRegion reach(terrain, inflow_cell, std::max(level_m, terrain.get_bed_m(cell) + depth_m),
                                   terrain.grid.get_raster_box());
       if (cell != inflow_cell && reach.contains(cell)) {
         other_inflows.push_back({reach.trace_path(cell), std::nullopt});
-        connected_inflow_cells.push_back(cell);
       }
     }
-    const int direction = find_flow_direction(
-        terrain, trace_course(terrain, upstream.front().path.back(), downstream.front().path.back(), level_m),
-        connected_inflow_cells, downstream.front().low_point_index ? 0 : 1, depth_m);
-    if (direction == 0) {
+    const std::optional<bool> is_ordered =
+        is_upstream_of(terrain, upstream.front(), downstream.front(), other_inflows, *section, depth_m);
+    if (!is_ordered) {
       throw_error(
           "{}: the inflow's channel ends at {} and at {}, and the terrain does not determine which end is upstream; "
           "move the inflow to the upstream end, or add that edge to closed_edges",
           source, describe_cell(terrain, upstream.front().path.back()),
           describe_cell(terrain, downstream.front().path.back()));
     }
-    if (direction < 0) {
+    if (!*is_ordered) {
       std::swap(upstream, downstream);
     }
     // An end to which the bed falls from another inflow upstream is the outlet of a distributary.
