@@ -8,3 +8,12 @@
 | f83d5df with verification | 33.14, 31.74, 32.29 | 69.96, 69.47, 72.89 | 2.17 |
 
 Without verification, the daemons' median CPU time rose from 50.8 to 73.2 s. The cost of each fix was not isolated.
+
+## At bb7e479
+
+The same method, with no warm-up. 7f9a980 is unverified in both rows, and all outputs were correct.
+
+| Verification | 7f9a980, s | bb7e479, s | Ratio of the medians |
+|---|---|---|---|
+| Off | 33.14, 30.57, 29.97 | 34.71, 34.97, 35.06 | 1.14 |
+| On | 32.43, 31.36, 31.56 | 71.58, 71.92, 68.45 | 2.27 |
