@@ -327,4 +327,5 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [waiting-program-has-two-copies](bug-waiting-program-has-two-copies.md) | Fixed |
 | Later | [wcout-and-iword-outlive-call](bug-wcout-and-iword-outlive-call.md) | Fixed |
 | Later | [writers-livelock-on-read-pins](bug-writers-livelock-on-read-pins.md) | Fixed |
+| Later | [wrong-site-fails-program](bug-wrong-site-fails-program.md) | Open: no fix has been tried yet |
 | Later | [wrong-value-fails-verified-program](bug-wrong-value-fails-verified-program.md) | Fixed |
