@@ -6,6 +6,6 @@
 
 **Cause.** Each step over 1.5 times the usual one was a gap.
 
-**Fix.** It is not if no later step is shorter. A single long last step is accepted only in a running total, where it loses no rain.
+**Fix.** It is not if no later step is shorter. A single longer step is accepted only in a running total, where it loses no rain.
 
 **Test.** `test_time_steps_may_increase_but_not_have_a_gap` in tests/cluster/test_flood_netcdf.py.

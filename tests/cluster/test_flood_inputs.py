@@ -166,6 +166,23 @@ def test_detached_forecasts_are_collected_without_their_scenario_files(tmp_path,
     assert "no detached forecast" in cluster.run_command(*collect_all, expected_exit_code=1).stderr
 
 
+@pytest.mark.parametrize("moved_name", [None, "outflow.csv"])
+def test_repeated_collect_keeps_and_reports_the_forecast(tmp_path, cluster, moved_name):
+    (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,50\n60,50\n")
+    scenario = tmp_path / "short.toml"
+    scenario.write_text(f"terrain = {format_generated_terrain(20, 20)}\nrainfall = 'rain.csv'\nduration_s = 600")
+    cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach")
+    command = (NEAP_FLOOD, "collect", "short", "--output-dir", tmp_path / "output", "--remove", "--json")
+    [expected] = json.loads(cluster.run_command(*command).stdout)["forecasts"]
+    if moved_name:
+        (tmp_path / "output" / moved_name).rename(tmp_path / moved_name)
+    result = cluster.run_command(*command)
+    assert (tmp_path / "output" / "warnings.csv").exists()
+    keys = ["name", "program_id", "output_directory", "max_depth_m", "volume_error", "warnings"]
+    assert json.loads(result.stdout)["forecasts"] == [{key: expected[key] for key in keys}]
+    assert expected["warnings"][0] in result.stderr
+
+
 def test_interrupted_collect_leaves_the_forecast_running(tmp_path, cluster):
     scenario = write_scenario(tmp_path, "long", terrain=format_generated_terrain(200, 200), duration_s=500_000)
     cluster.run_command(NEAP_FLOOD, "run", scenario, "--detach")

@@ -243,7 +243,8 @@ def test_netcdf_terrain_has_the_position_of_its_coordinates(tmp_path: Path) -> N
     "accumulation, last_steps, is_valid",
     [
         ("running", [3, 3, 6], True),
-        ("interval", [3, 6, 6], True),
+        ("interval", [3, 3, 6, 6], True),
+        ("interval", [3, 6, 6], False),
         ("interval", [3, 3, 6], False),
         ("running", [9, 1, 1], False),
     ],
@@ -259,3 +260,21 @@ def test_time_steps_may_increase_but_not_have_a_gap(tmp_path, accumulation, last
     )
     report = run_basin(tmp_path, settings, exit_code=int(not is_valid))
     assert report["max_depth_m"] == pytest.approx(0.02, abs=2e-5) if is_valid else "follows a gap" in report["error"]
+
+
+@pytest.mark.parametrize("missing_minutes", [[], [2], [7], [7, 8, 9], [7, 9], [23], [24], [27], [45], [72], [114]])
+@pytest.mark.parametrize("first_increase", [12, 24])
+def test_gap_is_refused_among_steps_of_any_length(tmp_path, missing_minutes, first_increase):
+    all_minutes = {*range(1, first_increase), *range(3, 72, 3), *range(6, 121, 6)}
+    minutes = sorted(all_minutes - set(missing_minutes))
+    time = ("time", minutes, {"units": HOURS["units"].replace("hours", "minutes")})
+    variables = {"time": time, "rain": ("time y x", numpy.ones((len(minutes), 4, 5)), {"units": "mm"})}
+    write_variables(tmp_path / "rain.nc", PLAIN | variables)
+    write_level_terrain(tmp_path / "terrain.tif")
+    settings = "start_time = 2027-01-13T00:00:00Z\nrainfall_grid = {file = 'rain.nc', accumulation = 'interval'}"
+    is_complete = len(minutes) == len(all_minutes)
+    report = run_basin(tmp_path, settings, exit_code=int(not is_complete))
+    if is_complete:
+        assert report["max_depth_m"] == pytest.approx(len(minutes) / 1000, abs=2e-5)
+    else:
+        assert "follows a gap" in report["error"]

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <deque>
+#include <fstream>
 #include <map>
 #include <set>
 
@@ -188,6 +189,19 @@ bool keep_collection(const fs::path& path, const SelectedForecast& forecast) {
   }
 }
 
+/// Reports a forecast that keep_collection has found. Its program is gone, so only its summary is known.
+Json report_kept_forecast(Batch& batch, const SelectedForecast& forecast, const fs::path& path) {
+  print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
+  const Json summary = Json::parse(std::ifstream(path / kSummaryFileName));
+  const auto warnings = summary.value("warnings", std::vector<std::string>());
+  print_warnings(batch, forecast.name, warnings);
+  return {{"program_id", forecast.program_id},
+          {"output_directory", path.string()},
+          {"max_depth_m", summary.at("max_depth_m")},
+          {"volume_error", summary.at("volume_error")},
+          {"warnings", warnings}};
+}
+
 }  // namespace
 
 void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has_failed) {
@@ -330,29 +344,29 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
   std::set<std::string> current_names;
   // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
   for (const SelectedForecast& forecast : forecasts) {
-    if (const fs::path path = get_output_path(options, forecast.name);
-        forecast.is_removed && keep_collection(path, forecast)) {
-      print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
+    if (forecast.is_removed && keep_collection(get_output_path(options, forecast.name), forecast)) {
       current_names.insert(forecast.name);
     }
   }
-  std::erase_if(forecasts, [&](const SelectedForecast& forecast) { return current_names.contains(forecast.name); });
   if (options.arguments.empty()) {
     withdraw_collected_forecasts(options,
                                  [&](const fs::path& path) { return !current_names.contains(path.filename()); });
   }
-  if (forecasts.empty() && current_names.empty()) {
+  if (forecasts.empty()) {
     constexpr std::string_view kMessage =
         "the cluster has no detached forecast; submit some with `neap-flood run --detach`";
     print_text(stderr, fmt::format("neap-flood: {}\n", kMessage));
     client.report_failure("neap-flood collect", kMessage);
     return EXIT_FAILURE;
   }
-  Batch batch(forecasts.size(), options.prints_json, options.is_interrupted);
+  Batch batch(forecasts.size() - current_names.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const SelectedForecast& forecast : forecasts) {
     const auto execute = [&](const SubmissionSteps& steps) {
       steps.on_submitted();
+      if (current_names.contains(forecast.name)) {
+        return report_kept_forecast(batch, forecast, get_output_path(options, forecast.name));
+      }
       return collect_forecast(options, client, batch, forecast);
     };
     const auto report_failure = [&](const std::string& error) {

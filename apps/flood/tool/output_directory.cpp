@@ -151,7 +151,7 @@ void OutputDirectory::withdraw_forecast() const {
   directory_.sync_file();
 }
 
-void OutputDirectory::publish_files() const {
+void OutputDirectory::publish_files(bool allows_missing_files) const {
   const auto publish_file = [&](const fs::path& name) {
     Descriptor(get_staging_path() / name).sync_file();
     fs::rename(get_staging_path() / name, path_ / name);
@@ -160,7 +160,7 @@ void OutputDirectory::publish_files() const {
   back_up_other_files(path_, files.data_names);
   for (const std::string& data_name : files.data_names) {
     for (const std::string& name : list_names_with_sidecars(data_name)) {
-      if (name == data_name || fs::exists(get_staging_path() / name)) {
+      if ((name == data_name && !allows_missing_files) || fs::exists(get_staging_path() / name)) {
         publish_file(name);
       } else {
         fs::remove(path_ / name);
@@ -205,7 +205,7 @@ bool OutputDirectory::restore_collection(const fs::path& path, const std::string
   }
   fs::copy(previous_path / kSummaryFileName, output.get_staging_path());
   output.record_collection(name, program_id);
-  output.publish_files();
+  output.publish_files(true);  // An importer may have moved some away.
   return true;
 }
 

@@ -19,7 +19,7 @@ class OutputDirectory {
   [[nodiscard]] std::filesystem::path get_staging_path() const { return path_ / ".partial"; }
 
   /// Syncs the staged files, moves them into the directory with the summary last, and deletes the earlier forecast.
-  void publish_files() const;
+  void publish_files(bool allows_missing_files = false) const;
   /// Records that the staged forecast is the result of `program_id`, and was collected as `name`.
   void record_collection(const std::string& name, const std::string& program_id) const;
   /// Returns whether the forecast in `path` has such a record. An empty `program_id` matches any.

@@ -33,6 +33,35 @@ bool is_step_increase(std::span<const double> times_s, size_t index, bool is_run
          std::ranges::adjacent_find(later_s, is_shorter) == later_s.end();
 }
 
+/// Consecutive steps of about one length. A step has the index of its end.
+struct StepRun {
+  size_t first_index = 0;
+  size_t count = 0;
+  double step_s = INFINITY;
+};
+
+/// Returns the steps that are gaps among their neighbours, even if other parts of the file have longer steps: those of
+/// a short run before shorter steps, and a single one after shorter steps, which is harmless only in a running total.
+std::vector<size_t> list_local_gaps(std::span<const double> times_s, bool is_running_total) {
+  std::vector<StepRun> runs(1);
+  for (size_t index = 1; index < times_s.size(); ++index) {
+    if (const double step_s = times_s[index] - times_s[index - 1]; std::abs(step_s - runs.back().step_s) > step_s / 5) {
+      runs.push_back({index, 0, step_s});
+    }
+    ++runs.back().count;
+  }
+  runs.emplace_back();
+  std::vector<size_t> indexes;
+  for (auto run = runs.begin() + 1; run + 1 != runs.end(); ++run) {
+    const bool is_gap = (run->step_s > 1.5 * run[1].step_s && run->count <= std::max(run[-1].count, run[1].count)) ||
+                        (run->step_s > 1.5 * run[-1].step_s && run->count == 1 && !is_running_total);
+    for (size_t offset = 0; is_gap && offset < run->count; ++offset) {
+      indexes.push_back(run->first_index + offset);
+    }
+  }
+  return indexes;
+}
+
 }  // namespace
 
 std::string describe_band(const RainfallBand& band) {
@@ -93,13 +122,22 @@ std::vector<RainInterval> select_intervals(std::vector<RainInterval> intervals, 
   std::vector<double> times_s(bands.size());
   std::ranges::transform(bands, times_s.begin(),
                          [&](const RainfallBand* band) { return absl::ToDoubleSeconds(band->time - start.time); });
+  const bool is_running_total = intervals.back().baseline != nullptr;
+  // A band that declares the whole interval since the previous one leaves no gap, however long that is.
+  const auto is_declared = [&](size_t index) { return bands[index]->start_time == bands[index - 1]->time; };
   axis.check_times(
       times_s, [&](size_t index) { return describe_band(*bands[index]); },
-      // A band that declares the whole interval since the previous one leaves no gap, however long that is.
       [&](const TimeGap& gap) {
-        return bands[gap.end_index]->start_time == bands[gap.end_index - 1]->time ||
-               is_step_increase(times_s, gap.end_index, intervals.back().baseline != nullptr);
+        return is_declared(gap.end_index) || is_step_increase(times_s, gap.end_index, is_running_total);
       });
+  for (const size_t index : list_local_gaps(times_s, is_running_total)) {
+    if (axis.max_gap_s == 0 && times_s[index] > 0 && times_s[index - 1] < axis.duration_s && !is_declared(index)) {
+      throw_error(
+          "{0} follows a gap of {1} s, which is longer than the adjacent intervals; supply the missing values, or set "
+          "max_gap_s to at least {1} in the scenario",
+          describe_band(*bands[index]), times_s[index] - times_s[index - 1]);
+    }
+  }
   if (intervals.front().start_time > start.time || intervals.back().end_time <= start.time) {
     throw_error("its times from {} to {} do not cover the start time {}; check start_time",
                 format_timestamp({intervals.front().start_time, true}),
