@@ -100,6 +100,7 @@ void CatalogShard::expire_programs(Duration elapsed) {
 void CatalogShard::begin_salvage(const RecordMap& records) {
   journal_.erase_prefix(kResetMarkerKey);
   salvage_barrier_.await_shards(context_.shard, records, context_.membership.get_view());
+  uploads_.expire_uploads(/*elapsed=*/{}, /*timeout=*/{});  // A lost shard may have had one of their chunks.
   if (programs_.empty() &&
       context_.membership.get_view().recovery.emptied_catalog_shards.contains(context_.shard.get_id())) {
     restorer_.start_restoration();

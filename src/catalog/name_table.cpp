@@ -88,9 +88,11 @@ catalog::Reply NameTable::store_value(const std::string& name, Item& item, const
     if (manifest) {
       uploads_.delete_chunks(manifest->upload_id);
     }
-    return Failure{Failure::Code::kInvalidRequest, has_expired
-                                                       ? fmt::format("the upload of item '{}' has expired", name)
-                                                       : fmt::format("item '{}' is sealed: delete it first", name)};
+    return Failure{
+        Failure::Code::kInvalidRequest,
+        has_expired
+            ? fmt::format("the upload of item '{}' has expired, or a recovery has interrupted it: put it again", name)
+            : fmt::format("item '{}' is sealed: delete it first", name)};
   }
   const catalog::WriteReply reply{item.state.value.exists || item.state.value.is_lost};
   if (const std::optional<ChunkManifest> replaced = parse_manifest(get_metadata(name, item))) {

@@ -166,6 +166,27 @@ TEST_P(LostCatalogShard, FailsASubmissionWhoseUploadItInterrupts) {
   EXPECT_THAT([&] { get_program(client, program); }, testing::ThrowsMessage<ClientError>(HasSubstr("no program has")));
 }
 
+TEST_P(LostCatalogShard, FailsALargePutWhoseUploadItInterrupts) {
+  const std::string name = find_name(false);
+  client.put_item(name, "old");
+  Uid upload_id{1, 1};
+  while (!is_name_lost(make_chunk_prefix(upload_id) + "0")) {
+    ++upload_id.low;
+  }
+  size_t byte_count = 0;
+  const ValueSource source = [&](size_t max_byte_count) {
+    if (byte_count > abi::kMaxItemBytes) {
+      destroy_servers();
+      return Buffer();
+    }
+    byte_count += max_byte_count;
+    return Buffer::copy_from(std::string(max_byte_count, 'x'));
+  };
+  EXPECT_THAT([&] { put_item(client, name, source, upload_id); },
+              testing::ThrowsMessage<ClientError>(HasSubstr("put it again")));
+  EXPECT_EQ(get_item(client, name), "old");
+}
+
 TEST_P(LostCatalogShard, IsNamedInTheExplanationOfAnAwait) {
   const std::string name = find_name(true);
   client.put_item(name, "old");
