@@ -45,12 +45,11 @@ void add_shard_history(const catalog::History& part, ClusterHistory& history) {
 }
 
 /// Converts the times of `part` to the clock of the reader, which shows `unix_ms`, and drops the events before
-/// `since_unix_ms`. An earlier primary with a correct clock may have set a time, so each becomes the later of its two
-/// readings that is not in the future.
+/// `since_unix_ms`. An earlier primary with a correct clock may have set a time, so the conversion moves none into the
+/// future, and drops no event of a program.
 void convert_times(catalog::History& part, int64_t offset_ms, int64_t unix_ms, int64_t since_unix_ms) {
   const auto convert_time = [&](int64_t& time_ms) {
-    const auto [earlier_ms, later_ms] = std::minmax({time_ms, time_ms + offset_ms});
-    time_ms = time_ms == 0 ? 0 : (later_ms <= unix_ms + kMaxClockErrorMs ? later_ms : earlier_ms);
+    time_ms += time_ms != 0 && (offset_ms < 0 || time_ms + offset_ms <= unix_ms + kMaxClockErrorMs) ? offset_ms : 0;
   };
   const auto convert_status = [&](catalog::ProgramStatus& status) {
     convert_time(status.submit_unix_ms);
@@ -58,6 +57,9 @@ void convert_times(catalog::History& part, int64_t offset_ms, int64_t unix_ms, i
     convert_time(status.checkpoint->unix_ms);
   };
   for (catalog::Event& event : part.events) {
+    if (event.program && event.unix_ms + offset_ms < since_unix_ms && event.unix_ms <= unix_ms + kMaxClockErrorMs) {
+      continue;
+    }
     convert_time(event.unix_ms);
     if (event.program) {
       convert_status(*event.program);

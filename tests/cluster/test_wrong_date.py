@@ -55,6 +55,22 @@ def test_history_lists_a_failure_after_the_date_is_corrected(correct_site, tmp_p
     assert any(event["program_id"] == program_id for event in list_events(correct_site))
 
 
+def test_fast_clock_moves_no_old_event_past_a_new_one(start_cluster, wrapper, tmp_path):
+    def list_changes():
+        return [event["kind"] for event in list_events(reader) if event["address"] == desktop.addresses[0]]
+
+    set_clock_error(tmp_path, 50)
+    servers = start_cluster(3, "--always-on", program=wrapper)
+    servers.wait_until_replicated()
+    reader, desktop = (start_cluster(1, join=servers) for _ in range(2))
+    wait_until(lambda: list_changes() == ["site_joined"], "the join is listed")
+    # To the servers, this is an hour after the join, with a clock that has always been this far ahead.
+    set_clock_error(tmp_path, 3600)
+    desktop.kill_site(0)
+    wait_until(lambda: "site_failed" in list_changes(), "the crash is listed")
+    assert list_changes()[:2] == ["site_joined", "site_failed"]
+
+
 @pytest.mark.parametrize("return_error_s", [-8, 0])
 def test_leave_of_a_site_with_a_slow_clock_keeps_its_crash(start_cluster, wrapper, tmp_path, return_error_s):
     set_clock_error(tmp_path, -8)
