@@ -2,7 +2,9 @@
 
 import json
 import struct
+import zipfile
 
+import netCDF4
 import numpy
 import pytest
 from osgeo import gdal
@@ -179,6 +181,15 @@ def test_vertical_system_of_depths_is_refused(tmp_path):
     assert "declared as depths" in run_terrain(tmp_path, "terrain.tif", 1)["error"]
 
 
+def test_netcdf_depths_are_refused_alone_and_in_a_mosaic(tmp_path):
+    gdal.Translate(str(tmp_path / "tile.nc"), write_tile(tmp_path / "tile.tif"))
+    with netCDF4.Dataset(tmp_path / "tile.nc", "a") as dataset:
+        dataset["Band1"].positive = "down"
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), [str(tmp_path / "tile.nc")])
+    for name in ("tile.nc", "mosaic.vrt"):
+        assert "declared as depths" in run_terrain(tmp_path, name, 1)["error"]
+
+
 def test_loss_raster_is_read_in_its_unit(tmp_path):
     write_tile(tmp_path / "terrain.tif")
     (tmp_path / "rain.csv").write_text("time_s,rain_mm_per_h\n0,10\n")
@@ -215,6 +226,45 @@ def test_signed_bytes_are_read_as_signed_or_refused_in_a_mosaic(tmp_path, driver
     assert (read_nodata_mask(tmp_path) == (values == -128)).all()
     gdal.Translate(str(tmp_path / "wide.vrt"), str(tmp_path / name), options="-ot Int16")
     assert "signed bytes" in run_terrain(tmp_path, "wide.vrt", 1)["error"]
+
+
+def test_saga_header_converts_the_values(tmp_path):
+    values = numpy.full((20, 20), 1250)
+    values[-1] = -9000
+    raster = gdal.GetDriverByName("SAGA").Create(str(tmp_path / "a.sdat"), 20, 20, 1, gdal.GDT_Int16)
+    raster.SetGeoTransform([500_000, 10, 0, 4_400_000, 0, -10])
+    raster.WriteArray(values)
+    del raster
+    lines = [line for line in (tmp_path / "a.sgrd").read_text().splitlines() if not line.startswith(("Z_", "NO", "UN"))]
+    lines += ["Z_FACTOR\t= 0.010000", "Z_OFFSET\t= 87.5", "NODATA_VALUE\t= -9999.000000;-8000.000000", "UNIT\t= ft"]
+    (tmp_path / "a.sgrd").write_text("\r\n".join(lines))
+    with zipfile.ZipFile(tmp_path / "b.sg-grd-z", "w") as archive:
+        for name in ("a.sgrd", "a.sdat"):
+            archive.write(tmp_path / name, name)
+    for name in ("a.sdat", "b.sg-grd-z"):
+        assert read_elevations_m(tmp_path, name) == [30.48]
+        assert (read_nodata_mask(tmp_path) == (values < 0)).all()
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), [str(tmp_path / "a.sdat")])
+    assert "Z_FACTOR" in run_terrain(tmp_path, "mosaic.vrt", 1)["error"]
+
+
+@pytest.mark.parametrize("data_type", ["Float32", "Int16"])
+def test_transparent_cells_are_nodata(tmp_path, data_type):
+    tile = gdal.Open(write_tile(tmp_path / "tile.tif"))
+    west, width, _, north, _, height = tile.GetGeoTransform()
+    bounds = f"{west} {north + (tile.RasterYSize + 3) * height} {west + tile.RasterXSize * width} {north}"
+    paths = [str(tmp_path / name) for name in ("a.tif", "b.tif")]
+    for path in paths:
+        gdal.Warp(path, tile, options=f"-ot {data_type} -te {bounds} -dstalpha -dstnodata None")
+    gdal.BuildVRT(str(tmp_path / "a.vrt"), paths[:1])
+    for name in ("a.tif", "a.vrt"):
+        read_elevations_m(tmp_path, name)
+        mask = read_nodata_mask(tmp_path)
+        assert mask[-3:].all() and not mask[:-3].any()
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), paths)
+    gdal.Translate(str(tmp_path / "band.vrt"), paths[0], options="-b 1")
+    for name in ("mosaic.vrt", "band.vrt"):
+        assert "alpha band" in run_terrain(tmp_path, name, 1)["error"]
 
 
 def test_signed_bytes_of_saga_are_refused(tmp_path):

@@ -7,6 +7,7 @@ from osgeo import gdal
 from selenium.webdriver.common.by import By
 
 from browser import emulate_phone, list_clipped_texts
+from commands import run_command
 from flood_files import write_level_terrain
 from test_flood import SEQUENTIAL, compare_local_with_sequential, run_forecasts, write_scenario
 from test_flood_inputs import GAUGE_NAME, read_rows
@@ -15,7 +16,7 @@ from test_flood_inputs import GAUGE_NAME, read_rows
 WEST_M, SOUTH_M = 614_000, 7_768_000
 
 
-def write_valley_scenario(directory, is_south_first=False):
+def write_valley_scenario(directory, is_south_first=False, **settings):
     """The terrain spans 1,200 by 800 m."""
     rows, columns = numpy.mgrid[0:80, 0:120]
     elevations_m = 100 + 0.1 * abs(columns - 60) - 0.02 * rows
@@ -33,6 +34,7 @@ def write_valley_scenario(directory, is_south_first=False):
         start_time="2027-01-09T00:10:00+01:00",
         duration_s=7200,
         gauge=f"[{{name = '0731', point = {[WEST_M + 605, SOUTH_M + 205]}}}, {{name = '{GAUGE_NAME}', line = {line}}}]",
+        **settings,
     )
 
 
@@ -85,6 +87,23 @@ def test_gauge_netcdf_has_the_series_with_timestamps_and_unchanged_ids(tmp_path)
     for name, column in [("water_depth", "depth_m"), ("water_level", "level_m"), ("discharge", "discharge_m3_per_s")]:
         numpy.testing.assert_allclose(table[name], [float(row[column] or "nan") for row in rows], atol=1e-4)
     assert table.discharge.max() > 1
+
+
+@pytest.mark.parametrize("system", ["EPSG:32632", ""])
+def test_cdo_reads_the_members_as_levels(tmp_path, system):
+    scenario = write_valley_scenario(tmp_path, members=5)
+    gdal.Open(str(tmp_path / "valley.tif"), gdal.GA_Update).SetProjection(system)
+    run_forecasts([scenario], tmp_path / "output", *SEQUENTIAL)
+    result = run_command("cdo", "-s", "showlevel", "-selname,water_depth", tmp_path / "output" / "gauges.nc")
+    assert result.stdout.decode().split() == list("01234")
+
+
+def test_gauge_netcdf_is_written_for_a_local_coordinate_system(tmp_path):
+    scenario = write_valley_scenario(tmp_path)
+    gdal.Open(str(tmp_path / "valley.tif"), gdal.GA_Update).SetProjection('LOCAL_CS["site",UNIT["metre",1]]')
+    run_forecasts([scenario], tmp_path / "output", *SEQUENTIAL)
+    with xarray.open_dataset(tmp_path / "output" / "gauges.nc") as dataset:
+        assert dataset.x[0] == WEST_M + 605 and "lon" not in dataset
 
 
 def open_report(directory, browser, scenario):

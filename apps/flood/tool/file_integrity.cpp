@@ -14,6 +14,7 @@
 #include "tool/binary_file.h"
 #include "tool/error.h"
 #include "tool/gdal_support.h"
+#include "tool/saga_grid.h"
 #include "tool/text_grid.h"
 
 namespace flood {
@@ -155,21 +156,6 @@ void check_pcraster_size(GDALDataset& dataset) {
                    (uint64_t{1} << (representation & 3)) * dataset.GetRasterXSize() * dataset.GetRasterYSize());
 }
 
-/// Returns the value of `key` in a text file with lines of the form "key = value", or an empty string.
-std::string read_header_value(const std::filesystem::path& path, const std::string& section, const char* key) {
-  const CPLStringList lines(CSLLoad(path.c_str()));
-  std::string current_section;
-  for (int index = 0; index < lines.size(); ++index) {
-    const std::pair<std::string, std::string> entry = absl::StrSplit(lines[index], absl::MaxSplits('=', 1));
-    if (const std::string name(absl::StripAsciiWhitespace(entry.first)); name.starts_with('[')) {
-      current_section = name;
-    } else if (current_section == section && absl::EqualsIgnoreCase(name, key)) {
-      return absl::AsciiStrToLower(absl::StripAsciiWhitespace(entry.second));
-    }
-  }
-  return "";
-}
-
 /// GDAL's ILWIS driver ignores a short read of the last row. A band's type may differ from the stored one.
 void check_ilwis_size(GDALDataset& dataset) {
   static const std::map<std::string, uint64_t> kCellSizes = {
@@ -183,14 +169,6 @@ void check_ilwis_size(GDALDataset& dataset) {
       .check_range(0, cell_size->second * dataset.GetRasterXSize() * dataset.GetRasterYSize());
 }
 
-/// GDAL reads these as unsigned, and does not mark the band.
-void check_saga_type(GDALDataset& dataset) {
-  const std::filesystem::path path = std::filesystem::path(dataset.GetDescription()).replace_extension(".sgrd");
-  if (exists(path) && read_header_value(path, "", "DATAFORMAT") == "byte") {
-    throw_error("the SAGA type BYTE is not supported; store the grid as 2-byte integers");
-  }
-}
-
 /// A mosaic passes on the bytes of a source without its type, and 0 where a nested mosaic has no source.
 void check_vrt_source_values(GDALDataset& mosaic, GDALDataset& source) {
   if (source.GetRasterCount() == 0) {
@@ -200,6 +178,13 @@ void check_vrt_source_values(GDALDataset& mosaic, GDALDataset& source) {
   if (has_signed_bytes(band) != has_signed_bytes(*mosaic.GetRasterBand(1))) {
     throw_error(
         "only one of the source and the mosaic has signed bytes; convert the source to Int16 with gdal_calc.py");
+  }
+  check_saga_source(source);
+  // The transparent cells of one source would overwrite the values of another.
+  const auto* mosaic_band = dynamic_cast<VRTSourcedRasterBand*>(mosaic.GetRasterBand(1));
+  if (find_alpha_band(source) != nullptr && band.GetMaskFlags() == GMF_ALL_VALID &&
+      (find_alpha_band(mosaic) == nullptr || (mosaic_band != nullptr && mosaic_band->nSources > 1))) {
+    throw_error("the mosaic ignores its alpha band; give it a NODATA value with `gdalwarp -dstnodata -9999`");
   }
   if (!list_uncovered_cells(band, {{0, band.GetXSize()}, {0, band.GetYSize()}}).empty()) {
     throw_error("its own sources do not cover it, and it has no NODATA value; rebuild it with gdalbuildvrt -vrtnodata");
@@ -286,6 +271,20 @@ void check_files_recursively(GDALDataset& dataset, std::set<std::filesystem::pat
 }
 
 }  // namespace
+
+std::string read_header_value(const std::filesystem::path& path, const std::string& section, const char* key) {
+  const CPLStringList lines(CSLLoad(path.c_str()));
+  std::string current_section;
+  for (int index = 0; index < lines.size(); ++index) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(lines[index], absl::MaxSplits('=', 1));
+    if (const std::string name(absl::StripAsciiWhitespace(entry.first)); name.starts_with('[')) {
+      current_section = name;
+    } else if (current_section == section && absl::EqualsIgnoreCase(name, key)) {
+      return absl::AsciiStrToLower(absl::StripAsciiWhitespace(entry.second));
+    }
+  }
+  return "";
+}
 
 bool is_classic_netcdf(const std::string& path) {
   const BinaryFile file(path);

@@ -1,12 +1,16 @@
 // Checks for damage that GDAL and libnetcdf do not report. They read zeros, or omit bands, instead.
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
 class GDALDataset;
 
 namespace flood {
+
+/// Returns the value of `key` in a text file with lines of the form "key = value", or an empty string.
+std::string read_header_value(const std::filesystem::path& path, const std::string& section, const char* key);
 
 bool is_classic_netcdf(const std::string& path);
 

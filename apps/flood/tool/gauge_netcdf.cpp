@@ -59,10 +59,7 @@ class NetcdfWriter {
     write_values(*add_variable(name, {dimension}, type, attributes), type, values.data());
   }
 
-  void close_file() {
-    dataset_.reset();  // It reports a failure only through the error state.
-    check_gdal(CPLGetLastErrorType() < CE_Failure);
-  }
+  void close_file() { close_dataset(std::move(dataset_)); }
 
  private:
   std::shared_ptr<GDALMDArray> add_variable(const std::string& name, const std::vector<Dimension>& dimensions,
@@ -110,7 +107,7 @@ Attributes add_stations(NetcdfWriter& file, const Dimension& stations, const Sce
     add_field(name, points, field, attributes);
   }
   add_field("z", scenario.gauges, &Gauge::elevation_m, {{"long_name", "bed elevation"}, {"units", "m"}});
-  std::string coordinates = "station_id x y z";
+  std::string coordinates = "x y z";
   if (const auto degrees = convert_to_degrees(georeference, points)) {
     // The last bits of a projection depend on the processor.
     const auto round_degrees = [](double value) { return std::round(value * 1e6) / 1e6; };
@@ -120,8 +117,8 @@ Attributes add_stations(NetcdfWriter& file, const Dimension& stations, const Sce
               {{"standard_name", "latitude"}, {"units", "degrees_north"}});
     coordinates += " lon lat";
   }
-  // Without this attribute, or if z has `positive`, cdo mistakes the axes and skips the data variables.
-  return {{"coordinates", coordinates}, {"CDI_grid_type", "unstructured"}};
+  // cdo mistakes the axes without CDI_grid_type, if z has `positive`, or if station_id is the first coordinate.
+  return {{"coordinates", coordinates + " station_id"}, {"CDI_grid_type", "unstructured"}};
 }
 
 void add_times(NetcdfWriter& file, const Dimension& time, const Forecast& forecast, const Timestamp& start) {

@@ -91,6 +91,12 @@ GDALDatasetUniquePtr open_raster(const std::string& name) {
   return dataset;
 }
 
+void close_dataset(GDALDatasetUniquePtr dataset) {
+  CPLErrorReset();
+  dataset.reset();  // It reports a failure only through the error state.
+  check_gdal(CPLGetLastErrorType() < CE_Failure);
+}
+
 GDALRasterBand& get_first_band(GDALDataset& dataset) {
   if (dataset.GetRasterCount() == 0) {
     throw_error("the file has no raster band; extract one with gdal_translate");
@@ -174,6 +180,11 @@ std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box) {
   return offsets;
 }
 
+GDALRasterBand* find_alpha_band(GDALDataset& dataset) {
+  GDALRasterBand* band = dataset.GetRasterCount() > 1 ? dataset.GetRasterBand(dataset.GetRasterCount()) : nullptr;
+  return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand ? band : nullptr;
+}
+
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
   const double scale = band.GetScale();
   const double offset = band.GetOffset();
@@ -183,11 +194,15 @@ void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
 }
 
 std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
-  GDALRasterBand& mask_band = *band.GetMaskBand();
+  // GDAL's mask omits the alpha band if there is a NODATA value, or if its type is not Byte or UInt16.
+  std::set<GDALRasterBand*> mask_bands = {band.GetMaskBand(), find_alpha_band(*band.GetDataset())};
+  mask_bands.erase(nullptr);
   std::vector<double> values = read_box<double>(band, box, GDT_Float64);
-  const std::vector<uint8_t> mask = read_box<uint8_t>(mask_band, box, GDT_Byte);
-  for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = mask[index] == 0 ? NAN : values[index];
+  for (GDALRasterBand* mask_band : mask_bands) {
+    const std::vector<uint8_t> mask = read_box<uint8_t>(*mask_band, box, GDT_Byte);
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = mask[index] == 0 ? NAN : values[index];
+    }
   }
   for (const size_t offset : list_uncovered_cells(band, box)) {
     values[offset] = NAN;

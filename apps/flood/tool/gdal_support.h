@@ -35,6 +35,12 @@ bool has_signed_bytes(GDALRasterBand& band);
 /// Returns the offsets in `box` of the cells of a VRT with no NODATA value that no source supplies. GDAL reads 0 there.
 std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box);
 
+/// Throws if the file cannot be written.
+void close_dataset(GDALDatasetUniquePtr dataset);
+
+/// Returns null if the last band is not an alpha band.
+GDALRasterBand* find_alpha_band(GDALDataset& dataset);
+
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values);
 /// Returns the row-major values of `box`, with the band's scale and offset applied, and NaN for NODATA.
 std::vector<double> read_values(GDALRasterBand& band, const Box& box);

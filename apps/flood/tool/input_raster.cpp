@@ -1,7 +1,5 @@
 #include "tool/input_raster.h"
 
-#include <absl/strings/ascii.h>
-
 #include <cfloat>
 #include <cmath>
 
@@ -11,6 +9,7 @@
 #include "tool/netcdf_grid.h"
 #include "tool/projection_file.h"
 #include "tool/raster_unit.h"
+#include "tool/saga_grid.h"
 #include "tool/text_grid.h"
 
 namespace flood {
@@ -38,10 +37,7 @@ InputRaster open_netcdf_raster(const std::filesystem::path& path) {
     throw_error("the variable {} has {} grids, but must have one; select it with `ncks -d DIMENSION,INDEX`",
                 variables[0].get_name(), grid.get_field_count());
   }
-  if (absl::AsciiStrToLower(variables[0].get_text("positive")) == "down" ||
-      variables[0].get_text("standard_name").find("depth") != std::string::npos) {
-    reject_depth_values();
-  }
+  check_vertical_direction(variables[0].get_text("positive"), variables[0].get_text("standard_name"));
   const auto& [columns, rows, system, is_in_metres] = grid.get_geometry();
   InputRaster raster{static_cast<int>(columns.size()), static_cast<int>(rows.size())};
   raster.georeference = {
@@ -86,8 +82,11 @@ InputRaster open_input_raster(const std::filesystem::path& path) {
   }
   raster.read_values = [dataset, &band] {
     check_raster_files(*dataset);
-    return is_ascii_grid(*dataset) ? read_ascii_grid(*dataset)
-                                   : read_values(band, {{0, band.GetXSize()}, {0, band.GetYSize()}});
+    std::vector<double> values = is_ascii_grid(*dataset)
+                                     ? read_ascii_grid(*dataset)
+                                     : read_values(band, {{0, band.GetXSize()}, {0, band.GetYSize()}});
+    convert_saga_values(*dataset, values);
+    return values;
   };
   return raster;
 }

@@ -39,9 +39,7 @@ void create_file_without_blocks(const Terrain& terrain, const LayerFile& file) t
   check_gdal(dataset->SetGeoTransform(transform.data()) == CE_None);
   check_gdal(dataset->SetProjection(terrain.georeference.projection_wkt.c_str()) == CE_None);
   check_gdal(dataset->GetRasterBand(1)->SetNoDataValue(select_nodata(terrain, file.range)) == CE_None);
-  // Closing writes the directory, and reports a failure only through the error state.
-  dataset.reset();
-  check_gdal(CPLGetLastErrorType() < CE_Failure);
+  close_dataset(std::move(dataset));
 } catch (const std::runtime_error& error) {
   throw_error("cannot write {}: {}", file.path.string(), error.what());
 }

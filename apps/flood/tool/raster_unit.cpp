@@ -10,10 +10,16 @@
 #include "tool/error.h"
 #include "tool/gdal_support.h"
 #include "tool/projection_file.h"
+#include "tool/saga_grid.h"
 #include "tool/terrain_units.h"
 
 namespace flood {
 namespace {
+
+[[noreturn]] void reject_depth_values() {
+  throw_error(
+      "the values are declared as depths, which increase downwards; convert them to elevations, as with gdal_calc.py");
+}
 
 /// The two kinds of foot differ by 2 mm at 1,000 m.
 bool is_same_unit(const std::string& first, const std::string& second) {
@@ -72,11 +78,20 @@ std::string read_source_unit(GDALDataset& mosaic, std::set<std::filesystem::path
 }
 
 std::string read_unit_recursively(GDALDataset& dataset, std::set<std::filesystem::path>& visited_paths) {
-  std::string unit = dataset.GetRasterCount() == 0 ? "" : dataset.GetRasterBand(1)->GetUnitType();
+  std::string unit;
+  if (dataset.GetRasterCount() > 0) {
+    GDALRasterBand& band = *dataset.GetRasterBand(1);
+    unit = band.GetUnitType();
+    // A copy in another format has these attributes too, and keeps them if its values are negated.
+    if (std::string_view(dataset.GetDriverName()) == "netCDF") {
+      check_vertical_direction(CSLFetchNameValueDef(band.GetMetadata(), "positive", ""),
+                               CSLFetchNameValueDef(band.GetMetadata(), "standard_name", ""));
+    }
+  }
   // Idrisi's word for no unit.
   unit = absl::AsciiStrToLower(unit) == "unspecified" ? "" : unit;
   if (std::string_view(dataset.GetDriverName()) != "VRT") {
-    unit = combine_units(unit, read_arcinfo_unit(dataset));
+    unit = combine_units(combine_units(unit, read_arcinfo_unit(dataset)), read_saga_unit(dataset));
   } else if (unit.empty() || !rescales_sources(dataset)) {
     unit = combine_units(unit, read_source_unit(dataset, visited_paths));
   }
@@ -105,9 +120,10 @@ std::string combine_with_vertical_unit(const std::string& unit, const OGRSpatial
   return combine_units(unit, name == nullptr ? "" : name);
 }
 
-void reject_depth_values() {
-  throw_error(
-      "the values are declared as depths, which increase downwards; convert them to elevations, as with gdal_calc.py");
+void check_vertical_direction(std::string_view positive, std::string_view standard_name) {
+  if (absl::AsciiStrToLower(std::string(positive)) == "down" || standard_name.find("depth") != std::string_view::npos) {
+    reject_depth_values();
+  }
 }
 
 }  // namespace flood

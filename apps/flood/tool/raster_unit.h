@@ -15,6 +15,7 @@ std::string read_raster_unit(GDALDataset& dataset);
 /// Likewise, for values that declare `unit`, in `system`, which may be null.
 std::string combine_with_vertical_unit(const std::string& unit, const OGRSpatialReference* system);
 
-[[noreturn]] void reject_depth_values();
+/// Throws if these attributes of a NetCDF variable declare depths.
+void check_vertical_direction(std::string_view positive, std::string_view standard_name);
 
 }  // namespace flood
