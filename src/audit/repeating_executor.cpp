@@ -301,7 +301,7 @@ void RepeatingExecutor::handle_access_request(TaskId task, const abi::Access& ac
     resume_task(task, items[run->request_count++]);
   } else {
     // The run has diverged from the origin's. Runs that diverge at the same request count as equal.
-    finish_run(*run, compute_digest(encode(std::pair(run->request_count, access))));
+    finish_run(*run, compute_request_digest(run->request_count, access));
   }
 }
 

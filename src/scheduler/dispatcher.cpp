@@ -296,6 +296,12 @@ void Dispatcher::set_result_site(TaskId task, SiteId site) {
   }
 }
 
+void Dispatcher::set_request_site(TaskId task, SiteId site) {
+  if (const auto runner = running_tasks_.find(task); runner != running_tasks_.end()) {
+    runner->second->set_request_site(task, site);
+  }
+}
+
 Duration Dispatcher::get_peak_run_time(const ProgramUid& program, uint32_t microthread) const {
   Duration peak{};
   for (const FrameRunner* runner : runners_) {

@@ -65,6 +65,7 @@ class Dispatcher final : public TaskDispatcher, public TaskSource, private Execu
   TaskDescription describe_task(TaskId task) const override;
   bool is_replayed_task(TaskId task) const override { return replayed_tasks_.contains(task); }
   void set_result_site(TaskId task, SiteId site) override;
+  void set_request_site(TaskId task, SiteId site) override;
   Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const override;
   bool has_ready_frames() const override;
   void set_reserved_worker_count(size_t count) override;

@@ -16,6 +16,12 @@ void FrameRunner::set_result_site(TaskId task, SiteId site) {
   link_.add_task_site(site);
 }
 
+void FrameRunner::set_request_site(TaskId task, SiteId site) {
+  if (const auto run = runs_.find(task); run != runs_.end()) {
+    run->second.request_site = site;
+  }
+}
+
 void FrameRunner::handle_task_result(TaskResult result) {
   if (Speculator::Speculation* speculation = speculator_.find_speculation(result.id)) {
     speculation->result = std::move(result);
@@ -128,11 +134,26 @@ void FrameRunner::sample_for_audit(Run& run) {
   if ((!is_sampled && !is_required) || !dispatcher_.get_executor().is_auditable(memory_.program)) {
     return;
   }
-  const bool is_audited = is_required && required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
-  if (is_sampled && is_audited) {
+  run.has_required_audit = is_required && required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
+  if (is_sampled && run.has_required_audit) {
     audit_sampler_.reduce_debt(microthread, Duration(run.result.run_time_ns));
   } else if (is_sampled) {
     audit_sampler_.offer_task(copy_task_inputs(run), run.result);
+  }
+}
+
+void FrameRunner::audit_failed_run(const Run& run) {
+  if (run.stage == Stage::kAcquiring || run.frame.header.kind == FrameKind::kFree || run.has_required_audit ||
+      link_.has_failed() || !required_audits_.is_enabled() ||
+      !dispatcher_.get_executor().is_auditable(memory_.program)) {
+    return;
+  }
+  const SiteId remote_site = run.stage == Stage::kSuspended ? run.request_site : run.remote_site;
+  const SiteId origin = remote_site == kNoSite ? dispatcher_.get_audit_sender().get_local_site() : remote_site;
+  if (run.stage == Stage::kSuspended) {
+    required_audits_.add_request_audit(origin, copy_task_inputs(run), run.pending_request, run.executor_time);
+  } else {
+    required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
   }
 }
 

@@ -163,6 +163,7 @@ void FrameRunner::confirm_speculations() {
       continue;
     }
     run.stage = Stage::kRunning;
+    run.resume_time = link_.get_platform().loop.get_time();
     run.remote_site = speculation->remote_site;
     if (speculation->result) {
       handle_task_result(*std::move(speculation->result));
@@ -248,6 +249,7 @@ void FrameRunner::submit_task(Run& run, bool may_fuse) {
     plan_fusion(run, task);
   }
   run.stage = Stage::kRunning;
+  run.resume_time = link_.get_platform().loop.get_time();
   run.expected_fan_out = fan_out_budget_.start_task(task.microthread);
   dispatcher_.submit_task(*this, std::move(task));
 }
@@ -293,6 +295,8 @@ void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) 
   run.stage = Stage::kSuspended;
   fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
   run.has_requested_access = true;
+  run.pending_request = access;
+  run.executor_time += link_.get_platform().loop.get_time() - run.resume_time;
   if (should_move_to_owner(run, access)) {
     move_to_owner(run, access);
   } else {
@@ -370,6 +374,7 @@ void FrameRunner::advance_run(Run& run, Status status) {
     if (run.is_fused) {
       fusion_.record_failure();
     } else {
+      audit_failed_run(run);
       link_.fail_program(run.transaction.get_error());
     }
     cancel_run(run);
@@ -382,6 +387,8 @@ void FrameRunner::advance_run(Run& run, Status status) {
     is_overtaken ? runnable_runs_.push_front(&run) : runnable_runs_.push_back(&run);
   } else if (run.stage == Stage::kSuspended) {
     run.stage = Stage::kRunning;
+    run.resume_time = link_.get_platform().loop.get_time();
+    run.request_site = kNoSite;
     dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
   } else {
     commit_run(run);

@@ -49,6 +49,8 @@ class FrameRunner {
   void start_frees();
   /// Notes that the result of `task`, which follows, comes from another site.
   void set_result_site(TaskId task, SiteId site);
+  /// Notes that the access request of `task`, which follows, comes from another site.
+  void set_request_site(TaskId task, SiteId site);
   void handle_task_result(TaskResult result);
   void handle_access_request(TaskId task, const abi::Access& access);
   /// Returns to the ready queue the frame of a task that the executor has dropped.
@@ -116,6 +118,11 @@ class FrameRunner {
     bool has_requested_access = false;
     bool is_fused = false;
     SiteId remote_site = kNoSite;   ///< Set if the result is from another site.
+    SiteId request_site = kNoSite;  ///< Set if `pending_request` is.
+    abi::Access pending_request;    ///< In Stage::kSuspended.
+    TimePoint resume_time;
+    Duration executor_time{};  ///< Until `pending_request`, without the waits for items.
+    bool has_required_audit = false;
     bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
@@ -163,6 +170,8 @@ class FrameRunner {
   TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
+  /// Makes the failure that the undeclared access or the commit of `run` causes wait for an audit of its task.
+  void audit_failed_run(const Run& run);
   /// Applies the depth rule to the followers of a batch. After a race, it fails the program and returns the rest.
   void record_follower_writes(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);

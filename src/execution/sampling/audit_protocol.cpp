@@ -43,4 +43,8 @@ uint64_t compute_result_digest(const TaskResult& result) {
   return effects.header.is_intact() ? compute_digest(effects) : kNoDigest;
 }
 
+uint64_t compute_request_digest(size_t answer_count, const abi::Access& access) {
+  return compute_digest(encode(std::pair(answer_count, access)));
+}
+
 }  // namespace neap

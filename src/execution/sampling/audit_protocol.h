@@ -111,5 +111,7 @@ uint64_t compute_digest(const Message& message);
 /// Covers every effect of `result`, and nothing that depends on timing. A value that was damaged after its task
 /// must not look like a wrong result: a large one counts by its checksums, and a small one gives kNoDigest.
 uint64_t compute_result_digest(const TaskResult& result);
+/// Stands for the result of a run that got `answer_count` items, and no answer to its request for `access`.
+uint64_t compute_request_digest(size_t answer_count, const abi::Access& access);
 
 }  // namespace neap

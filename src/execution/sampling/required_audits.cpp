@@ -72,8 +72,12 @@ RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const std
 
 RequiredAudits::~RequiredAudits() { sender_.remove_listener(*this); }
 
+bool RequiredAudits::is_enabled() const {
+  return link_.get_platform().limits->audit_fraction != 0 && sender_.get_view().sites.size() >= 2;
+}
+
 bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const {
-  if (link_.get_platform().limits->audit_fraction == 0 || sender_.get_view().sites.size() < 2) {
+  if (!is_enabled()) {
     return false;
   }
   const auto audited = audited_effects_.find({origin, microthread});
@@ -81,19 +85,30 @@ bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, cons
 }
 
 bool RequiredAudits::add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result) {
-  Record record{origin,
-                inputs.task.microthread,
-                compute_effect_bits(result),
-                {link_.get_info().module_digest, encode_audit_inputs(inputs, result), result.run_time_ns}};
-  if (record.task.inputs.get_byte_count() > kMaxInputBytes) {
+  if (!add_record({.origin = origin,
+                   .microthread = inputs.task.microthread,
+                   .effect_bits = compute_effect_bits(result),
+                   .task = {link_.get_info().module_digest, encode_audit_inputs(inputs, result), result.run_time_ns},
+                   .result_digest = compute_result_digest(result)})) {
+    return false;
+  }
+  run_times_[inputs.task.microthread] = Duration(result.run_time_ns);
+  return true;
+}
+
+void RequiredAudits::add_request_audit(SiteId origin, const TaskInputs& inputs, const abi::Access& access,
+                                       Duration run_time) {
+  add_record({.origin = origin,
+              .microthread = inputs.task.microthread,
+              .task = {link_.get_info().module_digest, encode(inputs), static_cast<uint64_t>(run_time.count())},
+              .result_digest = compute_request_digest(inputs.requested_items.size(), access)});
+}
+
+bool RequiredAudits::add_record(Record record) {
+  if (record.task.inputs.get_byte_count() > kMaxInputBytes || record.result_digest == kNoDigest) {
     return false;
   }
   record.input_digest = compute_digest(record.task.inputs);
-  record.result_digest = compute_result_digest(result);
-  if (record.result_digest == kNoDigest) {
-    return false;
-  }
-  run_times_[record.microthread] = Duration(result.run_time_ns);
   insert_audit(sender_.allocate_audit_id(), std::move(record));
   link_.get_platform().reach_fault_point("audit.required");
   return true;

@@ -3,7 +3,7 @@
 // A sample can miss a site that gets every task wrong. So for each site that computes for the attempt in this shard,
 // the first task of each microthread with each kind of effect is audited. Its inputs and result digest are a record of
 // the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the task's
-// effects.
+// effects. A task whose undeclared access or commit fails the program is audited too, since it is not retried.
 //
 // At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
 // long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
@@ -40,10 +40,13 @@ class RequiredAudits final : private AuditListener {
   RequiredAudits& operator=(const RequiredAudits&) = delete;
   ~RequiredAudits() override;
 
+  bool is_enabled() const;
   /// Returns whether to call add_audit() for `result`, which `origin` has computed.
   bool is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const;
   /// Returns false if the task cannot be audited, so that a later one must.
   bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
+  /// Adds the audit of a run that has failed the program after `run_time`, by its request for `access`.
+  void add_request_audit(SiteId origin, const TaskInputs& inputs, const abi::Access& access, Duration run_time);
 
   /// To be called when the shard has no frames left. Offers each short audit with small inputs to a second site.
   void handle_empty_shard();
@@ -78,6 +81,8 @@ class RequiredAudits final : private AuditListener {
   void handle_query(SiteId sender, const AuditQuery& query) override;
   void handle_view_change() override;
   Duration find_run_time(const AttemptId& attempt, uint32_t microthread) const override;
+  /// Returns false if the task cannot be audited.
+  bool add_record(Record record);
   void mark_audited(const Record& record);
   Audit& insert_audit(uint64_t id, Record&& record);
   SiteId select_auditor(const Audit& audit) const;

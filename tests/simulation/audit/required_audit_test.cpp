@@ -1,4 +1,7 @@
+#include <ranges>
+
 #include "audit_fixture.h"
+#include "miscomputation/miscomputing_executor.h"
 
 namespace neap {
 namespace {
@@ -46,6 +49,41 @@ TEST(RequiredAudit, RestartsAProgramThatAWrongValueHasFailedOrDeadlocked) {
     EXPECT_GT(restart_count, 0);
   }
 }
+
+/// Site 0 computes wrong handles after its first tasks. If `has_broken_site`, it also retries tasks of site 1.
+void expect_success_despite_wrong_handles(const std::string& access, bool has_broken_site) {
+  uint32_t restart_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    size_t task_count = 0;
+    DataflowFixture fixture({.seed = seed,
+                             .site_count = 5,
+                             .executor = {.min_task_duration = 20ms, .max_task_duration = 20ms},
+                             .select_error = [&](size_t index, const Task& /*task*/) -> uint8_t {
+                               return index == 0 && ++task_count > (has_broken_site ? 0 : 4) ? kHandleError : 0;
+                             },
+                             .select_worker_fault =
+                                 [=](size_t index, const Task& /*task*/) {
+                                   const bool is_killed = has_broken_site && index == 1;
+                                   return WorkerFault{is_killed ? WorkerFault::Kind::kKill : WorkerFault::Kind::kNone};
+                                 }});
+    const ProgramUid program = fixture.submit_module("undeclared_accesses", {access, "100"});
+    EXPECT_EQ(fixture.wait_for_output(program), "100") << seed;
+    restart_count += get_program(fixture.client, program).attempt_number - 1;
+    const auto sites = fixture.client.get_status().sites;
+    for (const SiteStatus& site : sites | std::views::drop(1)) {
+      EXPECT_EQ(site.wrong_result_count, 0) << seed;
+    }
+  }
+  EXPECT_GT(restart_count, 0);
+}
+
+TEST(RequiredAudit, RestartsAProgramThatAWrongAccessHasFailed) { expect_success_despite_wrong_handles("read", false); }
+
+TEST(RequiredAudit, RestartsAProgramThatAWrongCommitHasFailed) {
+  expect_success_despite_wrong_handles("accumulate", false);
+}
+
+TEST(RequiredAudit, BlamesTheWrongAccessOfARetryOnItsServer) { expect_success_despite_wrong_handles("read", true); }
 
 TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   const Submission ring = AuditFixture::make_ring(3, 8192);

@@ -32,7 +32,11 @@ class MiscomputingExecutor final : public ForwardingExecutor, private ExecutorLi
   }
 
   void handle_access_request(TaskId task, const abi::Access& access) override {
-    listener_->handle_access_request(task, access);
+    abi::Access requested_access = access;
+    if (const auto error = errors_.find(task); error != errors_.end() && error->second == kHandleError) {
+      requested_access.item.directory_shard = kNoShard;
+    }
+    listener_->handle_access_request(task, requested_access);
   }
   void handle_capacity_change() override { listener_->handle_capacity_change(); }
   bool take_back_task(TaskId task) override { return listener_->take_back_task(task); }
@@ -55,6 +59,12 @@ bool falsify_value(Buffer& value, uint8_t error) {
 }  // namespace
 
 void falsify_result(TaskResult& result, uint8_t error) {
+  if (error == kHandleError) {
+    for (ItemDelta& delta : result.deltas) {
+      delta.item.directory_shard = kNoShard;
+    }
+    return;
+  }
   for (ItemWrite& write : result.writes) {
     if (write.body && falsify_value(*write.body, error)) {
       return;

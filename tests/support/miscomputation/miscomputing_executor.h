@@ -8,6 +8,9 @@
 
 namespace neap {
 
+/// This error changes no value. It invalidates the handles of the task's undeclared accesses and deltas.
+inline constexpr uint8_t kHandleError = 255;
+
 /// Adds `error` to the first byte of the first written item, or else of the first token, if there is one.
 void falsify_result(TaskResult& result, uint8_t error = 1);
 
