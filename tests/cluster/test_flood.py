@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from commands import NEAP_FLOOD, finish_command, run_command, start_command, wait_until
+from known_bugs import mark_known_bug, verify_promise
 
 LOCAL = ("--local", "--workers", 3)
 SEQUENTIAL = ("--sequential", "--jobs", 4)
@@ -155,6 +156,7 @@ def test_failed_scenarios_leave_no_summary_and_do_not_stop_others(tmp_path, mode
     assert (tmp_path / "output" / "negative" / ".previous" / "summary.json").read_text() == "earlier"
 
 
+@mark_known_bug("relaxed-speed-limits")
 def test_dry_tiles_cost_no_tasks(tmp_path):
     settings = {"terrain": format_generated_terrain(959, 959), "tile_size": 48, "steps_per_round": 16, "members": 1}
     scenarios = [
@@ -167,6 +169,7 @@ def test_dry_tiles_cost_no_tasks(tmp_path):
     )
     assert dry["max_depth_m"] == 0 and dry["task_count"] < dry_rounds + 10
     assert storm["max_depth_m"] > 0.01 and storm["task_count"] < storm_rounds * 400 / 6
+    verify_promise(storm["task_count"] < storm_rounds * 400 / 8, f"task_count is {storm['task_count']}")
 
 
 def test_real_terrain_in_degrees_is_refused_then_converted(tmp_path, data_directory):

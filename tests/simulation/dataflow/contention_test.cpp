@@ -71,7 +71,7 @@ TEST(Contention, CommutativeWritesRunAtTheOwner) {
     // A frame and a token, each with a batch to the backup and two acknowledgements, if nothing were shared.
     EXPECT_LT(measurement.messages_per_change, 8) << method;
     // Each site fetches the item a few times, out of 6,000 changes, before it learns to send its frames.
-    EXPECT_LE(measurement.migration_count, method == "undeclared" ? 150 : 0) << method;
+    EXPECT_LE(measurement.migration_count, method == "undeclared" ? 100 : 0) << method;
   }
 }
 

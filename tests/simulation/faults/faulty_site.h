@@ -39,6 +39,7 @@ class FaultySite {
       return 0;
     }
     site_ = site_ == kNoSite ? site : site_;
+    has_lacked_auditor_ &= task.is_audit;
     const bool is_wrong = site == site_ && random_.draw_chance(error_probability_);
     if (is_wrong && !task.is_audit) {
       miscomputed_programs_.insert(task.program);
@@ -46,23 +47,38 @@ class FaultySite {
     return is_wrong ? 1 : 0;
   }
 
-  /// Returns whether a task of `program`, other than an audit, had a wrong result.
-  bool has_miscomputed(const ProgramUid& program) const { return miscomputed_programs_.contains(program); }
-
-  /// Returns whether the faulty site has run a task of `program`, other than an audit, and is quarantined in `view`.
-  bool is_quarantined_site_of(const ProgramUid& program, const View& view) const {
-    return task_sites_.contains({program, site_}) && is_quarantined(view, site_);
+  /// Returns whether `reason`, for refusing the output of `program`, is a true statement about the faulty site.
+  bool is_valid_refusal(const ProgramUid& program, std::string_view reason, const View& view) const {
+    if (is_quarantined(view, site_) && task_sites_.contains({program, site_}) &&
+        reason == fmt::format("it used results of {}, which is quarantined", view.audit_records->at(site_).address)) {
+      return true;
+    }
+    // If every result is wrong, the required audits precede the output, so a late verdict needs a lack of auditors.
+    return miscomputed_programs_.contains(program) && (!always_errs_ || has_lacked_auditor_) &&
+           reason.find(" computed a wrong result of ") != std::string_view::npos;
   }
 
   void record_view(const View& view) {
-    if (always_errs_ && site_ != kNoSite) {
-      has_lacked_auditor_ |=
-          std::ranges::all_of(list_working_sites(view), [this](SiteId site) { return site == site_; });
+    if (site_ != kNoSite) {
+      const size_t healthy_count =
+          std::ranges::count_if(list_working_sites(view), [this](SiteId site) { return site != site_; });
+      has_lacked_auditor_ |= healthy_count == 0;
+      has_lacked_third_site_ |= healthy_count < 2;
     }
   }
 
-  /// Returns whether a view since the first error had no other working site. No audit is possible in such a view.
-  bool has_lacked_auditor() const { return has_lacked_auditor_; }
+  /// Returns whether `program` had a wrong result, and a view since the start of its last task had no other working
+  /// site. A required audit outlasts any earlier such view.
+  bool may_end_unaudited(const ProgramUid& program) const {
+    return miscomputed_programs_.contains(program) && has_lacked_auditor_;
+  }
+
+  /// Returns whether `status` is the failure of a program whose wrong results too few sites were left to outvote.
+  bool is_undecidable(const catalog::ProgramStatus& status) const {
+    const auto has_error = [&status](std::string_view text) { return status.error.find(text) != std::string::npos; };
+    return status.phase == catalog::ProgramPhase::kFailed && has_lacked_third_site_ &&
+           (has_error("no third site") || has_error("no two of"));
+  }
 
   void check_attribution(const View& view) const {
     for (const auto& [site, record] : *view.audit_records) {
@@ -77,6 +93,7 @@ class FaultySite {
   bool is_enabled_;
   bool always_errs_;
   bool has_lacked_auditor_ = false;
+  bool has_lacked_third_site_ = false;
   SimulatedCluster* cluster_;
   std::set<std::pair<ProgramUid, SiteId>> task_sites_;
   std::set<ProgramUid> miscomputed_programs_;

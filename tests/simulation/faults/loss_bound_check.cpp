@@ -38,10 +38,10 @@ void check_loss_bound(SimulatedCluster& cluster, const InvariantMonitor& monitor
   SimulatedClient& client = cluster.add_client();
   const Duration loss_bound = cluster.get_host(0).get_options().limits.max_progress_loss;
   const ProgramUid id = program.id;
-  const auto has_new_wrong_result = [&monitor, first_view = monitor.get_newest_view()] {
+  const auto has_new_quarantine = [&monitor, first_view = monitor.get_newest_view()] {
     const View& view = monitor.get_newest_view();
     return std::ranges::any_of(view.sites, [&](const auto& site) {
-      return count_wrong_results(view, site.first) > count_wrong_results(first_view, site.first);
+      return is_quarantined(view, site.first) && !is_quarantined(first_view, site.first);
     });
   };
   programs.start_program(std::move(program));
@@ -64,7 +64,7 @@ void check_loss_bound(SimulatedCluster& cluster, const InvariantMonitor& monitor
     }
   }
   const auto check_progress = [&](const ProgramInfo& info) {
-    if (info.task_count < promised_task_count && !has_new_wrong_result()) {
+    if (info.task_count < promised_task_count && !has_new_quarantine()) {
       fail_check("loss_bound",
                  fmt::format("program {} fell to {} tasks, but had {} one loss bound before the power cut", info.id,
                              info.task_count, promised_task_count));

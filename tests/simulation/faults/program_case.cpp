@@ -224,12 +224,6 @@ ProgramCase ProgramGenerator::draw_verified_program() {
   is_durable_ = false;
   ProgramCase program = draw_stencil();
   std::get<catalog::CreateProgram>(program.submission.front()).is_verified = true;
-  program.check_result = [check_output = program.check_result](const ProgramResult& result) {
-    // Faults may leave too few sites to outvote the faulty one.
-    const bool is_undecided =
-        expect_error(result, "no third site").empty() || expect_error(result, "no two of").empty();
-    return is_undecided ? "" : check_output(result);
-  };
   return program;
 }
 
@@ -237,14 +231,9 @@ ProgramCase ProgramGenerator::draw_audited_program() {
   is_durable_ = false;
   const std::string reaction = random_.draw_value({"throw", "deadlock"});
   const size_t chain_count = random_.draw_count(1, 3 * site_count_);
-  ProgramCase program =
-      random_.draw_chance(0.3)
-          ? draw_stencil()
-          : compare_with_single_machine(make_case("checked_values", reaction, chain_count, random_.draw_count(1, 8)));
-  program.check_result = [check_output = program.check_result](const ProgramResult& result) {
-    return expect_error(result, "no third site").empty() ? "" : check_output(result);
-  };
-  return program;
+  return random_.draw_chance(0.3) ? draw_stencil()
+                                  : compare_with_single_machine(
+                                        make_case("checked_values", reaction, chain_count, random_.draw_count(1, 8)));
 }
 
 ProgramCase ProgramGenerator::draw_named_operations() {

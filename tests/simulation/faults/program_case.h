@@ -74,7 +74,6 @@ class ProgramGenerator {
   }
   /// Returns programs that check the serializability of their tasks on the same named items. Call it at most once.
   std::vector<ProgramCase> draw_account_transfers();
-  /// Returns a verified program, which may fail if its runs disagree but may never publish a wrong output.
   ProgramCase draw_verified_program();
   /// Returns an unverified program, which must succeed although one site falsifies every result.
   ProgramCase draw_audited_program();

@@ -35,7 +35,8 @@ void ProgramWorkload::send_request(const Run& run, const catalog::Request& reque
       on_reply(std::get<catalog::Reply>(reply));
     } else if (error->code == ClientError::Code::kUnavailable || error->code == ClientError::Code::kOutcomeUnknown) {
       send_request(run, request, on_reply);
-    } else if (!std::holds_alternative<catalog::GetOutput>(request) || !accept_refusal(run, error->code)) {
+    } else if (!std::holds_alternative<catalog::GetOutput>(request) ||
+               !accept_refusal(run, error->code, error->message)) {
       fail_check("client_reply", fmt::format("a request for {} got \"{}\"", run.program.description, error->message));
     }
   });
@@ -96,8 +97,11 @@ std::string ProgramWorkload::explain_unfinished_programs() {
   return text;
 }
 
-bool ProgramWorkload::accept_refusal(const Run& run, ClientError::Code code) {
-  if (code != ClientError::Code::kLost || !run.has_unverified_output || !may_refuse_output_(run.program.id)) {
+bool ProgramWorkload::accept_refusal(const Run& run, ClientError::Code code, std::string_view message) {
+  const std::string prefix =
+      fmt::format("the output of program {} may be wrong, so run it again: ", format_uid(run.program.id));
+  if (code != ClientError::Code::kLost || !run.has_unverified_output || !message.starts_with(prefix) ||
+      !may_refuse_output_(run.program.id, message.substr(prefix.size()))) {
     return false;
   }
   ++counters_["program.refused_output"];
@@ -109,7 +113,7 @@ void ProgramWorkload::check_stable_result(const Run& run) {
   try {
     result = read_result(client_, run.program.id);
   } catch (const ClientError& error) {
-    if (!accept_refusal(run, error.get_code())) {
+    if (!accept_refusal(run, error.get_code(), error.what())) {
       throw;
     }
     result.status = client_.run_request<catalog::ProgramStatus>(catalog::GetProgram{run.program.id});

@@ -10,11 +10,11 @@ namespace neap::faults {
 /// Submits programs in the background, repeats each request until it is answered, and checks the results.
 class ProgramWorkload {
  public:
-  using ProgramPredicate = std::function<bool(const ProgramUid& program)>;
+  using RefusalPredicate = std::function<bool(const ProgramUid& program, std::string_view reason)>;
 
   /// Adds the outcomes of the programs to `counters`. An output may be refused only if it is not verified and
-  /// `may_refuse_output` is true of its program.
-  ProgramWorkload(SimulatedCluster& cluster, Counters& counters, ProgramPredicate may_refuse_output)
+  /// `may_refuse_output` is true of its program and of the reason in the error message.
+  ProgramWorkload(SimulatedCluster& cluster, Counters& counters, RefusalPredicate may_refuse_output)
       : simulator_(cluster.get_simulator()),
         client_(cluster.add_client()),
         counters_(counters),
@@ -42,14 +42,14 @@ class ProgramWorkload {
   void continue_submission(Run& run, size_t step);
   void poll_status(Run& run);
   void finish_run(Run& run, ProgramResult result);
-  /// Returns whether a read of the output of `run` may fail with `code`, and counts it if so.
-  bool accept_refusal(const Run& run, ClientError::Code code);
+  /// Returns whether a read of the output of `run` may fail with `code` and `message`, and counts it if so.
+  bool accept_refusal(const Run& run, ClientError::Code code, std::string_view message);
   void check_stable_result(const Run& run);
 
   Simulator& simulator_;
   SimulatedClient& client_;
   Counters& counters_;
-  ProgramPredicate may_refuse_output_;
+  RefusalPredicate may_refuse_output_;
   std::deque<Run> runs_;
   size_t open_count_ = 0;
 };

@@ -168,9 +168,8 @@ class Scenario {
                   !is_progress_promised_),
         generator_(modules, recorder_, random_.draw_bits(), cluster_.get_site_count(), key_count_),
         programs_(cluster_, report_.counters,
-                  [this](const ProgramUid& program) {
-                    return faulty_site_.has_miscomputed(program) ||
-                           faulty_site_.is_quarantined_site_of(program, monitor_.get_newest_view());
+                  [this](const ProgramUid& program, std::string_view reason) {
+                    return faulty_site_.is_valid_refusal(program, reason, monitor_.get_newest_view());
                   }),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
     // Items move only if some sites are under memory pressure and others are not.
@@ -311,11 +310,21 @@ class Scenario {
     }
   }
 
-  ProgramCase draw_audited_program() {
-    ProgramCase program = generator_.draw_audited_program();
-    program.check_result = [this, check_output = program.check_result](const ProgramResult& result) {
-      ++report_.counters[faulty_site_.has_lacked_auditor() ? "scenario.no_auditor" : "scenario.audited_program"];
-      return faulty_site_.has_lacked_auditor() ? "" : check_output(result);
+  ProgramCase draw_faulty_site_program() {
+    const bool is_verified = !faulty_site_.always_errs();
+    ProgramCase program = is_verified ? generator_.draw_verified_program() : generator_.draw_audited_program();
+    program.check_result = [this, is_verified,
+                            check_output = program.check_result](const ProgramResult& result) -> std::string {
+      std::string expected = check_output(result);
+      if (faulty_site_.is_undecidable(result.status)) {
+        ++report_.counters["scenario.undecidable_program"];
+        return "";
+      }
+      if (!expected.empty() && !is_verified && faulty_site_.may_end_unaudited(result.status.program)) {
+        ++report_.counters["scenario.no_auditor"];
+        return "";
+      }
+      return expected;
     };
     return program;
   }
@@ -326,7 +335,7 @@ class Scenario {
         list_working_sites(monitor_.get_newest_view()).size() < 3) {
       return;
     }
-    ProgramCase program = faulty_site_.always_errs() ? draw_audited_program() : generator_.draw_verified_program();
+    ProgramCase program = draw_faulty_site_program();
     faulty_site_.begin_errors(program.id);
     programs_.start_program(std::move(program));
     for (size_t count = random_.draw_count(0, 4); count > 0; --count) {

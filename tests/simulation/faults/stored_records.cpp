@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
+#include "catalog/event_history.h"
 #include "memory/item_table.h"
 #include "memory/record_key.h"
 #include "program/shard_messages.h"
@@ -41,10 +42,29 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
   return state.marks.empty() ? "" : "depth marks of " + describe_item(id);
 }
 
+/// Returns the keys of the submit times and incarnations that belong to the events in `shard`.
+std::set<std::string> list_event_detail_keys(const ReplicaManager& replicas, ShardId shard) {
+  std::set<std::string> keys;
+  replicas.scan_records(shard, "hf", [&](std::string_view key, const Message& value) {
+    if (!value.is_intact() || decode<catalog::Event>(value).kind == catalog::EventKind::kSiteJoined) {
+      keys.insert(fmt::format("hj{}", key));
+    }
+  });
+  replicas.scan_records(shard, "he", [&](std::string_view /*key*/, const Message& value) {
+    if (!value.is_intact()) {  // A damaged event may be that of any program.
+      replicas.scan_records(shard, "ht", [&keys](std::string_view key, const Message& /*value*/) {
+        keys.insert(fmt::format("ht{}", key));
+      });
+    } else if (const auto event = decode<catalog::Event>(value); event.kind == catalog::EventKind::kProgramEnded) {
+      keys.insert(make_record_key("ht", event.program.value().program));
+    }
+  });
+  return keys;
+}
+
 std::string describe_leak(std::string_view key, const Message& value) {
   // Channel counters, tombstones, the write history, the name table, and the event history without its progress.
-  for (const std::string_view prefix :
-       {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hj", "hr", "hs", "ht"}) {
+  for (const std::string_view prefix : {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hr", "hs"}) {
     if (key.starts_with(prefix)) {
       return "";
     }
@@ -74,9 +94,10 @@ void scan_item_states(
 }
 
 std::string find_leaked_record(const ReplicaManager& replicas, ShardId shard) {
+  const std::set<std::string> event_detail_keys = list_event_detail_keys(replicas, shard);
   std::string leak;
-  replicas.scan_records(shard, "", [&leak](std::string_view key, const Message& value) {
-    if (leak.empty()) {
+  replicas.scan_records(shard, "", [&](std::string_view key, const Message& value) {
+    if (leak.empty() && !event_detail_keys.contains(std::string(key))) {
       leak = describe_leak(key, value);
     }
   });

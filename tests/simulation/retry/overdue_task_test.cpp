@@ -212,6 +212,8 @@ TEST(OverdueTask, OfMinutesIsLegalAndSeldomRepeated) {
   RetryFixture fixture(3, 5min);
   EXPECT_EQ(fixture.run_program(submission), RetryFixture::compute_expected_output(submission));
   EXPECT_LT(fixture.last_run_time, 55min + 5s);  // The output waits for the audit of the last task.
+  // An expected failure: journal/bug-relaxed-speed-limits.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fixture.last_run_time, 50min + 5s), "last_run_time");
   EXPECT_EQ(fixture.count_fault_point("retry.completed"), 0);
   Duration served_time{};
   for (size_t index = 0; index < 3; ++index) {

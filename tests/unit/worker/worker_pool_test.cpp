@@ -280,6 +280,22 @@ TEST_F(WorkerPoolTest, BrieflyRunTaskResumesElsewhereIfItsWorkerIsOccupied) {
   EXPECT_THAT(get_outputs(wait_for_result(task)), ElementsAre("a"));
 }
 
+TEST_F(WorkerPoolTest, BrieflyRunTaskResumesElsewhereWithTheDefaultReplayLimit) {
+  start_pool({.worker_count = 2});
+  // A task that is preempted before its request counts as long and stays, so the scenario may need repeating.
+  for (int attempt = 0; attempt < 20 && results.empty(); ++attempt) {
+    executor->close_program(program);
+    open_program();
+    const TaskId task = submit_script({{kRead, {kItem}}});
+    wait_until([&] { return requests.contains(task); });
+    submit_script({kSpinForever});
+    answer_request(task, "a");
+    std::ignore = loop.run_until([&] { return !results.empty(); }, 10s);
+  }
+  ASSERT_EQ(results.size(), 1);
+  EXPECT_THAT(get_outputs(results.begin()->second), ElementsAre("a"));
+}
+
 TEST_F(WorkerPoolTest, MemoryThatEarlierTasksHaveLeakedFailsNoTask) {
   start_pool({.reports_site_faults = true, .memory_cap_bytes = 128U << 20U});
   std::set<std::string> pids;

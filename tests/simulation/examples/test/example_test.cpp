@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "examples/simulated_example.h"
@@ -16,7 +17,14 @@ TEST(Examples, ThePartitionsOfAnIterativeProgramStayWhereTheyWereCreated) {
 TEST(Examples, AShuffleFetchesFewBucketsTwice) {
   ExampleReport report = simulate_example({.name = "shuffle", .site_count = 16, .duration_s = 1});
   EXPECT_LT(report.counters["copied_item_count"], 1.2 * 64 * 64);
-  EXPECT_GT(report.efficiency, 0.4);  // Seeds give 0.48 to 0.60, and 0.17 to 0.27 with unlimited downloads.
+  EXPECT_GT(report.efficiency, 0.4);  // Unlimited downloads give 0.17 to 0.27.
+  // One sample changes with any change of timing.
+  double min_efficiency = report.efficiency;
+  for (uint64_t seed = 2; seed <= 12 && min_efficiency > 0.5; ++seed) {
+    min_efficiency = simulate_example({.name = "shuffle", .site_count = 16, .duration_s = 1, .seed = seed}).efficiency;
+  }
+  // An expected failure: journal/bug-relaxed-speed-limits.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_efficiency, 0.5), "min_efficiency");
 }
 
 TEST(Examples, TheChainsOfAPipelineEndTogether) {
