@@ -290,6 +290,24 @@ def test_area_that_a_vrt_does_not_cover_is_nodata(tmp_path, data_type):
     assert "do not cover it" in run_terrain(tmp_path, "nested.vrt", 1)["error"]
 
 
+@pytest.mark.parametrize(
+    "header, is_read",
+    [("x,y,band,elevation", False), ("y,x,elevation", False), ("x,y,elevation,band", True), ("band,y,x,z", True)],
+)
+def test_xyz_columns_are_read_by_name_or_refused(tmp_path, header, is_read):
+    points = [
+        {"x": 500_005 + 10 * column, "y": 4_399_995 - 10 * row, "band": 1, "z": 12.5, "elevation": 12.5}
+        for row in range(20)
+        for column in range(20)
+    ]
+    lines = [",".join(str(point[name]) for name in header.split(",")) for point in points]
+    (tmp_path / "a.xyz").write_text("\n".join([header, *lines, ""]))
+    if is_read:
+        assert read_elevations_m(tmp_path, "a.xyz") == [12.5]
+    else:
+        assert "name them x, y and z" in run_terrain(tmp_path, "a.xyz", 1)["error"]
+
+
 def test_xyz_grid_of_integers_that_ends_within_a_value_is_refused(tmp_path):
     text = "\n".join(f"{500_005 + 10 * x} {4_399_995 - 10 * y} {120 + x}" for y in range(5) for x in range(5))
     (tmp_path / "a.xyz").write_text(text)

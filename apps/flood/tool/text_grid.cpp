@@ -190,6 +190,36 @@ class AsciiGridParser {
   std::array<size_t, 2> last_token_lengths_{};
 };
 
+/// Returns 'x', 'y' or 'z' for the column names that GDAL knows, 'e' for an elevation by another name, and otherwise
+/// '?'.
+char classify_xyz_column(std::string_view token) {
+  const std::string name = absl::AsciiStrToLower(absl::StrReplaceAll(std::string(token), {{"\"", ""}}));
+  if (name == "x" || name.starts_with("lon") || name.starts_with("east")) {
+    return 'x';
+  }
+  if (name == "y" || name.starts_with("lat") || name.starts_with("north")) {
+    return 'y';
+  }
+  if (name == "z" || name.starts_with("alt") || name == "height") {
+    return 'z';
+  }
+  return name.starts_with("elev") ? 'e' : '?';
+}
+
+/// Unless GDAL knows the names of all three columns, it reads the first three.
+void check_xyz_header(Tokens names) {
+  std::string kinds;
+  std::ranges::transform(names, std::back_inserter(kinds), classify_xyz_column);
+  const auto find_kind = [&kinds](char kind) { return std::min(kinds.find(kind), kinds.size()); };
+  const auto is_misplaced = [&](char kind, size_t index) {
+    return find_kind(kind) != index && find_kind(kind) < kinds.size();
+  };
+  if (std::max({find_kind('x'), find_kind('y'), find_kind('z')}) == kinds.size() &&
+      (is_misplaced('x', 0) || is_misplaced('y', 1) || (kinds.size() > 3 && kinds[2] != 'z' && kinds[2] != 'e'))) {
+    throw_error("the header does not identify the columns of the coordinates and values; name them x, y and z");
+  }
+}
+
 }  // namespace
 
 bool is_ascii_grid(GDALDataset& dataset) {
@@ -210,9 +240,15 @@ void check_xyz_grid(GDALDataset& dataset) {
   std::vector<double> values;
   std::array<size_t, 2> last_lengths{};
   std::string_view last_y;
+  std::vector<std::string_view> names;
   std::vector<int> row_lengths;  // A row is a run of points with one y.
   parse_lines(text, ",;", [&](Tokens tokens) {
     is_in_header = is_in_header && !parse_decimal(tokens[0]);
+    if (is_in_header) {
+      names.assign(tokens.begin(), tokens.end());
+    } else if (names.size() == tokens.size()) {
+      check_xyz_header(std::exchange(names, {}));
+    }
     for (const std::string_view token : tokens) {
       if (!is_in_header && !parse_decimal(token)) {
         throw_error("\"{:.40}\" is not a number", token);
