@@ -12,3 +12,4 @@ is discarded and the exit code is 130. After the start, the program is cancelled
 signal, so they die before they send anything more.
 
 **Test.** `test_interrupt_during_the_upload_starts_no_program` in tests/cluster/test_command_outcomes.py.
+The finder's check waits until `neap programs` lists the upload, which it [no longer does](bug-failed-submission-leaves-program.md), so it needs a delay instead.

@@ -300,6 +300,8 @@ def test_xyz_columns_are_read_by_name_or_refused(tmp_path, header, is_read):
         for row in range(20)
         for column in range(20)
     ]
+    if header.startswith("y"):
+        points.sort(key=lambda point: (point["x"], point["y"]))
     lines = [",".join(str(point[name]) for name in header.split(",")) for point in points]
     (tmp_path / "a.xyz").write_text("\n".join([header, *lines, ""]))
     if is_read:

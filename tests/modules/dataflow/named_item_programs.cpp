@@ -1,6 +1,6 @@
 // Programs that share named items with clients. Arguments: "await NAME", "store NAME", "seal NAME", "accumulate NAME",
-// "increment NAME COUNT", "loop" or "overwrite PREFIX COUNT", which writes COUNT items until the item "fail" exists,
-// and then fails.
+// "free NAME", "increment NAME COUNT", "loop" or "overwrite PREFIX COUNT", which writes COUNT items until the item
+// "fail" exists, and then fails.
 #include <neap/neap.h>
 
 namespace {
@@ -30,6 +30,9 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   }
   if (action == "store") {
     return context.assign(context.get_named_item(name), name);
+  }
+  if (action == "free") {
+    return context.free(context.get_named_item(name));
   }
   if (action == "seal") {
     return context.seal(context.get_named_item(name));

@@ -56,6 +56,27 @@ TEST(Reclamation, ElementsFreedByInterleavedChainsTakeConstantSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(large_count, 2 * small_count), "large_count");
 }
 
+// An expected failure: journal/bug-freed-names-leak.md.
+TEST(Reclamation, ANameThatAProgramHasFreedLeavesNoRecord) {
+  DataflowFixture fixture(make_options(16));
+  for (const char* action : {"store", "free"}) {
+    const ProgramUid program =
+        fixture.client.submit_program({.module_path = NEAP_MODULE_DIRECTORY "/named_item_programs.so",
+                                       .arguments = {action, "job"},
+                                       .is_durable = true});
+    ASSERT_EQ(fixture.wait_for_output(program), "");
+  }
+  fixture.cluster.get_simulator().run_for(10min);
+  uint64_t record_count = 0;
+  for (size_t index = 0; index < fixture.cluster.get_site_count(); ++index) {
+    const ReplicaManager& manager = fixture.cluster.get_site(index).get_replica_manager();
+    for (const ReplicaStatus& replica : manager.list_replicas()) {
+      manager.scan_records(replica.shard, "njob", [&record_count](auto&&... /*record*/) { ++record_count; });
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, 0), "record_count");
+}
+
 TEST(Reclamation, WavefrontStateGrowsWithItsSideAndNotItsArea) {
   EXPECT_LT(measure_peak_state("element_reuse", {"wavefront", "120"}),
             5 * measure_peak_state("element_reuse", {"wavefront", "30"}));

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 // Three of five servers are destroyed while named items move, or have deltas in several work shards.
 #include "catalog/chunk_manifest.h"
 #include "client/recovery_operations.h"
@@ -44,6 +46,16 @@ class Salvage : public testing::TestWithParam<uint64_t>, public DataflowFixture 
     while (is_name_lost(std::to_string(++last_name_number_)) != is_lost) {
     }
     return std::to_string(last_name_number_);
+  }
+
+  std::vector<std::string> list_stored_names() {
+    std::vector<std::string> names;
+    for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
+      for (const auto& entry : client.run_request<catalog::ItemList>(catalog::ListItems{shard}).entries) {
+        names.push_back(entry.name);
+      }
+    }
+    return names;
   }
 
   RecoveryPlan destroy_servers() {
@@ -139,15 +151,25 @@ TEST_P(LostCatalogShard, LeavesNoChunkOfItsLargeItems) {
   }
   destroy_servers();
   cluster.get_simulator().run_for(1min);
-  std::vector<std::string> stored_names;
-  for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-    for (const auto& entry : client.run_request<catalog::ItemList>(catalog::ListItems{shard}).entries) {
-      stored_names.push_back(entry.name);
-    }
-  }
+  std::vector<std::string> stored_names = list_stored_names();
   std::erase(stored_names, remaining_name);
   EXPECT_THAT(stored_names, testing::UnorderedElementsAreArray(list_chunk_names(upload_id)));
   EXPECT_TRUE(get_item(client, remaining_name) == value);
+}
+
+// An expected failure: journal/bug-lost-large-item-keeps-chunks.md.
+TEST_P(LostCatalogShard, LeavesNoOtherChunkOfAnItemWhoseChunkItHad) {
+  Uid upload_id{1, 1};
+  while (!is_name_lost(make_chunk_prefix(upload_id) + "0")) {
+    ++upload_id.low;
+  }
+  const std::string name = find_name(false);
+  put_item(client, name, std::string(abi::kMaxItemBytes + 1, 'x'), upload_id);
+  destroy_servers();
+  cluster.get_simulator().run_for(1min);
+  std::vector<std::string> chunk_names = list_stored_names();
+  std::erase(chunk_names, name);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(chunk_names.empty()), "chunk_names");
 }
 
 TEST_P(LostCatalogShard, FailsASubmissionWhoseUploadItInterrupts) {
