@@ -1,15 +1,19 @@
-# A tributary's inflow leaves the river's upstream edge open
+# A tributary's inflow left the river's upstream edge open
 
-**Found by** the independent test of the forecast's changes after caf1e16. Release 0.5.0 has it too.
+**Found by** the independent test of the forecast's changes after caf1e16. Releases 0.5.0 and 0.6.0 have it.
 
-**Symptom.** A tributary with its own inflow joins a river above the river's inflow. 6.8 of 30 m3/s leave through the upstream edge, with no warning.
+**Symptom.** A tributary with its own inflow joined a river above the river's inflow. 6.8 of 30 m3/s left through the upstream edge, with no warning.
 
-**Cause**, by the tester's reading. `find_river_ends` takes an upstream end for a distributary if it is lower than any other inflow on that side.
+**Cause.** `find_river_ends` took an upstream end for a distributary if it was lower than any other inflow on that side. A second cause needed a
+stage: seen from the tributary, both ends of the river are downstream, and the one without the stage was protected as the outlet.
 
-**Attempt.** None at the cause. A [change that exposed it more](bug-plain-river-refused.md) was undone. One river that it accepted lost 65% with
-the confluence below the inflow and a pool of 1 m, so there may be a second cause. An untried fix compares the end with the bed where its path
-and that of the other inflow diverge.
+**Fix.** `measure_branches` finds the junction of each such end with the other inflow's water, and fits the bed and banks from there to the end.
+A branch that rises is closed, and one that falls drains. The straighter continuation of the lower reach needs less evidence to be closed, and more
+to stay open. An undetermined end that is still open is an error with its location. An end downstream of an inflow is closed if the terrain clearly
+rises to it, and is not protected if another inflow is beside it.
 
-**Test.** `test_inflow_of_a_tributary_above_the_rivers_inflow_arrives_downstream` in tests/cluster/test_known_flood.py, expected to fail.
+**What failed.** A profile that starts at the junction has a gap in a bank, so level distributaries seemed to rise. It now omits up to eight cells.
 
-**Status.** Open.
+**Cost.** Some level branches are now refused.
+
+**Test.** The tests with `tributary` in their names in tests/cluster/test_flood_river_course.py.

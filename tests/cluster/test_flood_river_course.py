@@ -130,10 +130,66 @@ def run_inflows(directory, elevations, rows):
     return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"])
 
 
-def test_lateral_inflow_leaves_a_distributary_open(tmp_path):
+@pytest.mark.parametrize("fall_per_cell_m", [0.03, 0.002])
+def test_lateral_inflow_leaves_a_distributary_open(tmp_path, fall_per_cell_m):
     elevations = make_plain()
-    elevations[25:29, :20] -= 3 + 0.03 * numpy.arange(20, 0, -1)
+    elevations[25:29, :20] -= 3 + fall_per_cell_m * numpy.arange(20, 0, -1)
     assert 0 < run_inflows(tmp_path, elevations, [0, 55]) < 30
+
+
+def make_confluence(slope, tributary_row, rise_per_cell_m):
+    """Returns a plain with a tributary from the east, whose middle row is `tributary_row`."""
+    elevations = numpy.pad(make_plain(slope), ((0, 0), (0, 20)), "edge")
+    rows = slice(tributary_row - 1, tributary_row + 2)
+    elevations[rows, 24:] = elevations[rows, 22:23] + rise_per_cell_m * numpy.arange(1, 41)
+    return elevations
+
+
+def run_point_inflows(directory, elevations, cells, settings=""):
+    """Returns the final discharge in the south per inflow, with an inflow in each (row, column), or the error."""
+    settings += "\ngauge = [{name = 'section', line = [[635, 100], [5, 100]]}]\n"
+    for row, column in cells:
+        settings += f"[[inflow]]\npoint = {[10 * column + 5, 895 - 10 * row]}\nfile = 'series.csv'\n"
+    error = run_terrain(directory, elevations, settings)
+    return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"]) / len(cells)
+
+
+@pytest.mark.parametrize("cells", [[(50, 22), (31, 62)], [(31, 63), (50, 22)], [(31, 62)]])
+def test_inflow_of_a_tributary_above_the_rivers_inflow_arrives_downstream(tmp_path, cells):
+    assert run_point_inflows(tmp_path, make_confluence(0.0005, 31, 0.04), cells) == DISCHARGE
+
+
+@pytest.mark.parametrize("seed", range(32))
+def test_inflows_of_a_random_river_and_its_tributary_arrive_downstream(tmp_path, seed):
+    random = numpy.random.RandomState(seed)
+    tributary_row = random.randint(10, 60)
+    elevations = make_confluence(random.choice([0.0003, 0.0005, 0.002]), tributary_row, random.uniform(0.01, 0.08))
+    elevations += random.normal(0, 0.01, elevations.shape)
+    cells = [(random.randint(0, 70), 22), (tributary_row, random.randint(44, 64))]
+    result = run_point_inflows(tmp_path, elevations, cells[:: 1 - 2 * (seed % 2)], "manning_n = 0.02")
+    assert result == DISCHARGE or "which end is upstream" in str(result)
+
+
+def test_tributary_of_a_river_with_a_stage_leaves_the_upstream_edge_closed(tmp_path):
+    (tmp_path / "tide.csv").write_text("time_s,level_m\n0,46.8\n12000,46.8\n")
+    settings = "stage = [{edge = 'south', file = 'tide.csv'}]"
+    assert run_point_inflows(tmp_path, make_confluence(0.0005, 31, 0.04), [(0, 22), (31, 62)], settings) == DISCHARGE
+
+
+def test_level_reach_above_a_tributary_needs_a_closed_edge(tmp_path):
+    elevations = make_confluence(0.0005, 21, 0.04)
+    elevations[:19] = elevations[19]
+    cells = [(50, 22), (21, 63)]
+    error = str(run_point_inflows(tmp_path, elevations, cells))
+    assert "whether a river enters or leaves" in error and "(row 1, column 21)" in error
+    assert run_point_inflows(tmp_path, elevations, cells, "closed_edges = ['north']") == DISCHARGE
+
+
+def test_distributary_in_line_with_the_lower_reach_stays_open(tmp_path):
+    """The river enters from the east, and divides to the north and the south."""
+    elevations = make_confluence(0.0005, 15, 0.04)
+    elevations[:14] = elevations[30:16:-1]
+    assert 0 < run_point_inflows(tmp_path, elevations, [(15, 63), (50, 22)]) < 15
 
 
 @pytest.mark.parametrize("rows", [[10, 70], [70, 10]])

@@ -9,7 +9,7 @@ from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
-from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, read_last_row, run_river, run_terrain
+from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_river
 
 
 @mark_known_bug("known-n18-unknown-later-run")
@@ -84,14 +84,3 @@ def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
     result = run_river(tmp_path, elevations, 3)
     verify_promise("closed_edges" not in str(result), f"the river was refused: {result}")
     assert result == DISCHARGE
-
-
-@mark_known_bug("tributary-inflow-opens-upstream-edge")
-def test_inflow_of_a_tributary_above_the_rivers_inflow_arrives_downstream(tmp_path):
-    elevations = make_plain(0.0005)
-    elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.04 * numpy.arange(1, 21)
-    settings = "gauge = [{name = 'section', line = [[435, 100], [5, 100]]}]\n"
-    settings += "".join(f"[[inflow]]\npoint = {point}\nfile = 'series.csv'\n" for point in ([225, 395], [425, 585]))
-    assert run_terrain(tmp_path, elevations, settings) is None
-    discharge = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
-    verify_promise(discharge > 39, f"{discharge} of 40 m3/s arrive")

@@ -141,6 +141,32 @@ void close_upstream_faces(const Boundary& inflow, std::span<const Boundary> boun
   }
 }
 
+/// Closes the entries at the ends of the branches in `ends`, except for `outlets`.
+void close_branch_entries(const RiverEnds& ends, const std::set<size_t>& outlets, Outline& outline) {
+  for (OutlineFace& face : outline.get_faces()) {
+    if (!outlets.contains(face.low_point_index) &&
+        (std::ranges::count(ends.below_tributary, face.low_point_index) > 0 ||
+         (std::ranges::count(ends.confluent, face.low_point_index) > 0 && !is_falling_clearly(face)))) {
+      face.outlet_slope = 0;
+    }
+  }
+}
+
+/// Throws if the channel is still open at an end that may be upstream of `inflow`.
+void check_branch_ends(const Terrain& terrain, const Inflow& inflow, const RiverEnds& ends, Outline& outline) {
+  const std::span<const OutlineFace> faces = outline.get_faces();
+  for (const OutlineFace& face : faces) {
+    if (face.outlet_slope > 0 && face.bed_m < faces[face.low_point_index].bed_m + kBedNoiseM &&
+        (std::ranges::count(ends.undetermined, face.low_point_index) > 0 ||
+         std::ranges::count(ends.below_tributary, face.low_point_index) > 0)) {
+      throw_error(
+          "{}: a branch of the inflow's channel ends at {}, and the terrain does not determine whether a river enters "
+          "or leaves there; add that edge to closed_edges if it enters, or else move the inflow upstream of the branch",
+          inflow.source, describe_cell(terrain, face.cell));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Cell> path, const std::string& source,
@@ -181,12 +207,14 @@ void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows
   // The channels that can be traced come first, so that no other inflow takes their outlets for its upstream end.
   std::set<size_t> outlets;
   std::vector<const Inflow*> remaining_inflows;
+  std::vector<RiverEnds> river_ends;
   for (const Inflow& inflow : inflows) {
     // An inflow on the outline is itself the upstream end.
     const RiverEnds ends =
         is_on_outline(terrain, inflow.lowest_cell)
             ? RiverEnds{}
             : find_river_ends(terrain, inflow.lowest_cell, lowest_cells, stages, outline, inflow.source);
+    river_ends.push_back(ends);
     if (!ends.downstream.empty()) {
       outlets.insert(ends.downstream.front());
     }
@@ -205,6 +233,12 @@ void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows
   }
   for (const Inflow* inflow : remaining_inflows) {
     close_upstream_faces(boundaries[inflow->boundary_index], boundaries, {}, outlets, outline);
+  }
+  for (const RiverEnds& ends : river_ends) {
+    close_branch_entries(ends, outlets, outline);
+  }
+  for (size_t index = 0; index < inflows.size(); ++index) {
+    check_branch_ends(terrain, inflows[index], river_ends[index], outline);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 #include <queue>
 #include <set>
@@ -22,6 +23,7 @@ constexpr float kMinBasinDepthM = 2;
 constexpr int kBedRadius = 2;
 constexpr int kBankWidth = 8;
 constexpr size_t kMinOutletDistance = 16;
+constexpr int kMaxEntryDistance = 8;
 constexpr int kMaxDepressionLength = 36;
 /// A profile has a direction if its fall is this many times the RMS of its undulations.
 constexpr double kMinSignalToNoiseRatio = 3;
@@ -32,7 +34,11 @@ constexpr double kCertainSignalToNoiseRatio = 10;
 class SubmergedRegion {
  public:
   SubmergedRegion(const Terrain& terrain, Cell start, float level_m, const Box& bounds)
-      : bounds_(bounds), start_(start), extent_(start.get_box()), directions_(bounds.get_cell_count(), kUnreached) {
+      : bounds_(bounds),
+        start_(start),
+        level_m_(level_m),
+        extent_(start.get_box()),
+        directions_(bounds.get_cell_count(), kUnreached) {
     directions_[get_offset(start)] = 0;
     for (std::queue<Cell> pending({start}); !pending.empty(); pending.pop()) {
       for (size_t index = 0; index < kDirections.size(); ++index) {
@@ -49,6 +55,7 @@ class SubmergedRegion {
 
   [[nodiscard]] bool contains(Cell cell) const { return directions_[get_offset(cell)] != kUnreached; }
   [[nodiscard]] const Box& get_extent() const { return extent_; }
+  [[nodiscard]] float get_level_m() const { return level_m_; }
 
   /// Returns the cells from the start to `end`, which the region contains.
   [[nodiscard]] std::vector<Cell> trace_path(Cell end) const {
@@ -67,6 +74,7 @@ class SubmergedRegion {
 
   Box bounds_;
   Cell start_;
+  float level_m_;
   Box extent_;
   std::vector<uint8_t> directions_;  ///< The index in kDirections of the step into each cell.
 };
@@ -187,13 +195,13 @@ float measure_bank_level_m(const Terrain& terrain, Cell cell, float depth_m) {
                   measure_top_m(sections.front().last_bank, kBankWidth));
 }
 
-/// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined. `section` is at the
-/// inflow, and `depth_m` is the depth at which the channel was traced.
-std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
-                                   std::span<const ChannelEnd> other_inflows, const CrossSection& section,
-                                   float depth_m) {
-  std::vector<Cell> course(first.path.rbegin(), first.path.rend());
-  course.insert(course.end(), second.path.begin() + 1, second.path.end());
+struct CourseTrends {
+  Trend bed;
+  Trend banks;
+};
+
+/// `depth_m` is the depth at which the channel of `course` was traced.
+CourseTrends fit_course_trends(const Terrain& terrain, std::span<const Cell> course, float depth_m) {
   std::vector<double> bed_m;
   std::vector<double> banks_m;
   for (const Cell cell : course) {
@@ -203,8 +211,17 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
       banks_m.push_back(level_m);
     }
   }
-  const Trend bed = fit_trend(bed_m);
-  const Trend banks = 2 * banks_m.size() > course.size() ? fit_trend(banks_m) : Trend{};
+  return {fit_trend(bed_m), 2 * banks_m.size() > course.size() ? fit_trend(banks_m) : Trend{}};
+}
+
+/// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined. `section` is at the
+/// inflow, and `depth_m` is the depth at which the channel was traced.
+std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
+                                   std::span<const ChannelEnd> other_inflows, const CrossSection& section,
+                                   float depth_m) {
+  std::vector<Cell> course(first.path.rbegin(), first.path.rend());
+  course.insert(course.end(), second.path.begin() + 1, second.path.end());
+  const auto [bed, banks] = fit_course_trends(terrain, course, depth_m);
   // No pool accounts for a fall that exceeds the channel's depth.
   if (bed.direction != 0 && std::abs(bed.fall_m) > kTraceDepthsM.back()) {
     return bed.direction > 0;
@@ -239,6 +256,147 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
     return false;
   }
   return std::nullopt;
+}
+
+/// Returns the first cell of `region` that water from `start` reaches. The domain must connect the two.
+Cell trace_descent(const Terrain& terrain, Cell start, const SubmergedRegion& region) {
+  const auto is_higher = [&](Cell first, Cell second) { return terrain.get_bed_m(first) > terrain.get_bed_m(second); };
+  std::priority_queue<Cell, std::vector<Cell>, decltype(is_higher)> pending(is_higher);
+  pending.push(start);
+  const Box raster = terrain.grid.get_raster_box();
+  std::vector<bool> is_visited(raster.get_cell_count());
+  while (!region.contains(pending.top())) {
+    const Cell cell = pending.top();
+    pending.pop();
+    for (const Cell direction : kDirections) {
+      if (const Cell next = move_cell(cell, direction);
+          is_domain_bed(sample_bed_m(terrain, next)) && !is_visited[raster.get_offset(next.column, next.row)]) {
+        is_visited[raster.get_offset(next.column, next.row)] = true;
+        pending.push(next);
+      }
+    }
+  }
+  return pending.top();
+}
+
+/// Returns the angle in radians by which the line from `first` through `vertex` to `last` turns.
+double measure_turn_angle(const Grid& grid, Cell first, Cell vertex, Cell last) {
+  const auto compute_bearing = [&](Cell from, Cell to) {
+    return std::atan2((to.row - from.row) * grid.cell_height_m, (to.column - from.column) * grid.cell_width_m);
+  };
+  return std::abs(std::remainder(compute_bearing(vertex, last) - compute_bearing(first, vertex), 2 * std::numbers::pi));
+}
+
+/// A channel from its junction with the path of an inflow's water to its end.
+struct Branch {
+  size_t cell_count = SIZE_MAX;
+  Trend bed;
+  Trend banks;
+  /// Whether it is better aligned with the reach below the junction than the inflow's channel is.
+  bool is_main_stem = false;
+
+  /// Returns whether the trends alone show that water runs from the end to the junction.
+  [[nodiscard]] bool is_rising() const {
+    return bed.direction < 0 && (bed.is_certain ? banks.fall_m < 0 : banks.direction < 0) &&
+           (is_main_stem || (banks.direction < 0 && (bed.is_certain || bed.fall_m < -kBedNoiseM)));
+  }
+};
+
+/// Returns the branch of each of `ends`, from the last junction with the water of `inflow_cells`, which is not empty.
+/// `region` was traced at `depth_m`, from a cell downstream of those junctions.
+std::vector<Branch> measure_branches(const Terrain& terrain, const SubmergedRegion& region,
+                                     std::span<const ChannelEnd> ends, std::span<const Cell> inflow_cells,
+                                     Cell outlet_cell, float depth_m) {
+  std::vector<Branch> branches(ends.size());
+  for (const Cell inflow_cell : ends.empty() ? std::span<const Cell>() : inflow_cells) {
+    const Cell entry_cell = trace_descent(terrain, inflow_cell, region);
+    const size_t entry_length = region.trace_path(entry_cell).size();
+    const SubmergedRegion entry_region(terrain, entry_cell, region.get_level_m(), region.get_extent());
+    for (size_t index = 0; index < ends.size(); ++index) {
+      const std::vector<Cell> path = region.trace_path(ends[index].path.back());
+      // The shortest paths between three cells meet at their junction.
+      const size_t count = (path.size() + entry_region.trace_path(path.back()).size() - entry_length + 1) / 2;
+      if (count < branches[index].cell_count) {
+        const std::span cells = std::span(path).last(count);
+        // The first cells have the bed of the other channel, and a gap in a bank.
+        const auto [bed, banks] =
+            fit_course_trends(terrain, cells.subspan(std::min<size_t>(count / 4, kBankWidth)), depth_m);
+        const auto measure_angle = [&](Cell cell) {
+          return measure_turn_angle(terrain.grid, outlet_cell, cells.front(), cell);
+        };
+        branches[index] = {count, bed, banks,
+                           measure_distance(inflow_cell, path.back().get_box()) > kMaxEntryDistance &&
+                               measure_angle(path.back()) < measure_angle(inflow_cell)};
+      }
+    }
+  }
+  return branches;
+}
+
+/// Returns whether a river enters at the end of `branch` rather than leaves, or nothing if that is undetermined.
+std::optional<bool> is_river_entry(const Branch& branch) {
+  const Trend& bed = branch.bed;
+  const Trend& banks = branch.banks;
+  const bool are_both_rising = std::max(bed.fall_m, banks.fall_m) < -convert_to_metres(kDryDepth);
+  if (branch.is_rising() || (branch.is_main_stem && (are_both_rising || bed.direction + banks.direction < 0))) {
+    return true;
+  }
+  const bool is_distributary =
+      branch.is_main_stem ? bed.direction > 0 && banks.fall_m >= 0 && (bed.is_certain || bed.fall_m > kBedNoiseM)
+                          : bed.direction + banks.direction >= 0 || (!are_both_rising && bed.fall_m > -kBedNoiseM);
+  return is_distributary ? std::optional(false) : std::nullopt;
+}
+
+bool has_inflow_at_end(const ChannelEnd& end, std::span<const ChannelEnd> inflows) {
+  return std::ranges::any_of(inflows, [&](const ChannelEnd& inflow) {
+    return measure_distance(inflow.path.back(), end.path.back().get_box()) <= kMaxEntryDistance;
+  });
+}
+
+/// Moves from `upstream` to `result` the ends below one of `inflow_cells`, which are on their side, and drops the
+/// outlets of distributaries.
+void classify_upstream_branches(const Terrain& terrain, const SubmergedRegion& region,
+                                std::span<const Cell> inflow_cells, Cell outlet_cell, float depth_m,
+                                std::vector<ChannelEnd>& upstream, RiverEnds& result) {
+  const auto lower_ends = std::ranges::stable_partition(upstream, [&](const ChannelEnd& end) {
+    return !end.low_point_index || std::ranges::none_of(inflow_cells, [&](Cell cell) {
+      return terrain.get_bed_m(end.path.back()) < terrain.get_bed_m(cell);
+    });
+  });
+  const std::vector<Branch> branches =
+      measure_branches(terrain, region, lower_ends, inflow_cells, outlet_cell, depth_m);
+  for (size_t index = 0; const ChannelEnd& end : lower_ends) {
+    if (const std::optional<bool> is_entry = is_river_entry(branches[index++]); is_entry != false) {
+      (is_entry ? result.below_tributary : result.undetermined).push_back(*end.low_point_index);
+    }
+  }
+  upstream.erase(lower_ends.begin(), lower_ends.end());
+}
+
+/// Removes from `downstream` the ends after the first at which another channel enters, and returns those to which the
+/// terrain rises. `region` was traced from `inflow_cell` at `depth_m`.
+std::vector<size_t> extract_confluent_ends(const Terrain& terrain, const SubmergedRegion& region, Cell inflow_cell,
+                                           std::span<const ChannelEnd> other_inflows, float depth_m,
+                                           std::vector<ChannelEnd>& downstream) {
+  if (downstream.size() < 2) {
+    return {};
+  }
+  const std::vector<ChannelEnd> ends(downstream.begin() + 1, downstream.end());
+  downstream.resize(1);
+  const Cell outlet_cell = downstream.front().path.back();
+  const std::vector<Branch> branches =
+      measure_branches(terrain, SubmergedRegion(terrain, outlet_cell, region.get_level_m(), region.get_extent()), ends,
+                       {&inflow_cell, 1}, outlet_cell, depth_m);
+  std::vector<size_t> low_point_indexes;
+  for (size_t index = 0; const ChannelEnd& end : ends) {
+    if (const Branch& branch = branches[index++];
+        end.low_point_index && branch.cell_count >= kMinOutletDistance && branch.is_rising()) {
+      low_point_indexes.push_back(*end.low_point_index);
+    } else if (!has_inflow_at_end(end, other_inflows)) {
+      downstream.push_back(end);
+    }
+  }
+  return low_point_indexes;
 }
 
 std::vector<size_t> list_low_points(std::span<const ChannelEnd> ends) {
@@ -306,14 +464,19 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
     if (!*is_ordered) {
       std::swap(upstream, downstream);
     }
-    // An end to which the bed falls from another inflow upstream is the outlet of a distributary.
-    std::erase_if(upstream, [&](const ChannelEnd& end) {
-      return std::ranges::any_of(other_inflows, [&](const ChannelEnd& other) {
-        return is_opposite(*section, other, downstream.front()) &&
-               terrain.get_bed_m(end.path.back()) < terrain.get_bed_m(other.path.back());
-      });
-    });
-    return {list_low_points(upstream), list_low_points(downstream)};
+    std::vector<Cell> upstream_inflow_cells;
+    for (const ChannelEnd& other : other_inflows) {
+      if (is_opposite(*section, other, downstream.front())) {
+        upstream_inflow_cells.push_back(other.path.back());
+      }
+    }
+    RiverEnds result;
+    classify_upstream_branches(terrain, region, upstream_inflow_cells, downstream.front().path.back(), depth_m,
+                               upstream, result);
+    result.confluent = extract_confluent_ends(terrain, region, inflow_cell, other_inflows, depth_m, downstream);
+    result.upstream = list_low_points(upstream);
+    result.downstream = list_low_points(downstream);
+    return result;
   }
   return {};
 }

@@ -10,6 +10,12 @@ namespace flood {
 struct RiverEnds {
   std::vector<size_t> upstream;
   std::vector<size_t> downstream;
+  /// The upstream ends of the channels that join this one downstream of the inflow.
+  std::vector<size_t> confluent;
+  /// The upstream ends that are lower than an inflow on a tributary.
+  std::vector<size_t> below_tributary;
+  /// Each is either such an end or the outlet of a distributary.
+  std::vector<size_t> undetermined;
 };
 
 /// Returns no ends unless `inflow_cell` lies between banks, and its channel has an open face or a stage on both sides
