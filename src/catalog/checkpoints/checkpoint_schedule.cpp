@@ -71,6 +71,12 @@ size_t CheckpointSchedule::count_lost_copies() const {
   if (state_.manifest && state_.checkpoint) {
     add_object(*state_.manifest);
     std::ranges::for_each(std::views::values(state_.checkpoint->parts), add_object);
+    // A round omits the inputs of an unavailable shard.
+    for (ShardId shard = 1; shard <= kCatalogShardCount && state_.relocation_count == 0; ++shard) {
+      if (!state_.archived_shards.contains(shard) && !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
+        return StoredObject::kCopyCount;
+      }
+    }
   }
   return max_count;
 }

@@ -21,6 +21,30 @@ class ThirdCopy : public testing::TestWithParam<uint64_t>, public CheckpointFixt
     recover_shards();
   }
 
+  /// Crashes both replicas of an input before the start, and restarts them `delay` after it. Returns that time.
+  TimePoint submit_with_unavailable_input(Submission submission, Duration delay) {
+    program = {GetParam(), 1};
+    const std::vector<size_t> record_sites = find_replicas(get_catalog_shard(program));
+    std::string key;
+    std::vector<size_t> input_sites = record_sites;
+    while (std::ranges::find_first_of(input_sites, record_sites) != input_sites.end()) {
+      key += 'a';
+      input_sites = find_replicas(make_input_item_id(program, key).directory_shard);
+    }
+    submission.inputs = {{key, "value"}};
+    TimePoint restart_time;
+    submit_program(client, program, read_module_file(submission.module_path), submission, [&] {
+      cut_power(input_sites);
+      run_for(4s);
+      restart_time = cluster.get_simulator().get_time() + delay;
+      cluster.get_simulator().add_host("operator").start_process().loop.schedule_timer(delay, [this, input_sites] {
+        restart_sites(input_sites);
+      });
+      return WorkDeclaration();
+    });
+    return restart_time;
+  }
+
   ProgramInfo run_short_program(bool is_durable = false) {
     submit_chains({.chain_count = 2, .duration = 1s}, is_durable);
     return client.wait_for_program(program);
@@ -51,28 +75,17 @@ TEST_P(ThirdCopy, ProgramOutlivesAnInputOnceItIsAcknowledged) {
 }
 
 TEST_P(ThirdCopy, SubmissionWaitsForAnInputWhoseShardIsUnavailable) {
-  program = {GetParam(), 1};
-  const std::vector<size_t> record_sites = find_replicas(get_catalog_shard(program));
-  std::string key;
-  std::vector<size_t> input_sites = record_sites;
-  while (std::ranges::find_first_of(input_sites, record_sites) != input_sites.end()) {
-    key += 'a';
-    input_sites = find_replicas(make_input_item_id(program, key).directory_shard);
-  }
-  const Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/long_chains.so",
-                              .arguments = {"1", "1000", "1", "0", "0"},
-                              .inputs = {{key, "value"}}};
-  TimePoint restart_time;
-  submit_program(client, program, read_module_file(submission.module_path), submission, [&] {
-    cut_power(input_sites);
-    run_for(4s);
-    restart_time = cluster.get_simulator().get_time() + 3s;
-    cluster.get_simulator().add_host("operator").start_process().loop.schedule_timer(3s, [&] {
-      restart_sites(input_sites);
-    });
-    return WorkDeclaration();
-  });
+  const TimePoint restart_time =
+      submit_with_unavailable_input({NEAP_MODULE_DIRECTORY "/long_chains.so", {"1", "1000", "1", "0", "0"}}, 3s);
   EXPECT_GT(cluster.get_simulator().get_time(), restart_time);
+}
+
+TEST_P(ThirdCopy, WaitingProgramStoresAnInputThatItsCheckpointHasOmitted) {
+  submit_with_unavailable_input({NEAP_MODULE_DIRECTORY "/named_item_programs.so", {"await", "trigger"}}, 18s);
+  run_for(60s);
+  lose_shard(get_catalog_shard(program));
+  client.put_item("trigger", "new");
+  EXPECT_THAT(wait_for_output(program), testing::HasSubstr("new"));
 }
 
 TEST_P(ThirdCopy, ResultOutlivesItsRecordOnceItIsPublished) {
