@@ -65,6 +65,17 @@ def test_oblique_channel_near_critical_flow_has_normal_depth(tmp_path):
 
 
 @mark_known_bug("known-n17-wave-front")
+def test_supercritical_flow_on_a_plane_has_normal_depth(tmp_path):
+    """The normal depth of 1 m2/s on this slope of 5% is 0.23 m, and the critical depth is 0.47 m."""
+    write_terrain(tmp_path / "terrain.asc", 60, 3, lambda column, _: 100 - 0.5 * column)
+    (tmp_path / "inflow.csv").write_text("time_s,discharge_m3_per_s\n0,0\n600,30\n1200,30\n")
+    settings = "duration_s = 1200\nmanning_n = 0.02\nclosed_edges = ['north', 'south']\n"
+    depth_m = compute_peaks_m(tmp_path, settings + "inflow = [{edge = 'west', file = 'inflow.csv'}]")[1, 30]
+    assert depth_m > 0.21
+    verify_promise(depth_m < 0.26, f"the depth is {depth_m} m")
+
+
+@mark_known_bug("known-n17-wave-front")
 def test_slow_wave_over_a_rough_plane_has_its_front_within_30_m(tmp_path):
     write_terrain(tmp_path / "terrain.asc", 250, 3, lambda *_: 0)
     rows = (f"{time_s},{(7 / 3 * 0.025**2 * 0.25 * time_s) ** (3 / 7):.6f}\n" for time_s in range(0, 7201, 10))
