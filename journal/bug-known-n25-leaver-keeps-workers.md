@@ -11,7 +11,9 @@
 **Measurement.** With 0.5.0, a worker in an endless task had stopped at the first poll, 0.05 s after SIGTERM, in four runs. In one of them the
 leave took 8 s, because the voters were silent.
 
-**Probable cause of the figure**, not confirmed. The benchmark reads the process state, and a killed process is runnable until it has unmapped
+With three busy processes on the worker's core, its SIGKILL was pending 2 to 7 ms after SIGTERM in six runs, and it stayed runnable for 0.05 to 0.39 s.
+
+**Probable cause of the figure.** That shows the mechanism, but not a delay of seconds. The benchmark reads the process state, and a killed process is runnable until it has unmapped
 its memory, at the lowest priority. A busy event loop also handles the signal later.
 
 **Test.** `test_leaver_stops_a_running_task_before_its_handover_ends`. It passes with 0.5.0 too.
