@@ -418,9 +418,7 @@ void RetryingExecutor::handle_request(Retry& retry, SiteId site, const abi::Acce
   if (index == answers.size() && !retry.pending_request && !retry.deferred_result) {
     retry.pending_request = access;
     set_offered_sites(retry, {});
-    if (site != get_local_site()) {
-      source_->set_request_site(retry.get_id(), site);
-    }
+    source_->set_request_site(retry.get_id(), site);
     listener_->handle_access_request(retry.get_id(), access);
   } else if (access == (index < answers.size() ? answers[index].access : retry.pending_request)) {
     answer_requests(retry);

@@ -18,7 +18,7 @@ class TaskSource {
   virtual bool is_replayed_task(TaskId task) const = 0;
   /// Precedes a result of `task` that another site has computed.
   virtual void set_result_site(TaskId task, SiteId site) = 0;
-  /// Precedes an access request of `task` that another site has made.
+  /// Precedes each access request of `task` once it may have runs on other sites.
   virtual void set_request_site(TaskId task, SiteId site) = 0;
   /// Returns about the longest recent run time of `microthread` on this site, or 0 if it has not run here.
   virtual Duration get_peak_run_time(const ProgramUid& program, uint32_t microthread) const = 0;

@@ -36,6 +36,7 @@ void FrameRunner::handle_task_result(TaskResult result) {
       fusion_.record_failure();
       link_.get_platform().reach_fault_point("fusion.failed");
     } else if (run.followers.empty() && !damage_handler_.handle_failure(copy_inputs(run), result)) {
+      audit_failed_run(run, /*has_result=*/false);
       link_.fail_program(std::move(result.error), result.log);
     }
     batch_sizer_.record_failure(run.frame.header.spec.microthread);
@@ -142,19 +143,20 @@ void FrameRunner::sample_for_audit(Run& run) {
   }
 }
 
-void FrameRunner::audit_failed_run(const Run& run) {
-  if (run.stage == Stage::kAcquiring || run.frame.header.kind == FrameKind::kFree || run.has_required_audit ||
-      link_.has_failed() || !required_audits_.is_enabled() ||
-      !dispatcher_.get_executor().is_auditable(memory_.program)) {
+void FrameRunner::audit_failed_run(const Run& run, bool has_result) {
+  if ((!has_result && !run.has_requested_access) || run.has_required_audit || link_.has_failed() ||
+      !required_audits_.is_enabled() || !dispatcher_.get_executor().is_auditable(memory_.program)) {
     return;
   }
-  const SiteId remote_site = run.stage == Stage::kSuspended ? run.request_site : run.remote_site;
-  const SiteId origin = remote_site == kNoSite ? dispatcher_.get_audit_sender().get_local_site() : remote_site;
-  if (run.stage == Stage::kSuspended) {
-    required_audits_.add_request_audit(origin, copy_task_inputs(run), run.pending_request, run.executor_time);
-  } else {
-    required_audits_.add_audit(origin, copy_task_inputs(run), run.result);
+  const SiteId site = has_result ? run.remote_site : run.request_site;
+  const SiteId origin = site == kNoSite ? dispatcher_.get_audit_sender().get_local_site() : site;
+  TaskInputs inputs = copy_task_inputs(run);
+  if (has_result) {
+    required_audits_.add_audit(origin, inputs, run.result);
+    return;
   }
+  inputs.requested_items.resize(run.last_request_index);  // The audit stops at that request.
+  required_audits_.add_request_audit(origin, inputs, run.last_request, run.executor_time);
 }
 
 TaskInputs FrameRunner::copy_task_inputs(const Run& run) const {

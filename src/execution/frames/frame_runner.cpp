@@ -295,7 +295,8 @@ void FrameRunner::handle_access_request(TaskId task, const abi::Access& access) 
   run.stage = Stage::kSuspended;
   fan_out_budget_.end_task(std::exchange(run.expected_fan_out, 0));
   run.has_requested_access = true;
-  run.pending_request = access;
+  run.last_request = access;
+  run.last_request_index = run.requested_items.size();
   run.executor_time += link_.get_platform().loop.get_time() - run.resume_time;
   if (should_move_to_owner(run, access)) {
     move_to_owner(run, access);
@@ -374,7 +375,8 @@ void FrameRunner::advance_run(Run& run, Status status) {
     if (run.is_fused) {
       fusion_.record_failure();
     } else {
-      audit_failed_run(run);
+      audit_failed_run(run,
+                       /*has_result=*/run.stage == Stage::kCommitting && run.frame.header.kind != FrameKind::kFree);
       link_.fail_program(run.transaction.get_error());
     }
     cancel_run(run);
@@ -388,7 +390,6 @@ void FrameRunner::advance_run(Run& run, Status status) {
   } else if (run.stage == Stage::kSuspended) {
     run.stage = Stage::kRunning;
     run.resume_time = link_.get_platform().loop.get_time();
-    run.request_site = kNoSite;
     dispatcher_.resume_task(*this, run.id, run.requested_items.emplace_back(run.transaction.take_snapshots().at(0)));
   } else {
     commit_run(run);

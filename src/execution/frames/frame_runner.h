@@ -49,7 +49,7 @@ class FrameRunner {
   void start_frees();
   /// Notes that the result of `task`, which follows, comes from another site.
   void set_result_site(TaskId task, SiteId site);
-  /// Notes that the access request of `task`, which follows, comes from another site.
+  /// Notes that the access request of `task`, which follows, comes from `site`.
   void set_request_site(TaskId task, SiteId site);
   void handle_task_result(TaskResult result);
   void handle_access_request(TaskId task, const abi::Access& access);
@@ -118,10 +118,11 @@ class FrameRunner {
     bool has_requested_access = false;
     bool is_fused = false;
     SiteId remote_site = kNoSite;   ///< Set if the result is from another site.
-    SiteId request_site = kNoSite;  ///< Set if `pending_request` is.
-    abi::Access pending_request;    ///< In Stage::kSuspended.
+    SiteId request_site = kNoSite;  ///< Of `last_request`, unless the task has run only here.
+    abi::Access last_request;
+    size_t last_request_index = 0;
     TimePoint resume_time;
-    Duration executor_time{};  ///< Until `pending_request`, without the waits for items.
+    Duration executor_time{};  ///< Until `last_request`, without the waits for items.
     bool has_required_audit = false;
     bool blocks_splits = false;     ///< It is fusible, and waits for an item together with other runs.
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
@@ -170,8 +171,9 @@ class FrameRunner {
   TaskInputs copy_task_inputs(const Run& run) const;
   void log_lineage(Run& run);
   void sample_for_audit(Run& run);
-  /// Makes the failure that the undeclared access or the commit of `run` causes wait for an audit of its task.
-  void audit_failed_run(const Run& run);
+  /// Makes the failure that `run` is about to cause wait for an audit: of its result if `has_result`, and otherwise of
+  /// its requests, which each retry has had to repeat.
+  void audit_failed_run(const Run& run, bool has_result);
   /// Applies the depth rule to the followers of a batch. After a race, it fails the program and returns the rest.
   void record_follower_writes(Run& run);
   void commit_follower(Frame& frame, FollowerResult effects);

@@ -3,7 +3,7 @@
 // A sample can miss a site that gets every task wrong. So for each site that computes for the attempt in this shard,
 // the first task of each microthread with each kind of effect is audited. Its inputs and result digest are a record of
 // the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the task's
-// effects. A task whose undeclared access or commit fails the program is audited too, since it is not retried.
+// effects. So are the undeclared accesses and the refused commit of a task that fails the program.
 //
 // At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
 // long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
@@ -45,7 +45,7 @@ class RequiredAudits final : private AuditListener {
   bool is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const;
   /// Returns false if the task cannot be audited, so that a later one must.
   bool add_audit(SiteId origin, const TaskInputs& inputs, const TaskResult& result);
-  /// Adds the audit of a run that has failed the program after `run_time`, by its request for `access`.
+  /// Adds the audit of a run up to its request for `access`, which it made after `run_time`.
   void add_request_audit(SiteId origin, const TaskInputs& inputs, const abi::Access& access, Duration run_time);
 
   /// To be called when the shard has no frames left. Offers each short audit with small inputs to a second site.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "audit_fixture.h"
@@ -50,16 +52,18 @@ TEST(RequiredAudit, RestartsAProgramThatAWrongValueHasFailedOrDeadlocked) {
   }
 }
 
-/// Site 0 computes wrong handles after its first tasks. If `has_broken_site`, it also retries tasks of site 1.
-void expect_success_despite_wrong_handles(const std::string& access, bool has_broken_site) {
+/// Site 0 makes `error` after its first tasks. If `has_broken_site`, it also retries tasks of site 1.
+void expect_success_despite_errors(const std::string& access, bool has_broken_site, uint8_t error = kHandleError) {
   uint32_t restart_count = 0;
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+  std::set<std::string> outputs;
+  for (uint64_t seed = 1; seed <= 96; ++seed) {
     size_t task_count = 0;
     DataflowFixture fixture({.seed = seed,
                              .site_count = 5,
                              .executor = {.min_task_duration = 20ms, .max_task_duration = 20ms},
                              .select_error = [&](size_t index, const Task& /*task*/) -> uint8_t {
-                               return index == 0 && ++task_count > (has_broken_site ? 0 : 4) ? kHandleError : 0;
+                               return index == 0 && ++task_count > (has_broken_site || access == "race" ? 0 : 4) ? error
+                                                                                                                 : 0;
                              },
                              .select_worker_fault =
                                  [=](size_t index, const Task& /*task*/) {
@@ -67,7 +71,7 @@ void expect_success_despite_wrong_handles(const std::string& access, bool has_br
                                    return WorkerFault{is_killed ? WorkerFault::Kind::kKill : WorkerFault::Kind::kNone};
                                  }});
     const ProgramUid program = fixture.submit_module("undeclared_accesses", {access, "100"});
-    EXPECT_EQ(fixture.wait_for_output(program), "100") << seed;
+    outputs.insert(fixture.wait_for_output(program));
     restart_count += get_program(fixture.client, program).attempt_number - 1;
     const auto sites = fixture.client.get_status().sites;
     for (const SiteStatus& site : sites | std::views::drop(1)) {
@@ -75,15 +79,23 @@ void expect_success_despite_wrong_handles(const std::string& access, bool has_br
     }
   }
   EXPECT_GT(restart_count, 0);
+  EXPECT_THAT(outputs, testing::ElementsAre("100"));
 }
 
-TEST(RequiredAudit, RestartsAProgramThatAWrongAccessHasFailed) { expect_success_despite_wrong_handles("read", false); }
+TEST(RequiredAudit, RestartsAProgramThatAWrongAccessHasFailed) { expect_success_despite_errors("read", false); }
 
-TEST(RequiredAudit, RestartsAProgramThatAWrongCommitHasFailed) {
-  expect_success_despite_wrong_handles("accumulate", false);
+TEST(RequiredAudit, RestartsAProgramThatAWrongCommitHasFailed) { expect_success_despite_errors("accumulate", false); }
+
+TEST(RequiredAudit, RestartsAProgramWhoseTaskThrowsAfterAWrongAccess) {
+  expect_success_despite_errors("accumulate", false, kArgumentError);
 }
 
-TEST(RequiredAudit, BlamesTheWrongAccessOfARetryOnItsServer) { expect_success_despite_wrong_handles("read", true); }
+// An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
+TEST(RequiredAudit, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
+  EXPECT_NONFATAL_FAILURE(expect_success_despite_errors("race", false, kArgumentError), "data race");
+}
+
+TEST(RequiredAudit, BlamesTheWrongAccessOfARetryOnItsServer) { expect_success_despite_errors("read", true); }
 
 TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   const Submission ring = AuditFixture::make_ring(3, 8192);

@@ -17,7 +17,13 @@ class MiscomputingExecutor final : public ForwardingExecutor, private ExecutorLi
   void set_listener(ExecutorListener* listener) override { listener_ = listener; }
 
   void submit_task(Task task) override {
-    if (const uint8_t error = select_error_(task); error != 0) {
+    if (const uint8_t error = select_error_(task); error == kArgumentError) {
+      std::string bytes(task.arguments.as_string_view());
+      if (const size_t offset = bytes.find("right"); offset != std::string::npos) {
+        bytes.replace(offset, 5, "wrong");
+      }
+      task.arguments = Buffer::copy_from(bytes);
+    } else if (error != 0) {
       errors_[task.id] = error;
     }
     ForwardingExecutor::submit_task(std::move(task));

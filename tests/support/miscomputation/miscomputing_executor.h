@@ -10,6 +10,8 @@ namespace neap {
 
 /// This error changes no value. It invalidates the handles of the task's undeclared accesses and deltas.
 inline constexpr uint8_t kHandleError = 255;
+/// This error replaces the text "right" by "wrong" in the task's arguments, and does not change its result further.
+inline constexpr uint8_t kArgumentError = 254;
 
 /// Adds `error` to the first byte of the first written item, or else of the first token, if there is one.
 void falsify_result(TaskResult& result, uint8_t error = 1);
