@@ -2,22 +2,29 @@
 
 **Found by** the random comparison for split-forecast-rain-only.
 
-**Symptom.** If the save time was not a multiple of 300 s from the first start, rapidly varied flow differed by centimetres from a
-forecast that saved no state at that time.
+**Symptom.** If the save time was not a multiple of 300 s from the first start, rapidly varied flow differed from a forecast that
+saved no state. In 0.6.0, 104 of 200 chains of rapid floods with about three random splits differed by over 1 cm, and up to 21 cm.
 
-**Cause.** A round had to end at the save time, which the other forecast cannot know.
+**Cause.** A round had to end at the save time and at the end, which the other forecast cannot know.
 
-**Attempt** (4598a5c, undone). A state has the flow of the previous multiple, and the rain and boundary series since then (state format 4, output format 6).
-The next forecast replays those steps at negative times. A forecast that ends between two multiples keeps the steps of a longer one,
-and interpolates the depths within its last step. Of 150 rapid floods with three random splits each, the worst differs by 2.4 mm.
+**Fix.** Neither time changes a round. A partial round computes the steps up to it, and a fraction of the last step's transfers. The next
+forecast applies the rest of them, and finishes the round with the saved bank factors. Nothing is replayed: the state is the water at its time,
+so any scenario starts with exactly that. A scenario that the round does not suit starts a new one. A state before the end is computed on a copy.
+An inflow now follows its series in each step, because a round's mean depends on later times.
 
-**What failed.** The replay alone left 3 of 48 chains over 1 cm, because a forecast that ended at the split shortened its last steps.
-Dividing the last round into rounds of powers of two left 7 of 150, and a shorter last step without interpolation 1.
+**Measured.** 700 chains of rapid floods differ by at most 2.1 mm, and 222 with all other inputs by 4.6 mm. In 167 chains that change
+boundaries, edges, losses, roughness and `steps_per_round`, some from a state of 0.6.0, no water or rain was lost, and `--local` wrote the files of `--sequential`.
 
-**Why it was undone.** It caused [replayed-state-changes-volume](bug-replayed-state-changes-volume.md) and
-[fractional-split-loses-rain](bug-fractional-split-loses-rain.md), which are worse. A right replay needs the whole earlier scenario in the state:
-its boundaries, storms, losses and member factors. The alternative is to store both flows, and to replay only if a checksum of those settings matches.
+**What failed.** 4598a5c replayed from the previous multiple, which caused [replayed-state-changes-volume](bug-replayed-state-changes-volume.md) and
+[fractional-split-loses-rain](bug-fractional-split-loses-rain.md). Without a tolerance, the rounding of times applied a stage's peak
+for a second step in 4 of 300 chains.
 
-**Test.** `test_split_between_two_multiples_of_five_minutes_has_the_same_peaks` in tests/cluster/test_flood_split.py, expected to fail.
+**Cost.** State format 4 and output format 6; older ones load. Results change if an inflow varies, or the duration or save time is not a multiple
+of 300 s. Saving within a round computes it twice, with a second copy of the tile's state, and adds a raster to the state file.
+
+**What remains.** A forecast can end within a round that a longer one finds unstable and reruns (`restart_count`). It lacks the later rain and depths that decide
+this, so the chain takes other steps: up to 1.7 cm in 10 runs beside a pit that fills by 5 m a minute. Running 120 s beyond the save time avoids it.
+
+**Test.** tests/cluster/test_flood_split.py, where `test_split_within_an_unstable_round_has_the_same_peaks` is expected to fail.
 
 **Status.** Open.

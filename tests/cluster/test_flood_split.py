@@ -1,6 +1,7 @@
 """A continued forecast takes the time steps of an unsplit one, so even rapidly varied flow has the same depths."""
 
 import datetime
+import json
 
 import numpy
 import pytest
@@ -85,11 +86,61 @@ def test_state_of_any_time_continues_the_forecast_that_saved_it(tmp_path, seed):
     assert measure_difference_m(tmp_path, settings, [0, 347, 1800], "save_state_at = 347") <= 0.001
 
 
+@pytest.mark.parametrize("times_s", [[0, 347, 1800], [0, 5, 640, 641, 643, 1499, 1777]])
+@pytest.mark.parametrize("seed", range(3))
+def test_split_between_two_multiples_of_five_minutes_has_the_same_peaks(tmp_path, seed, times_s):
+    assert measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), times_s) <= 0.01
+
+
+def run_part(directory, name, start_s, duration_s, settings, mode=SEQUENTIAL):
+    """Returns the summary of each member."""
+    period = f"start_time = {format_time(start_s)}\nduration_s = {duration_s}"
+    (directory / f"{name}.toml").write_text(f"terrain = 'terrain.tif'\n{period}\n{settings}")
+    run_forecasts([directory / f"{name}.toml"], directory / name, *mode)
+    return json.loads((directory / name / "summary.json").read_text())["members"]
+
+
+def test_saving_a_state_changes_no_result(tmp_path):
+    settings = write_rapid_flood(tmp_path, 0)
+    expected = run_part(tmp_path, "plain", 0, 700, settings)
+    assert run_part(tmp_path, "saving", 0, 700, f"save_state_at = 347\n{settings}", LOCAL) == expected
+
+
+@pytest.mark.parametrize(
+    "next_settings",
+    [
+        "",
+        "steps_per_round = 2",
+        "infiltration_mm_per_h = 2500\nmanning_n = 1",
+        "closed_edges = ['west', 'east', 'north', 'south']",
+        "stage = [{edge = 'south', file = 'surge.csv'}]\nclosed_edges = ['west', 'east', 'north']",
+    ],
+)
+def test_any_scenario_starts_with_the_water_of_a_state_within_a_step(tmp_path, next_settings):
+    write_rapid_flood(tmp_path, 0)
+    (tmp_path / "surge.csv").write_text("time_s,rain_mm_per_h,level_m\n0,36,30\n100,36,30\n")
+    sources = "rainfall = 'series.csv'\nmax_gap_s = 1800\ninflow = [{point = [700, 100], file = 'series.csv'}]"
+    [first] = run_part(tmp_path, "first", 0, 647, f"save_state_at = 647\n{sources}")
+    settings = f"initial_state = 'first'\nsave_state_at = 1\ntile_size = 16\nrainfall = 'surge.csv'\n{next_settings}"
+    [second] = run_part(tmp_path, "second", 647, 100, settings)
+    assert second["initial_volume_m3"] == first["stored_volume_m3"]
+    assert second["rain_volume_m3"] == pytest.approx(0.001 * 1440**2, rel=2e-4)
+    assert (second["restart_count"] > 0) == ("stage" in next_settings)
+    compare_local_with_sequential([tmp_path / "second.toml"], tmp_path)
+
+
 @mark_known_bug("split-forecast-unaligned-time")
-def test_split_between_two_multiples_of_five_minutes_has_the_same_peaks(tmp_path):
-    difference_m = max(
-        measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), [0, 347, 1800]) for seed in range(3)
+def test_split_within_an_unstable_round_has_the_same_peaks(tmp_path):
+    elevations_m = 0.5 * draw_relief(numpy.random.RandomState(0), 24)
+    elevations_m[4:7, 4:7] = 30
+    elevations_m[5, 5] = 0  # The first inflow fills this pit by 5 m a minute.
+    write_elevations(tmp_path, elevations_m, 10)
+    (tmp_path / "series.csv").write_text("time_s,discharge_m3_per_s\n0,8\n300,8\n")
+    settings = (
+        "inflow = [{point = [55, 185], file = 'series.csv'}, {point = [155, 85], file = 'series.csv'}]\n"
+        "steps_per_round = 64\nclosed_edges = ['west', 'east', 'north', 'south']"
     )
+    difference_m = measure_difference_m(tmp_path, settings, [0, 30, 120])
     verify_promise(difference_m <= 0.01, f"peak depths differ by {difference_m} m")
 
 

@@ -39,7 +39,7 @@ def convert_state(path, format_version):
     path.write_bytes(b"flood state %d\n" % format_version + content[14:offset])
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_polder_behind_an_overtopped_levee_is_never_permanent_water(tmp_path, format_version):
     settings = {
         "terrain": write_terrain(

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "model/random.h"
+#include "model/round_plan.h"
 #include "model/units.h"
 
 namespace flood {
@@ -24,17 +24,26 @@ double compute_cube_root(double value) {
 }
 
 /// A peak within a step applies at the end of that step, so that no warning depends on the times of the steps.
-std::vector<double> list_step_levels_m(std::span<const BoundarySample> samples, int step_count) {
-  const auto get_time_s = [&](double step) {
-    return std::lerp(samples.front().time_s, samples.back().time_s, step / step_count);
-  };
-  std::vector<double> levels_m = {samples.front().value};
-  for (int step = 0; step < step_count; ++step) {
-    const std::vector<BoundarySample> step_samples = clip_series(samples, get_time_s(step), get_time_s(step + 1));
+std::vector<double> list_step_levels_m(std::span<const BoundarySample> samples, const RoundPlan& round) {
+  // The rounding of times must not move a peak at the start of a step into it.
+  constexpr double kMinRiseM = 1e-5;
+  std::vector<double> levels_m = {clip_series(samples, round.window.start_s, round.window.start_s).front().value};
+  for (int step = 0; step < round.window.step_count; ++step) {
+    const std::vector<BoundarySample> step_samples =
+        clip_series(samples, round.get_step_time_s(step), round.get_step_time_s(step + 1));
     const double max_level_m = std::ranges::max(step_samples, {}, &BoundarySample::value).value;
-    levels_m.push_back(max_level_m > step_samples.front().value ? max_level_m : step_samples.back().value);
+    levels_m.push_back(max_level_m > step_samples.front().value + kMinRiseM ? max_level_m : step_samples.back().value);
   }
   return levels_m;
+}
+
+double integrate_series(std::span<const BoundarySample> series, double start_s, double end_s) {
+  const std::vector<BoundarySample> samples = clip_series(series, start_s, end_s);
+  double sum = 0;
+  for (size_t index = 1; index < samples.size(); ++index) {
+    sum += (samples[index].time_s - samples[index - 1].time_s) * (samples[index].value + samples[index - 1].value) / 2;
+  }
+  return sum;
 }
 
 }  // namespace
@@ -45,6 +54,9 @@ std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples,
   };
   const auto interpolate_sample = [&](double time_s) -> BoundarySample {
     const auto next = find_next(time_s);
+    if (next == samples.begin()) {
+      return {time_s, next->value};
+    }
     const BoundarySample& last = *std::prev(next);
     if (next == samples.end()) {
       return {time_s, last.value};
@@ -57,25 +69,30 @@ std::vector<BoundarySample> clip_series(std::span<const BoundarySample> samples,
   return clipped;
 }
 
-BoundaryPlan plan_boundary(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,
-                           double end_s, int step_count) {
-  const std::vector<BoundarySample> samples = clip_series(boundary.get_series(member.index), start_s, end_s);
+BoundaryPlan plan_boundary(const RoundPlan& round, const Boundary& boundary, const Member& member) {
+  const TimeWindow whole = round.get_whole_window();
+  const std::vector<BoundarySample> samples =
+      clip_series(boundary.get_series(member.index), whole.start_s, whole.end_s);
   if (boundary.is_stage) {
-    BoundaryPlan plan{.is_stage = true, .levels_m = list_step_levels_m(samples, step_count)};
-    plan.max_level_m = std::ranges::max(plan.levels_m);
-    return plan;
+    return {.is_stage = true,
+            .levels_m = list_step_levels_m(samples, round),
+            .max_level_m = std::ranges::max(samples, {}, &BoundarySample::value).value};
   }
-  double volume_m3 = 0;
-  for (size_t index = 1; index < samples.size(); ++index) {
-    volume_m3 +=
-        (samples[index].time_s - samples[index - 1].time_s) * (samples[index].value + samples[index - 1].value) / 2;
+  BoundaryPlan plan;
+  const double step_s = whole.get_length_s() / whole.step_count;
+  double quanta = round.rounding_offset;
+  for (int step = 0; step < round.window.step_count; ++step) {
+    // Both parts of a divided step use the same cells.
+    const double start_s = whole.start_s + (std::floor(round.count_earlier_steps()) + step) * step_s;
+    const int cell_count = count_inflow_cells(
+        boundary, member.inflow_factor * integrate_series(samples, start_s, start_s + step_s) / step_s);
+    const double volume_m3 =
+        member.inflow_factor * integrate_series(samples, round.get_step_time_s(step), round.get_step_time_s(step + 1));
+    quanta += volume_m3 / (cell_count * round.grid.cell_width_m * round.grid.cell_height_m) * kQuantaPerMetre;
+    plan.inflows.push_back({cell_count, static_cast<int64_t>(quanta)});
+    quanta -= std::floor(quanta);
   }
-  volume_m3 *= member.inflow_factor;
-  const int cell_count = count_inflow_cells(boundary, volume_m3 / (end_s - start_s));
-  const double area_m2 = cell_count * grid.cell_width_m * grid.cell_height_m;
-  return {.inflow_cell_count = cell_count,
-          .cell_inflow = static_cast<int64_t>(volume_m3 / area_m2 * kQuantaPerMetre +
-                                              compute_rounding_offset(member.origin_s + start_s))};
+  return plan;
 }
 
 double estimate_boundary_depth_m(const Grid& grid, const Boundary& boundary, const Member& member, double start_s,

@@ -68,7 +68,7 @@ struct CycleSettings {
   /// Member i starts from flow i modulo their count. With none, it starts from PatchFeatures::initial_water.
   std::vector<InitialState> initial_states;
   Box initial_wet_box;
-  double save_time_s = 0;         ///< If not 0, a round ends then, and its flow is saved.
+  double save_time_s = 0;         ///< If not 0, the flow of that time is saved.
   uint64_t terrain_checksum = 0;  ///< It is saved with the flow.
 };
 

@@ -142,4 +142,26 @@ RoundResult advance_patch(const PatchRound& round, RowRing& ring) {
   return result;
 }
 
+SavedFlow compute_saved_flow(const PatchRound& round, const RoundPlan& part, RowRing& ring) {
+  const Box& cells = round.input.cells;
+  ScratchVector<Word> words(get_state_capacity(cells));
+  StateWriter state(cells, words);
+  Flow bank_factors{cells};
+  advance_patch({round.kernels,
+                 round.input,
+                 part,
+                 round.old_state,
+                 round.halos,
+                 state,
+                 {},
+                 kSequentialExecutor,
+                 round.initial_bank_factors,
+                 &bank_factors},
+                ring);
+  SavedFlow saved;
+  pack_flow<StateView>(state, cells, saved.flow);
+  pack_flow(bank_factors, cells, saved.bank_factors);
+  return saved;
+}
+
 }  // namespace flood

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/features.h"
+#include "model/packed_flow.h"
 #include "model/patch_state.h"
 #include "model/round_executor.h"
 #include "model/round_plan.h"
@@ -85,6 +86,8 @@ struct PatchRound {
   std::span<SentHalo> sent_halos = {};
   /// A round that is in place needs a sequential one.
   const RoundExecutor& executor = kSequentialExecutor;
+  const Flow* initial_bank_factors = nullptr;  ///< Of a resumed round. See SavedFlow.
+  Flow* saved_bank_factors = nullptr;
 
   [[nodiscard]] bool is_in_place() const { return &old_state == &new_state; }
   /// Returns the water that the round adds to the dry old state, if it is the first.
@@ -95,5 +98,14 @@ struct PatchRound {
 
 /// Cells that cannot change are skipped.
 RoundResult advance_patch(const PatchRound& round, RowRing& ring);
+
+struct SavedFlow {
+  PackedFlow flow;
+  /// Of a partial round. The plane of depths holds the bits of each factor, XOR those of 1.
+  PackedFlow bank_factors;
+};
+
+/// Returns the flow after `part`, a partial round with the same start as `round`. It changes no state.
+SavedFlow compute_saved_flow(const PatchRound& round, const RoundPlan& part, RowRing& ring);
 
 }  // namespace flood

@@ -141,15 +141,16 @@ OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> 
   // Times are in intervals here.
   const double start = plan.window.start_s / plan.outflow_interval_s;
   const double end = plan.window.end_s / plan.outflow_interval_s;
-  const double step_length = (end - start) / static_cast<double>(step_outflows.size());
   OutflowSlice slice{.first_interval = static_cast<size_t>(start)};
   slice.volumes.resize(static_cast<size_t>(std::ceil(end)) - slice.first_interval);
   size_t index = 0;
-  for (size_t step = 0; step < step_outflows.size(); ++step) {
+  for (int step = 0; step < plan.window.step_count; ++step) {
     int64_t used_shares = 0;
     for (; index + 1 < slice.volumes.size(); ++index) {
       const auto interval_end = static_cast<double>(slice.first_interval + index + 1);
-      const double fraction = (interval_end - start) / step_length - static_cast<double>(step);
+      const double start_s = plan.get_step_time_s(step);
+      const double fraction =
+          (interval_end * plan.outflow_interval_s - start_s) / (plan.get_step_time_s(step + 1) - start_s);
       if (fraction >= 1) {
         break;
       }
@@ -181,8 +182,7 @@ void accumulate_series(const RoundPlan& plan, size_t interval_count, const Round
     int64_t previous_sum = sums.front();
     for (size_t index = 0; index < terms.size(); ++index) {
       const auto interval_end = static_cast<double>(first_interval + index + 1);
-      const double fraction = std::min((interval_end - start) / (end - start), 1.0);
-      const int64_t sum = sums[static_cast<size_t>(std::round(fraction * plan.window.step_count))];
+      const int64_t sum = sums[plan.find_nearest_step(interval_end * plan.outflow_interval_s)];
       const bool has_sample = interval_end <= end || plan.is_last;
       terms[index] = is_rise ? sum - std::exchange(previous_sum, sum) : has_sample ? sum : 0;
     }

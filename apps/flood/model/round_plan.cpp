@@ -16,8 +16,6 @@ constexpr double kDepthFactor = 1.35;
 constexpr double kDepthMarginM = 0.5;
 constexpr double kMaxStepS = 5;
 constexpr double kMaxStepGrowth = 1.25;
-/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
-constexpr double kMaxRoundS = 120;
 constexpr double kMaxStormTravelRadii = 0.25;
 
 /// Linear waves of Courant number C are stable if C * (C + 2 * damping) <= 1. The kernel's damping is within 7%.
@@ -42,9 +40,7 @@ std::vector<float> transform_series(const Forecast& forecast, RainSeries rain, c
 std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, const Member& member,
                                     TimeWindow window) {
   const double index = std::floor((member.origin_s + window.start_s) / kAlignmentS);
-  const double save_time_s = forecast.cycle.save_time_s;
-  const double limit_s =
-      std::max(index * kAlignmentS - member.origin_s, save_time_s <= window.start_s ? save_time_s : 0);
+  const double limit_s = std::max(index * kAlignmentS - member.origin_s, 0.0);
   const double offset = std::fmod(0.5 + index * std::numbers::phi, 1);
   return transform_series(forecast, rain, [&](RainSeries series) {
     const double earlier_m = get_cumulative_rain_m(series, limit_s);
@@ -57,9 +53,12 @@ std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, c
 }
 
 /// Returns the first time after `time_s` at which a round must end.
-double find_next_limit_s(const Forecast& forecast, const Member& member, double time_s) {
-  const double aligned_s = (std::floor((member.origin_s + time_s) / kAlignmentS) + 1) * kAlignmentS - member.origin_s;
-  return std::min(aligned_s, time_s < forecast.cycle.save_time_s ? forecast.cycle.save_time_s : forecast.duration_s);
+double find_next_limit_s(const Member& member, double time_s) {
+  return (std::floor((member.origin_s + time_s) / kAlignmentS) + 1) * kAlignmentS - member.origin_s;
+}
+
+double count_steps_until(TimeWindow window, double time_s) {
+  return (time_s - window.start_s) / window.get_length_s() * window.step_count;
 }
 
 TimeWindow plan_window(const Forecast& forecast, TimeWindow previous, double limit_s, double depth_m) {
@@ -88,6 +87,23 @@ Box bound_circle(const Grid& grid, Position centre, double radius_m) {
 }
 
 }  // namespace
+
+double RoundPlan::count_earlier_steps() const { return std::max(count_steps_until(get_whole_window(), 0), 0.0); }
+
+double RoundPlan::get_step_time_s(int step) const {
+  const TimeWindow whole = get_whole_window();
+  const double fraction = (std::floor(count_earlier_steps()) + step) / whole.step_count;
+  return step == window.step_count
+             ? window.end_s
+             : std::clamp(std::lerp(whole.start_s, whole.end_s, fraction), window.start_s, window.end_s);
+}
+
+int RoundPlan::find_nearest_step(double time_s) const {
+  const double step = std::round(count_steps_until(get_whole_window(), time_s)) - std::floor(count_earlier_steps());
+  return time_s >= window.end_s ? window.step_count : std::clamp(static_cast<int>(step), 0, window.step_count);
+}
+
+double round_time_s(double time_s) { return std::round(time_s / kTimeResolutionS) * kTimeResolutionS; }
 
 double get_cumulative_rain_m(RainSeries rain, double time_s) {
   const auto next = std::ranges::upper_bound(rain, time_s, {}, &RainSample::time_s);
@@ -119,12 +135,23 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
       depth_m = std::max(depth_m, floor.depth_m);
     }
   }
-  const double limit_s = find_next_limit_s(forecast, member, previous.end_s);
+  const double limit_s = find_next_limit_s(member, previous.end_s);
   for (const Boundary& boundary : forecast.boundaries) {
     depth_m = std::max(depth_m, estimate_boundary_depth_m(forecast.grid, boundary, member, previous.end_s,
                                                           std::min(previous.end_s + kMaxRoundS, limit_s)));
   }
-  const TimeWindow window = plan_window(forecast, previous, limit_s, depth_m);
+  return plan_round_until(forecast, rain, member, plan_window(forecast, previous, limit_s, depth_m),
+                          forecast.duration_s);
+}
+
+RoundPlan plan_round_until(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow whole_window,
+                           double end_s) {
+  const double rounded_end_s = round_time_s(end_s);
+  TimeWindow window{std::max(whole_window.start_s, 0.0),
+                    whole_window.end_s < rounded_end_s ? whole_window.end_s : end_s};
+  window.step_count =
+      static_cast<int>(std::ceil(count_steps_until(whole_window, std::min(whole_window.end_s, rounded_end_s))) -
+                       std::floor(count_steps_until(whole_window, window.start_s)));
   std::vector<float> rain_quanta = list_rain_quanta(forecast, rain, member, window);
   RoundPlan plan{.grid = forecast.grid,
                  .window = window,
@@ -134,14 +161,16 @@ RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& me
                  .storm_radius_m = forecast.storms.radius_m,
                  .arrival_depth = static_cast<Depth>(forecast.arrival_depth_m * kQuantaPerMetre),
                  .is_last = window.end_s == forecast.duration_s,
-                 .saves_flow = window.end_s == forecast.cycle.save_time_s,
+                 .saves_flow = whole_window.end_s == round_time_s(forecast.cycle.save_time_s),
                  .rounding_offset = compute_rounding_offset(member.origin_s + window.start_s)};
   if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
     plan.grid_rain = std::move(rain_quanta);
   }
+  if (whole_window.start_s < 0 || window.end_s != whole_window.end_s) {
+    plan.whole_window = whole_window;
+  }
   for (const Boundary& boundary : forecast.boundaries) {
-    plan.boundaries.push_back(
-        plan_boundary(forecast.grid, boundary, member, window.start_s, window.end_s, window.step_count));
+    plan.boundaries.push_back(plan_boundary(plan, boundary, member));
   }
   for (const StormTrack& storm : member.storms) {
     if (plan.peak_rain > 0) {

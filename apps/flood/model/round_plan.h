@@ -8,9 +8,12 @@
 //
 // The steps decide the last centimetres of a depth, so a continued forecast must take those of an unsplit one. A round
 // therefore ends at each multiple of kAlignmentS, no plan depends on later inputs, and a state has the StepHistory.
+// Neither the save time nor the duration changes a round. If one of them is within a round, a *partial round* computes
+// the steps up to it, and a fraction of the last step's transfers. The next forecast starts with the rest.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "model/boundary.h"
@@ -44,6 +47,18 @@ struct RoundPlan {
   bool is_last = false;
   bool saves_flow = false;
   double rounding_offset = 0;  ///< From compute_rounding_offset.
+  /// Of a partial round. Its `window` counts the steps of this one that it overlaps.
+  std::optional<TimeWindow> whole_window;
+
+  [[nodiscard]] TimeWindow get_whole_window() const { return whole_window.value_or(window); }
+  /// Returns whether an earlier forecast has computed the start of the round.
+  [[nodiscard]] bool is_resumed() const { return get_whole_window().start_s < 0; }
+  /// Returns the number of steps of the whole round before time 0, which may have a fraction.
+  [[nodiscard]] double count_earlier_steps() const;
+  /// Returns the start of a step of `window`, or for `window.step_count` its end.
+  [[nodiscard]] double get_step_time_s(int step) const;
+  /// The inverse of get_step_time_s, rounded as in the whole round.
+  [[nodiscard]] int find_nearest_step(double time_s) const;
 };
 
 /// For kDepthFloorDurationS from `start_s`, steps are planned as if a depth of `depth_m` had been observed.
@@ -55,11 +70,16 @@ struct DepthFloor {
 inline constexpr int kMaxStepsPerRound = 64;
 /// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
 inline constexpr int kPlanLag = 4;
+/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
+inline constexpr double kMaxRoundS = 120;
 inline constexpr double kAlignmentS = 300;
 /// The times of rounds are multiples of this, so that a change of their origin is exact.
 inline constexpr double kTimeResolutionS = 0x1p-20;
 /// Without a limit, one flood would shorten the steps of all the forecasts that continue it.
 inline constexpr double kDepthFloorDurationS = 86400;
+
+/// Returns the nearest multiple of kTimeResolutionS.
+double round_time_s(double time_s);
 
 /// `rain` is one series.
 double get_cumulative_rain_m(RainSeries rain, double time_s);
@@ -70,6 +90,10 @@ double compute_max_round_s(const Forecast& forecast, double depth_m);
 /// Plans the round after `previous`, which is {0, 0} at first. The last round ends exactly at `forecast.duration_s`.
 RoundPlan plan_round(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow previous,
                      Depth observed_depth, std::span<const DepthFloor> floors);
+
+/// Plans the part of the round `whole_window` that is between time 0 and `end_s`.
+RoundPlan plan_round_until(const Forecast& forecast, RainSeries rain, const Member& member, TimeWindow whole_window,
+                           double end_s);
 
 /// Returns whether a round whose largest depth was `max_depth` met the stability limit.
 bool is_round_stable(const Forecast& forecast, TimeWindow window, Depth max_depth);

@@ -174,7 +174,7 @@ void correct_x_faces(StepCoefficients step, RowBuffer& row, const RowBuffer& sou
 }
 
 Words compute_transfer(AxisCoefficients axis, const float* discharge) {
-  return cast_bits<Words>(truncate(load(discharge) * axis.transfer));
+  return cast_bits<Words>(truncate(load(discharge) * axis.partial_transfer));
 }
 
 void update_depths(StepCoefficients step, int step_index, RowBuffer& row, const RowBuffer& south, Interval columns) {
@@ -214,6 +214,32 @@ template <bool kHasRoughness>
   visit_outlets(rows, Axis::kY, [&](int index) { get_outside_row(index)->depth[index] = 0; });
   correct_x_faces<kHasRoughness>(step, *rows.north, *rows.centre, rows.north_columns, prefetch_address);
   update_depths(step, rows.step, *rows.north, *rows.centre, rows.north_columns);
+}
+
+/// The discharges are limited again, because losses, stages and walls may have changed since the start of the step.
+void resume_rows(const StepCoefficients& whole_step, const RowStep& rows) {
+  StepCoefficients step = whole_step;
+  step.x.transfer = step.x.partial_transfer;
+  step.y.transfer = step.y.partial_transfer;
+  RowBuffer& north = *rows.north;
+  RowBuffer& centre = *rows.centre;
+  const auto limit_faces = [](float transfer, const RowBuffer& before, ptrdiff_t index_before, const RowBuffer& after,
+                              ptrdiff_t index, const float* rises, float* discharges) {
+    const Floats flow_depth = compute_flow_depth(load_depths(before.depth + index_before),
+                                                 load_depths(after.depth + index), load(rises + index));
+    const Floats previous = load(discharges + index);
+    store(discharges + index,
+          limit_discharge(transfer, cast_bits<Integers>(flow_depth) > 0 ? previous : Floats{}, previous,
+                          load(before.allowance + index_before), load(after.allowance + index)));
+  };
+  measure_cells(step, centre, *rows.south, rows.centre_columns);
+  for (ptrdiff_t i = rows.centre_columns.begin; i < rows.centre_columns.end; i += kLaneCount) {
+    limit_faces(step.y.transfer, north, i, centre, i, centre.bed_rise_y, centre.discharge_y);
+  }
+  for (ptrdiff_t i = rows.north_columns.begin; i < rows.north_columns.end; i += kLaneCount) {
+    limit_faces(step.x.transfer, north, i - 1, north, i, north.bed_rise_x, north.discharge_x);
+  }
+  update_depths(step, rows.step, north, centre, rows.north_columns);
 }
 
 void prepare_row(RowBuffer& row, Interval columns, const float* bed_m, ptrdiff_t bed_stride, float* rain_weights,
@@ -334,8 +360,7 @@ Interval trim_dry_blocks(const RowBuffer& row, Interval columns) {
 
 }  // namespace
 
-const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, prepare_row,
-                                  set_bank_factors,    add_storm,          sum_rain,
-                                  load_flow,           store_cells,        trim_dry_blocks};
+const RowKernels FLOOD_KERNELS = {advance_rows<false>, advance_rows<true>, resume_rows, prepare_row, set_bank_factors,
+                                  add_storm,           sum_rain,           load_flow,   store_cells, trim_dry_blocks};
 
 }  // namespace flood

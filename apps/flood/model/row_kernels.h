@@ -43,9 +43,10 @@ inline Interval align_to_blocks(Interval columns) {
 }
 
 struct AxisCoefficients {
-  float gravity = 0;          ///< Discharge gained in a step, per flow depth and per difference in water level.
-  float transfer = 0;         ///< Depth moved in a step, per discharge.
-  float squared_damping = 0;  ///< (Discharge gained in a step, per difference in divergence)^2, per flow depth.
+  float gravity = 0;           ///< Discharge gained in a step, per flow depth and per difference in water level.
+  float transfer = 0;          ///< Depth moved in a step, per discharge.
+  float squared_damping = 0;   ///< (Discharge gained in a step, per difference in divergence)^2, per flow depth.
+  float partial_transfer = 0;  ///< `transfer` times the fraction of the step that is computed.
 };
 
 struct StepCoefficients {
@@ -115,6 +116,8 @@ struct RowKernels {
   /// Predicts the centre row and corrects its y faces, then corrects the north row's x faces and updates its depths.
   void (*advance_rows)(const StepCoefficients&, const RowStep&);
   void (*advance_rows_with_roughness)(const StepCoefficients&, const RowStep&);
+  /// The same for the rest of a step whose discharges are known.
+  void (*resume_rows)(const StepCoefficients&, const RowStep&);
 
   /// Sets the bed rises and clears the peak depths. `bed_m` is that of the first column, in rows of `bed_stride`. The
   /// rain of domain cells is `peak_rain` times `rain_weights`, which has the buffer's indexes and is reset to 0.

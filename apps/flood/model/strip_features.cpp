@@ -1,5 +1,6 @@
 // Terrain, rain, outlets, boundaries and gauges within a strip.
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "model/strip_pass.h"
@@ -10,15 +11,17 @@ namespace {
 /// Keeps a boundary's depth within the kernel's range. A round that reaches it fails its stability check.
 constexpr double kSaturatedDepth = (kMaxDepthM + 1) * kQuantaPerMetre;
 
+constexpr auto kBitsOfOne = std::bit_cast<Word>(1.0F);
+
 Depth saturate_depth(double quanta) { return static_cast<Depth>(std::clamp(quanta, 0.0, kSaturatedDepth)); }
 
 Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, int step, Depth depth) {
   const BoundaryPlan& boundary = plan.boundaries[cell.boundary_index];
-  const int64_t inflow =
-      cell.rank < boundary.inflow_cell_count ? (boundary.cell_inflow + step) / plan.window.step_count : 0;
-  const double quanta = boundary.is_stage ? (boundary.levels_m[step + 1] - cell.bed_m) * kQuantaPerMetre
-                                          : static_cast<double>(depth + inflow);
-  return saturate_depth(quanta);
+  if (boundary.is_stage) {
+    return saturate_depth((boundary.levels_m[step + 1] - cell.bed_m) * kQuantaPerMetre);
+  }
+  const auto [cell_count, cell_quanta] = boundary.inflows[step];
+  return saturate_depth(static_cast<double>(depth + (cell.rank < cell_count ? cell_quanta : 0)));
 }
 
 bool is_closed_by_stage(const RoundPlan& plan, const Outlet& outlet) {
@@ -113,6 +116,20 @@ void StripPass::subtract_losses_from_depths(int row) {
   result_.report.loss_volume += volume;
 }
 
+void StripPass::set_step_rain(int step, int row) {
+  const Interval columns = get_row(row).active_columns;
+  const RoundPlan& plan = round_.plan;
+  const double start = (plan.get_step_time_s(step) - plan.window.start_s) / plan.window.get_length_s();
+  const double end = (plan.get_step_time_s(step + 1) - plan.window.start_s) / plan.window.get_length_s();
+  const int whole_step_count = plan.get_whole_window().step_count;
+  for (int column = columns.begin; column < columns.end; ++column) {
+    if (const int32_t rain = *get_partial_rain(column, row); rain > 0) {
+      get_row(row).buffer->rain[get_index(column)] =
+          (static_cast<int32_t>(rain * end) - static_cast<int32_t>(rain * start)) * whole_step_count;
+    }
+  }
+}
+
 void StripPass::load_terrain(int row) {
   const PatchInput& input = round_.input;
   const RoundPlan& plan = round_.plan;
@@ -133,6 +150,10 @@ void StripPass::load_terrain(int row) {
   }
   if (!input.loss_rates.empty()) {
     subtract_losses_from_rain(row);
+  }
+  if (plan.whole_window) {
+    partial_rain_.resize(buffers_.size() * kRowCapacity);
+    std::copy_n(&buffer.rain[get_index(columns.begin)], columns.get_length(), get_partial_rain(columns.begin, row));
   }
   if (!input.roughness.empty()) {
     std::copy_n(&input.roughness[offset - 1], columns.get_length() + 1,
@@ -158,6 +179,20 @@ void StripPass::set_bank_factors(int row) {
   round_.kernels.set_bank_factors(north, buffer, *get_row(row + 1).buffer, get_indexes(columns),
                                   &round_.input.bed_m[bed_box_.get_offset(columns.begin, row)],
                                   bed_box_.columns.get_length());
+  if (const Flow* factors = round_.initial_bank_factors) {
+    const auto [part, rows] = intersect(factors->box, {columns, {row, row + 1}});
+    for (int column = part.begin; column < part.end && !rows.is_empty(); ++column) {
+      buffer.bank_factor[get_index(column)] =
+          std::bit_cast<float>(factors->words[factors->box.get_offset(column, row)] ^ kBitsOfOne);
+    }
+  }
+  if (Flow* factors = round_.saved_bank_factors) {
+    const Interval part = intersect(get_row(row).changed_columns, factors->box.columns);
+    for (int column = part.begin; column < part.end; ++column) {
+      factors->words[factors->box.get_offset(column, row)] =
+          std::bit_cast<Word>(buffer.bank_factor[get_index(column)]) ^ kBitsOfOne;
+    }
+  }
   buffer.bank_factor[get_index(columns.begin - 1)] = 1;  // Beyond the west edge.
   // No bank hides a part of an outlet, so its slope cancels the factor of its friction.
   for (const Outlet& outlet : get_row(row).outlets) {
@@ -184,8 +219,9 @@ void StripPass::sum_outflow(int step, const Row& row) {
   for (const Outlet& outlet : row.outlets) {
     if (row.strip_changed_columns.contains(outlet.cell.column)) {
       const int index = get_index(outlet.cell.column);
-      const float volume = outlet.axis == Axis::kX ? row.buffer->discharge_x[index] * coefficients_.x.transfer
-                                                   : row.buffer->discharge_y[index] * coefficients_.y.transfer;
+      const float volume = outlet.axis == Axis::kX
+                               ? row.buffer->discharge_x[index] * coefficients_[step].x.partial_transfer
+                               : row.buffer->discharge_y[index] * coefficients_[step].y.partial_transfer;
       result_.step_outflows[step] += std::abs(static_cast<int64_t>(volume));
     }
   }

@@ -11,19 +11,23 @@ namespace {
 /// This many rows of a wide tile fill about one chunk of the worker's checksums.
 constexpr int kReleaseRowCount = 4;
 
-StepCoefficients compute_coefficients(const RoundPlan& plan) {
+StepCoefficients compute_coefficients(const RoundPlan& plan, int step) {
   static_assert(kQuantaPerMetre == 0x1p23);
   constexpr double kQuantaPerMetreToFourThirds = 0x1p30 * 1.5874010519681994;
-  const double step_s = plan.window.get_length_s() / plan.window.step_count;
+  const TimeWindow whole = plan.get_whole_window();
+  const double step_s = whole.get_length_s() / whole.step_count;
+  const double part_s =
+      plan.whole_window ? std::min(plan.get_step_time_s(step + 1) - plan.get_step_time_s(step), step_s) : step_s;
   const auto compute_axis = [&](double cell_size_m) {
     const double damping = kDivergenceDamping * plan.grid.get_wave_spacing_m() / cell_size_m;
     return AxisCoefficients{static_cast<float>(kGravityMPerS2 * step_s / (cell_size_m * kQuantaPerMetre)),
                             static_cast<float>(step_s / cell_size_m),
-                            static_cast<float>(damping * damping * kGravityMPerS2 / kQuantaPerMetre)};
+                            static_cast<float>(damping * damping * kGravityMPerS2 / kQuantaPerMetre),
+                            static_cast<float>(part_s / cell_size_m)};
   };
   return {compute_axis(plan.grid.cell_width_m), compute_axis(plan.grid.cell_height_m),
           static_cast<float>(kGravityMPerS2 * step_s * plan.manning_n * plan.manning_n * kQuantaPerMetreToFourThirds),
-          std::countr_zero(static_cast<unsigned>(plan.window.step_count))};
+          std::countr_zero(static_cast<unsigned>(whole.step_count))};
 }
 
 std::byte* get_plane_bytes(RowBuffer& buffer, Plane plane, int index) {
@@ -53,9 +57,13 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
       buffers_(ring.get_buffers(round.plan.window.step_count)),
       result_(result),
       step_count_(round.plan.window.step_count),
-      coefficients_(compute_coefficients(round.plan)),
-      bed_box_(get_bed_box(round.input.cells, step_count_)),
-      first_column_(align_to_blocks(strip.window.columns).begin - kBlockWidth) {}
+      bed_box_(get_bed_box(round.input.cells, round.plan.get_whole_window().step_count)),
+      first_column_(align_to_blocks(strip.window.columns).begin - kBlockWidth) {
+  for (int step = 0; step < step_count_; ++step) {
+    coefficients_[step] =
+        step == 0 || round.plan.whole_window ? compute_coefficients(round.plan, step) : coefficients_[0];
+  }
+}
 
 void StripPass::load_flow(int row, Interval columns, RowBuffer& buffer) {
   const auto get_destination = [&](Plane plane, int column) {
@@ -178,10 +186,16 @@ void StripPass::exchange_cut_rows(int step, int row) {
     save_boundary_peaks(north);
   }
   const RowKernels& kernels = round_.kernels;
-  (round_.input.roughness.empty() ? kernels.advance_rows : kernels.advance_rows_with_roughness)(
-      coefficients_,
-      {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns), get_indexes(columns),
-       &centre.features, step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
+  auto* advance = round_.input.roughness.empty() ? kernels.advance_rows : kernels.advance_rows_with_roughness;
+  if (round_.plan.whole_window) [[unlikely]] {
+    set_step_rain(step, row - 1);
+    if (step == 0 && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) {
+      advance = kernels.resume_rows;
+    }
+  }
+  advance(coefficients_[step],
+          {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns), get_indexes(columns),
+           &centre.features, step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
   if (has_boundary) {
     apply_boundaries(step, north, is_counted(step, row - 1));
   }

@@ -115,6 +115,11 @@ class StripPass {
   int32_t* get_remaining_losses(int column, int row) {
     return &remaining_losses_[row % buffers_.size() * kRowCapacity + get_index(column)];
   }
+  /// The steps of a partial round differ in length. This sets the buffer's rain so that the kernel adds that of `step`.
+  void set_step_rain(int step, int row);
+  int32_t* get_partial_rain(int column, int row) {
+    return &partial_rain_[row % buffers_.size() * kRowCapacity + get_index(column)];
+  }
   /// The depth that a stage cell has before its level is imposed must not become its peak.
   void save_boundary_peaks(const Row& row);
   void apply_boundaries(int step, const Row& row, bool adds_to_result);
@@ -128,7 +133,7 @@ class StripPass {
   std::span<RowBuffer> buffers_;
   RoundResult& result_;
   int step_count_;
-  StepCoefficients coefficients_;
+  std::array<StepCoefficients, kMaxStepsPerRound> coefficients_;  ///< By step.
   Box bed_box_;
   /// The column of index 0 in a buffer. No step writes the first block, so the west edge's faces read 0 there.
   int first_column_;
@@ -139,6 +144,7 @@ class StripPass {
   std::array<Row, kRowRingSize> rows_;
   std::vector<Depth> boundary_peaks_;
   ScratchVector<int32_t> remaining_losses_;
+  ScratchVector<int32_t> partial_rain_;  ///< Of all steps of a partial round.
   alignas(RowBuffer) std::array<float, kRowCapacity> rain_weights_{};
 };
 

@@ -38,8 +38,8 @@ std::vector<TileIndex> select_active_tiles(const Tiling& tiling, const Coordinat
 }
 
 void send_orders(neap::Context& context, const MemberItems& items, uint64_t round, const CoordinatorState& state,
-                 const std::optional<RoundPlan>& plan, std::span<const TileIndex> next_tiles) {
-  TileOrder order{.plan = plan, .report_count = static_cast<uint32_t>(state.active_tiles.size())};
+                 TileOrder order, std::span<const TileIndex> next_tiles) {
+  order.report_count = static_cast<uint32_t>(state.active_tiles.size());
   for (const TileIndex tile : state.active_tiles) {
     const std::vector<TileIndex> neighbours = items.tiling.list_neighbours(tile);
     const auto [order_slot, history_slot, halo_slots] = get_tile_slots(context, items, tile, round, neighbours.size());
@@ -94,7 +94,7 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
   std::vector<TileIndex> next_tiles;
   if (!state.is_unstable && progress.has_more_rounds(forecast)) {
     plan = progress.plan_next_round(forecast, rain);
-    const TimeWindow rain_window{state.rounds.front().window.end_s, bound_end_of_next_rounds(plan->window)};
+    const TimeWindow rain_window{state.rounds.front().window.end_s, bound_end_of_next_rounds(plan->get_whole_window())};
     std::ranges::copy(bound_sources(forecast, rain, progress.member, rain_window), std::back_inserter(sources));
     next_tiles = select_active_tiles(items.tiling, state, sources);
     if (round == 0) {
@@ -110,10 +110,12 @@ void coordinate_round(neap::Context& context, const MemberItems& items, uint64_t
              std::ranges::all_of(std::span(state.rounds).subspan(1), std::ranges::empty, &OrderedRound::tiles)) {
     return end_attempt(context, forecast, items, state.job, state.is_unstable);
   }
-  send_orders(context, items, round, state, plan, next_tiles);
+  send_orders(context, items, round, state,
+              {plan, plan ? progress.plan_saved_part(forecast, rain, *plan) : std::nullopt}, next_tiles);
 
   std::shift_left(state.rounds.begin(), state.rounds.end(), 1);
-  state.rounds.back() = {plan ? plan->window : TimeWindow{}, std::exchange(state.active_tiles, std::move(next_tiles))};
+  state.rounds.back() = {plan ? plan->get_whole_window() : TimeWindow{},
+                         std::exchange(state.active_tiles, std::move(next_tiles))};
   const auto [state_slot, report_slots] =
       get_coordinator_slots(context, items, round + 1, state.rounds.front().tiles.size());
   context.send(state_slot, state);

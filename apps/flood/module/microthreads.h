@@ -50,7 +50,8 @@ struct MemberItems {
 };
 
 struct TileOrder {
-  std::optional<RoundPlan> plan;  ///< None after an unstable round: the frame only consumes its halos.
+  std::optional<RoundPlan> plan;        ///< None after an unstable round: the frame only consumes its halos.
+  std::optional<RoundPlan> saved_part;  ///< From MemberProgress::plan_saved_part.
   std::vector<TileIndex> halo_receivers;
   bool stays_active = false;
   uint32_t report_index = 0;

@@ -31,6 +31,10 @@ inline std::string get_tile_input_key(TileIndex tile) { return "tile/" + std::to
 inline std::string get_initial_flow_input_key(size_t flow_index, TileIndex tile) {
   return "flow/" + std::to_string(flow_index) + "/" + std::to_string(tile);
 }
+/// The same for SavedFlow::bank_factors. It exists only if the flow is within a round.
+inline std::string get_bank_factor_input_key(size_t flow_index, TileIndex tile) {
+  return "bank factors/" + std::to_string(flow_index) + "/" + std::to_string(tile);
+}
 /// What the tool needs to write the result files without the scenario. The module copies this input to the output of
 /// the same key, which sorts first.
 inline constexpr std::string_view kDescriptionKey = "description";
@@ -45,6 +49,8 @@ inline constexpr std::string_view kPartCountKey = "number of parts";
 /// have no output.
 inline constexpr std::string_view kPartOutputPrefix = "part";
 
+/// Starts the key of a StateOutput with SavedFlow::bank_factors. The keys sort after those of the parts.
+inline constexpr std::string_view kBankFactorOutputPrefix = "saved bank factors";
 /// Starts the key of a StateOutput. The keys sort after those of the parts.
 inline constexpr std::string_view kStateOutputPrefix = "state";
 /// Starts the key of each member's saved StepHistory. The keys sort last, and by member.

@@ -33,8 +33,9 @@ class TaskExecutor final : public RoundExecutor {
   bool is_last_round_;
 };
 
-RoundResult run_round(neap::Context& context, PatchRound round, const MemberItems& items, TileIndex tile,
-                      const neap::Accumulate<int64_t>& series, RowRing& ring) {
+RoundResult run_round(neap::Context& context, PatchRound round, const std::optional<RoundPlan>& saved_part,
+                      const MemberItems& items, TileIndex tile, const neap::Accumulate<int64_t>& series,
+                      RowRing& ring) {
   context.set_anchor_progress(round.plan.window.end_s / items.duration_s);
   Flow initial_flow;
   Halo initial_halo;
@@ -43,6 +44,19 @@ RoundResult run_round(neap::Context& context, PatchRound round, const MemberItem
     initial_flow = unpack_flow(context.read_input<PackedFlow>(key), items.tiling.get_cells_with_halo(tile));
     initial_halo = initial_flow.get_halo();
     round.halos = {&initial_halo, 1};
+  }
+  Flow bank_factors;
+  if (round.plan.is_resumed()) {
+    const std::string key = get_bank_factor_input_key(items.member_index % items.initial_flow_count, tile);
+    bank_factors = unpack_flow(context.read_input<PackedFlow>(key), items.tiling.get_cells_with_halo(tile));
+    round.initial_bank_factors = &bank_factors;
+  }
+  if (saved_part) {
+    const auto [flow, factors] = compute_saved_flow(round, *saved_part, ring);
+    context.emit_value({kStateOutputPrefix, items.member_index, tile},
+                       StateOutput{items.member_index, items.restart_count, flow});
+    context.emit_value({kBankFactorOutputPrefix, items.member_index, tile},
+                       StateOutput{items.member_index, items.restart_count, factors});
   }
   RoundResult result = advance_patch(round, ring);
   if (round.plan.saves_flow) {
@@ -81,7 +95,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   RowRing ring;
   const RoundResult result =
       run_round(context, {kDefaultKernels, input, *order.plan, old_state, halos, new_state, sent_halos, executor},
-                items, tile, series, ring);
+                order.saved_part, items, tile, series, ring);
   state.truncate_elements(item_words.size() - state_words.size() + new_state.get_words().size());
 
   std::array<WordPacker, kMaxNeighbourCount> packers;
@@ -126,10 +140,10 @@ void advance_member(neap::Context& context, const MemberItems& items, uint64_t t
     StateWriter new_state(input.cells, is_in_item ? spare_words : state_words);
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
     const RoundResult result =
-        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state, {}, executor}, items, 0,
-                  series, ring);
+        run_round(context, {kDefaultKernels, input, plan, {input.cells, words}, {}, new_state, {}, executor},
+                  progress.plan_saved_part(forecast, rain, plan), items, 0, series, ring);
     words = new_state.get_words();
-    is_stable = progress.record_round(forecast, plan.window, result.report);
+    is_stable = progress.record_round(forecast, plan.get_whole_window(), result.report);
     job.update_counts.add_counts(result.update_counts);
     round_cost = static_cast<double>(result.update_counts.computed) + kRowCost * input.cells.rows.get_length();
     cost += round_cost;

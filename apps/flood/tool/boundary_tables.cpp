@@ -43,7 +43,20 @@ std::vector<BoundarySample> select_boundary_samples(const SeriesFile& file, doub
   return samples;
 }
 
-void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& boundary, Scenario& scenario) {
+/// Returns the series with a margin on both sides, so that a partial round is planned as the whole one is.
+std::vector<BoundarySample> select_extended_samples(const SeriesFile& file, double duration_s, double datum) {
+  std::vector<BoundarySample> samples(file.get_values().size());
+  std::ranges::transform(file.get_times_s(), file.get_values(), samples.begin(), [&](double time_s, double value) {
+    return BoundarySample{time_s, value - datum};
+  });
+  return clip_series(samples, -kMaxRoundS, duration_s + kMaxRoundS);
+}
+
+/// From select_extended_samples, for each series of each boundary in turn.
+using ExtendedSeries = std::vector<std::vector<BoundarySample>>;
+
+void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& boundary, Scenario& scenario,
+                ExtendedSeries& extended_series) {
   const Terrain& terrain = scenario.terrain;
   const bool is_stage = boundary.is_stage;
   const double lowest_m = terrain.datum_m + boundary.min_bed_m;
@@ -54,6 +67,7 @@ void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& bou
   file.check_missing_markers(is_stage ? kMaxLevelJumpM : kMaxDischargeJumpM3PerS);
   std::ranges::copy(file.get_warnings(), std::back_inserter(scenario.warnings));
   boundary.series.push_back(select_boundary_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0));
+  extended_series.push_back(select_extended_samples(file, axis.duration_s, is_stage ? terrain.datum_m : 0));
   if (is_stage && std::ranges::max(boundary.series.back(), {}, &BoundarySample::value).value <= boundary.min_bed_m) {
     scenario.warnings.push_back(
         fmt::format("{}: level_m never exceeds the boundary's lowest elevation of {:.2f} m; it must be an elevation in "
@@ -64,7 +78,7 @@ void add_series(const std::filesystem::path& path, TimeAxis& axis, Boundary& bou
 
 /// Returns the boundary's cells.
 std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis& axis, Outline& outline,
-                               Scenario& scenario) {
+                               Scenario& scenario, ExtendedSeries& extended_series) {
   const TomlReader reader(table, {"file"}, {"point", "line", "edge"});
   const Terrain& terrain = scenario.terrain;
   Boundary boundary{.is_stage = is_stage, .min_bed_m = kWallBed};
@@ -77,7 +91,7 @@ std::vector<Cell> add_boundary(const toml::table& table, bool is_stage, TimeAxis
     }
   }
   for (size_t sample_count = 0; const std::filesystem::path& path : reader.list_paths("file")) {
-    add_series(path, axis, boundary, scenario);
+    add_series(path, axis, boundary, scenario, extended_series);
     if (sample_count += boundary.series.back().size(); sample_count > kMaxEnsembleSampleCount) {
       reader.reject_value(
           "file", fmt::format("series with at most {} rows in all within the forecast", kMaxEnsembleSampleCount));
@@ -185,17 +199,18 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
   Outline outline(scenario.terrain);
   close_faces_behind_nodata(scenario.terrain, closed_edges, outline);
   const std::vector<Boundary>& boundaries = scenario.forecast.boundaries;
+  ExtendedSeries extended_series;
   std::vector<Inflow> inflows;
   for (const toml::table* table : reader.list_tables("inflow", kMaxBoundaryCount)) {
     const auto index = static_cast<uint32_t>(boundaries.size());
-    inflows.push_back({index, add_boundary(*table, false, axis, outline, scenario).front(),
+    inflows.push_back({index, add_boundary(*table, false, axis, outline, scenario, extended_series).front(),
                        TomlReader::describe_source(table->source())});
   }
   std::vector<Stage> stages;
   for (const toml::table* table : reader.list_tables("stage", kMaxBoundaryCount)) {
     const auto index = static_cast<uint32_t>(boundaries.size());
-    stages.push_back(
-        {index, add_boundary(*table, true, axis, outline, scenario), TomlReader::describe_source(table->source())});
+    stages.push_back({index, add_boundary(*table, true, axis, outline, scenario, extended_series),
+                      TomlReader::describe_source(table->source())});
   }
   close_river_entries(scenario.terrain, inflows, boundaries, stages, outline);
   add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);
@@ -207,6 +222,8 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
     }
   }
   scenario.features.outlets = outline.list_outlets();
+  auto all_series = scenario.forecast.boundaries | std::views::transform(&Boundary::series) | std::views::join;
+  std::ranges::move(extended_series, all_series.begin());
 }
 
 }  // namespace flood

@@ -75,7 +75,7 @@ class ModelRun {
           plan.window.start_s == 0 && !original_.initial_flows.empty()
               ? patch_.advance_round(plan, std::array{model_.scale_initial_flow(progress.member.index).get_halo()})
               : patch_.advance_round(plan);
-      if (!progress.record_round(forecast_, plan.window, result.report)) {
+      if (!progress.record_round(forecast_, plan.get_whole_window(), result.report)) {
         return false;
       }
       while (plan.window.end_s >= (static_cast<double>(costs.size()) + 0.5) / kPartCount * forecast_.duration_s) {

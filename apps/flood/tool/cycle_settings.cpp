@@ -188,6 +188,7 @@ void read_initial_flows(const TomlReader& reader, Scenario& scenario) {
         read_state_file(is_directory(path) ? path / get_state_file_name(start, 0) : path, start, scenario.terrain);
     scenario.initial_flows = std::move(state.members.flows);
     scenario.initial_histories = std::move(state.members.histories);
+    scenario.initial_bank_factors = std::move(state.members.bank_factors);
     if (state.permanent_water) {
       scenario.forecast.permanent_water = intersect_runs(scenario.forecast.permanent_water, *state.permanent_water);
       return;

@@ -9,8 +9,9 @@
 namespace flood {
 namespace {
 
-/// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix.
-constexpr int kFormatVersion = 5;
+/// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix, and format 6 those with
+/// kBankFactorOutputPrefix.
+constexpr int kFormatVersion = 6;
 constexpr int kOldestFormatVersion = 3;
 constexpr size_t kWordBits = 32;
 

@@ -54,11 +54,12 @@ class ResultReceiver {
   };
 
   void add_output(std::string_view key, std::string_view value) {
-    if (has_all_members_ && key.starts_with(kStateOutputPrefix)) {
+    if (has_all_members_ && (key.starts_with(kStateOutputPrefix) || key.starts_with(kBankFactorOutputPrefix))) {
+      auto& flows = key.starts_with(kStateOutputPrefix) ? saved_members_.flows : saved_members_.bank_factors;
       finish_all_bands();
       if (auto output = neap::decode_value<StateOutput>(value);
           output.restart_count == restart_counts_.at(output.member_index)) {
-        std::ranges::move(output.flow, std::back_inserter(saved_members_.flows[output.member_index]));
+        std::ranges::move(output.flow, std::back_inserter(flows[output.member_index]));
       }
     } else if (has_all_members_ && key.starts_with(kHistoryOutputPrefix)) {
       saved_members_.histories.push_back(neap::decode_value<StepHistory>(value));
@@ -82,6 +83,7 @@ class ResultReceiver {
       member_count_ = scenario.forecast.member_count;
       create_layers(scenario);
       saved_members_.flows.resize(member_count_);
+      saved_members_.bank_factors.resize(member_count_);
       result_.saved_members = saved_members_promise_.get_future();
     } else if (member_count_ > 0 && key.starts_with(kMeasurementOutputPrefix)) {
       const auto measurement = neap::decode_value<Measurement>(value);
@@ -167,11 +169,17 @@ ForecastSubmission make_submission(const std::filesystem::path& module_path, con
          .produce_value = [&, cells] { return neap::encode_value(PatchData(scenario, cells).get_input()); },
          .row_length =
              static_cast<size_t>(get_bed_box(cells, scenario.forecast.steps_per_round).columns.get_length())});
+    const auto add_flow_input = [&](std::string key, const PackedFlow& flow) {
+      inputs.push_back(
+          {.key = std::move(key), .produce_value = [&flow, box = scenario.tiling.get_cells_with_halo(tile)] {
+             return encode_overlapping_parts(flow, box);
+           }});
+    };
     for (size_t index = 0; index < scenario.initial_flows.size(); ++index) {
-      inputs.push_back({.key = get_initial_flow_input_key(index, tile), .produce_value = [&, index, tile] {
-                          return encode_overlapping_parts(scenario.initial_flows[index],
-                                                          scenario.tiling.get_cells_with_halo(tile));
-                        }});
+      add_flow_input(get_initial_flow_input_key(index, tile), scenario.initial_flows[index]);
+      if (scenario.get_initial_history(index).last_window.end_s > 0) {
+        add_flow_input(get_bank_factor_input_key(index, tile), scenario.initial_bank_factors.at(index));
+      }
     }
   }
   // The prediction runs during the upload of the other inputs.

@@ -46,6 +46,7 @@ struct Scenario {
   std::vector<std::vector<WaterRun>> stage_water = {{}};
   std::vector<PackedFlow> initial_flows;                         ///< One for each of `forecast.cycle.initial_states`.
   std::vector<StepHistory> initial_histories = {StepHistory{}};  ///< One for each of those, and at least one.
+  std::vector<PackedFlow> initial_bank_factors;                  ///< See SavedMembers.
 
   [[nodiscard]] const StepHistory& get_initial_history(size_t member_index) const {
     return initial_histories[member_index % initial_histories.size()];
@@ -55,7 +56,8 @@ struct Scenario {
 /// What the members leave for the next forecast.
 struct SavedMembers {
   std::vector<PackedFlow> flows;
-  std::vector<StepHistory> histories;  ///< Empty if a release before 0.5.0 computed the flows.
+  std::vector<StepHistory> histories;    ///< Empty if a release before 0.5.0 computed the flows.
+  std::vector<PackedFlow> bank_factors;  ///< See SavedFlow. States before format 4 have none.
 };
 
 struct ForecastResult {

@@ -26,21 +26,27 @@ void read_final_state(const Forecast& forecast, const StateView& state, MemberRu
 }
 
 /// After an unstable round, adds to the floors of `progress` and returns nothing.
-std::optional<MemberRun> run_attempt(const Forecast& forecast, RainSeries rain, std::span<const FlowPart> initial_flow,
-                                     MemberProgress& progress, WholePatch patch, const ProgressCallback& on_progress) {
+std::optional<MemberRun> run_attempt(const Scenario& scenario, MemberProgress& progress, WholePatch patch,
+                                     const ProgressCallback& on_progress) {
+  const Forecast& forecast = scenario.forecast;
+  const int member_index = progress.member.index;
+  const RainSeries rain = scenario.rain[member_index % scenario.rain.size()];
+  const auto unpack_member = [&](const std::vector<PackedFlow>& flows) {
+    return unpack_flow(flows[member_index % flows.size()], forecast.grid.get_model_box());
+  };
   MemberRun run;
   std::vector<int64_t> series(get_series_size(forecast));
   const double start_s = get_thread_cpu_s();
   while (progress.has_more_rounds(forecast)) {
     const RoundPlan plan = progress.plan_next_round(forecast, rain);
+    const bool has_flow = plan.window.start_s == 0 && !scenario.initial_flows.empty();
+    const Flow flow = has_flow ? unpack_member(scenario.initial_flows) : Flow{};
+    const Halo halo = flow.get_halo();
+    const Flow bank_factors = plan.is_resumed() ? unpack_member(scenario.initial_bank_factors) : Flow{};
     const RoundResult result =
-        plan.window.start_s == 0 && !initial_flow.empty()
-            ? patch.advance_round(plan, std::array{unpack_flow(initial_flow, forecast.grid.get_model_box()).get_halo()})
-            : patch.advance_round(plan);
-    if (plan.saves_flow) {
-      pack_flow<StateView>(patch.get_state(), forecast.grid.get_model_box(), run.saved_flow);
-    }
-    if (!progress.record_round(forecast, plan.window, result.report)) {
+        patch.advance_round(plan, std::span(&halo, has_flow ? 1 : 0), plan.is_resumed() ? &bank_factors : nullptr,
+                            progress.plan_saved_part(forecast, rain, plan), run.saved_flow);
+    if (!progress.record_round(forecast, plan.get_whole_window(), result.report)) {
       on_progress(-plan.window.start_s / forecast.duration_s);
       return std::nullopt;
     }
@@ -89,17 +95,29 @@ WholePatch::WholePatch(const Scenario& scenario, const RowKernels& kernels)
   state_.assign_dense_layout();
 }
 
+RoundResult WholePatch::advance_round(const RoundPlan& plan, std::span<const Halo> halos,
+                                      const Flow* initial_bank_factors, const std::optional<RoundPlan>& saved_part,
+                                      SavedFlow& saved_flow) {
+  const PatchInput& input = data_.get_input();
+  const PatchRound round{kernels_, input, plan, state_, halos, state_, {}, kSequentialExecutor, initial_bank_factors};
+  if (saved_part) {
+    saved_flow = compute_saved_flow(round, *saved_part, ring_);
+  }
+  RoundResult result = advance_patch(round, ring_);
+  if (plan.saves_flow) {
+    pack_flow<StateView>(state_, cells_, saved_flow.flow);
+  }
+  return result;
+}
+
 MemberRun run_member(const Scenario& scenario, int member_index, const RowKernels& kernels,
                      const ProgressCallback& on_progress) {
-  const RainSeries rain = scenario.rain[member_index % scenario.rain.size()];
-  const std::vector<PackedFlow>& flows = scenario.initial_flows;
-  const auto initial_flow = flows.empty() ? std::span<const FlowPart>() : flows[member_index % flows.size()];
   MemberProgress progress;
   std::optional<MemberRun> run;
   while (!run) {
     progress = MemberProgress::start_attempt(draw_member(scenario.forecast, member_index), progress.floors,
                                              scenario.get_initial_history(member_index));
-    run = run_attempt(scenario.forecast, rain, initial_flow, progress, {scenario, kernels}, on_progress);
+    run = run_attempt(scenario, progress, {scenario, kernels}, on_progress);
   }
   return std::move(*run);
 }
@@ -109,7 +127,8 @@ ForecastResult combine_members(const Forecast& forecast, std::span<const MemberR
   std::vector<std::span<const Depth>> member_peaks;
   SavedMembers saved_members;
   for (const MemberRun& member : members) {
-    saved_members.flows.push_back(member.saved_flow);
+    saved_members.flows.push_back(member.saved_flow.flow);
+    saved_members.bank_factors.push_back(member.saved_flow.bank_factors);
     saved_members.histories.push_back(member.saved_history);
     result.members.push_back(member.totals);
     member_peaks.emplace_back(member.peak_depths);

@@ -30,6 +30,9 @@ class WholePatch {
   RoundResult advance_round(const RoundPlan& plan, std::span<const Halo> halos = {}) {
     return advance_patch({kernels_, data_.get_input(), plan, state_, halos, state_}, ring_);
   }
+  /// Also assigns `saved_flow` if the round has the save time. See PatchRound and MemberProgress::plan_saved_part.
+  RoundResult advance_round(const RoundPlan& plan, std::span<const Halo> halos, const Flow* initial_bank_factors,
+                            const std::optional<RoundPlan>& saved_part, SavedFlow& saved_flow);
 
  private:
   const RowKernels& kernels_;
@@ -47,7 +50,7 @@ struct MemberRun {
   UpdateCounts update_counts;      ///< Excludes the rounds before a restart.
   /// Of those rounds, less the share of the halo cells that the strips of a wide terrain repeat.
   double useful_cpu_s = 0;
-  PackedFlow saved_flow;
+  SavedFlow saved_flow;
   StepHistory saved_history;
 };
 

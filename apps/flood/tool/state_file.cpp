@@ -1,6 +1,6 @@
 // After its format tag, the file has a section with its Header, one with each member's PackedFlow, one with the
-// permanent water (from format 2) and one with the members' StepHistory (from format 3). A section is a SectionHeader
-// and an encoded value.
+// permanent water (from format 2), one with the members' StepHistory (from format 3) and one with each member's bank
+// factors (from format 4). A section is a SectionHeader and an encoded value.
 #include "tool/state_file.h"
 
 #include <neap/value.h>
@@ -15,7 +15,7 @@
 namespace flood {
 namespace {
 
-constexpr int kFormatVersion = 3;
+constexpr int kFormatVersion = 4;
 
 std::string make_format_tag(int version) { return fmt::format("flood state {}\n", version); }
 
@@ -127,6 +127,9 @@ void write_state_file(const std::filesystem::path& directory, const Scenario& sc
   }
   write_section(file, scenario.forecast.permanent_water);
   write_section(file, members.histories);
+  for (const PackedFlow& parts : members.bank_factors) {
+    write_section(file, repack_flow(parts, scenario.forecast.grid.get_model_box()));
+  }
   file.close();
   if (!file) {
     throw_error("cannot write {}: {}", path.string(), std::strerror(errno));
@@ -154,6 +157,9 @@ SavedState read_state_file(const std::filesystem::path& path, const Timestamp& t
   }
   if (reader.get_format_version() >= 3) {
     state.members.histories = reader.read_section<std::vector<StepHistory>>();
+  }
+  while (reader.get_format_version() >= 4 && state.members.bank_factors.size() < header.member_count) {
+    state.members.bank_factors.push_back(reader.read_section<PackedFlow>());
   }
   return state;
 } catch (const std::exception& error) {

@@ -66,7 +66,7 @@ TEST(EnsembleTest, MembersAreSeededAndWithinTheirSpread) {
 
 TEST(EnsembleTest, OutflowIsSplitAcrossIntervalsByTime) {
   const std::vector<int64_t> step_outflows = {100, 1};
-  const OutflowSlice slice = distribute_outflow({.window = {35, 85}, .outflow_interval_s = 10}, step_outflows);
+  const OutflowSlice slice = distribute_outflow({.window = {35, 85, 2}, .outflow_interval_s = 10}, step_outflows);
   EXPECT_EQ(slice.first_interval, 3);
   EXPECT_THAT(slice.volumes, ElementsAre(5100, 10300, 10200, 102, 103, 51));
   EXPECT_EQ(std::reduce(slice.volumes.begin(), slice.volumes.end()), 101 * kOutflowShareCount);

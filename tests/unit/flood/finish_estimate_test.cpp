@@ -46,7 +46,7 @@ std::vector<neap::ProgressSample> record_progress(const Scenario& scenario) {
   while (progress.has_more_rounds(forecast)) {
     const RoundPlan plan = progress.plan_next_round(forecast, scenario.rain.front());
     const RoundResult result = patch.advance_round(plan);
-    EXPECT_TRUE(progress.record_round(forecast, plan.window, result.report));
+    EXPECT_TRUE(progress.record_round(forecast, plan.get_whole_window(), result.report));
     samples.push_back({0, samples.back().run_time_ns + 1000 * result.update_counts.computed,
                        profile.count_completed_units(plan.window.end_s / forecast.duration_s)});
   }

@@ -96,7 +96,7 @@ TEST_P(StripDivisionTest, GivesTheBitsOfAnUndividedRound) {
       }
     }
     std::tie(old_words, last_result) = expected;
-    ASSERT_TRUE(progress.record_round(forecast, plan.window, last_result.report));
+    ASSERT_TRUE(progress.record_round(forecast, plan.get_whole_window(), last_result.report));
   }
   EXPECT_GT(last_result.report.rain_volume, 0);
   EXPECT_GT(last_result.report.inflow_volume, 0);
