@@ -1,6 +1,8 @@
 """Each failure of a command that can reach the cluster is a failed program in its history."""
 
+import fcntl
 import json
+import os
 import signal
 
 import pytest
@@ -113,6 +115,10 @@ def test_forecast_that_cannot_be_restored_withdraws_no_other(start_cluster, tmp_
     cluster, output = start_cluster(2), tmp_path / "output"
     detach_forecasts(cluster, *(write_tiny_scenario(tmp_path, name) for name in ("river", "hills")))
     collect_forecasts(cluster, output, "river", "hills", "--remove")
-    (output / "river" / "report.html").unlink()
-    collect_forecasts(cluster, output, "river", "hills", "--remove", expected_exit_code=1)
+    collect_forecasts(cluster, output, "--key-file", tmp_path / "absent", expected_exit_code=1)
+    descriptor = os.open(output / "river", os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    result = collect_forecasts(cluster, output, "river", "hills", "--remove", expected_exit_code=1)
+    os.close(descriptor)
+    assert "river: cannot restore" in result.stderr
     assert (output / "hills" / "summary.json").exists()

@@ -119,7 +119,8 @@ def test_collect_restores_a_removed_forecast_that_a_failed_collect_has_withdrawn
     for _ in range(2):
         collect_forecasts(cluster, output, "--key-file", tmp_path / "absent", expected_exit_code=1)
     assert list_published_names(output) == []
-    assert json.loads(collect_forecasts(cluster, output, "--remove").stdout)["forecasts"] == []
+    [report] = json.loads(collect_forecasts(cluster, output, "--remove").stdout)["forecasts"]
+    assert report["name"] == "river" and "error" not in report
     assert read_files(output / "river") == files
 
 
