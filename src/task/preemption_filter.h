@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cmath>
 #include <functional>
+#include <utility>
 
 namespace neap {
 
@@ -21,6 +22,10 @@ class PreemptionFilter {
   /// Returns the time that a task of `cpu_time` takes under the least such preemption of the last windows. It took
   /// `run_time`, and ended at `now`.
   Time filter_run_time(Time run_time, Time cpu_time, Time now) {
+    // What the daemon has done while the workers were idle explains no delay of a task.
+    if (now - run_time - std::exchange(last_end_time_, now) > kMinWindowTime) {
+      clear_window();
+    }
     if (run_time_ == Time()) {
       window_end_time_ = now + kMinWindowTime;
       daemon_cpu_time_ = window_count_ == 0 ? get_daemon_cpu_time_() : daemon_cpu_time_;
@@ -29,8 +34,7 @@ class PreemptionFilter {
     cpu_time_ += cpu_time;
     if (now >= window_end_time_ && run_time_ >= kMinWindowRunTime) {
       ratios_[window_count_++ % ratios_.size()] = compute_ratio();
-      run_time_ = cpu_time_ = {};
-      daemon_cpu_time_ = get_daemon_cpu_time_();
+      clear_window();
     }
     return std::chrono::ceil<Time>(cpu_time * (window_count_ > 0 ? std::ranges::min(ratios_) : compute_ratio()));
   }
@@ -41,6 +45,11 @@ class PreemptionFilter {
   /// With the kernel's threads and a VPN, the site's traffic takes up to this multiple of the daemon's CPU time.
   static constexpr int kDaemonTimeFactor = 3;
 
+  void clear_window() {
+    run_time_ = cpu_time_ = {};
+    daemon_cpu_time_ = get_daemon_cpu_time_();
+  }
+
   double compute_ratio() const {
     const Time own_time = kDaemonTimeFactor * (get_daemon_cpu_time_() - daemon_cpu_time_);
     return std::max(1.0 * (run_time_ - own_time) / std::max(cpu_time_, Time(1)), 1.0);
@@ -49,6 +58,7 @@ class PreemptionFilter {
   std::function<Time()> get_daemon_cpu_time_;
   std::array<double, 4> ratios_{INFINITY, INFINITY, INFINITY, INFINITY};  ///< Of run time to CPU time.
   size_t window_count_ = 0;
+  Time last_end_time_{};
   // The open window.
   Time window_end_time_{};
   Time run_time_{};

@@ -1,6 +1,5 @@
 #include "task/preemption_filter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace neap {
@@ -32,8 +31,7 @@ TEST(PreemptionFilter, TheSitesOwnTrafficIsNoSlowdown) {
   }
 }
 
-// Expected to fail: journal/bug-known-n30-healthy-sites-suspended.md.
-TEST(PreemptionFilterKnownBug, AThrottledSiteIsStillSlowAfterAnIdlePeriod) {
+TEST(PreemptionFilter, AThrottledSiteIsStillSlowAfterAnIdlePeriod) {
   PreemptionFilter::Time now{};
   PreemptionFilter filter([&now] { return now / 50; });
   const auto run_tasks = [&] {
@@ -45,7 +43,7 @@ TEST(PreemptionFilterKnownBug, AThrottledSiteIsStillSlowAfterAnIdlePeriod) {
   };
   EXPECT_GT(run_tasks(), 120ms);
   now += 1min;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(run_tasks(), 120ms), "run_tasks");
+  EXPECT_GT(run_tasks(), 120ms);
 }
 
 TEST(PreemptionFilter, ASiteThatStartsSlowIsSlowAtOnce) {
