@@ -162,7 +162,7 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                  },
                  [&](AttemptStopped& stopped) {
                    if (ProgramCoordinator* coordinator = find_coordinator(stopped.attempt)) {
-                     coordinator->handle_stopped(sender, stopped.peers);
+                     coordinator->handle_stopped(sender, stopped);
                    }
                  },
                  [&](NameRegistration& registration) {

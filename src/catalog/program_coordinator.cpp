@@ -17,6 +17,7 @@ using catalog::ProgramPhase;
 constexpr const char* kProgressKeyPrefix = "g";
 constexpr FrameId kEntryFrameId{1, 1};
 constexpr uint32_t kMaxAttemptCount = 100;
+static_assert(kMaxAttemptCount <= 1U << kTagAttemptBitCount);
 constexpr float kShareTolerance = 0.1F;
 constexpr Duration kExplanationTimeout = 1s;
 constexpr size_t kMaxDeadlockDetailCount = 4;
@@ -111,7 +112,7 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request, Res
 }
 
 void ProgramCoordinator::send_entry_frame() {
-  if (load_checkpoint()) {
+  if (load_checkpoint() || wait_for_third_site()) {
     return;
   }
   const catalog::ProgramSpec& spec = record_.spec;
@@ -155,10 +156,12 @@ void ProgramCoordinator::end_attempt() {
   context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
   record_.pending_outcome.reset();
   record_.stop.reset();
+  *record_.is_restart_pending = false;
   record_.task_sites->clear();
   audited_shards_.clear();
   record_.dispute_timeouts_ns->clear();
   dispute_timer_.cancel();
+  third_site_timer_.cancel();
   site_wait_timer_.cancel();
   site_wait_end_time_.reset();
   confirmation_token_.reset();
@@ -182,9 +185,16 @@ void ProgramCoordinator::restart_program(std::string_view shard_state) {
 }
 
 void ProgramCoordinator::recompute_program(const std::string& reason) {
-  if (record_.spec.is_durable ||
-      record_.status.attempt_number - checkpointer_.get_state().resumed_attempt_count >= kMaxAttemptCount) {
+  if (record_.spec.is_durable) {
     // A durable program may have written named items, so running it again could apply its effects twice.
+    publish_outcome(ProgramPhase::kFailed, reason);
+  } else {
+    restart_from_entry(reason);
+  }
+}
+
+void ProgramCoordinator::restart_from_entry(const std::string& reason) {
+  if (record_.status.attempt_number - checkpointer_.get_state().resumed_attempt_count >= kMaxAttemptCount) {
     publish_outcome(ProgramPhase::kFailed, reason);
     return;
   }
@@ -328,7 +338,9 @@ void ProgramCoordinator::confirm_outcome() {
 }
 
 void ProgramCoordinator::cancel_program() {
-  if (!has_ended() && !record_.stop) {
+  if (std::exchange(*record_.is_restart_pending, false)) {
+    save_record();  // The program fails, so that the error still warns of its named items.
+  } else if (!has_ended() && !record_.stop) {
     decide_outcome(ProgramPhase::kCancelled, "");
   }
 }
@@ -353,17 +365,20 @@ void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
   }
 }
 
-void ProgramCoordinator::handle_stopped(ShardId sender, const std::set<ShardId>& peers) {
+void ProgramCoordinator::handle_stopped(ShardId sender, const AttemptStopped& stopped) {
   NEAP_ASSERT(record_.stop.has_value());
   ProgramStop& stop = *record_.stop;
   stop.stopped_shards.insert(sender);
   record_.participants.erase(sender);
-  for (const ShardId peer : peers) {
+  *record_.is_restart_pending &= *stopped.is_restartable;
+  for (const ShardId peer : stopped.peers) {
     if (!stop.stopped_shards.contains(peer) && record_.participants.insert(peer).second) {
       context_.shard.send_message(peer, encode_shard_message(AttemptStop{get_attempt()}));
     }
   }
-  if (record_.participants.empty()) {
+  if (record_.participants.empty() && *record_.is_restart_pending) {
+    restart_from_entry(stop.error.substr(0, stop.error.rfind(kDurableFailureSuffix)));
+  } else if (record_.participants.empty()) {
     publish_outcome(stop.phase, stop.error);
   } else {
     save_record();
@@ -460,6 +475,10 @@ void ProgramCoordinator::answer_request(PendingIterator request) {
                           checkpointer_.list_empty_shards(), request->details, record_.pending_outcome || is_closing());
     if (const std::string rollback = checkpointer_.describe_rollback(); !rollback.empty()) {
       explanation.lines.front() = rollback;
+    } else if (*record_.is_restart_pending) {
+      explanation.lines.front() = "the program may have used a wrong result, and waits for its shards to stop";
+    } else if (third_site_timer_.is_pending()) {
+      explanation.lines.front() = "the program waits for a third site with workers: " + *record_.undecided_verdict;
     } else if (record_.stop && !is_closing()) {
       explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
     } else if (record_.pending_outcome && awaits_audits()) {

@@ -10,7 +10,8 @@
 // halted by a probe, and reports when its required audits have ended.
 //
 // Tasks of a durable program write named items, so its failure or cancellation is published only once none can commit.
-// Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn.
+// Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn. After a
+// wrong result, such a program restarts only if all answers show that it has changed no named item.
 #pragma once
 
 #include <list>
@@ -77,6 +78,9 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<std::set<SiteId>> output_sites;  ///< Those that computed the output, unless it is verified.
     AppendedField<uint32_t> undecided_count;       ///< Of the verdicts that could not tell which site was wrong.
     AppendedField<std::map<uint64_t, ProcessId>> arbiters;  ///< By dispute id. It may also have ended disputes.
+    /// `stop` ends in a restart, unless a participant has changed a named item.
+    AppendedField<bool> is_restart_pending;
+    AppendedField<std::string> undecided_verdict;  ///< Not empty while the next attempt waits for a third site.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -104,7 +108,7 @@ class ProgramCoordinator final : private CheckpointHost {
   void handle_output(AttemptOutput output) { output_.add_entry(std::move(output)); }
   void handle_log(const LogTail& log);
   void handle_failure(std::string error) { propose_outcome(std::move(error)); }
-  void handle_stopped(ShardId sender, const std::set<ShardId>& peers);
+  void handle_stopped(ShardId sender, const AttemptStopped& stopped);
   void handle_view_change() override;
   void restart_program(std::string_view shard_state) override;
   ProgramCheckpointer& get_checkpointer() { return checkpointer_; }
@@ -119,6 +123,9 @@ class ProgramCoordinator final : private CheckpointHost {
   void resume_relocated_program(const std::vector<AttemptOutput>& outputs);
 
  private:
+  static constexpr const char* kDurableFailureSuffix =
+      "; a durable program is not recomputed, and the named items that it wrote may be wrong";
+
   /// A request that is answered by a timeout, or earlier when the program ends or all participants answer `probe_id`.
   struct PendingRequest {
     explicit PendingRequest(EventLoop& loop) : timer(loop) {}
@@ -143,6 +150,8 @@ class ProgramCoordinator final : private CheckpointHost {
   catalog::ProgramStatus get_attempt_status() const;
   catalog::ProgramStatus get_status_with_log() const;
   void recompute_program(const std::string& reason) override;
+  /// As recompute_program(), but also for a durable program.
+  void restart_from_entry(const std::string& reason);
   void start_next_attempt();
   void send_entry_frame();
   void end_attempt();
@@ -168,6 +177,9 @@ class ProgramCoordinator final : private CheckpointHost {
 
   // program_integrity.cpp
   void schedule_dispute_timeout();
+  void handle_undecided_verdict(const std::string& description);
+  /// Returns whether the next attempt must wait for a third working site. The program fails if none joins in time.
+  bool wait_for_third_site();
   bool has_absent_arbiter() const;
   /// A dispute's own timeout is a large multiple of its task's run time. This one applies while its arbiter is absent.
   void schedule_arbiter_timeout();
@@ -216,6 +228,7 @@ class ProgramCoordinator final : private CheckpointHost {
   std::shared_ptr<bool> confirmation_token_;
   Timer dispute_timer_{context_.platform.loop};
   Timer arbiter_timer_{context_.platform.loop};
+  Timer third_site_timer_{context_.platform.loop};
   std::optional<TimePoint> site_wait_end_time_;
   Timer site_wait_timer_{context_.platform.loop};
   std::set<ShardId> audited_shards_;  ///< Those that have reported HaltState::kAudited.

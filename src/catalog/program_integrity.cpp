@@ -13,6 +13,9 @@ using catalog::ProgramPhase;
 
 constexpr uint32_t kMaxUndecidedCount = 3;
 constexpr Duration kArbiterTimeout = std::chrono::seconds(20);
+constexpr Duration kThirdSiteTimeout = std::chrono::minutes(5);
+
+bool has_third_site(const View& view) { return list_working_sites(view).size() >= 3; }
 
 }  // namespace
 
@@ -38,9 +41,10 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
       save_record();
       checkpointer_.invalidate_result_copy();
     }
-  } else if (report.finding == AuditFinding::kImpureModule ||
-             (report.finding == AuditFinding::kUndecided && ++*record_.undecided_count >= kMaxUndecidedCount)) {
+  } else if (report.finding == AuditFinding::kImpureModule) {
     decide_outcome(ProgramPhase::kFailed, report.description);
+  } else if (report.finding == AuditFinding::kUndecided) {
+    handle_undecided_verdict(report.description);
   } else if (has_wrong_origin && !is_discarded) {
     record_.dispute_timeouts_ns->erase(report.dispute_id);
     discard_site_results(report.origin, report.description);
@@ -61,6 +65,36 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
       confirm_outcome();
     }
   }
+}
+
+void ProgramCoordinator::handle_undecided_verdict(const std::string& description) {
+  const bool is_repeated = ++*record_.undecided_count >= kMaxUndecidedCount;
+  // Another attempt of a durable program on the same two sites could write wrong values to named items.
+  if ((is_repeated || record_.spec.is_durable) && !has_third_site(context_.membership.get_view())) {
+    *record_.undecided_verdict = description;
+  } else if (is_repeated) {
+    return decide_outcome(ProgramPhase::kFailed, description);
+  }
+  discard_results(description);
+}
+
+bool ProgramCoordinator::wait_for_third_site() {
+  if (record_.undecided_verdict->empty()) {
+    return false;
+  }
+  if (has_third_site(context_.membership.get_view())) {
+    record_.undecided_verdict->clear();
+    *record_.undecided_count = 0;
+    third_site_timer_.cancel();
+    save_record();
+    return false;
+  }
+  if (!third_site_timer_.is_pending()) {
+    third_site_timer_.start(kThirdSiteTimeout,
+                            [this] { decide_outcome(ProgramPhase::kFailed, *record_.undecided_verdict); });
+    context_.platform.reach_fault_point("audit.third_site_awaited");
+  }
+  return true;
 }
 
 bool ProgramCoordinator::has_absent_arbiter() const {
@@ -122,8 +156,9 @@ std::string ProgramCoordinator::describe_suspect_output() const {
 
 void ProgramCoordinator::discard_results(const std::string& reason) {
   if (record_.spec.is_durable) {
-    decide_outcome(ProgramPhase::kFailed,
-                   reason + "; a durable program is not recomputed, and the named items that it wrote may be wrong");
+    *record_.is_restart_pending = true;
+    decide_outcome(ProgramPhase::kFailed, reason + kDurableFailureSuffix);
+    context_.platform.reach_fault_point("attempt.restart_pending");
   } else {
     recompute_program(reason);
   }
@@ -165,7 +200,7 @@ void ProgramCoordinator::discard_site_results(SiteId site, const std::string& re
   const bool keeps_checkpoint =
       sites && !sites->contains(site) && find_quarantined_site(context_.membership.get_view(), *sites) == kNoSite;
   // Otherwise its further wrong results lead to its quarantine, and cost the program little.
-  if (keeps_checkpoint || *record_.verification) {
+  if (keeps_checkpoint || *record_.verification || record_.spec.is_durable) {
     record_.blamed_sites->insert(site);
   }
   if (keeps_checkpoint) {

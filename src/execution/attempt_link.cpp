@@ -39,6 +39,8 @@ AttemptLink::AttemptLink(Platform& platform, const Membership& membership, Shard
     counts_ = decode<Counts>(records.at(counts_key_));
     share_sample_ns_ = counts_.totals.run_time_ns;
     site_filter_hash_ = get_site_filter().compute_hash();
+  } else {
+    *state_.is_restartable = true;
   }
 }
 
@@ -157,6 +159,10 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     if (state_.info.is_durable) {
       send_name_registration(std::move(name));
     }
+  }
+  const auto is_named = [](const auto& change) { return change.item.kind == ItemKind::kNamed; };
+  if (std::ranges::any_of(result.writes, is_named) || std::ranges::any_of(result.deltas, is_named)) {
+    is_state_changed_ |= std::exchange(*state_.is_restartable, false);
   }
   unreported_log_.add_tail(result.log);
   AttemptTotals& totals = counts_.totals;

@@ -39,6 +39,8 @@ class AttemptLink {
   const AttemptId& get_id() const { return id_; }
   const AttemptInfo& get_info() const { return state_.info; }
   const std::set<ShardId>& get_peers() const { return state_.peers; }
+  /// Returns whether it is certain that no task that has committed in this shard has changed a named item.
+  bool is_restartable() const { return *state_.is_restartable; }
   Platform& get_platform() { return platform_; }
   Shard& get_shard() { return shard_; }
   std::string get_microthread_name(uint32_t microthread) const;
@@ -109,6 +111,7 @@ class AttemptLink {
     AppendedField<std::set<SiteId>> task_sites;
     AppendedField<CheckpointContext> checkpoint_context;
     AppendedField<float> peak_core_share;
+    AppendedField<bool> is_restartable;
   };
 
   using Counts = ShardCounts;

@@ -354,6 +354,9 @@ void WorkShard::stop_attempt(const AttemptId& id) {
   AttemptStopped stopped{id};
   if (ShardAttempt* attempt = find_attempt(id)) {
     stopped.peers = attempt->get_link().get_peers();
+    *stopped.is_restartable = attempt->get_link().is_restartable();
+  } else {
+    *stopped.is_restartable = !has_attempt_ended(id);
   }
   end_attempt(id);
   shard_.send_message(get_catalog_shard(id.program), encode_shard_message(stopped));

@@ -18,6 +18,18 @@
 
 namespace neap {
 
+/// The top bits of a program tag distinguish the attempts of a durable program, whose marks on named items outlast
+/// them. Other programs use the tag of attempt 1 throughout, since their checkpoints contain marks.
+inline constexpr unsigned kTagAttemptBitCount = 7;
+
+/// `attempt_number` must be from 1 to 2^kTagAttemptBitCount.
+inline uint64_t make_program_tag(const ProgramUid& program, uint64_t attempt_number) {
+  return program.low ^ ((attempt_number - 1) << (64 - kTagAttemptBitCount));
+}
+
+/// Returns the same value for the tags of all attempts of a program.
+inline uint64_t strip_attempt_bits(uint64_t program_tag) { return program_tag << kTagAttemptBitCount; }
+
 /// An awaiting access is a read, and a write covers the whole item.
 abi::Access normalize_access(const abi::Access& access);
 /// Returns whether normalized accesses of two frames conflict if their ranges overlap.

@@ -57,7 +57,8 @@ void ItemReclaimer::forget_program(const ProgramUid& program) {
       }
       continue;
     }
-    if (item.state.marks.erase_programs([&program](uint64_t tag) { return tag == program.low; })) {
+    if (item.state.marks.erase_programs(
+            [&program](uint64_t tag) { return strip_attempt_bits(tag) == strip_attempt_bits(program.low); })) {
       entries_.mark_changed(item, ItemTable::kState);
       entries_.schedule_item(item);
     }

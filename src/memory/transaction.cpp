@@ -513,7 +513,7 @@ Transaction::Status Transaction::check_deferred_reads() {
     ItemSpace& space = get_space(access.item);
     Item& item = space.get_item(access.item);
     if (!space.try_permission(item, Permission::kRead, get_range(access)) ||
-        !read.is_repeatable(item, memory_.program.low)) {
+        !read.is_repeatable(item, memory_.program_tag)) {
       return Status::kStale;
     }
     if (!check_depth(item, access)) {
@@ -608,7 +608,7 @@ bool Transaction::check_value(const Item& item, std::string_view action) {
 }
 
 bool Transaction::check_depth(const Item& item, const abi::Access& access) {
-  const auto race = item.state.marks.find_race(memory_.program.low, access, accessor_);
+  const auto race = item.state.marks.find_race(memory_.program_tag, access, accessor_);
   if (race) {
     error_ = describe_race(*race, item.id, memory_.microthread_names);
   }
@@ -622,7 +622,7 @@ bool Transaction::needs_marks(const ItemId& id) const {
 
 void Transaction::record_access(Item& item, const abi::Access& access) {
   if (needs_marks(item.id)) {
-    get_space(item.id).record_access(item, memory_.program.low, access, accessor_);
+    get_space(item.id).record_access(item, memory_.program_tag, access, accessor_);
   }
 }
 

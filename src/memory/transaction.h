@@ -20,6 +20,7 @@ struct ProgramMemory {
   ProgramUid program;
   bool is_durable = false;
   const std::vector<std::string>& microthread_names;
+  uint64_t program_tag = make_program_tag(program, 1);
 };
 
 /// Returns the snapshots that Transaction::acquire_declared() would find for `accesses`, or nullopt unless all of those

@@ -164,7 +164,8 @@ struct AttemptLoss {
 /// Answers AttemptStop: the shard commits no more tasks of the attempt.
 struct AttemptStopped {
   AttemptId attempt;
-  std::set<ShardId> peers;  ///< All shards that it has sent to, which may still run tasks.
+  std::set<ShardId> peers;             ///< All shards that it has sent to, which may still run tasks.
+  AppendedField<bool> is_restartable;  ///< See AttemptLink::is_restartable().
 };
 
 /// To the catalog shard of a name that a durable program may write, so that it can be listed. Termination detection

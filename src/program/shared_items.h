@@ -35,7 +35,7 @@ class SharedItems : private ItemSpaceHost {
                : item.directory_shard;
   }
 
-  /// Only durable programs mark shared items, and they have one attempt.
+  /// Only durable programs mark shared items, with another tag in each attempt.
   bool has_program_ended(uint64_t program_tag) const override { return tombstones_.contains_program_tag(program_tag); }
 
   bool has_uncollected_message_ = false;

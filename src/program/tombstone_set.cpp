@@ -16,8 +16,20 @@ TombstoneSet::TombstoneSet(RecordJournal& journal, const RecordMap& records) : j
     const auto attempt = decode<AttemptId>(value);
     attempts_by_age_[read_key_part<uint64_t>(key, 1)] = attempt;
     attempts_.insert(attempt);
-    program_tags_.insert(attempt.program.low);
+    attempts_by_tag_.emplace(strip_attempt_bits(attempt.program.low), attempt);
   }
+}
+
+bool TombstoneSet::contains_program_tag(uint64_t program_tag) const {
+  const uint64_t stripped_tag = strip_attempt_bits(program_tag);
+  for (auto entry = attempts_by_tag_.lower_bound({stripped_tag, {}});
+       entry != attempts_by_tag_.end() && entry->first == stripped_tag; ++entry) {
+    if (const auto& [program, number] = entry->second;
+        number == 0 || make_program_tag(program, number) == program_tag) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void TombstoneSet::insert(const AttemptId& attempt) {
@@ -26,12 +38,12 @@ void TombstoneSet::insert(const AttemptId& attempt) {
   }
   const uint64_t sequence_number = attempts_by_age_.empty() ? 0 : attempts_by_age_.rbegin()->first + 1;
   attempts_by_age_[sequence_number] = attempt;
-  program_tags_.insert(attempt.program.low);
+  attempts_by_tag_.emplace(strip_attempt_bits(attempt.program.low), attempt);
   journal_.put_record(make_record_key(kKeyPrefix, sequence_number), encode(attempt));
   if (attempts_.size() > kMaxTombstoneCount) {
     const auto oldest = attempts_by_age_.extract(attempts_by_age_.begin());
     attempts_.erase(oldest.mapped());
-    program_tags_.extract(oldest.mapped().program.low);
+    attempts_by_tag_.erase({strip_attempt_bits(oldest.mapped().program.low), oldest.mapped()});
     journal_.erase_prefix(make_record_key(kKeyPrefix, oldest.key()));
   }
 }

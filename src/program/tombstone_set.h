@@ -15,14 +15,14 @@ class TombstoneSet {
   TombstoneSet(RecordJournal& journal, const RecordMap& records);
 
   bool contains(const AttemptId& attempt) const { return attempts_.contains(attempt); }
-  /// Returns whether `program_tag` is the low half of the id of a contained attempt's program.
-  bool contains_program_tag(uint64_t program_tag) const { return program_tags_.contains(program_tag); }
+  /// Returns whether `program_tag` is that of a contained attempt. The number 0 stands for all attempts.
+  bool contains_program_tag(uint64_t program_tag) const;
   void insert(const AttemptId& attempt);
 
  private:
   RecordJournal& journal_;
   std::set<AttemptId> attempts_;
-  std::multiset<uint64_t> program_tags_;
+  std::set<std::pair<uint64_t, AttemptId>> attempts_by_tag_;  ///< See strip_attempt_bits().
   std::map<uint64_t, AttemptId> attempts_by_age_;
 };
 

@@ -85,3 +85,13 @@ def test_output_of_a_quarantined_site_is_not_served(start_cluster, cluster, tmp_
     result = cluster.run_neap("result", program_id, expected_exit_code=1)
     assert f"{site.addresses[0]}, which is quarantined" in result.stderr
     assert not result.stdout
+
+
+def test_durable_program_restarts_after_a_wrong_result(cluster, faulty_site):
+    ring = (get_module_path("hashed_ring"), "--", 24, 4000, 8, 40)
+    expected_output = run_command(NEAP, "run", "--local", "--workers", 2, *ring).stdout
+    for _ in range(20):
+        assert cluster.run_neap("run", "--durable", *ring).stdout == expected_output
+        if read_wrong_result_counts(cluster):
+            break
+    assert max(program["attempt_number"] for program in cluster.run_json("programs")["programs"]) > 1

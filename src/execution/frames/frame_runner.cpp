@@ -58,6 +58,9 @@ FrameRunner::FrameRunner(TaskDispatcher& dispatcher, AttemptLink& link, FrameGra
       memory_{graph.get_items(), shared_items, link.get_id().program,
               link.get_shard().get_kind() == ShardKind::kDurable, link.get_info().microthread_names},
       audit_sampler_(dispatcher.get_audit_sender(), link, lineage) {
+  if (memory_.is_durable) {
+    memory_.program_tag = make_program_tag(memory_.program, link.get_id().number);
+  }
   dispatcher_.add_runner(*this);
 }
 

@@ -112,14 +112,6 @@ TEST(Audit, WrongAuditorRestartsNothing) {
   EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), ElementsAre(0, 1, 0));
 }
 
-TEST(Audit, DurableProgramWithAWrongResultFails) {
-  AuditFixture fixture(3, 1);
-  falsify_one_task(fixture, false);
-  Submission ring = AuditFixture::make_ring(200);
-  ring.is_durable = true;
-  EXPECT_THAT(fixture.run_program(ring), HasSubstr("error: site1:7000 computed a wrong result of"));
-}
-
 TEST(Audit, DisputeWithoutAVerdictWithholdsTheOutputAndRecomputes) {
   AuditFixture fixture(4, 1);
   falsify_one_task(fixture, false);
