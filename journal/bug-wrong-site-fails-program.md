@@ -13,9 +13,11 @@
 - Each attempt of a durable program has its own tag in depth marks. Otherwise a shard would drop the second attempt's marks as those of an ended program, and miss races.
 - In a pool of two, the program waits up to 5 minutes for a third site. An impure module that disagrees with itself on both sites still fails at once.
 
+**What failed.** At first a program could wait repeatedly. In seed 12000000030 a broken third site ended each wait for a moment, so it now waits once.
+
 **Cost.** Disk format and wire protocol 7. Without a third site, the failure comes 5 minutes later.
 
-**Tests.** `DurableWrongResult`, `DurableRestart`, `PoolOfTwo` and `test_durable_program_restarts_after_a_wrong_result`.
+**Tests.** `DurableWrongResult`, `DurableRestart`, `PoolOfTwo`, `FaultSimulation.DurableRestartSeeds` and `test_durable_program_restarts_after_a_wrong_result`.
 
 **Status.** Open for a durable program that has already changed a named item. Clients may have read that value, which may itself be wrong, so neither
 a rollback nor a restart is sound. Only verifying all earlier tasks before each such write would avoid that.

@@ -69,8 +69,10 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
 
 void ProgramCoordinator::handle_undecided_verdict(const std::string& description) {
   const bool is_repeated = ++*record_.undecided_count >= kMaxUndecidedCount;
+  // A broken third site works for a moment after each suspension, so further waits might never end.
+  const bool has_waited = *record_.undecided_count > kMaxUndecidedCount;
   // Another attempt of a durable program on the same two sites could write wrong values to named items.
-  if ((is_repeated || record_.spec.is_durable) && !has_third_site(context_.membership.get_view())) {
+  if ((is_repeated || record_.spec.is_durable) && !has_waited && !has_third_site(context_.membership.get_view())) {
     *record_.undecided_verdict = description;
   } else if (is_repeated) {
     return decide_outcome(ProgramPhase::kFailed, description);
@@ -84,7 +86,7 @@ bool ProgramCoordinator::wait_for_third_site() {
   }
   if (has_third_site(context_.membership.get_view())) {
     record_.undecided_verdict->clear();
-    *record_.undecided_count = 0;
+    *record_.undecided_count = kMaxUndecidedCount;
     third_site_timer_.cancel();
     save_record();
     return false;
