@@ -67,7 +67,9 @@ void recover_cluster(const ClientOptions& options, const std::string& confirmati
               {"lost_work_shard_count", plan.lost_work_shard_count},
               {"unverified_shard_count", plan.unverified_shard_count},
               {"unverified_since_unix_ms", plan.unverified_since_unix_ms}};
-  const std::string expected_code = format_uid(hash_text(result.dump())).substr(0, 8);
+  Json confirmed_fields = result;
+  confirmed_fields.erase("single_copy_shard_count");  // See are_plans_equivalent().
+  const std::string expected_code = format_uid(hash_text(confirmed_fields.dump())).substr(0, 8);
   const bool is_confirmed = !confirmation_code.empty();
   if (is_confirmed && !plan.is_empty()) {
     if (confirmation_code != expected_code) {

@@ -33,7 +33,7 @@ struct LeaveCluster {  // -> catalog::Done
   Address address;
 };
 
-/// Plans a recovery, and starts it if the plan equals `confirmed_plan`.
+/// Plans a recovery, and starts it if the plan is equivalent to `confirmed_plan`.
 struct RecoverCluster {  // -> RecoveryPlan
   RecoveryPlan confirmed_plan;
 };

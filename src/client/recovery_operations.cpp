@@ -9,13 +9,20 @@ RecoveryPlan request_recovery(RequestChannel& channel, const RecoveryPlan& confi
 
 }  // namespace
 
+bool are_plans_equivalent(RecoveryPlan first, const RecoveryPlan& second) {
+  if (!first.is_empty() && !second.is_empty()) {
+    first.single_copy_shard_count = second.single_copy_shard_count;
+  }
+  return first == second;
+}
+
 RecoveryPlan plan_recovery(RequestChannel& channel) { return request_recovery(channel, {}); }
 
 void recover_cluster(RequestChannel& channel, const RecoveryPlan& confirmed_plan) {
   const TimePoint deadline = channel.get_time() + channel.get_default_timeout();
   RecoveryPlan plan = confirmed_plan;
   try {
-    while (!plan.is_empty() && plan == confirmed_plan) {
+    while (!plan.is_empty() && are_plans_equivalent(plan, confirmed_plan)) {
       if (channel.get_time() > deadline) {
         throw ClientError(ClientError::Code::kUnavailable, "the recovery was not applied before the timeout");
       }

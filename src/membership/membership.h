@@ -34,7 +34,7 @@ struct AbandonReplica {
   bool operator==(const AbandonReplica&) const = default;
 };
 
-/// Declares a shard lost before its grace period has ended. It is dropped unless is_shard_suspect() holds.
+/// Declares a shard lost before its grace period has ended. It is dropped unless can_abandon_shard() holds.
 struct AbandonShard {
   ShardId shard = kNoShard;
   uint64_t expected_epoch = 0;

@@ -75,6 +75,9 @@ void RaftNode::handle_timeout(TimePoint now) {
   }
   deadline_ = now + kHeartbeatInterval;
   broadcast_append(true);
+  if (const SiteId voter = find_removed_fifth_voter(); voter != kNoSite) {
+    send_append(voter, true);
+  }
 }
 
 void RaftNode::handle_site_death(SiteId site, TimePoint now) {
@@ -161,6 +164,12 @@ bool RaftNode::is_read_confirmed(uint64_t round) const {
   return is_leader() && state_.log.committed.term == state_.term && has_quorum(rounds_, round);
 }
 
+bool RaftNode::can_remove_voter(SiteId voter, uint64_t round) const {
+  std::vector<SiteId> voters = state_.log.get_voters();
+  std::erase(voters, voter);
+  return has_quorum(rounds_, round, voters);
+}
+
 void RaftNode::handle_vote_request(SiteId sender, const VoteRequest& request, TimePoint now) {
   bool is_granted = request.last_position >= state_.log.get_last_position();
   if (request.is_pre_vote) {
@@ -234,11 +243,26 @@ void RaftNode::handle_append_reply(SiteId sender, const AppendReply& reply, cons
 }
 
 bool RaftNode::has_quorum(const QuorumTracker& tracker, uint64_t value) const {
-  const std::vector<SiteId>& voters = state_.log.get_voters();
+  return has_quorum(tracker, value, state_.log.get_voters());
+}
+
+bool RaftNode::has_quorum(const QuorumTracker& tracker, uint64_t value, const std::vector<SiteId>& voters) const {
   const std::vector<SiteId>& committed_voters = state_.log.committed_voters;
   return tracker.has_quorum(voters, value, voters.size() == 3 && voters == committed_voters) ||
          (is_incumbent_ && tracker.has_three_of_four(voters, value) &&
           (voters == committed_voters || tracker.has_quorum(committed_voters, value)));
+}
+
+SiteId RaftNode::find_removed_fifth_voter() const {
+  const RaftLog& log = state_.log;
+  if (is_incumbent_ && log.get_voters().size() == 4) {
+    for (const SiteId voter : log.committed_voters) {
+      if (voter != site_ && !absl::c_linear_search(log.get_voters(), voter)) {
+        return voter;
+      }
+    }
+  }
+  return kNoSite;
 }
 
 void RaftNode::enter_term(uint64_t term, TimePoint now) {
@@ -273,12 +297,15 @@ void RaftNode::start_election(Role role, TimePoint now) {
   votes_.clear();
   election_id_ = random_();
   send_message(site_, VoteReply{.election_id = election_id_, .is_granted = true});
+  const VoteRequest request{
+      .last_position = state_.log.get_last_position(), .is_pre_vote = is_pre_vote, .election_id = election_id_};
   for (const SiteId voter : state_.log.get_voters()) {
     if (voter != site_) {
-      send_message(voter, VoteRequest{.last_position = state_.log.get_last_position(),
-                                      .is_pre_vote = is_pre_vote,
-                                      .election_id = election_id_});
+      send_message(voter, request);
     }
+  }
+  if (const SiteId voter = find_removed_fifth_voter(); voter != kNoSite) {
+    send_message(voter, request);
   }
 }
 

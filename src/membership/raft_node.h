@@ -113,6 +113,8 @@ class RaftNode {
   uint64_t begin_read();
   /// Returns whether the state machine holds all that was committed anywhere before `round` began in this term.
   bool is_read_confirmed(uint64_t round) const;
+  /// Requires can_propose(). Returns whether the voters that have answered `round` could commit the removal of `voter`.
+  bool can_remove_voter(SiteId voter, uint64_t round) const;
 
  private:
   enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
@@ -122,6 +124,10 @@ class RaftNode {
   void handle_append_request(SiteId sender, const AppendRequest& request, TimePoint now);
   void handle_append_reply(SiteId sender, const AppendReply& reply, const RecoveryStatus& status);
   bool has_quorum(const QuorumTracker& tracker, uint64_t value) const;
+  /// The same, if the last entry had `voters`.
+  bool has_quorum(const QuorumTracker& tracker, uint64_t value, const std::vector<SiteId>& voters) const;
+  /// Returns the voter whose removal from five is uncommitted, or kNoSite. An incumbent may need its agreement.
+  SiteId find_removed_fifth_voter() const;
 
   void enter_term(uint64_t term, TimePoint now);
   void become_follower(TimePoint now);

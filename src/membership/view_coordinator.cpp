@@ -154,11 +154,15 @@ void ViewCoordinator::run_step() {
     next_transfer_time_ = now + kTransferRetryInterval;
   }
   const View& view = replica_.get_view();
-  if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.can_promote_learner())) {
+  if (planned_view_number_ == view.number && !(voter_change_.added != kNoSite && raft_.can_promote_learner()) &&
+      find_removable_voter(view) == kNoSite) {
     return;
   }
   if (const TimePoint view_time = get_next_view_time(); now < view_time) {
     pacing_timer_.start(view_time - now, [this] { run_step(); });
+    return;
+  }
+  if (await_removal_round()) {
     return;
   }
   propose_view();
@@ -203,6 +207,41 @@ bool ViewCoordinator::transfer_leadership() {
   return has_transferred;
 }
 
+std::vector<SiteId> ViewCoordinator::list_failed_voters(const View& view) const {
+  std::vector<SiteId> voters;
+  for (const SiteId voter : view.voters) {
+    const SiteInfo& info = view.sites.at(voter);
+    if (view.voters.size() > kMinVoterCount && voter != site_ &&
+        (info.state == SiteState::kSuspect || (info.is_live() && failures_.contains(info.process)))) {
+      voters.push_back(voter);
+    }
+  }
+  return voters;
+}
+
+SiteId ViewCoordinator::find_removable_voter(const View& view) const {
+  SiteId removable_voter = kNoSite;
+  for (const SiteId voter : list_failed_voters(view)) {
+    if (removal_round_ && raft_.can_remove_voter(voter, *removal_round_)) {
+      removable_voter = voter;
+    }
+  }
+  return removable_voter;
+}
+
+bool ViewCoordinator::await_removal_round() {
+  const View& view = replica_.get_view();
+  if (list_failed_voters(view).empty()) {
+    removal_round_.reset();
+    return false;
+  }
+  if (!removal_round_) {
+    removal_round_ = raft_.begin_read();
+    replica_.process_raft_output();
+  }
+  return !raft_.is_read_confirmed(*removal_round_) && find_removable_voter(view) == kNoSite;
+}
+
 void ViewCoordinator::propose_view() {
   const View& view = replica_.get_view();
   planned_view_number_ = view.number;
@@ -217,6 +256,9 @@ void ViewCoordinator::propose_view() {
   if (are_departures_deferred_ && draft.is_site_live(voter_change_.removed)) {
     voter_change_ = {};
   }
+  if (std::ranges::count(list_failed_voters(draft), voter_change_.removed) > 0) {
+    voter_change_.removed = find_removable_voter(draft);
+  }
   // Sites are removed before the voters change, so a voter stays a member until its removal is committed.
   remove_unused_sites(draft, find_expired_sites(kSiteRemovalGracePeriod), are_voters_final);
   apply_voter_change(draft);
@@ -229,6 +271,9 @@ void ViewCoordinator::propose_view() {
     return;
   }
   platform_.reach_fault_point(draft.voters == view.voters ? "membership.view_proposed" : "membership.voters_proposed");
+  if (draft.voters != view.voters) {
+    removal_round_.reset();
+  }
   raft_.propose_entry(std::move(draft.voters), encode(delta));
   const auto take_token = [now = platform_.loop.get_time()](TimePoint& next_time, Duration interval) {
     next_time = std::max(next_time, now - kViewBurstCount * interval) + interval;

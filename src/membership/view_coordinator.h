@@ -6,6 +6,10 @@
 // A voter's departure makes the leader probe the live voters. Until each has answered or is suspect, no live voter is
 // removed or recorded as offline. Otherwise a dead voter could stay among the last three, and a restart needs all
 // three.
+//
+// A removal applies once it is logged, and cannot be withdrawn. So a suspect voter is removed only after a quorum of
+// the others has answered a new round of heartbeats. Otherwise it might return, and no longer count, while another
+// stays away.
 #pragma once
 
 #include <map>
@@ -58,6 +62,12 @@ class ViewCoordinator {
   TimePoint get_next_view_time() const;
   void serve_reads();
   bool transfer_leadership();
+  /// Returns the voters other than this site that are suspect in `view` or in `failures_`, if the voters can shrink.
+  std::vector<SiteId> list_failed_voters(const View& view) const;
+  /// Returns the last of them whose removal could commit, or kNoSite.
+  SiteId find_removable_voter(const View& view) const;
+  /// Starts `removal_round_` if a voter has failed. Returns whether its answers so far would commit no view.
+  bool await_removal_round();
   void propose_view();
   void apply_requests(View& draft);
   void track_suspicions(const View& draft);
@@ -80,6 +90,7 @@ class ViewCoordinator {
   std::set<std::pair<ProcessId, SiteState>> voter_departures_;  ///< Those for which the voters were probed.
   bool are_departures_deferred_ = false;                        ///< The last draft had an unverified voter.
   VoterChange voter_change_;
+  std::optional<uint64_t> removal_round_;
   uint64_t planned_view_number_ = 0;  ///< The view for which planning has nothing left to do, or 0.
 
   std::map<SiteId, uint64_t> queued_reads_;

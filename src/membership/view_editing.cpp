@@ -91,6 +91,11 @@ bool lacks_all_copies(const ShardConfig& config, absl::FunctionRef<bool(SiteId)>
          (config.is_backup_abandoned || is_site_dead(config.backup.site) || is_site_dead(config.predecessor));
 }
 
+bool has_site_state(const View& view, SiteId site, SiteState state) {
+  const SiteInfo* info = view.find_site(site);
+  return info != nullptr && info->state == state;
+}
+
 }  // namespace
 
 void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
@@ -123,9 +128,15 @@ void apply_failure(View& draft, const ProcessId& process) {
 }
 
 bool is_shard_suspect(const View& view, const ShardConfig& config) {
-  return lacks_all_copies(config, [&view](SiteId site) {
-    const SiteInfo* info = view.find_site(site);
-    return info != nullptr && info->state == SiteState::kSuspect;
+  return lacks_all_copies(config, [&view](SiteId site) { return has_site_state(view, site, SiteState::kSuspect); });
+}
+
+bool can_abandon_shard(const View& view, const ShardConfig& config) {
+  const auto is_suspect = [&view](SiteId site) { return has_site_state(view, site, SiteState::kSuspect); };
+  const bool has_failed_replica = config.is_primary_abandoned || config.is_backup_abandoned ||
+                                  is_suspect(config.primary.site) || is_suspect(config.backup.site);
+  return lacks_all_copies(config, [&](SiteId site) {
+    return is_suspect(site) || (has_failed_replica && has_site_state(view, site, SiteState::kOffline));
   });
 }
 
@@ -175,7 +186,7 @@ bool is_proposal_pending(const View& view, const ViewProposal& proposal) {
     return replacement->lenders.version == config.lenders.version;
   }
   if (std::holds_alternative<AbandonShard>(proposal)) {
-    return is_shard_suspect(view, config);
+    return can_abandon_shard(view, config);
   }
   const ProcessId& replica = std::get<AbandonReplica>(proposal).replica;
   return config.kind == ShardKind::kRecomputable && epoch > 0 &&

@@ -31,5 +31,7 @@ void remove_unused_sites(View& draft, const std::set<SiteId>& expired_sites, boo
 
 /// Returns whether the shard would be lost if the grace periods of all suspect sites had ended.
 bool is_shard_suspect(const View& view, const ShardConfig& config);
+/// Returns whether the shard is suspect, or has one failed replica and another that is offline.
+bool can_abandon_shard(const View& view, const ShardConfig& config);
 
 }  // namespace neap

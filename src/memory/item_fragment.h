@@ -7,6 +7,7 @@ namespace neap {
 struct FragmentValue {
   ValueHeader header;
   Buffer body;
+  /// kRead marks the directory's read copy, which is current because each write awaits its release.
   Permission delta_mode = Permission::kWrite;
   std::vector<ShardId> delta_holders;
 };

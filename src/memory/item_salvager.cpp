@@ -18,6 +18,10 @@ std::vector<ItemFragment> ItemSalvager::reset_coherence() {
       std::ranges::copy(previous.awaited_releases, std::back_inserter(value.delta_holders));
       fragments.push_back({id, std::move(value)});
     }
+    if (!previous.is_owned && context_.is_directory(id) && previous.shared_permission == Permission::kRead &&
+        item.body.size() == previous.value.size) {
+      fragments.push_back({id, FragmentValue{previous.value, item.body, Permission::kRead}});
+    }
     if (!previous.is_owned || lacks_deltas) {
       if (!item.deltas.empty()) {
         fragments.push_back({id, std::exchange(item.deltas, {})});

@@ -13,7 +13,7 @@ class ItemSalvager {
 
   /// Before any other use of the ItemSpace: voids all permissions and requests, and sends the owned items to their
   /// directories. A directory holds back requests for the others until a SalvagedItem or SalvageEnd arrives.
-  /// Returns this shard's fragments of the items whose deltas are in several shards.
+  /// Returns this shard's fragments of the items whose deltas are in several shards, and a directory's read copies.
   [[nodiscard]] std::vector<ItemFragment> reset_coherence();
   /// At the directory: becomes the owner of `id`, with `deltas` applied to `value`, if the item awaits its salvage.
   void restore_item(const ItemId& id, const FragmentValue& value, const DeltaSet& deltas);

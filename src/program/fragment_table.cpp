@@ -46,9 +46,16 @@ void FragmentTable::assemble_items(const ItemHandler& on_item) const {
 }
 
 void FragmentTable::assemble_item(const Fragments& fragments, const ItemHandler& on_item) const {
-  const auto base = std::ranges::find_if(fragments, [this](const auto& entry) {
-    return std::holds_alternative<FragmentValue>(entry.second.content) && is_current(entry.first, entry.second);
-  });
+  const auto find_value = [&](bool is_read_copy) {
+    return std::ranges::find_if(fragments, [&](const auto& entry) {
+      const auto* value = std::get_if<FragmentValue>(&entry.second.content);
+      return value != nullptr && (value->delta_mode == Permission::kRead) == is_read_copy &&
+             is_current(entry.first, entry.second);
+    });
+  };
+  // A read copy is the last resort, since the directory may have continued from a stale replica.
+  const auto owned_value = find_value(false);
+  const auto base = owned_value != fragments.end() ? owned_value : find_value(true);
   if (base == fragments.end()) {
     return;
   }

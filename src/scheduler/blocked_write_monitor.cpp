@@ -26,7 +26,7 @@ void BlockedWriteMonitor::check_suspect_shards() {
   const TimePoint now = platform_.loop.get_time();
   std::map<ShardId, TimePoint> previous_times = std::exchange(suspicion_times_, {});
   for (const auto& [shard, config] : view.shards) {
-    if (!is_shard_suspect(view, config)) {
+    if (!can_abandon_shard(view, config)) {
       continue;
     }
     const TimePoint start_time = suspicion_times_[shard] = previous_times.try_emplace(shard, now).first->second;

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "client/recovery_operations.h"
 #include "site/site_messages.h"
 
 namespace neap {
@@ -56,7 +57,7 @@ void RecoveryService::query_sites(int remaining_round_count) {
 
 client_protocol::Reply RecoveryService::finish_survey() try {
   const auto [plan, order] = plan_recovery(survey_);
-  if (plan.is_empty() || plan != request_.confirmed_plan) {
+  if (plan.is_empty() || !are_plans_equivalent(plan, request_.confirmed_plan)) {
     return plan;
   }
   if (plan.replaces_voters) {

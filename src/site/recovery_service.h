@@ -1,10 +1,9 @@
 // The site's part in `neap recover`, over Service::kRecovery. It works without a quorum, and before admission.
 //
 //   Query -> Response   A survey asks every member directly and repeatedly, since silence gets a site excluded.
-//   Execution           If the survey's plan equals the confirmed one, its order goes to the leader, or without a
-//   quorum
-//                       to the successor. It is not acknowledged: the client repeats its request until the plan is
-//                       empty.
+//   Execution           If the survey's plan is equivalent to the confirmed one, its order goes to the leader, or
+//                       without a quorum to the successor. It is not acknowledged: the client repeats its request until
+//                       the plan is empty.
 #pragma once
 
 #include "client/client_protocol.h"

@@ -27,14 +27,29 @@ void ReportCollector::collect_reports(const std::vector<SiteId>& other_sites, Du
   Collection& collection = collections_.try_emplace(id, loop_).first->second;
   collection.on_result = std::move(on_result);
   collection.timer.start(other_sites.empty() ? Duration::zero() : timeout, [this, id] { finish_collection(id); });
-  for (size_t child_index = 0; child_index < std::min(kFanOut, other_sites.size()); ++child_index) {
-    Query query{.collection_id = id, .timeout_ns = timeout.count() / 2};
-    for (size_t index = child_index + kFanOut; index < other_sites.size(); index += kFanOut) {
-      query.descendants.push_back(other_sites[index]);
-    }
-    collection.awaited_children.insert(other_sites[child_index]);
-    send_status_message(messenger_, other_sites[child_index], std::move(query));
+  if (other_sites.size() > kFanOut) {
+    collection.retry_timer.start(timeout * 2 / 3, [this, id, timeout] { query_missing_descendants(id, timeout / 3); });
   }
+  query_sites(id, other_sites, timeout);
+}
+
+void ReportCollector::query_sites(uint64_t id, const std::vector<SiteId>& sites, Duration timeout) {
+  for (size_t child_index = 0; child_index < std::min(kFanOut, sites.size()); ++child_index) {
+    Query query{.collection_id = id, .timeout_ns = timeout.count() / 2};
+    for (size_t index = child_index + kFanOut; index < sites.size(); index += kFanOut) {
+      query.descendants.push_back(sites[index]);
+    }
+    collections_.at(id).awaited_children[sites[child_index]] = query.descendants;
+    send_status_message(messenger_, sites[child_index], std::move(query));
+  }
+}
+
+void ReportCollector::query_missing_descendants(uint64_t id, Duration timeout) {
+  std::vector<SiteId> sites;
+  for (const auto& [child, descendants] : collections_.at(id).awaited_children) {
+    sites.insert(sites.end(), descendants.begin(), descendants.end());
+  }
+  query_sites(id, sites, timeout);
 }
 
 void ReportCollector::handle_message(const ProcessId& sender, const Message& message) {

@@ -1,8 +1,8 @@
 // Gathers a report from many sites over Service::kStatus.
 //
 // A Query names the sites for which its receiver is responsible. The receiver divides them among up to kFanOut of them,
-// with half of its own timeout, and returns one Response when all have answered or the timeout passes. Nothing is
-// resent: the sites below a dead one are missing from the result.
+// with half of its own timeout, and returns one Response when all have answered or the timeout passes. After two
+// thirds of the timeout, it divides the sites below its silent children once more.
 #pragma once
 
 #include <set>
@@ -46,14 +46,17 @@ class ReportCollector {
 
  private:
   struct Collection {
-    explicit Collection(EventLoop& loop) : timer(loop) {}
+    explicit Collection(EventLoop& loop) : timer(loop), retry_timer(loop) {}
 
     Timer timer;
-    std::set<SiteId> awaited_children;
+    Timer retry_timer;
+    std::map<SiteId, std::vector<SiteId>> awaited_children;  ///< With their descendants.
     SiteReports reports;
     ResultHandler on_result;
   };
 
+  void query_sites(uint64_t id, const std::vector<SiteId>& sites, Duration timeout);
+  void query_missing_descendants(uint64_t id, Duration timeout);
   void handle_message(const ProcessId& sender, const Message& message);
   void finish_collection(uint64_t id);
 

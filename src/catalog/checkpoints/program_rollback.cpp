@@ -159,8 +159,10 @@ void ProgramCheckpointer::check_absent_shards() {
       record_absence(shard);
     }
   }
+  // An offline replica has saved the running attempt, but holds nothing that a rollback needs.
+  const auto has_timeout = is_attempt_running() ? is_shard_suspect : can_abandon_shard;
   for (const ShardId shard : list_required_shards()) {
-    if (!view.shards.contains(shard) || !is_shard_suspect(view, view.shards.at(shard))) {
+    if (!view.shards.contains(shard) || !has_timeout(view, view.shards.at(shard))) {
       continue;
     }
     if (const TimePoint absence_time = record_absence(shard);

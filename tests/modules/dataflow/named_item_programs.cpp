@@ -1,6 +1,6 @@
 // Programs that share named items with clients. Arguments: "await NAME", "store NAME", "seal NAME", "accumulate NAME",
 // "free NAME", "increment NAME COUNT", "loop" or "overwrite PREFIX COUNT", which writes COUNT items until the item
-// "fail" exists, and then fails.
+// "fail" exists, and then fails. "store_and_await NAME" stores NAME, and awaits "fail" likewise.
 #include <neap/neap.h>
 
 namespace {
@@ -33,6 +33,10 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
   }
   if (action == "free") {
     return context.free(context.get_named_item(name));
+  }
+  if (action == "store_and_await") {
+    context.assign(context.get_named_item(name), name);
+    return context.spawn<fail_program>(context.get_named_item("fail"));
   }
   if (action == "seal") {
     return context.seal(context.get_named_item(name));

@@ -1,5 +1,7 @@
-// Both replicas of a program's shard leave while the voters have no quorum.
+// Replicas of a program's shard leave while the voters have no quorum, or just before they lose it.
 #include <gtest/gtest-spi.h>
+
+#include <ranges>
 
 #include "checkpoint_fixture.h"
 
@@ -68,6 +70,29 @@ TEST(SilentVoters, LeaversOfALargePoolWaitAndHandEverythingOver) {
   EXPECT_EQ(fixture.get_info().rollback_count, 0);
 }
 
+// Each voter has the CPU time per site of one with 5% of a core in a pool of 420, at 120 us a message.
+TEST(OverloadedVoters, ReleaseEachLeaverOfADrain) {
+  constexpr size_t kSiteCount = 100;
+  CheckpointFixture fixture(make_options(kSiteCount, 1));
+  const auto set_voter_options = [&](const HostOptions& options) {
+    for (size_t index = 0; index < kVoterCount; ++index) {
+      fixture.cluster.get_host(index).set_options(options);
+    }
+  };
+  set_voter_options({.message_cpu_time = 10ms});
+  for (size_t index = kVoterCount; index < kSiteCount; index += 2) {
+    fixture.cluster.stop_site(index);
+  }
+  for (size_t index = kVoterCount; index < kSiteCount; index += 2) {
+    ASSERT_TRUE(fixture.cluster.wait_until_exited(index, 5min));
+  }
+  set_voter_options({});
+  fixture.run_for(30s);
+  const size_t unreleased_count = fixture.get_view().sites.size() - fixture.list_running_sites().size();
+  // An expected failure: journal/bug-drain-to-few-servers-is-late.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreleased_count, 0), "unreleased_count");
+}
+
 TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
   stop_desktops_without(kVoterCount - 1);
   fixture.cluster.get_simulator().heal_network();
@@ -77,6 +102,51 @@ TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaveWithoutQuorum, testing::Range<uint64_t>(1, 4));
+
+/// A desktop that shares a shard of the program with a server leaves, and stays away.
+class LeaveAndPowerCut : public LeaveWithoutQuorum {
+ protected:
+  void SetUp() override {
+    LeaveWithoutQuorum::SetUp();
+    fixture.run_for(2s);  // The catalog saves the checkpoint's record.
+    for (const ShardId shard : fixture.list_used_shards(true)) {
+      replicas = fixture.find_replicas(shard);
+      if (replicas.front() < kVoterCount && replicas.back() >= kVoterCount) {
+        return;
+      }
+    }
+    FAIL() << "no shard has one replica on a server and one on a desktop";
+  }
+
+  std::vector<size_t> servers{0, 1, 2, 3, 4};
+  std::vector<size_t> replicas;
+};
+
+TEST_P(LeaveAndPowerCut, ProgramFinishesIfTheServersFailFirst) {
+  for (const size_t index : servers) {
+    fixture.cluster.kill_site(index);
+  }
+  fixture.run_for(2s);
+  fixture.cluster.stop_site(replicas.back());
+  ASSERT_TRUE(fixture.cluster.wait_until_exited(replicas.back()));
+  fixture.restart_sites(servers);
+  fixture.expect_undisturbed_result();
+}
+
+TEST_P(LeaveAndPowerCut, ProgramFinishesIfTheLeaverIsListedAsOffline) {
+  fixture.cut_power({replicas.front()});
+  fixture.cluster.get_site(replicas.back()).begin_leave();
+  fixture.cluster.get_site(replicas.back()).close_replicas();
+  ASSERT_TRUE(fixture.cluster.wait_until_exited(replicas.back()));
+  fixture.run_for(100ms);
+  ASSERT_EQ(std::ranges::count(std::views::values(fixture.get_view().sites), SiteState::kOffline, &SiteInfo::state), 1);
+  std::vector<size_t> indexes = fixture.list_running_sites();
+  indexes.push_back(replicas.front());
+  fixture.interrupt_power(indexes);
+  fixture.expect_undisturbed_result();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LeaveAndPowerCut, testing::Range<uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace neap

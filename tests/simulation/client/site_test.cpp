@@ -169,5 +169,22 @@ TEST(LargeClusterTest, StatusReachesAllSitesThroughTheTree) {
             kSiteCount);
 }
 
+TEST(LargeClusterTest, StatusOmitsOnlyTheCountersOfASiteThatAnswersLate) {
+  constexpr size_t kSiteCount = 100;
+  SimulatedCluster cluster({.site_count = kSiteCount});
+  ASSERT_TRUE(cluster.wait_until_stable());
+  cluster.get_simulator().run_for(5s);
+  for (size_t index = 0; index < kSiteCount - 1; ++index) {
+    const View& view = cluster.get_site(index).get_view();
+    if (const SiteId site = cluster.get_site(index).get_report().process.site;
+        view.is_voter(site) && site != view.leader) {
+      cluster.get_host(index).pause_process();  // Each voter has descendants in the tree.
+      break;
+    }
+  }
+  const ClusterStatus status = cluster.add_client({kSiteCount - 1}).get_status();
+  EXPECT_EQ(std::ranges::count_if(status.sites, [](const SiteStatus& site) { return site.counters.empty(); }), 1);
+}
+
 }  // namespace
 }  // namespace neap

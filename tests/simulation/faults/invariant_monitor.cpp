@@ -143,7 +143,7 @@ size_t InvariantMonitor::get_site_index(const SimulatedHost& host) const {
 void InvariantMonitor::record_timeouts(const View& view, Duration timeout) {
   constexpr int kMaxClockRate = 2;  // A faster clock turns no_lost_frames off.
   for (const auto& [shard, time] : first_suspicion_times_) {
-    if (view.shards.contains(shard) && is_shard_suspect(view, view.shards.at(shard)) &&
+    if (view.shards.contains(shard) && can_abandon_shard(view, view.shards.at(shard)) &&
         cluster_.get_simulator().get_time() - time >= timeout / kMaxClockRate) {
       timed_out_shards_.insert(shard);
     }
@@ -158,7 +158,7 @@ void InvariantMonitor::record_view(size_t site_index) {
   }
   site_indexes_[site.get_report().process] = site_index;
   for (const auto& [shard, config] : view.shards) {
-    if (is_shard_suspect(view, config)) {
+    if (can_abandon_shard(view, config)) {
       first_suspicion_times_.try_emplace(shard, cluster_.get_simulator().get_time());
     }
   }

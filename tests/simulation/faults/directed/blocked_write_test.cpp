@@ -78,6 +78,15 @@ TEST_F(BlockedWrite, EndsTheGracePeriodOfACrashedPair) {
   expect_result(2);
 }
 
+TEST_F(BlockedWrite, EndsTheWaitForAnOfflineReplicaWhosePartnerHasCrashed) {
+  cluster.get_host(holders[1]).cut_power();
+  cluster.get_site(holders[0]).begin_leave();
+  cluster.get_site(holders[0]).close_replicas();
+  ASSERT_TRUE(cluster.wait_until_exited(holders[0]));
+  EXPECT_LT(measure_put(), 15s);
+  expect_result(2);
+}
+
 TEST_F(BlockedWrite, EndsTheGracePeriodOfAnIsolatedPair) {
   isolate_holders();
   EXPECT_LT(measure_put(), 15s);
