@@ -20,4 +20,5 @@ other sites' checkpoint parts for 15 to 20 s, which that allowance does not coun
 
 **Status.** Open.
 
-**Test.** `CongestedDrain.EndsInTimeIfTheShardsNeedHalfOfThat` is expected to fail.
+**Test.** `CongestedDrain.EndsInTimeIfTheShardsNeedHalfOfThat` is expected to fail. So is `OverloadedVoters.ReleaseEachLeaverOfADrain`, in which
+the voters lack CPU time, and the leavers give up after two minutes.

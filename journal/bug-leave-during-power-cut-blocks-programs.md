@@ -4,8 +4,8 @@
 
 **Symptom.** The servers crashed, a desktop left, and the servers returned. Programs that were rolling back waited for its shard, in 3 of 6 runs.
 
-**Cause.** The leaver was recorded as offline, and `is_shard_suspect` gives an offline replica no timeout.
+**Cause.** The leaver was recorded as offline, and `is_shard_suspect` gave an offline replica no timeout.
 
-**Fix.** a13748d undoes [the late recording of leaves](bug-known-n20-n21-waits.md).
+**Fix.** a13748d undoes [the late recording of leaves](bug-known-n20-n21-waits.md). Such a shard now [has a timeout](bug-offline-replica-blocks-rollback.md) too.
 
-**Test.** None in the project. The finder's check passes again.
+**Test.** `LeaveAndPowerCut.ProgramFinishesIfTheServersFailFirst` fails in all 6 seeds on 03b4256 with the late recording. The finder's check passes again.

@@ -45,5 +45,5 @@ The independent tests from 7f9a980 to 8ef1b2b left these leads. [leads-storage.m
 | `status` with a key in a pipe, a remembered wrong `--host`, `schedule = []` | Not run | Each was an immediate error that lost nothing |
 | The owner of a key file is not checked | Test | [Fixed earlier](bug-key-file-of-other-user-accepted.md) |
 | Six idle connections a second occupy the HTTP threads | Reading | True while they last. The site's event loop is not affected |
-| One late site hides its subtree from `neap status` | Reading | True above 33 sites, until that site is suspect |
+| One late site hides its subtree from `neap status` | Simulation | [Fixed](bug-late-site-hides-subtree.md) |
 | A second SIGINT ignores a pending change of voters | Reading | `is_vote_needed` uses the last logged view |

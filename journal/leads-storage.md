@@ -24,7 +24,9 @@ The independent tests at 7f9a980 and dbe9a85 left these leads. "Run" means real 
 | An `Await` of a lost item waits for ever | Run | True. `neap explain` now names the loss and the remedy, a put (`IsNamedInTheExplanationOfAnAwait`). A failure would also end programs that await a name that never existed |
 | `check_absent_holders` discards a checkpoint whose holders are offline | Reading | Only after waiting as long as the recomputation takes. The output is the same |
 | "another recovery is being planned" | Reading | A refusal that changes nothing, and ends with the other survey, within 5 s |
-| Two recoveries of disjoint parts can meet | Not tested | docs/recovery.md demands one at a time |
+| Two recoveries of disjoint parts can meet | Simulation | They never merge. [Fixed](bug-disjoint-recoveries-flood-the-network.md): they could flood the network |
+| `neap recover --confirm` is refused with no real change | Simulation | [Fixed](bug-recovery-refused-during-repairs.md) |
+| A recovery marks readable items as lost | Simulation | [Fixed up to 4 KiB](bug-recovery-loses-readable-item.md) |
 
 ## The operator's load scripts
 

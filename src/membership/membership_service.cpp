@@ -184,7 +184,8 @@ class MembershipService::Components final : public Membership {
       return;
     }
     if (is_excluded() || view_.recovery.excluded_sites.contains(origin.process.site)) {
-      if (!is_excluded()) {
+      // After two recoveries, sites can exclude each other, and must not answer each other's updates for ever.
+      if (!is_excluded() && origin.get_view_rank() < rank_view(view_)) {
         disseminator_.send_update(origin);
       }
       return;
