@@ -101,6 +101,14 @@ TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 
+TEST_P(LeaveWithoutQuorum, RollsNothingBackIfNoOtherSiteIsReachable) {
+  stop_desktops_without(kVoterCount);
+  fixture.cluster.get_simulator().heal_network();
+  const uint64_t rollback_count = finish_program();
+  // An expected failure: journal/bug-known-n20-n21-waits.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaveWithoutQuorum, testing::Range<uint64_t>(1, 4));
 
 /// A desktop that shares a shard of the program with a server leaves, and stays away.
