@@ -17,8 +17,13 @@ discharge: a ditch with a hump of 3 m, which does drain backwards.
 **What failed.** Ignoring the bed's outliers too turned pools into trends, and refused three rivers that 0.5.0 accepts.
 
 **Why it was undone.** Of 502 rivers of an independent test, five that 0.5.0 refuses were accepted and
-[lost 8 to 65% of their water](bug-tributary-inflow-opens-upstream-edge.md). That bug must be fixed first.
+[lost 8 to 65% of their water](bug-tributary-inflow-opens-upstream-edge.md).
+It is unsafe even without that bug: of 600 random rivers, it refused five that 0.6.0 runs correctly, and accepted 23 more forks with a dry arm.
 
-**Test.** `test_only_inflow_at_the_edge_decides_against_a_pool` in tests/cluster/test_known_flood.py, expected to fail.
+**Partial fix.** Two rules apply only to rivers that would be refused. An inflow on a tributary is judged by the river's course from end to end.
+Certain trends of the bed and of the banks' median confirm each other. Rivers with pools or only weak trends are still refused.
+
+**Test.** `test_inflows_of_a_random_river_and_its_tributary_arrive_downstream` in tests/cluster/test_flood_river_course.py, and
+`test_only_inflow_at_the_edge_decides_against_a_pool` in tests/cluster/test_known_flood.py, expected to fail.
 
 **Status.** Open.

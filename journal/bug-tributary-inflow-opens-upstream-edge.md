@@ -14,6 +14,9 @@ rises to it, and is not protected if another inflow is beside it.
 
 **What failed.** A profile that starts at the junction has a gap in a bank, so level distributaries seemed to rise. It now omits up to eight cells.
 
-**Cost.** Some level branches are now refused.
+**Cost.** Of 1,200 random rivers, two that 0.6.0 ran correctly are now refused for an undetermined branch.
+
+**Related.** Water still leaves through [a short side channel](bug-short-side-channel-drains-river.md), with
+[an inflow below a fork](bug-inflow-below-fork-closes-outlet.md), and, with a warning, where the bed falls to the edge beside an inflow.
 
 **Test.** The tests with `tributary` in their names in tests/cluster/test_flood_river_course.py.

@@ -166,8 +166,7 @@ def test_inflows_of_a_random_river_and_its_tributary_arrive_downstream(tmp_path,
     elevations = make_confluence(random.choice([0.0003, 0.0005, 0.002]), tributary_row, random.uniform(0.01, 0.08))
     elevations += random.normal(0, 0.01, elevations.shape)
     cells = [(random.randint(0, 70), 22), (tributary_row, random.randint(44, 64))]
-    result = run_point_inflows(tmp_path, elevations, cells[:: 1 - 2 * (seed % 2)], "manning_n = 0.02")
-    assert result == DISCHARGE or "which end is upstream" in str(result)
+    assert run_point_inflows(tmp_path, elevations, cells[:: 1 - 2 * (seed % 2)], "manning_n = 0.02") == DISCHARGE
 
 
 def test_tributary_of_a_river_with_a_stage_leaves_the_upstream_edge_closed(tmp_path):
@@ -216,6 +215,14 @@ def test_stage_edge_that_omits_a_low_coast_is_refused(tmp_path):
     assert "omits the terrain below the stage" in str(run_terrain(tmp_path, elevations, settings))
     elevations[:, 12:] += 2
     assert run_terrain(tmp_path, elevations, settings) is None
+
+
+def test_pool_and_dry_side_channel_do_not_reverse_a_river(tmp_path):
+    rows, columns = numpy.indices((90, 44))
+    distances = numpy.maximum(abs(columns - 21.5) - 1.5, 0)
+    elevations = make_plain() + 0.05 * distances - 0.4 * (distances == 0) * numpy.exp(-(((rows - 7) / 7) ** 2))
+    elevations[68:71, 24:] -= 3
+    assert "which end is upstream" in str(run_river(tmp_path, elevations, 63))
 
 
 def test_pool_and_mound_do_not_reverse_a_river(tmp_path):

@@ -5,6 +5,7 @@
 #include <numbers>
 #include <numeric>
 #include <queue>
+#include <ranges>
 #include <set>
 
 #include "model/units.h"
@@ -149,6 +150,15 @@ struct Trend {
   bool is_certain = false;
 };
 
+/// `noise_m` is the RMS of the undulations.
+Trend make_trend(double fall_m, double noise_m) {
+  const auto exceeds_noise = [&](double ratio) {
+    return std::abs(fall_m) > ratio * noise_m + convert_to_metres(kDryDepth);
+  };
+  return {fall_m, exceeds_noise(kMinSignalToNoiseRatio) ? static_cast<int>(std::copysign(1, fall_m)) : 0,
+          exceeds_noise(kCertainSignalToNoiseRatio)};
+}
+
 Trend fit_trend(std::span<const double> levels_m) {
   if (levels_m.size() < 3) {
     return {};
@@ -166,12 +176,33 @@ Trend fit_trend(std::span<const double> levels_m) {
   }
   const double slope = covariance / position_variance;
   const double noise_m = std::sqrt(std::max(level_variance - slope * covariance, 0.0));
-  const double fall_m = slope * (1 - count);
-  const auto exceeds_noise = [&](double ratio) {
-    return std::abs(fall_m) > ratio * noise_m + convert_to_metres(kDryDepth);
-  };
-  return {fall_m, exceeds_noise(kMinSignalToNoiseRatio) ? static_cast<int>(std::copysign(1, fall_m)) : 0,
-          exceeds_noise(kCertainSignalToNoiseRatio)};
+  return make_trend(slope * (1 - count), noise_m);
+}
+
+/// Returns the median of `get_value(index)` for the indexes below `count`.
+double compute_median(size_t count, const auto& get_value) {
+  std::vector<double> values(count);
+  std::ranges::transform(std::views::iota(size_t{0}, count), values.begin(), get_value);
+  std::ranges::nth_element(values, values.begin() + std::ssize(values) / 2);
+  return values[count / 2];
+}
+
+/// Returns a trend that outliers, such as the gap in a bank at a confluence, do not affect.
+Trend fit_median_trend(std::span<const double> levels_m) {
+  /// Of a normal distribution.
+  constexpr double kRmsToMedianDeviationRatio = 1.5;
+  const size_t count = levels_m.size();
+  if (count < 3) {
+    return {};
+  }
+  const size_t lag = count / 2;
+  const double slope = compute_median(lag, [&](size_t index) { return levels_m[index + lag] - levels_m[index]; }) /
+                       static_cast<double>(lag);
+  const auto get_intercept_m = [&](size_t index) { return levels_m[index] - slope * static_cast<double>(index); };
+  const double intercept_m = compute_median(count, get_intercept_m);
+  const double deviation_m =
+      compute_median(count, [&](size_t index) { return std::abs(get_intercept_m(index) - intercept_m); });
+  return make_trend(slope * (1 - static_cast<double>(count)), kRmsToMedianDeviationRatio * deviation_m);
 }
 
 /// Returns the lowest and the highest bed level in `box`.
@@ -198,6 +229,7 @@ float measure_bank_level_m(const Terrain& terrain, Cell cell, float depth_m) {
 struct CourseTrends {
   Trend bed;
   Trend banks;
+  Trend median_banks;
 };
 
 /// `depth_m` is the depth at which the channel of `course` was traced.
@@ -211,7 +243,10 @@ CourseTrends fit_course_trends(const Terrain& terrain, std::span<const Cell> cou
       banks_m.push_back(level_m);
     }
   }
-  return {fit_trend(bed_m), 2 * banks_m.size() > course.size() ? fit_trend(banks_m) : Trend{}};
+  if (2 * banks_m.size() <= course.size()) {
+    banks_m.clear();
+  }
+  return {fit_trend(bed_m), fit_trend(banks_m), fit_median_trend(banks_m)};
 }
 
 /// Returns whether the river runs from `first` to `second`, or nothing if that is undetermined. `section` is at the
@@ -221,7 +256,7 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
                                    float depth_m) {
   std::vector<Cell> course(first.path.rbegin(), first.path.rend());
   course.insert(course.end(), second.path.begin() + 1, second.path.end());
-  const auto [bed, banks] = fit_course_trends(terrain, course, depth_m);
+  const auto [bed, banks, median_banks] = fit_course_trends(terrain, course, depth_m);
   // No pool accounts for a fall that exceeds the channel's depth.
   if (bed.direction != 0 && std::abs(bed.fall_m) > kTraceDepthsM.back()) {
     return bed.direction > 0;
@@ -234,6 +269,7 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
     const size_t upstream_length = (is_ordered ? first : second).path.size();
     // A long pool looks like a fall of the bed. So the farther downstream a trend puts the inflow, the more it needs.
     const bool is_confirmed = 3 * upstream_length < course.size() || banks.is_certain ||
+                              (bed.is_certain && median_banks.is_certain && bed.direction == median_banks.direction) ||
                               (3 * upstream_length < 2 * course.size() && bed.fall_m * banks.fall_m > 0 &&
                                (banks.direction != 0 || bed.is_certain));
     return is_confirmed ? std::optional(is_ordered) : std::nullopt;
@@ -249,13 +285,46 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
       })) {
     return std::nullopt;  // Another inflow is in the last third.
   }
-  if (2 * first.path.size() < second.path.size() && bed.fall_m > -kBedNoiseM) {
+  // A gap in a bank can hide a trend, which contradicts any inflow but one at the very end.
+  const int bank_direction =
+      std::min(first.path.size(), second.path.size()) > kMinOutletDistance ? median_banks.direction : 0;
+  if (2 * first.path.size() < second.path.size() && bed.fall_m > -kBedNoiseM && bank_direction >= 0) {
     return true;
   }
-  if (2 * second.path.size() < first.path.size() && bed.fall_m < kBedNoiseM) {
+  if (2 * second.path.size() < first.path.size() && bed.fall_m < kBedNoiseM && bank_direction <= 0) {
     return false;
   }
   return std::nullopt;
+}
+
+/// Returns the channel's cells from `first` to `second`, which are connected below `max_level_m`. Unlike the paths from
+/// an inflow, it enters no tributary.
+std::vector<Cell> trace_course(const Terrain& terrain, Cell first, Cell second, float max_level_m) {
+  for (float depth_m = kTraceDepthsM.front();; depth_m *= 2) {
+    const float level_m = std::max(terrain.get_bed_m(first), terrain.get_bed_m(second)) + depth_m;
+    if (const SubmergedRegion region(terrain, first, std::min(level_m, max_level_m), terrain.grid.get_raster_box());
+        region.contains(second)) {
+      return region.trace_path(second);
+    }
+  }
+}
+
+/// Like is_upstream_of, for an inflow on a tributary of the river from `first` to `second`. The paths to both ends
+/// descend the tributary, so only the river's own course has a trend. Returns nothing for an inflow on that course.
+std::optional<bool> is_upstream_on_main_stem(const Terrain& terrain, const ChannelEnd& first, const ChannelEnd& second,
+                                             float depth_m) {
+  const Cell inflow_cell = first.path.front();
+  const std::vector<Cell> course =
+      trace_course(terrain, first.path.back(), second.path.back(), terrain.get_bed_m(inflow_cell) + depth_m);
+  if (course.size() < kMinOutletDistance || std::ranges::any_of(course, [&](Cell cell) {
+        return measure_distance(cell, inflow_cell.get_box()) <= kBankWidth;
+      })) {
+    return std::nullopt;
+  }
+  const auto [bed, banks, median_banks] = fit_course_trends(terrain, course, depth_m);
+  const bool is_confirmed = bed.direction * median_banks.direction > 0 && bed.direction * banks.direction >= 0 &&
+                            (bed.is_certain || median_banks.is_certain);
+  return is_confirmed ? std::optional(bed.direction > 0) : std::nullopt;
 }
 
 /// Returns the first cell of `region` that water from `start` reaches. The domain must connect the two.
@@ -319,12 +388,12 @@ std::vector<Branch> measure_branches(const Terrain& terrain, const SubmergedRegi
       if (count < branches[index].cell_count) {
         const std::span cells = std::span(path).last(count);
         // The first cells have the bed of the other channel, and a gap in a bank.
-        const auto [bed, banks] =
+        const CourseTrends trends =
             fit_course_trends(terrain, cells.subspan(std::min<size_t>(count / 4, kBankWidth)), depth_m);
         const auto measure_angle = [&](Cell cell) {
           return measure_turn_angle(terrain.grid, outlet_cell, cells.front(), cell);
         };
-        branches[index] = {count, bed, banks,
+        branches[index] = {count, trends.bed, trends.banks,
                            measure_distance(inflow_cell, path.back().get_box()) > kMaxEntryDistance &&
                                measure_angle(path.back()) < measure_angle(inflow_cell)};
       }
@@ -342,7 +411,8 @@ std::optional<bool> is_river_entry(const Branch& branch) {
     return true;
   }
   const bool is_distributary =
-      branch.is_main_stem ? bed.direction > 0 && banks.fall_m >= 0 && (bed.is_certain || bed.fall_m > kBedNoiseM)
+      branch.is_main_stem ? bed.direction > 0 && banks.fall_m >= 0 &&
+                                ((bed.is_certain && banks.direction > 0) || bed.fall_m > kBedNoiseM)
                           : bed.direction + banks.direction >= 0 || (!are_both_rising && bed.fall_m > -kBedNoiseM);
   return is_distributary ? std::optional(false) : std::nullopt;
 }
@@ -452,8 +522,11 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
         other_inflows.push_back({reach.trace_path(cell), std::nullopt});
       }
     }
-    const std::optional<bool> is_ordered =
+    std::optional<bool> is_ordered =
         is_upstream_of(terrain, upstream.front(), downstream.front(), other_inflows, *section, depth_m);
+    if (!is_ordered) {
+      is_ordered = is_upstream_on_main_stem(terrain, upstream.front(), downstream.front(), depth_m);
+    }
     if (!is_ordered) {
       throw_error(
           "{}: the inflow's channel ends at {} and at {}, and the terrain does not determine which end is upstream; "
