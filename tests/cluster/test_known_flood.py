@@ -113,3 +113,14 @@ def test_short_side_channel_that_rises_to_the_edge_drains_nothing(tmp_path):
     result = run_river(tmp_path, elevations, 0)
     assert isinstance(result, float)
     verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")
+
+
+@mark_known_bug("flat-tributary-opens-upstream-edge")
+def test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed(tmp_path):
+    elevations = numpy.pad(make_plain(0.001), ((0, 0), (0, 50)), "edge")
+    elevations[:, 24:] += 0.005 * numpy.arange(70)
+    elevations[44:47, 24:] -= 3
+    assert run_river(tmp_path, elevations, 55, "manning_n = 0.1\nclosed_edges = ['north']") == DISCHARGE
+    result = run_river(tmp_path, elevations, 55, "manning_n = 0.1")
+    assert isinstance(result, float)
+    verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")
