@@ -267,6 +267,16 @@ def test_transparent_cells_are_nodata(tmp_path, data_type):
         assert "alpha band" in run_terrain(tmp_path, name, 1)["error"]
 
 
+def test_transparent_nodata_of_a_tile_does_not_erase_its_neighbour(tmp_path):
+    paths = [str(tmp_path / name) for name in ("a.tif", "b.tif")]
+    for path, west in zip(paths, (500_000, 500_200)):
+        tile = write_tile(tmp_path / "tile.tif", west=west)
+        gdal.Warp(path, tile, options="-ot Float32 -te 500000 4399800 500400 4400000 -dstalpha -dstnodata -9999")
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), paths)
+    read_elevations_m(tmp_path, "mosaic.vrt", [(500_305, 4_399_995)])
+    assert not read_nodata_mask(tmp_path).any()
+
+
 def test_signed_bytes_of_saga_are_refused(tmp_path):
     gdal.Translate(str(tmp_path / "a.sdat"), write_tile(tmp_path / "a.tif"), options="-of SAGA -ot Byte")
     (tmp_path / "a.sgrd").write_text((tmp_path / "a.sgrd").read_text().replace("BYTE_UNSIGNED", "BYTE"))

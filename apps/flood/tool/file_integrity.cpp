@@ -182,7 +182,7 @@ void check_vrt_source_values(GDALDataset& mosaic, GDALDataset& source) {
   check_saga_source(source);
   // The transparent cells of one source would overwrite the values of another.
   const auto* mosaic_band = dynamic_cast<VRTSourcedRasterBand*>(mosaic.GetRasterBand(1));
-  if (find_alpha_band(source) != nullptr && band.GetMaskFlags() == GMF_ALL_VALID &&
+  if (find_alpha_band(source) != nullptr &&
       (find_alpha_band(mosaic) == nullptr || (mosaic_band != nullptr && mosaic_band->nSources > 1))) {
     throw_error("the mosaic ignores its alpha band; give it a NODATA value with `gdalwarp -dstnodata -9999`");
   }

@@ -182,7 +182,10 @@ std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box) {
 
 GDALRasterBand* find_alpha_band(GDALDataset& dataset) {
   GDALRasterBand* band = dataset.GetRasterCount() > 1 ? dataset.GetRasterBand(dataset.GetRasterCount()) : nullptr;
-  return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand ? band : nullptr;
+  return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand &&
+                 dataset.GetRasterBand(1)->GetMaskFlags() == GMF_ALL_VALID
+             ? band
+             : nullptr;
 }
 
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
@@ -194,15 +197,12 @@ void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
 }
 
 std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
-  // GDAL's mask omits the alpha band if there is a NODATA value, or if its type is not Byte or UInt16.
-  std::set<GDALRasterBand*> mask_bands = {band.GetMaskBand(), find_alpha_band(*band.GetDataset())};
-  mask_bands.erase(nullptr);
+  GDALRasterBand* alpha_band = find_alpha_band(*band.GetDataset());
+  GDALRasterBand& mask_band = alpha_band != nullptr ? *alpha_band : *band.GetMaskBand();
   std::vector<double> values = read_box<double>(band, box, GDT_Float64);
-  for (GDALRasterBand* mask_band : mask_bands) {
-    const std::vector<uint8_t> mask = read_box<uint8_t>(*mask_band, box, GDT_Byte);
-    for (size_t index = 0; index < values.size(); ++index) {
-      values[index] = mask[index] == 0 ? NAN : values[index];
-    }
+  const std::vector<uint8_t> mask = read_box<uint8_t>(mask_band, box, GDT_Byte);
+  for (size_t index = 0; index < values.size(); ++index) {
+    values[index] = mask[index] == 0 ? NAN : values[index];
   }
   for (const size_t offset : list_uncovered_cells(band, box)) {
     values[offset] = NAN;

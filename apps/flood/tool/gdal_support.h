@@ -38,7 +38,8 @@ std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box);
 /// Throws if the file cannot be written.
 void close_dataset(GDALDatasetUniquePtr dataset);
 
-/// Returns null if the last band is not an alpha band.
+/// Returns the alpha band if nothing else marks NODATA, and otherwise null. GDAL's mask omits one that is not Byte or
+/// UInt16.
 GDALRasterBand* find_alpha_band(GDALDataset& dataset);
 
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values);
