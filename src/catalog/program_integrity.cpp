@@ -31,7 +31,11 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
   const bool is_discarded = has_wrong_origin && report.attempt_number < get_attempt().number && checkpoint_sites &&
                             !checkpoint_sites->contains(report.origin);
   if (has_ended() || is_closing()) {
-    if (is_suspect && (record_.stop ? record_.stop->phase : record_.status.phase) == ProgramPhase::kSucceeded &&
+    // `output_sites` is empty in the records of releases that lack the field.
+    const bool is_origin_unused = has_wrong_origin && report.attempt_number < get_attempt().number &&
+                                  !record_.output_sites->empty() && !record_.output_sites->contains(report.origin);
+    if (is_suspect && !is_origin_unused &&
+        (record_.stop ? record_.stop->phase : record_.status.phase) == ProgramPhase::kSucceeded &&
         !is_output_verified()) {
       context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(report.program),
                                      report.description);

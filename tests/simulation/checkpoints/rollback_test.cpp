@@ -199,6 +199,26 @@ TEST(Checkpoints, WrongResultOfAnEarlierAttemptDiscardsTheCheckpoint) {
   fixture.expect_undisturbed_result();
 }
 
+TEST(Checkpoints, LateVerdictOnAnEarlierAttemptRefusesOnlyAnOutputOfItsOrigin) {
+  Fixture fixture(Fixture::make_options(4));
+  fixture.submit_chains({.chain_count = 4, .duration = 100s});
+  fixture.run_for(70s);
+  fixture.interrupt_power(fixture.list_running_sites());
+  fixture.run_until_fault_point("rollback.resumed");
+  ASSERT_EQ(fixture.client.wait_for_program(fixture.program, 10min).state, ProgramInfo::State::kSucceeded);
+  const size_t unused_index = fixture.cluster.add_site();
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  const auto read_after_verdict = [&fixture](size_t origin_index) {
+    const SiteId origin = fixture.cluster.get_site(origin_index).get_report().process.site;
+    fixture.client.run_request<catalog::Done>(catalog::ReportAudit{
+        fixture.program, 1, 1, catalog::AuditFinding::kWrongResult, "the late verdict", 0, origin});
+    get_output(fixture.client, fixture.program);
+  };
+  EXPECT_NO_THROW(read_after_verdict(unused_index));
+  EXPECT_THAT([&] { read_after_verdict(0); },
+              testing::ThrowsMessage<ClientError>(testing::HasSubstr("the late verdict")));
+}
+
 TEST(Checkpoints, SendOneCopyOfTheTilesAndUseBoundedSpace) {
   constexpr uint64_t kTileCount = 12;
   constexpr uint64_t kTileBytes = 1 << 20;

@@ -58,6 +58,11 @@ class FaultySite {
            reason.find(" computed a wrong result of ") != std::string_view::npos;
   }
 
+  /// A site whose workers fail an audit cannot take part in a verdict, although the view lists it as working.
+  void record_worker_fault(const Task& task, const WorkerFault& fault) {
+    has_lacked_third_site_ |= task.is_audit && task.program == program_ && fault.kind != WorkerFault::Kind::kNone;
+  }
+
   void record_view(const View& view) {
     if (site_ != kNoSite) {
       const size_t healthy_count =

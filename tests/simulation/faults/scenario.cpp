@@ -86,7 +86,11 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
   options.host.limits.placement =
       trade_off_random.draw_chance(0.7) ? &draw_placement_parameters(trade_off_random) : nullptr;
   options.host.trade_offs.withholds_unsaved_tokens = trade_off_random.draw_chance(0.1);
-  options.select_worker_fault = std::bind_front(&FaultInjector::select_worker_fault, injector);
+  options.select_worker_fault = [injector, &faulty_site](size_t index, const Task& task) {
+    const WorkerFault fault = injector->select_worker_fault(index, task);
+    faulty_site.record_worker_fault(task, fault);
+    return fault;
+  };
   options.wrap_executor = [&recorder, &observer](Executor& executor, EventLoop& /*loop*/) {
     return observer.wrap_executor(recorder.wrap_executor(executor));
   };
