@@ -10,3 +10,4 @@
 `neap recover` can reach the site.
 
 **Test.** `test_cluster_up_says_why_a_copied_one_site_cluster_waits`.
+It fails with release 0.5.0, whose error names only the site.

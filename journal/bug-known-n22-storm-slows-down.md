@@ -14,3 +14,8 @@ messages but no core. A task's 19 to 28 messages took about as much CPU time as 
 
 **Test.** None fails. A simulated site has its own core, and `JoinStorm.NewcomersAreBusyWithinOneSecond` passes on 1,000 of them.
 `Churn.AJoinStormSurvivesCrashesOfTheLeaderAndOfASeed` passes too. Only `neap bench join-storm --sites 1000` has shown the fall.
+
+**Why there is no expected failure.** A simulation with the measured CPU costs of messages does not reproduce the cause. It ran the benchmark's stencil of
+256 tiles while 16 sites grew to 125, the ratio of the benchmark's cores to its sites. A task's messages rose from 3 to 10, but the CPU time of all sites for each
+task rose by only 5% once the joins had ended, and the fall needs 50%. Some rise is inevitable with two tiles on a site, so a limit that this run misses would be
+arbitrary. The same run with 1,000 sites was stopped at 3 GB of memory. The stall has no known trigger.

@@ -8,7 +8,8 @@ N34. **Found by** reading; see [flat-bags.md](flat-bags.md).
 sites of a loaded host, 1,048,576 tokens took 15 s, and as many frames with a slot 78 s, with no suspect site (one run each). The site's
 other shards wait during the step. Committing in slices would expose half of a task's effects to a failover.
 
-**Test.** `test_commit_of_a_million_tokens_makes_no_site_suspect`. It was not run without the notices.
+**Test.** `test_commit_of_a_million_tokens_makes_no_site_suspect`. It also passed three of three runs without the notices, so it shows only
+that such a commit works. `InjectedDefect.ignored_busy_notice` shows that the fault simulation fails without them.
 
 ## The assertions on records of 190 MiB
 

@@ -9,4 +9,5 @@
 **Fix.** The reset marker keeps the small unacknowledged messages, and the shard sends those three kinds again, since they may arrive twice.
 
 **Test.** The tester's check passes on real processes. `ListingAfterALoss.HasTheItemsThatATaskCreatedDuringTheOutage` compares `list` with `get` after
-such a recovery, but it also passes without the fix, at 90 instants of the outage. So no test in the project shows this bug yet.
+such a recovery. Its first version passed without the fix. The present one fails with both this fix and the later
+[wait for the name](bug-list-omits-created-name.md) removed.

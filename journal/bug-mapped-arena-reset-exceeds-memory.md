@@ -9,3 +9,4 @@
 **Fix.** They write only the pages that differ. They still read the whole range.
 
 **Test.** `test_releasing_a_reserved_arena_commits_no_memory` in tests/cluster/test_worker_reuse.py.
+If every page is written again, it fails with "its worker exceeded the memory cap of 128 MiB".

@@ -9,3 +9,4 @@
 **Fix.** A page has 256 programs. The client starts a shard's listing again if a program is relocated between two pages.
 
 **Test.** `LargeReplyTest.ProgramsAreListedInPages`.
+It fails if the shard returns all 513 programs at once, and if the client ignores the cursor.

@@ -11,3 +11,4 @@
 **Limit.** The expected finish within that range still uses the current cores.
 
 **Test.** `ProgramOutlookTest.RangeOfAVerifiedProgramAllowsForTheCoresOfItsSecondRun`.
+It fails without `widen_verified_range`: the latest finish is 552 s before the end.
