@@ -152,7 +152,11 @@ void FrameRunner::audit_failed_run(const Run& run, bool has_result) {
   const SiteId origin = site == kNoSite ? dispatcher_.get_audit_sender().get_local_site() : site;
   TaskInputs inputs = copy_task_inputs(run);
   if (has_result) {
-    required_audits_.add_audit(origin, inputs, run.result);
+    TaskResult result = run.result;
+    if (!run.remote_frees.empty()) {
+      result.writes = run.original_writes;
+    }
+    required_audits_.add_audit(origin, inputs, result);
     return;
   }
   inputs.requested_items.resize(run.last_request_index);  // The audit stops at that request.
@@ -172,9 +176,10 @@ TaskInputs FrameRunner::copy_task_inputs(const Run& run) const {
 
 void FrameRunner::defer_remote_frees(Run& run) {
   // An invalid free then fails the program after the commit, by when a durable program may have written named items.
-  if (memory_.is_durable) {
+  if (memory_.is_durable || std::ranges::none_of(run.result.writes, &ItemWrite::is_freed)) {
     return;
   }
+  run.original_writes = run.result.writes;
   std::erase_if(run.result.writes, [&](const ItemWrite& write) {
     const Item* item = write.is_freed ? graph_.get_items().find_item(write.item) : nullptr;
     const bool is_deferred =

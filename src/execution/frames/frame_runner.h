@@ -128,6 +128,7 @@ class FrameRunner {
     uint32_t expected_fan_out = 0;  ///< While the task is in a worker.
     std::vector<Frame*> followers;  ///< See update_queue.h and fusion_planner.h.
     std::vector<ItemId> remote_frees;
+    std::vector<ItemWrite> original_writes;  ///< Set if `result` may have lost writes to `remote_frees`.
     std::vector<ItemSnapshot> declared_items;
     std::vector<ItemSnapshot> requested_items;
     FusionPlan fusion;  ///< Without its siblings, which are the followers.

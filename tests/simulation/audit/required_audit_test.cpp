@@ -97,6 +97,15 @@ TEST(RequiredAudit, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
 
 TEST(RequiredAudit, BlamesTheWrongAccessOfARetryOnItsServer) { expect_success_despite_errors("read", true); }
 
+TEST(RequiredAudit, BlamesNoSiteForARefusedCommitWithARemoteFree) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    AuditFixture fixture(5, SiteLimits().audit_fraction, seed, 20ms);
+    EXPECT_THAT(fixture.run_program({NEAP_MODULE_DIRECTORY "/racing_consumers.so"}), testing::HasSubstr("data race"));
+    EXPECT_EQ(fixture.count_attempts(), 1) << seed;
+    EXPECT_THAT(fixture.read_status(&SiteStatus::wrong_result_count), testing::Each(0)) << seed;
+  }
+}
+
 TEST(RequiredAudit, OutlastsTheCrashOrLeaveOfTheOriginOrTheAuditor) {
   const Submission ring = AuditFixture::make_ring(3, 8192);
   const std::string expected_output = AuditFixture::compute_expected_output(ring);
