@@ -22,6 +22,8 @@ struct CheckpointIntervals {
   Duration min_wait = base_loss / 12;
   /// 10 s: the programs of an unavailable catalog shard take no checkpoints, and would soon exceed their loss bound.
   Duration relocation_delay = base_loss / 6;
+  /// 8 s: an upload that still waits for one holder then asks a substitute too.
+  Duration substitution_delay = base_loss * 2 / 15;
   /// 30 s: an outcome is published after this long even if its third copy is still incomplete.
   Duration max_result_delay = base_loss / 2;
   /// 30 s: a leaver waits this long for a checkpoint that is being stored, and that would replace its files.

@@ -1,5 +1,6 @@
 #include "checkpoint/object_upload.h"
 
+#include "checkpoint/intervals.h"
 #include "replication/shard_health.h"
 
 namespace neap::checkpoint {
@@ -11,7 +12,6 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStallTimeout = 10s;
 /// In a drain, a block may wait behind the catch-ups of hundreds of shards, and would on the link of any other holder.
 constexpr Duration kLinkStallTimeout = 60s;
-constexpr Duration kSubstitutionDelay = 8s;
 constexpr Duration kMaxPause = 20s;
 constexpr Duration kMaxUrgentPause = 10s;
 /// An object of this size does not delay a repair.
@@ -44,7 +44,7 @@ ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, BlockMap bl
       blocks_(std::move(blocks)),
       request_(std::move(request)),
       on_end_(std::move(on_end)),
-      substitution_time_(get_platform().loop.get_time() + kSubstitutionDelay),
+      substitution_time_(get_platform().loop.get_time() + CheckpointIntervals(*get_platform().limits).substitution_delay),
       policy_(std::move(policy)) {
   uint64_t byte_count = 0;
   for (const auto& [block, contents] : blocks_) {

@@ -227,8 +227,8 @@ ProgramCase ProgramGenerator::draw_verified_program() {
   return program;
 }
 
-ProgramCase ProgramGenerator::draw_audited_program() {
-  is_durable_ = false;
+ProgramCase ProgramGenerator::draw_audited_program(bool is_durable) {
+  is_durable_ = is_durable;
   const std::string reaction = random_.draw_value({"throw", "deadlock"});
   const size_t chain_count = random_.draw_count(1, 3 * site_count_);
   return random_.draw_chance(0.3) ? draw_stencil()

@@ -76,7 +76,7 @@ class ProgramGenerator {
   std::vector<ProgramCase> draw_account_transfers();
   ProgramCase draw_verified_program();
   /// Returns an unverified program, which must succeed although one site falsifies every result.
-  ProgramCase draw_audited_program();
+  ProgramCase draw_audited_program(bool is_durable);
 
  private:
   using Generator = ProgramCase (ProgramGenerator::*)();

@@ -159,10 +159,11 @@ class Scenario {
         has_transactions_(is_in_range(seed, SeedRange::kTransactions) ||
                           is_in_range(seed, SeedRange::kBulkTransactions)),
         has_verified_programs_(is_in_range(seed, SeedRange::kVerification)),
+        has_durable_restarts_(is_in_range(seed, SeedRange::kDurableRestarts)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
         recorder_([this] { return simulator_.get_time(); }),
-        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification)),
+        faulty_site_(&cluster_, ~seed, is_in_range(seed, SeedRange::kFalsification) || has_durable_restarts_),
         cluster_(add_recalls(
             draw_cluster_options(random_, recorder_, task_values_, faulty_site_, &injector_, has_bulk_work_), seed,
             report_)),
@@ -316,7 +317,8 @@ class Scenario {
 
   ProgramCase draw_faulty_site_program() {
     const bool is_verified = !faulty_site_.always_errs();
-    ProgramCase program = is_verified ? generator_.draw_verified_program() : generator_.draw_audited_program();
+    ProgramCase program =
+        is_verified ? generator_.draw_verified_program() : generator_.draw_audited_program(has_durable_restarts_);
     program.check_result = [this, is_verified,
                             check_output = program.check_result](const ProgramResult& result) -> std::string {
       std::string expected = check_output(result);
@@ -444,6 +446,7 @@ class Scenario {
   bool has_bulk_work_;
   bool has_transactions_;
   bool has_verified_programs_;
+  bool has_durable_restarts_;
   bool is_progress_promised_;
   bool is_injecting_ = false;
   bool has_cut_power_ = false;  ///< After the faults, for the check of the loss bound.

@@ -12,6 +12,7 @@ enum class SeedRange : uint8_t {
   kTransactions = 2,       ///< Tasks conflict on named and private items.
   kVerification = 7,       ///< Each episode has a program with optional verification, like a forecast.
   kFalsification = 12,     ///< A site falsifies every result of a program that is not verified.
+  kDurableRestarts = 13,   ///< As kFalsification, but the program is durable.
   kBulkTransactions = 20,  ///< Both kBulkWork and kTransactions.
   kRecalls = 21,           ///< Executors offer queued tasks back; see RecallingExecutor.
 };
