@@ -336,9 +336,7 @@ void RaftNode::broadcast_append(bool includes_entries) {
   ++round_;
   const RaftLog& log = state_.log;
   for (const SiteId voter : is_removing_third_voter(log) ? log.committed_voters : log.get_voters()) {
-    if (voter != site_) {
-      send_append(voter, includes_entries);
-    }
+    send_append(voter, includes_entries);
   }
   if (learner_ != kNoSite) {
     send_append(learner_, includes_entries);
@@ -348,6 +346,10 @@ void RaftNode::broadcast_append(bool includes_entries) {
 }
 
 void RaftNode::send_append(SiteId receiver, bool includes_entries) {
+  // A leader that is no longer a voter can be its own learner.
+  if (receiver == site_) {
+    return;
+  }
   AppendRequest request{.committed = state_.log.committed, .round = round_};
   if (includes_entries) {
     request.entries = state_.log.tail;

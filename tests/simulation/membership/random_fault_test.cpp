@@ -180,6 +180,8 @@ TEST(MembershipRandomFaults, ViewsAgreeAndProgressResumes) {
   }
 }
 
+TEST(MembershipRandomFaults, RemovedLeaderBecomesAVoterAgain) { RandomFaultRun(1297).run_scenario(); }
+
 TEST(MembershipRandomFaults, SeedReproducesRun) {
   RandomFaultRun first(7);
   RandomFaultRun second(7);
