@@ -8,8 +8,13 @@ warning only if an inflow is within eight cells of it. Listing that edge in `clo
 **Cause**, by reading. `trace_profile` follows the side channel across the river and up its far bank, so the terrain seems to fall clearly to the
 edge, and such faces stay open.
 
-**Attempt.** None. The profile decides the slope of every outlet, so a fix changes the results of other forecasts.
-
-**Test.** `test_short_side_channel_that_rises_to_the_edge_drains_nothing` in tests/cluster/test_known_flood.py, expected to fail.
+**Fix.** A thalweg ends at a bank if it has at least 12 cells, and its whole first third is above its last. Of 20 channels of 3 to 30 cells, with rises of
+3 or 20 mm a cell and with or without noise of 2 cm, 18 then delivered all their water.
 
 **Status.** Open.
+
+The other two have 3 and 7 cells, and rise by no more than the noise. Ending every thalweg at a bank was not tried: a real outlet with a few level
+cells below a step would lose its slope, and become a dam.
+
+**Tests.** `test_side_channel_that_rises_to_a_near_edge_drains_nothing` in tests/cluster/test_flood_river_course.py.
+`test_short_side_channel_that_rises_to_the_edge_drains_nothing` in tests/cluster/test_known_flood.py has the remaining case, and is expected to fail.

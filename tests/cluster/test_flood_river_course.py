@@ -62,6 +62,13 @@ def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
     assert run_river(tmp_path, elevations, random.randint(1, 70)) == DISCHARGE
 
 
+@pytest.mark.parametrize("cell_count, rise_m", [(20, 0.02), (20, 0.003), (10, 0.02)])
+def test_side_channel_that_rises_to_a_near_edge_drains_nothing(tmp_path, cell_count, rise_m):
+    elevations = make_plain(0.0005)[:, : 24 + cell_count]
+    elevations[30:33, 24:] = elevations[30:33, 22:23] + rise_m * numpy.arange(1, cell_count + 1)
+    assert run_river(tmp_path, elevations, 0) == DISCHARGE
+
+
 def test_inflow_in_the_middle_of_a_level_channel_needs_a_closed_edge(tmp_path):
     error = str(run_river(tmp_path, make_plain(0), 45))
     assert "which end is upstream" in error and "(row 1, column 21)" in error

@@ -108,8 +108,9 @@ def test_inflow_below_a_distributary_leaves_its_own_outlet_open(tmp_path):
 
 @mark_known_bug("short-side-channel-drains-river")
 def test_short_side_channel_that_rises_to_the_edge_drains_nothing(tmp_path):
-    elevations = make_plain(0.0005)
-    elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.02 * numpy.arange(1, 21)
+    elevations = make_plain(0.0005)[:, :31]
+    elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.003 * numpy.arange(1, 8)
+    elevations += numpy.random.RandomState(7).normal(0, 0.02, elevations.shape)
     result = run_river(tmp_path, elevations, 0)
     assert isinstance(result, float)
     verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")

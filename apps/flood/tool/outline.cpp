@@ -65,7 +65,16 @@ std::vector<OutlineFace> list_faces(const Terrain& terrain) {
   return faces;
 }
 
-/// Each step takes the lowest cell within `max_shift`. The profile ends at a ridge, or at the bank of a level bed.
+/// Returns whether the whole first third of `profile` is above its last third, and is too long for that to be noise.
+bool is_rising_to_face(std::span<const ProfilePoint> profile) {
+  const size_t count = profile.size() / 3;
+  return profile.size() >= kProfileLength / 3 &&
+         std::ranges::min(profile.first(count), {}, &ProfilePoint::bed_m).bed_m >
+             std::ranges::max(profile.last(count), {}, &ProfilePoint::bed_m).bed_m;
+}
+
+/// Each step takes the lowest cell within `max_shift`. The profile ends at a ridge, at the bank of a level bed, or at
+/// the far bank of a river into which it has descended.
 Profile trace_profile(const Terrain& terrain, const OutlineFace& face, int max_shift) {
   Profile profile = {{face.cell, face.bed_m}};
   size_t crest_index = 0;
@@ -81,7 +90,8 @@ Profile trace_profile(const Terrain& terrain, const OutlineFace& face, int max_s
     }
     const float crest_m = profile[crest_index].bed_m;
     const bool is_level = profile.size() > 2 && crest_m < face.bed_m + kBedNoiseM;
-    if (next.bed_m == kWallBed || (max_shift == 0 && is_level && next.bed_m > last.bed_m + 2 * kBedNoiseM)) {
+    if (next.bed_m == kWallBed ||
+        (is_level && next.bed_m > last.bed_m + 2 * kBedNoiseM && (max_shift == 0 || is_rising_to_face(profile)))) {
       break;
     }
     if (crest_m > std::max(next.bed_m, face.bed_m) + 2 * kBedNoiseM) {
