@@ -312,6 +312,11 @@ void RetryingExecutor::start_round(Retry& retry) {
     return;
   }
   std::erase_if(sites, [&](SiteId site) { return site == get_local_site() || retry.runs.contains(site); });
+  if (!has_no_run && sites.empty() && retry.divergence_count >= 2) {
+    // The remaining run may have read a wrong item, and never end. The listener audits its requests.
+    deliver_result(retry, make_divergence_failure(description));
+    return;
+  }
   set_offered_sites(retry, choose_servers(retry, std::move(sites)));
   for (const SiteId site : retry.offered_sites) {
     get_channel(retry, site).send_content(Offer{task.program, task.microthread, age.count(), has_no_run});
@@ -424,6 +429,7 @@ void RetryingExecutor::handle_request(Retry& retry, SiteId site, const abi::Acce
     answer_requests(retry);
   } else {
     stop_run(retry, site);
+    ++retry.divergence_count;
     retry.failures.add_failure(site, make_divergence_failure(retry.description));
   }
 }
@@ -492,6 +498,7 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
     return;
   }
   if (result.error.empty()) {
+    ++retry.divergence_count;
     result = make_divergence_failure(retry.description);
   }
   if (site == get_local_site()) {

@@ -56,6 +56,7 @@ class RetryingExecutor final : public ForwardingExecutor, private ExecutorListen
     std::vector<SiteId> offered_sites;
     uint32_t round_count = 0;
     uint32_t timeout_count = 0;
+    uint32_t divergence_count = 0;  ///< Of the runs that did not make the requests in `description`.
     /// Set while the task has failed too often on the only site with workers, and waits for another to join.
     std::optional<Duration> site_wait_time;
     /// The local result, while the origin waits for the server's instead: see should_await_server().

@@ -97,6 +97,29 @@ TEST(RequiredAudit, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
 
 TEST(RequiredAudit, BlamesTheWrongAccessOfARetryOnItsServer) { expect_success_despite_errors("read", true); }
 
+TEST(RequiredAudit, RestartsAProgramWhoseTaskNeverEndsAfterAWrongAccess) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    size_t task_count = 0;
+    const auto is_wrong = [&](size_t index, const Task& task) {
+      return index == 0 && !task.is_audit && task_count == 4;
+    };
+    DataflowFixture fixture({.seed = seed,
+                             .site_count = 3 + seed % 3,
+                             .executor = {.min_task_duration = 20ms, .max_task_duration = 20ms},
+                             .select_error = [&](size_t index, const Task& task) -> uint8_t {
+                               return is_wrong(index, task) ? kArgumentError : 0;
+                             },
+                             .select_worker_fault =
+                                 [&](size_t index, const Task& task) {
+                                   task_count += index == 0 && !task.is_audit ? 1 : 0;
+                                   return WorkerFault{.slowdown = is_wrong(index, task) ? 1e6 : 1};
+                                 }});
+    const ProgramUid program = fixture.submit_module("undeclared_accesses", {"read", "100"});
+    EXPECT_EQ(fixture.wait_for_output(program), "100") << seed;
+    EXPECT_GE(task_count, 4);
+  }
+}
+
 TEST(RequiredAudit, BlamesNoSiteForARefusedCommitWithARemoteFree) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     AuditFixture fixture(5, SiteLimits().audit_fraction, seed, 20ms);
