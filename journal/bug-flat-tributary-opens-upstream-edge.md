@@ -7,8 +7,7 @@ warning. Listing the upstream edge in `closed_edges` avoids it.
 
 **Cause**, by the tester's reading. `find_river_ends` stops at the first depth with an end on each side, which reaches the tributary's end but not the river's.
 
-**Attempt.** None. An untried fix traces the greater depths too, and closes each further branch that rises.
+**Fix.** `correct_terminal_reaches` traces the channel to its greatest depth, and closes each end above the inflow whose own reach rises from its
+last junction. It shares the costs and limits of [the fix for forks](bug-inflow-below-fork-closes-outlet.md).
 
-**Test.** `test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed` in tests/cluster/test_known_flood.py, expected to fail.
-
-**Status.** Open.
+**Test.** `test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed` in tests/cluster/test_flood_river_course.py.

@@ -9,8 +9,15 @@ fork just below the inflow, where `close_upstream_faces` closes the higher outle
 **Cause.** `find_river_ends` judges the course between the lowest ends on the two sides of the inflow, and here both are outlets. Its profile rises and
 falls, so it counts as level or follows the steeper arm.
 
-**Attempt.** A median trend of the banks refuses a few of these rivers. 86707be accepted more of them with a closed outlet. A fix must judge each reach between junctions separately.
+**Fix.** After the entries are closed, `correct_terminal_reaches` judges each end of a channel with junctions by its own reach, from its last junction.
+A closed end to which the bed and the banks certainly fall is reopened. If they fall only slightly or unevenly, the scenario is refused with the end's location.
 
-**Test.** `test_inflow_below_a_distributary_leaves_its_own_outlet_open` in tests/cluster/test_known_flood.py, expected to fail.
+**What failed.** Reopening an end on the trend of its banks alone lost 6% of one random river, so the bed must be certain.
 
-**Status.** Open.
+**Cost.** Of 480 random rivers, two that ran correctly are refused, and none newly loses water. Loading searches the channel once for each pair of ends; this was not timed.
+
+**Limits.** A reach of under 16 cells is not judged. Only the eight lowest ends count, if they have banks of 1 m and are under 3 m above the inflow.
+The finder's case with the fork below the inflow now passes 7.9 of 30 m3/s through the outlet, and its check asks for 9.
+
+**Test.** `test_inflow_below_a_distributary_leaves_its_own_outlet_open`, `test_both_arms_of_a_fork_above_the_inflow_drain` and
+`test_short_arm_with_a_slight_fall_needs_a_stage` in tests/cluster/test_flood_river_course.py.

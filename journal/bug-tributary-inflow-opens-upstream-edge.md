@@ -16,8 +16,8 @@ rises to it, and is not protected if another inflow is beside it.
 
 **Cost.** Of 1,200 random rivers, two that 0.6.0 ran correctly are now refused for an undetermined branch.
 
-**Related.** Water still leaves above [a flat tributary](bug-flat-tributary-opens-upstream-edge.md),
-through [a short side channel](bug-short-side-channel-drains-river.md), with
-[an inflow below a fork](bug-inflow-below-fork-closes-outlet.md), and, with a warning, where the bed falls to the edge beside an inflow.
+**Related.** See also [a flat tributary](bug-flat-tributary-opens-upstream-edge.md),
+[a short side channel](bug-short-side-channel-drains-river.md) and
+[an inflow below a fork](bug-inflow-below-fork-closes-outlet.md). Water still leaves, with a warning, where the bed falls to the edge beside an inflow.
 
 **Test.** The tests with `tributary` in their names in tests/cluster/test_flood_river_course.py.

@@ -144,6 +144,37 @@ def test_lateral_inflow_leaves_a_distributary_open(tmp_path, fall_per_cell_m):
     assert 0 < run_inflows(tmp_path, elevations, [0, 55]) < 30
 
 
+def make_fork(slope, branch_row, branch_slope):
+    """Returns a plain with a branch that falls to the east, or rises if `branch_slope` is negative."""
+    elevations = numpy.pad(make_plain(slope), ((0, 0), (0, 50)), "edge")
+    elevations[:, 24:] -= 10 * branch_slope * numpy.arange(70)
+    elevations[branch_row : branch_row + 3, 24:] -= 3
+    return elevations
+
+
+def test_inflow_below_a_distributary_leaves_its_own_outlet_open(tmp_path):
+    elevations = numpy.pad(make_plain(), ((0, 0), (0, 20)), "edge")
+    elevations[:, 24:] -= 0.007 * numpy.arange(40)
+    elevations[45:49, 24:] -= 3
+    assert run_inflows(tmp_path, elevations, [70]) > 1
+
+
+def test_both_arms_of_a_fork_above_the_inflow_drain(tmp_path):
+    assert 5 < run_river(tmp_path, make_fork(0.001, 45, 0.001), 58) < 19
+
+
+def test_short_arm_with_a_slight_fall_needs_a_stage(tmp_path):
+    elevations = make_fork(0.0002, 60, 0.0007)
+    error = str(run_river(tmp_path, elevations, 72))
+    assert "add a stage there" in error and "(row 90, column" in error
+    (tmp_path / "tide.csv").write_text("time_s,level_m\n0,46\n12000,47\n")
+    assert 5 < run_river(tmp_path, elevations, 72, "stage = [{edge = 'south', file = 'tide.csv'}]") < 19
+
+
+def test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed(tmp_path):
+    assert run_river(tmp_path, make_fork(0.001, 44, -0.0005), 55, "manning_n = 0.1") == DISCHARGE
+
+
 def make_confluence(slope, tributary_row, rise_per_cell_m):
     """Returns a plain with a tributary from the east, whose middle row is `tributary_row`."""
     elevations = numpy.pad(make_plain(slope), ((0, 0), (0, 20)), "edge")

@@ -9,7 +9,7 @@ from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
-from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_inflows, run_river
+from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_river
 
 
 @mark_known_bug("known-n18-unknown-later-run")
@@ -97,31 +97,11 @@ def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
     assert result == DISCHARGE
 
 
-@mark_known_bug("inflow-below-fork-closes-outlet")
-def test_inflow_below_a_distributary_leaves_its_own_outlet_open(tmp_path):
-    elevations = numpy.pad(make_plain(), ((0, 0), (0, 20)), "edge")
-    elevations[:, 24:] -= 0.007 * numpy.arange(40)
-    elevations[45:49, 24:] -= 3
-    result = run_inflows(tmp_path, elevations, [70])
-    verify_promise("upstream" in result if isinstance(result, str) else result > 1, f"the outlet gets {result}")
-
-
 @mark_known_bug("short-side-channel-drains-river")
 def test_short_side_channel_that_rises_to_the_edge_drains_nothing(tmp_path):
     elevations = make_plain(0.0005)[:, :31]
     elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.003 * numpy.arange(1, 8)
     elevations += numpy.random.RandomState(7).normal(0, 0.02, elevations.shape)
     result = run_river(tmp_path, elevations, 0)
-    assert isinstance(result, float)
-    verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")
-
-
-@mark_known_bug("flat-tributary-opens-upstream-edge")
-def test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed(tmp_path):
-    elevations = numpy.pad(make_plain(0.001), ((0, 0), (0, 50)), "edge")
-    elevations[:, 24:] += 0.005 * numpy.arange(70)
-    elevations[44:47, 24:] -= 3
-    assert run_river(tmp_path, elevations, 55, "manning_n = 0.1\nclosed_edges = ['north']") == DISCHARGE
-    result = run_river(tmp_path, elevations, 55, "manning_n = 0.1")
     assert isinstance(result, float)
     verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")

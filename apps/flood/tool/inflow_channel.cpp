@@ -152,6 +152,58 @@ void close_branch_entries(const RiverEnds& ends, const std::set<size_t>& outlets
   }
 }
 
+/// Corrects the ends of a channel with junctions by the slope of each end's own reach: closes the entries above
+/// `inflow`, and reopens the outlets. `initial_faces` is the outline before any entry was closed. Throws if a closed
+/// end may be an outlet.
+void correct_terminal_reaches(const Terrain& terrain, const Inflow& inflow, std::span<const Cell> inflow_cells,
+                              std::span<const Stage> stages, std::span<const RiverEnds> river_ends,
+                              const std::set<size_t>& outlets, std::span<const OutlineFace> initial_faces,
+                              Outline& outline) {
+  using Slope = TerminalReach::Slope;
+  const std::span<OutlineFace> faces = outline.get_faces();
+  const auto is_beside_inflow = [&](const OutlineFace& face) {
+    return std::ranges::any_of(
+        inflow_cells, [&](Cell cell) { return measure_distance(face.cell, cell.get_box()) <= kAdjacentDistance; });
+  };
+  RiverEnds entries;
+  for (const TerminalReach& reach : list_terminal_reaches(terrain, inflow.lowest_cell, stages, faces)) {
+    const OutlineFace& end = faces[reach.low_point_index];
+    const bool is_traced_entry = std::ranges::any_of(river_ends, [&](const RiverEnds& ends) {
+      return std::ranges::count(ends.upstream, reach.low_point_index) > 0 ||
+             std::ranges::count(ends.confluent, reach.low_point_index) > 0 ||
+             std::ranges::count(ends.below_tributary, reach.low_point_index) > 0;
+    });
+    if (reach.slope <= Slope::kRising) {
+      const bool is_above_inflow =
+          !is_on_outline(terrain, inflow.lowest_cell) && end.bed_m > terrain.get_bed_m(inflow.lowest_cell) + kBedNoiseM;
+      // The slope of a face can include the junction, so a steady rise of the reach overrides it.
+      if (reach.slope == Slope::kSteadilyRising && (is_above_inflow || is_traced_entry || is_beside_inflow(end))) {
+        entries.below_tributary.push_back(reach.low_point_index);
+      } else if (is_above_inflow) {
+        entries.confluent.push_back(reach.low_point_index);
+      }
+      continue;
+    }
+    if (end.outlet_slope == initial_faces[reach.low_point_index].outlet_slope || is_beside_inflow(end)) {
+      continue;
+    }
+    if (reach.slope == Slope::kPossiblyFalling || (reach.slope == Slope::kSteadilyFalling && is_traced_entry)) {
+      throw_error(
+          "{}: a branch of the inflow's channel falls slightly towards its end at {}, and the terrain does not "
+          "determine "
+          "whether a river enters or leaves there; add that edge to closed_edges if it enters, or else add a stage "
+          "there",
+          inflow.source, describe_cell(terrain, end.cell));
+    }
+    for (size_t index = 0; index < faces.size(); ++index) {
+      if (faces[index].low_point_index == reach.low_point_index && !is_beside_inflow(faces[index])) {
+        faces[index].outlet_slope = initial_faces[index].outlet_slope;
+      }
+    }
+  }
+  close_branch_entries(entries, outlets, outline);
+}
+
 /// Throws if the channel is still open at an end that may be upstream of `inflow`.
 void check_branch_ends(const Terrain& terrain, const Inflow& inflow, const RiverEnds& ends, Outline& outline) {
   const std::span<const OutlineFace> faces = outline.get_faces();
@@ -204,6 +256,7 @@ void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows
                          std::span<const Stage> stages, Outline& outline) {
   std::vector<Cell> lowest_cells(inflows.size());
   std::ranges::transform(inflows, lowest_cells.begin(), &Inflow::lowest_cell);
+  const std::vector<OutlineFace> initial_faces(outline.get_faces().begin(), outline.get_faces().end());
   // The channels that can be traced come first, so that no other inflow takes their outlets for its upstream end.
   std::set<size_t> outlets;
   std::vector<const Inflow*> remaining_inflows;
@@ -239,6 +292,9 @@ void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows
   }
   for (size_t index = 0; index < inflows.size(); ++index) {
     check_branch_ends(terrain, inflows[index], river_ends[index], outline);
+  }
+  for (const Inflow& inflow : inflows) {
+    correct_terminal_reaches(terrain, inflow, lowest_cells, stages, river_ends, outlets, initial_faces, outline);
   }
 }
 

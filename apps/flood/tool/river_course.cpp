@@ -26,6 +26,8 @@ constexpr int kBankWidth = 8;
 constexpr size_t kMinOutletDistance = 16;
 constexpr int kMaxEntryDistance = 8;
 constexpr int kMaxDepressionLength = 36;
+/// Each pair of ends costs a search of the channel, so only the lowest ends are compared.
+constexpr size_t kMaxComparedEndCount = 8;
 /// A profile has a direction if its fall is this many times the RMS of its undulations.
 constexpr double kMinSignalToNoiseRatio = 3;
 /// Undulations that are longer than the profile can reach that ratio, but hardly this one.
@@ -297,14 +299,14 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
   return std::nullopt;
 }
 
-/// Returns the channel's cells from `first` to `second`, which are connected below `max_level_m`. Unlike the paths from
-/// an inflow, it enters no tributary.
-std::vector<Cell> trace_course(const Terrain& terrain, Cell first, Cell second, float max_level_m) {
+/// Returns a shallow region from `first` that contains `second`. The two are connected below `max_level_m`. Unlike the
+/// paths from an inflow, its path to `second` enters no tributary.
+SubmergedRegion connect_cells(const Terrain& terrain, Cell first, Cell second, float max_level_m) {
   for (float depth_m = kTraceDepthsM.front();; depth_m *= 2) {
     const float level_m = std::max(terrain.get_bed_m(first), terrain.get_bed_m(second)) + depth_m;
-    if (const SubmergedRegion region(terrain, first, std::min(level_m, max_level_m), terrain.grid.get_raster_box());
+    if (SubmergedRegion region(terrain, first, std::min(level_m, max_level_m), terrain.grid.get_raster_box());
         region.contains(second)) {
-      return region.trace_path(second);
+      return region;
     }
   }
 }
@@ -315,7 +317,8 @@ std::optional<bool> is_upstream_on_main_stem(const Terrain& terrain, const Chann
                                              float depth_m) {
   const Cell inflow_cell = first.path.front();
   const std::vector<Cell> course =
-      trace_course(terrain, first.path.back(), second.path.back(), terrain.get_bed_m(inflow_cell) + depth_m);
+      connect_cells(terrain, first.path.back(), second.path.back(), terrain.get_bed_m(inflow_cell) + depth_m)
+          .trace_path(second.path.back());
   if (course.size() < kMinOutletDistance || std::ranges::any_of(course, [&](Cell cell) {
         return measure_distance(cell, inflow_cell.get_box()) <= kBankWidth;
       })) {
@@ -361,6 +364,7 @@ struct Branch {
   size_t cell_count = SIZE_MAX;
   Trend bed;
   Trend banks;
+  Trend median_banks;
   /// Whether it is better aligned with the reach below the junction than the inflow's channel is.
   bool is_main_stem = false;
 
@@ -393,7 +397,7 @@ std::vector<Branch> measure_branches(const Terrain& terrain, const SubmergedRegi
         const auto measure_angle = [&](Cell cell) {
           return measure_turn_angle(terrain.grid, outlet_cell, cells.front(), cell);
         };
-        branches[index] = {count, trends.bed, trends.banks,
+        branches[index] = {count, trends.bed, trends.banks, trends.median_banks,
                            measure_distance(inflow_cell, path.back().get_box()) > kMaxEntryDistance &&
                                measure_angle(path.back()) < measure_angle(inflow_cell)};
       }
@@ -479,7 +483,100 @@ std::vector<size_t> list_low_points(std::span<const ChannelEnd> ends) {
   return indexes;
 }
 
+/// Returns nothing unless the bed and the banks of `branch` slope in the same direction.
+std::optional<TerminalReach::Slope> classify_slope(const Branch& branch) {
+  using Slope = TerminalReach::Slope;
+  if (branch.cell_count < kMinOutletDistance) {
+    return std::nullopt;
+  }
+  if (branch.bed.direction * branch.median_banks.direction <= 0) {
+    const bool are_both_falling =
+        std::min(branch.bed.fall_m, branch.median_banks.fall_m) > convert_to_metres(kDryDepth);
+    return are_both_falling ? std::optional(Slope::kPossiblyFalling) : std::nullopt;
+  }
+  if (branch.bed.direction < 0) {
+    return branch.bed.is_certain ? Slope::kSteadilyRising : Slope::kRising;
+  }
+  if (!branch.bed.is_certain) {
+    return Slope::kPossiblyFalling;
+  }
+  const bool is_certain = std::min(branch.bed.fall_m, branch.median_banks.fall_m) > kBedNoiseM ||
+                          (branch.cell_count > kMaxDepressionLength && branch.median_banks.is_certain);
+  return is_certain ? Slope::kCertainlyFalling : Slope::kSteadilyFalling;
+}
+
+/// Returns the lowest low points in `region` that lie between banks, open or closed, in ascending order of their beds.
+std::vector<OutlineFace> list_banked_low_points(const Terrain& terrain, const SubmergedRegion& region,
+                                                std::span<const OutlineFace> faces) {
+  std::vector<OutlineFace> low_points;
+  for (size_t index = 0; const OutlineFace& face : faces) {
+    if (face.low_point_index == index++ && region.contains(face.cell) &&
+        !list_cross_sections(terrain, face.cell, face.bed_m + kMinBankDepthM).empty()) {
+      low_points.push_back(face);
+    }
+  }
+  std::ranges::stable_sort(low_points, {}, &OutlineFace::bed_m);
+  low_points.resize(std::min(low_points.size(), kMaxComparedEndCount));
+  return low_points;
+}
+
 }  // namespace
+
+std::vector<TerminalReach> list_terminal_reaches(const Terrain& terrain, Cell inflow_cell,
+                                                 std::span<const Stage> stages, std::span<const OutlineFace> faces) {
+  const Box raster = terrain.grid.get_raster_box();
+  const float bed_m = terrain.get_bed_m(inflow_cell);
+  const std::vector<OutlineFace> ends = list_banked_low_points(
+      terrain, SubmergedRegion(terrain, inflow_cell, bed_m + kTraceDepthsM.back(), raster), faces);
+  const auto depth_m = std::find_if(kTraceDepthsM.rbegin(), kTraceDepthsM.rend(), [&](float candidate_m) {
+    return !list_cross_sections(terrain, inflow_cell, bed_m + candidate_m).empty();
+  });
+  if (ends.size() < 3 || depth_m == kTraceDepthsM.rend()) {
+    return {};
+  }
+  const SubmergedRegion channel(terrain, inflow_cell, bed_m + *depth_m, raster);
+  const std::vector<ChannelEnd> outlets = list_channel_ends(channel, stages, faces);
+  if (outlets.empty()) {
+    return {};
+  }
+  Cell outlet_cell = outlets.front().path.back();
+  // A stage can extend over the floodplain, and its lowest cell is in the channel.
+  for (const Stage& stage : stages) {
+    for (const Cell cell : stage.cells) {
+      if (channel.contains(cell) && terrain.get_bed_m(cell) < terrain.get_bed_m(outlet_cell)) {
+        outlet_cell = cell;
+      }
+    }
+  }
+  const auto is_at_outlet = [&](const OutlineFace& end) {
+    return measure_distance(end.cell, outlet_cell.get_box()) <= kMaxEntryDistance;
+  };
+  std::vector<TerminalReach> reaches;
+  for (const OutlineFace& end : ends) {
+    if (is_at_outlet(end) || !channel.contains(end.cell)) {
+      continue;
+    }
+    std::vector<Cell> other_cells;
+    for (const OutlineFace& other : ends) {
+      if (&other != &end && !is_at_outlet(other)) {
+        other_cells.push_back(other.cell);
+      }
+    }
+    if (other_cells.empty()) {
+      continue;
+    }
+    const ChannelEnd channel_end{{end.cell}, end.low_point_index};
+    const std::vector<Branch> branches =
+        measure_branches(terrain, connect_cells(terrain, outlet_cell, end.cell, channel.get_level_m()),
+                         {&channel_end, 1}, other_cells, outlet_cell, kMinBankDepthM);
+    // The river cannot leave through its highest end.
+    if (const auto slope = classify_slope(branches.front());
+        slope && (slope <= TerminalReach::Slope::kRising || &end != &ends.back())) {
+      reaches.push_back({end.low_point_index, *slope});
+    }
+  }
+  return reaches;
+}
 
 RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Cell> all_inflow_cells,
                           std::span<const Stage> stages, Outline& outline, const std::string& source) {

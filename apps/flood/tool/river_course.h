@@ -28,6 +28,25 @@ RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<co
 std::optional<size_t> find_only_outlet(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages,
                                        Outline& outline);
 
+/// The reach of a channel from its last junction to the outline.
+struct TerminalReach {
+  enum class Slope : uint8_t {
+    kSteadilyRising,
+    kRising,
+    kPossiblyFalling,
+    kSteadilyFalling,  ///< But so short and shallow that it may be one side of an undulation.
+    kCertainlyFalling
+  };
+
+  size_t low_point_index = 0;
+  Slope slope = Slope::kRising;  ///< Towards the outline.
+};
+
+/// Returns the terminal reaches of the channel of `inflow_cell` that have a trend, except for that of its main outlet.
+/// Returns none if the channel has no junction.
+std::vector<TerminalReach> list_terminal_reaches(const Terrain& terrain, Cell inflow_cell,
+                                                 std::span<const Stage> stages, std::span<const OutlineFace> faces);
+
 /// Returns whether water at `level_m` in `cell` is confined to the cell's vicinity, as in a pit and unlike in a
 /// channel.
 bool is_closed_depression(const Terrain& terrain, Cell cell, float level_m);
