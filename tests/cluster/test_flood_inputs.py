@@ -160,7 +160,8 @@ def test_detached_forecasts_are_collected_without_their_scenario_files(tmp_path,
         assert_same_files(tmp_path / "single", tmp_path / "expected" / name)
     collect_all = (NEAP_FLOOD, "collect", "--output-dir", tmp_path / "all", "--remove")
     cluster.run_command(*collect_all)
-    assert "is already in" in cluster.run_command(*collect_all).stderr
+    stderr = cluster.run_command(*collect_all).stderr
+    assert "is already in" in stderr and "no longer in use" not in stderr
     assert_same_files(tmp_path / "all", tmp_path / "expected")
     cluster.run_command(NEAP_FLOOD, "remove", "river-1", "river-2")
     assert "no detached forecast" in cluster.run_command(*collect_all, expected_exit_code=1).stderr

@@ -247,6 +247,7 @@ def test_netcdf_terrain_has_the_position_of_its_coordinates(tmp_path: Path) -> N
         ("interval", [3, 6, 6], False),
         ("interval", [3, 3, 6], False),
         ("running", [9, 1, 1], False),
+        ("interval", [7, *[6] * 12], False),
     ],
 )
 def test_time_steps_may_increase_but_not_have_a_gap(tmp_path, accumulation, last_steps, is_valid):

@@ -92,6 +92,19 @@ def test_split_between_two_multiples_of_five_minutes_has_the_same_peaks(tmp_path
     assert measure_difference_m(tmp_path, write_rapid_flood(tmp_path, seed), times_s) <= 0.01
 
 
+def test_split_with_high_losses_has_the_same_peaks(tmp_path):
+    settings = f"infiltration_mm_per_h = 2500\n{write_rapid_flood(tmp_path, 2)}"
+    assert measure_difference_m(tmp_path, settings, [0, 347, 640, 1050, 1450, 1800]) <= 0.01
+
+
+def test_rain_that_starts_within_a_round_has_only_its_own_losses(tmp_path):
+    write_elevations(tmp_path, 0.6 * numpy.hypot(*numpy.mgrid[-20:21, -20:21]), 30)
+    rows = "".join(f"{format_time(time_s)},{rate}\n" for time_s, rate in [(0, 0), (421, 120), (451, 0), (600, 0)])
+    (tmp_path / "rain.csv").write_text(f"timestamp,rain_mm_per_h\n{rows}")
+    [member] = run_part(tmp_path, "whole", 0, 600, "rainfall = 'rain.csv'\ninfiltration_mm_per_h = 60")
+    assert member["stored_volume_m3"] == pytest.approx(0.0005 * 1230**2, rel=1e-3)
+
+
 def run_part(directory, name, start_s, duration_s, settings, mode=SEQUENTIAL):
     """Returns the summary of each member."""
     period = f"start_time = {format_time(start_s)}\nduration_s = {duration_s}"

@@ -52,6 +52,32 @@ std::vector<float> list_rain_quanta(const Forecast& forecast, RainSeries rain, c
   });
 }
 
+/// All series of `rain` have the same times. Very frequent ones are thinned, because each tile receives the plan.
+std::vector<RainBreakpoint> list_rain_breakpoints(const Forecast& forecast, RainSeries rain, TimeWindow window) {
+  constexpr ptrdiff_t kMaxValueCount = 1 << 17;
+  constexpr ptrdiff_t kMaxBreakpointCount = 128;
+  const int series_count = std::max(forecast.rain_cell_count, 1);
+  const RainSeries first_series = rain.first(rain.size() / series_count);
+  const RainSeries samples(std::ranges::upper_bound(first_series, window.start_s, {}, &RainSample::time_s),
+                           std::ranges::lower_bound(first_series, window.end_s, {}, &RainSample::time_s));
+  const ptrdiff_t stride = (std::ssize(samples) - 1) / std::min(kMaxValueCount / series_count, kMaxBreakpointCount) + 1;
+  std::vector<RainBreakpoint> breakpoints;
+  for (size_t index = 0; index < samples.size(); index += stride) {
+    const double time_s = samples[index].time_s;
+    const auto get_fraction = [&](RainSeries series) {
+      const double start_m = get_cumulative_rain_m(series, window.start_s);
+      const double total_m = get_cumulative_rain_m(series, window.end_s) - start_m;
+      return total_m > 0 ? (get_cumulative_rain_m(series, time_s) - start_m) / total_m : 0;
+    };
+    // The rain between two equal fractions would fall in no step.
+    if (const auto fraction = static_cast<float>((time_s - window.start_s) / window.get_length_s());
+        fraction > (breakpoints.empty() ? 0 : breakpoints.back().time_fraction) && fraction < 1) {
+      breakpoints.push_back({fraction, transform_series(forecast, rain, get_fraction)});
+    }
+  }
+  return breakpoints;
+}
+
 /// Returns the first time after `time_s` at which a round must end.
 double find_next_limit_s(const Member& member, double time_s) {
   return (std::floor((member.origin_s + time_s) / kAlignmentS) + 1) * kAlignmentS - member.origin_s;
@@ -165,6 +191,9 @@ RoundPlan plan_round_until(const Forecast& forecast, RainSeries rain, const Memb
                  .rounding_offset = compute_rounding_offset(member.origin_s + window.start_s)};
   if (forecast.rain_cell_count > 0 && plan.peak_rain > 0) {
     plan.grid_rain = std::move(rain_quanta);
+  }
+  if (plan.peak_rain > 0) {
+    plan.rain_breakpoints = list_rain_breakpoints(forecast, rain, window);
   }
   if (whole_window.start_s < 0 || window.end_s != whole_window.end_s) {
     plan.whole_window = whole_window;

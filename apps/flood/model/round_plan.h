@@ -32,6 +32,12 @@ struct TimeWindow {
   [[nodiscard]] double get_midpoint_s() const { return (start_s + end_s) / 2; }
 };
 
+/// A time within a round at which the rate of rain may change.
+struct RainBreakpoint {
+  float time_fraction = 0;
+  std::vector<float> rain_fractions;  ///< For each series, the fraction of the round's rain that has fallen by then.
+};
+
 /// All that a patch needs to advance one round.
 struct RoundPlan {
   Grid grid;
@@ -42,6 +48,7 @@ struct RoundPlan {
   double storm_radius_m = 0;
   std::vector<Position> storms;  ///< Empty if there is no rain.
   std::vector<float> grid_rain;  ///< Quanta in the round for each cell of a rainfall grid. `peak_rain` is the largest.
+  std::vector<RainBreakpoint> rain_breakpoints;
   std::vector<BoundaryPlan> boundaries;
   Depth arrival_depth = 0;
   bool is_last = false;
@@ -51,6 +58,8 @@ struct RoundPlan {
   std::optional<TimeWindow> whole_window;
 
   [[nodiscard]] TimeWindow get_whole_window() const { return whole_window.value_or(window); }
+  /// Returns whether the steps differ in their rain or length.
+  [[nodiscard]] bool has_unequal_steps() const { return whole_window || !rain_breakpoints.empty(); }
   /// Returns whether an earlier forecast has computed the start of the round.
   [[nodiscard]] bool is_resumed() const { return get_whole_window().start_s < 0; }
   /// Returns the number of steps of the whole round before time 0, which may have a fraction.
@@ -70,7 +79,7 @@ struct DepthFloor {
 inline constexpr int kMaxStepsPerRound = 64;
 /// A member's tiles may be this many rounds apart, less the time that the reports and orders take.
 inline constexpr int kPlanLag = 4;
-/// Rain is constant within a round, and the depth margin must last for kPlanLag, so their duration is limited.
+/// Storms do not move within a round, and the depth margin must last for kPlanLag, so their duration is limited.
 inline constexpr double kMaxRoundS = 120;
 inline constexpr double kAlignmentS = 300;
 /// The times of rounds are multiples of this, so that a change of their origin is exact.

@@ -13,6 +13,14 @@ constexpr double kSaturatedDepth = (kMaxDepthM + 1) * kQuantaPerMetre;
 
 constexpr auto kBitsOfOne = std::bit_cast<Word>(1.0F);
 
+/// Returns the part of `quanta` between two fractions. Adjacent parts add up exactly.
+int32_t compute_share(int32_t quanta, float start, float end) {
+  return static_cast<int32_t>(static_cast<float>(quanta) * end) -
+         static_cast<int32_t>(static_cast<float>(quanta) * start);
+}
+
+int32_t clear_rain(int32_t quanta) { return quanta == kNoCell ? kNoCell : 0; }
+
 Depth saturate_depth(double quanta) { return static_cast<Depth>(std::clamp(quanta, 0.0, kSaturatedDepth)); }
 
 Depth compute_boundary_depth(const RoundPlan& plan, const BoundaryCell& cell, int step, Depth depth) {
@@ -103,31 +111,79 @@ void StripPass::subtract_losses_from_rain(int row) {
   result_.report.loss_volume += gross_rain_volume - sum_own_rain();
 }
 
-void StripPass::subtract_losses_from_depths(int row) {
-  const Interval columns = get_row(row).changed_columns;
-  const int32_t* __restrict remaining = get_remaining_losses(columns.begin, row);
+void StripPass::subtract_losses_from_depths(int step, int row, Interval columns) {
+  const bool is_unequal = round_.plan.has_unequal_steps();
+  const int32_t* __restrict remaining = is_unequal ? step_losses_.data() : get_remaining_losses(columns.begin, row);
   Depth* __restrict depths = &get_row(row).buffer->depth[get_index(columns.begin)];
-  uint64_t volume = 0;
+  const Interval counted = is_counted(step, row) ? get_row(row).strip_changed_columns : Interval{};
+  const float start = is_unequal ? 0 : time_fractions_[step];
+  const float end = is_unequal ? 1 : time_fractions_[step + 1];
+  uint32_t volume = 0;
   for (int index = 0; index < columns.get_length(); ++index) {
-    const Depth loss = std::min(std::max(static_cast<int32_t>(depths[index] - kDryDepth), 0), remaining[index]);
+    const Depth loss = std::min(std::max(static_cast<int32_t>(depths[index] - kDryDepth), 0),
+                                compute_share(remaining[index], start, end));
     depths[index] -= loss;
-    volume += loss;
+    volume += counted.contains(columns.begin + index) ? loss : 0;
   }
   result_.report.loss_volume += volume;
 }
 
-void StripPass::set_step_rain(int step, int row) {
-  const Interval columns = get_row(row).active_columns;
-  const RoundPlan& plan = round_.plan;
-  const double start = (plan.get_step_time_s(step) - plan.window.start_s) / plan.window.get_length_s();
-  const double end = (plan.get_step_time_s(step + 1) - plan.window.start_s) / plan.window.get_length_s();
-  const int whole_step_count = plan.get_whole_window().step_count;
-  for (int column = columns.begin; column < columns.end; ++column) {
-    if (const int32_t rain = *get_partial_rain(column, row); rain > 0) {
-      get_row(row).buffer->rain[get_index(column)] =
-          (static_cast<int32_t>(rain * end) - static_cast<int32_t>(rain * start)) * whole_step_count;
+void StripPass::compute_cumulative_rain(int row, Interval columns, size_t next_index, float time_fraction,
+                                        int32_t* totals) {
+  const std::vector<RainBreakpoint>& points = round_.plan.rain_breakpoints;
+  const bool is_first = next_index == 0;
+  const bool is_last = next_index == points.size();
+  const float start = is_first ? 0 : points[next_index - 1].time_fraction;
+  const float end = is_last ? 1 : points[next_index].time_fraction;
+  // std::lerp is monotonic and exact at both ends, so the parts are never negative and add up to the round's rain.
+  const auto get_fraction = [&](int series_index) {
+    return std::lerp(is_first ? 0.0F : points[next_index - 1].rain_fractions[series_index],
+                     is_last ? 1.0F : points[next_index].rain_fractions[series_index],
+                     (time_fraction - start) / (end - start));
+  };
+  const int32_t* rain = get_round_rain(columns.begin, row);
+  if (points.empty() || round_.plan.grid_rain.empty()) {
+    std::transform(rain, rain + columns.get_length(), totals,
+                   [fraction = get_fraction(0)](int32_t quanta) { return compute_share(quanta, 0, fraction); });
+    return;
+  }
+  std::transform(
+      rain, rain + columns.get_length(), &round_.input.rain_cell_indexes[bed_box_.get_offset(columns.begin, row)],
+      totals,
+      [&](int32_t quanta, float index) { return compute_share(quanta, 0, get_fraction(static_cast<int>(index))); });
+}
+
+void StripPass::set_step_rain(int step, int row, Interval columns) {
+  const std::vector<RainBreakpoint>& points = round_.plan.rain_breakpoints;
+  const int count = columns.get_length();
+  const int whole_step_count = round_.plan.get_whole_window().step_count;
+  const Interval counted = is_counted(step, row) ? get_row(row).strip_changed_columns : Interval{};
+  static constexpr std::array<int32_t, kRowCapacity> kNoLosses{};
+  const int32_t* __restrict losses =
+      remaining_losses_.empty() ? kNoLosses.data() : get_remaining_losses(columns.begin, row);
+  int32_t* __restrict rain = &get_row(row).buffer->rain[get_index(columns.begin)];
+  std::transform(rain, rain + count, rain, clear_rain);
+  std::fill_n(step_losses_.begin(), count, 0);
+  std::array<int32_t, kRowCapacity> start_totals;
+  std::array<int32_t, kRowCapacity> end_totals;
+  uint32_t loss_volume = 0;
+  float end = time_fractions_[step];
+  while (end < time_fractions_[step + 1]) {
+    const float start = end;
+    const auto next = std::ranges::upper_bound(points, start, {}, &RainBreakpoint::time_fraction);
+    end = std::min(time_fractions_[step + 1], next == points.end() ? 1 : next->time_fraction);
+    compute_cumulative_rain(row, columns, next - points.begin(), start, start_totals.data());
+    compute_cumulative_rain(row, columns, next - points.begin(), end, end_totals.data());
+    for (int index = 0; index < count; ++index) {
+      const int32_t gross_rain = end_totals[index] - start_totals[index];
+      const int32_t loss = compute_share(losses[index], start, end);
+      const int32_t lost_rain = std::min(gross_rain, loss);
+      rain[index] += (gross_rain - lost_rain) * whole_step_count;
+      step_losses_[index] += loss - lost_rain;
+      loss_volume += counted.contains(columns.begin + index) ? lost_rain : 0;
     }
   }
+  result_.report.loss_volume += loss_volume;
 }
 
 void StripPass::load_terrain(int row) {
@@ -148,12 +204,16 @@ void StripPass::load_terrain(int row) {
   if (plan.peak_rain > 0) {
     result_.report.rain_volume += round_.kernels.sum_rain(buffer, get_indexes(entry.changed_columns));
   }
+  if (plan.has_unequal_steps()) {
+    // The rain leaves the buffer, so that all losses remain for set_step_rain.
+    round_rain_.resize(buffers_.size() * kRowCapacity);
+    int32_t* rain = &buffer.rain[get_index(columns.begin)];
+    std::transform(rain, rain + columns.get_length(), get_round_rain(columns.begin, row),
+                   [](int32_t quanta) { return std::max(quanta, 0); });
+    std::transform(rain, rain + columns.get_length(), rain, clear_rain);
+  }
   if (!input.loss_rates.empty()) {
     subtract_losses_from_rain(row);
-  }
-  if (plan.whole_window) {
-    partial_rain_.resize(buffers_.size() * kRowCapacity);
-    std::copy_n(&buffer.rain[get_index(columns.begin)], columns.get_length(), get_partial_rain(columns.begin, row));
   }
   if (!input.roughness.empty()) {
     std::copy_n(&input.roughness[offset - 1], columns.get_length() + 1,

@@ -59,6 +59,11 @@ StripPass::StripPass(const PatchRound& round, const Strip& strip, const Halo& ov
       step_count_(round.plan.window.step_count),
       bed_box_(get_bed_box(round.input.cells, round.plan.get_whole_window().step_count)),
       first_column_(align_to_blocks(strip.window.columns).begin - kBlockWidth) {
+  const TimeWindow window = round.plan.window;
+  for (int step = 0; step <= step_count_; ++step) {
+    time_fractions_[step] =
+        static_cast<float>((round.plan.get_step_time_s(step) - window.start_s) / window.get_length_s());
+  }
   for (int step = 0; step < step_count_; ++step) {
     coefficients_[step] =
         step == 0 || round.plan.whole_window ? compute_coefficients(round.plan, step) : coefficients_[0];
@@ -187,15 +192,18 @@ void StripPass::exchange_cut_rows(int step, int row) {
   }
   const RowKernels& kernels = round_.kernels;
   auto* advance = round_.input.roughness.empty() ? kernels.advance_rows : kernels.advance_rows_with_roughness;
-  if (round_.plan.whole_window) [[unlikely]] {
-    set_step_rain(step, row - 1);
-    if (step == 0 && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) {
-      advance = kernels.resume_rows;
-    }
+  if (round_.plan.has_unequal_steps() && !north_columns.is_empty()) [[unlikely]] {
+    set_step_rain(step, row - 1, north_columns);
+  }
+  if (step == 0 && round_.plan.whole_window && std::fmod(round_.plan.count_earlier_steps(), 1) > 0) [[unlikely]] {
+    advance = kernels.resume_rows;
   }
   advance(coefficients_[step],
           {north.buffer, centre.buffer, get_row(row + 1).buffer, get_indexes(north_columns), get_indexes(columns),
            &centre.features, step, prefetch_address == nullptr ? centre.buffer : prefetch_address});
+  if (!remaining_losses_.empty() && !north_columns.is_empty()) {
+    subtract_losses_from_depths(step, row - 1, north_columns);
+  }
   if (has_boundary) {
     apply_boundaries(step, north, is_counted(step, row - 1));
   }
@@ -225,9 +233,6 @@ void StripPass::store_row(int row) {
   const Interval columns = get_row(row).changed_columns;
   if (columns.is_empty()) {
     return;
-  }
-  if (!remaining_losses_.empty()) {
-    subtract_losses_from_depths(row);
   }
   stop_closed_outlets(row);
   subtract_sent_cells(row);

@@ -108,17 +108,20 @@ class StripPass {
   void set_rain_weights(int row);
   /// Without this, the momentum at an outlet that a stage has closed would keep water leaving.
   void stop_closed_outlets(int row);
-  /// A round's losses come from its rain first, and the rest from the depth above kDryDepth after its last step. A
+  /// A round's losses come from its rain first, and the rest from the depth above kDryDepth after each step. A
   /// thinner film stays, because whether its cell is computed depends on the tiling.
   void subtract_losses_from_rain(int row);
-  void subtract_losses_from_depths(int row);
+  void subtract_losses_from_depths(int step, int row, Interval columns);
   int32_t* get_remaining_losses(int column, int row) {
     return &remaining_losses_[row % buffers_.size() * kRowCapacity + get_index(column)];
   }
-  /// The steps of a partial round differ in length. This sets the buffer's rain so that the kernel adds that of `step`.
-  void set_step_rain(int step, int row);
-  int32_t* get_partial_rain(int column, int row) {
-    return &partial_rain_[row % buffers_.size() * kRowCapacity + get_index(column)];
+  /// If the steps are unequal, sets the buffer's rain so that the kernel adds that of `step` less its losses, and sets
+  /// `step_losses_` to the rest of those.
+  void set_step_rain(int step, int row, Interval columns);
+  /// Stores the rain of `columns` up to `time_fraction`, which is at most that of the breakpoint `next_index`.
+  void compute_cumulative_rain(int row, Interval columns, size_t next_index, float time_fraction, int32_t* totals);
+  int32_t* get_round_rain(int column, int row) {
+    return &round_rain_[row % buffers_.size() * kRowCapacity + get_index(column)];
   }
   /// The depth that a stage cell has before its level is imposed must not become its peak.
   void save_boundary_peaks(const Row& row);
@@ -134,6 +137,7 @@ class StripPass {
   RoundResult& result_;
   int step_count_;
   std::array<StepCoefficients, kMaxStepsPerRound> coefficients_;  ///< By step.
+  std::array<float, kMaxStepsPerRound + 1> time_fractions_;  ///< Of the round, before each step and after the last.
   Box bed_box_;
   /// The column of index 0 in a buffer. No step writes the first block, so the west edge's faces read 0 there.
   int first_column_;
@@ -144,7 +148,8 @@ class StripPass {
   std::array<Row, kRowRingSize> rows_;
   std::vector<Depth> boundary_peaks_;
   ScratchVector<int32_t> remaining_losses_;
-  ScratchVector<int32_t> partial_rain_;  ///< Of all steps of a partial round.
+  ScratchVector<int32_t> round_rain_;  ///< Before losses, if the steps are unequal.
+  std::array<int32_t, kRowCapacity> step_losses_;
   alignas(RowBuffer) std::array<float, kRowCapacity> rain_weights_{};
 };
 

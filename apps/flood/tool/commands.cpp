@@ -192,7 +192,10 @@ bool keep_collection(const fs::path& path, const SelectedForecast& forecast) {
 /// Reports a forecast that keep_collection has found. Its program is gone, so only its summary is known.
 Json report_kept_forecast(Batch& batch, const SelectedForecast& forecast, const fs::path& path) {
   print_text(stderr, fmt::format("{}: the latest forecast is already in {}\n", forecast.name, path.string()));
-  const Json summary = Json::parse(std::ifstream(path / kSummaryFileName));
+  const Json summary = Json::parse(std::ifstream(path / kSummaryFileName), nullptr, false);
+  if (!summary.contains("max_depth_m") || !summary.contains("volume_error")) {
+    throw_error("{} is damaged", (path / kSummaryFileName).string());
+  }
   const auto warnings = summary.value("warnings", std::vector<std::string>());
   print_warnings(batch, forecast.name, warnings);
   return {{"program_id", forecast.program_id},
@@ -377,7 +380,10 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
     jobs.push_back({.name = forecast.name, .execute = execute, .on_failure = report_failure});
   }
   const int exit_code = batch.run_jobs(jobs);
-  if (options.arguments.empty() && !std::ranges::all_of(forecasts, &std::string::empty, &SelectedForecast::error)) {
+  const auto is_refused = [&](const SelectedForecast& forecast) {
+    return !forecast.error.empty() && !current_names.contains(forecast.name);
+  };
+  if (options.arguments.empty() && std::ranges::any_of(forecasts, is_refused)) {
     print_text(stderr,
                fmt::format("neap-flood: if a name is no longer in use, delete it with `neap-flood remove NAME`\n"));
   }

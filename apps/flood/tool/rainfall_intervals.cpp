@@ -45,7 +45,8 @@ struct StepRun {
 std::vector<size_t> list_local_gaps(std::span<const double> times_s, bool is_running_total) {
   std::vector<StepRun> runs(1);
   for (size_t index = 1; index < times_s.size(); ++index) {
-    if (const double step_s = times_s[index] - times_s[index - 1]; std::abs(step_s - runs.back().step_s) > step_s / 5) {
+    if (const double step_s = times_s[index] - times_s[index - 1];
+        std::abs(step_s - runs.back().step_s) > step_s / 100) {
       runs.push_back({index, 0, step_s});
     }
     ++runs.back().count;
