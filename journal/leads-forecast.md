@@ -27,4 +27,5 @@ Leads were seen once, or only by reading. Tests are in tests/cluster/test_flood_
 | NDFD GRIB is refused | [Fixed](bug-ndfd-grib-refused.md) | See there |
 | Steps that grow from 1 to 6 hours are refused | [Fixed](bug-increasing-time-steps-refused.md) | See there |
 | `collect` withdraws what was collected by id | [Fixed](bug-collect-withdraws-forecast-collected-by-id.md) | See there |
-| A line across a river 24 cells wide, at a meander, is refused as crossing two channels | Not examined. It is 1 of 800 random rivers; 0.4.0 ran it. | None |
+| A repeated `collect --json` prints no forecast | [Fixed](bug-repeated-collect-json-omits-forecasts.md) | See there |
+| A line across a river 24 cells wide, at a meander, is refused as crossing two channels | Not examined: it is an error with a location, so no wrong answer. It is 1 of 800 random rivers; 0.4.0 ran it. | None |

@@ -113,6 +113,14 @@ def run_part(directory, name, start_s, duration_s, settings, mode=SEQUENTIAL):
     return json.loads((directory / name / "summary.json").read_text())["members"]
 
 
+def test_state_within_a_round_is_refused_if_its_format_version_is_damaged(tmp_path):
+    run_part(tmp_path, "first", 0, 47, f"save_state_at = 47\n{write_rapid_flood(tmp_path, 0)}")
+    [state] = (tmp_path / "first").glob("state*")
+    state.write_bytes(b"flood state 3" + state.read_bytes()[13:])
+    with pytest.raises(AssertionError, match="exited 1.*the file is damaged"):
+        run_part(tmp_path, "second", 47, 60, "initial_state = 'first'\nrainfall = 'series.csv'\nmax_gap_s = 1800")
+
+
 def test_saving_a_state_changes_no_result(tmp_path):
     settings = write_rapid_flood(tmp_path, 0)
     expected = run_part(tmp_path, "plain", 0, 700, settings)

@@ -62,6 +62,7 @@ class SectionReader {
   }
 
   [[nodiscard]] int get_format_version() const { return format_version_; }
+  [[nodiscard]] bool has_remaining_bytes() const { return remaining_byte_count_ > 0; }
 
   template <typename Value>
   Value read_section() {
@@ -160,6 +161,9 @@ SavedState read_state_file(const std::filesystem::path& path, const Timestamp& t
   }
   while (reader.get_format_version() >= 4 && state.members.bank_factors.size() < header.member_count) {
     state.members.bank_factors.push_back(reader.read_section<PackedFlow>());
+  }
+  if (reader.has_remaining_bytes()) {
+    throw_error("the file is damaged: it is longer than its format {} allows", reader.get_format_version());
   }
   return state;
 } catch (const std::exception& error) {
