@@ -7,7 +7,7 @@ on two sites in two of nine seeds, and at most 1.05 times in the others. The out
 
 **Cause**, not confirmed. Two frames are no burst, so one fast site runs both while the other idles.
 
-On real sites at 2ae7e4a, a slow fourth site made a program of chains take 9.0 s instead of 8.0 s, in one run on an idle host. The cause was not traced.
+On real sites at 2ae7e4a, a slow fourth site made a program of chains take 9.0 s instead of 8.0 s, in one run on an idle host. See [the offer backoff](bug-offer-backoff-hides-slow-site.md).
 
 **Status.** Open. It is a matter of scheduling speed, and no fix was tried.
 

@@ -19,6 +19,10 @@ The independent tests from 7f9a980 to 8ef1b2b left these leads. [leads-storage.m
 | `undecided_count_` is not saved | Reading | It is part of the record now |
 | A replay takes a resource error for another result | Reading | It gets the error only after the retries on other sites. The program then rolls back, and no site is blamed. Only the log's reason is wrong |
 | A durable program fails if the verdict of a dispute does not arrive | Reading | True, and safe: two runs did differ, and its writes cannot be recomputed |
+| A sample's dispute that is reported after the program's end is not saved | Reading | True. If the auditor then leaves before its verdict, the output is served as if the sample had been dropped. Not changed |
+| A dispute after the program's end cannot fetch the module | Reading | True for a third site that never had it. The verdict is then undecided, and an output that may be right is refused. Not changed |
+| A task that polls a named item grows `requested_items` | Not run | |
+| After an undecided verdict, the auditor disputes two more results of the discarded attempt | Simulation | With a slow third site each took over 100 s, which delayed a program by minutes. Not changed |
 | `close_dispute` gives a verdict at its timeout | Reading | True: it judges by the sites that have answered. Not changed, and not run |
 | One program's retries stop all others | Reading | Only while four for each worker run elsewhere. Each ends after 8 runs, and one that waits for a site to join does not count |
 | `record_wasted_run` charges any local error to the site | Reading | Only if the task then succeeds elsewhere. One wrong charge is [fixed](bug-leaked-memory-fails-later-task.md) |

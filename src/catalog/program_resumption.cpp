@@ -88,6 +88,7 @@ bool ProgramCoordinator::load_checkpoint() {
   if (!record_.participants.empty()) {
     reset_detector();
     save_record();
+    check_task_sites();  // The view change that caused the rollback may be the last.
   }
   return true;
 }

@@ -236,7 +236,9 @@ void RetryingExecutor::poll_tasks() {
     ages[task] = ages_.contains(task) ? ages_.at(task) + kPollInterval : Duration();
   }
   ages_ = std::move(ages);
-  const Duration min_age = platform_.loop.get_time() < backoff_end_time_
+  // A throttled site runs some tasks at full speed, and their needless offers would hide its slow ones.
+  const bool ignores_backoff = health_.has_wasted_time() && !is_large_pool(membership_.get_view());
+  const Duration min_age = platform_.loop.get_time() < backoff_end_time_ && !ignores_backoff
                                ? kBackoffAge * get_backoff_factor(membership_.get_view())
                                : kPollInterval;
   for (const auto& [task, age] : ages_) {
@@ -488,7 +490,8 @@ void RetryingExecutor::handle_result(Retry& retry, SiteId site, TaskResult resul
     if (site != get_local_site() && result.error.empty()) {
       source_->set_result_site(task.id, site);
       record_wasted_run(retry, site, result);
-    } else if (retry.round_count > 0) {
+    } else if (retry.round_count > 0 && retry.start_time >= backoff_end_time_) {
+      // An offer that the backoff has delayed may only have been too late, so it does not extend the backoff.
       backoff_end_time_ = platform_.loop.get_time() + kBackoffTime * get_backoff_factor(membership_.get_view());
     }
     if (result.error.empty() && !retry.local_error.empty() && !retry.runs.contains(get_local_site())) {

@@ -27,6 +27,8 @@ class SiteHealth {
   bool record_slowness(SiteId auditor, const SlownessReport& report);
   /// A speed sample was not slow.
   void clear_slowness() { slowness_score_ = 0; }
+  /// Returns whether successful runs have yet to offset the wasted ones.
+  bool has_wasted_time() const { return wasted_time_ > Duration(); }
 
  private:
   /// Returns whether the site has wasted enough to be suspended.

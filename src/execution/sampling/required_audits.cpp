@@ -272,7 +272,13 @@ void RequiredAudits::schedule_urgent_request(uint64_t id, Duration delay) {
   Audit& audit = audits_.at(id);
   audit.retry_timer.start(delay, [this, id, &audit] {
     audit.is_expedited = true;
-    if (audit.has_auditor) {
+    if (audit.urgent_request_count > 0 && !audit.record.task.inputs.is_intact()) {
+      // Every auditor drops such a request, so the next task of this kind is audited instead.
+      link_.get_platform().logger.warn("an audit of program {} is void: its inputs have a checksum mismatch",
+                                       format_uid(link_.get_id().program));
+      audited_effects_.erase({audit.record.origin, audit.record.microthread});
+      handle_reply(kNoSite, {id, /*is_compared=*/true});
+    } else if (audit.has_auditor) {
       send_request(id, /*is_urgent=*/true);
       const uint32_t shift = std::min(audit.urgent_request_count++, kMaxBackoffShift);
       schedule_urgent_request(id, compute_reply_time(audit.record.task) * (1U << shift));

@@ -4,6 +4,7 @@
 
 #include "audit_fixture.h"
 #include "miscomputation/miscomputing_executor.h"
+#include "simulation_support/memory_corruptor.h"
 
 namespace neap {
 namespace {
@@ -172,6 +173,31 @@ class LongAuditFixture : public DataflowFixture {
 
   ProgramUid long_program = submit_module("hashed_ring", {"6", "64", "8", "1"});
 };
+
+TEST(RequiredAudit, EndsIfItsInputsAreDamagedInMemory) {
+  DataflowFixture fixture({.host = {.limits = {.scrub_pause = 24h}, .has_private_memory = true},
+                           .executor = {.min_task_duration = 2s, .max_task_duration = 2s},
+                           .select_worker_fault = [count = 0](size_t /*index*/, const Task& task) mutable {
+                             // The first auditor times out, so that the request is sent again.
+                             return WorkerFault{.slowdown = task.is_audit && ++count == 1 ? 1000.0 : 1.0};
+                           }});
+  Simulator& simulator = fixture.cluster.get_simulator();
+  const ProgramUid program = fixture.submit_module("checked_values", {"throw", "1", "1", std::string(8000, 'x')}, true);
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_fault_point_count("audit.required") > 0; }, 1min));
+  simulator.run_for(500ms);
+  const std::vector<uint64_t> frame_counts = fixture.read_counter(&EngineCounters::committed_frame_count);
+  for (size_t index = 0; index < frame_counts.size(); ++index) {
+    if (frame_counts[index] == 0) {
+      continue;
+    }
+    for (const Buffer& part : list_record_parts(fixture.cluster.get_site(index))) {
+      if (const size_t offset = part.as_string_view().find(std::string("throw") + '\0'); offset != std::string::npos) {
+        flip_bit(part, offset * 8);
+      }
+    }
+  }
+  EXPECT_EQ(fixture.wait_for_output(program), "1 ");
+}
 
 TEST(RequiredAudit, OfALongTaskDelaysNoOtherProgram) {
   LongAuditFixture fixture;

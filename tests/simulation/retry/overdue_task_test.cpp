@@ -59,6 +59,24 @@ TEST(SlowSite, CostsUnderATenthIfTheProgramHardlyNeedsIt) {
                             {1.3, 1.6, 2.4});
 }
 
+/// Expects that site 3 is suspended within 4 s. Each `fast_period`th of its tasks runs at full speed.
+void expect_prompt_suspension(Duration task_duration, int fast_period) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    RetryFixture fixture(4, task_duration, seed);
+    fixture.run_program(RetryFixture::make_program("chains", 12, 4));  // Its needless offers start the backoff.
+    fixture.select_fault = [fast_period, count = 0](size_t index, const Task& /*task*/) mutable {
+      return WorkerFault{.slowdown = index == 3 && ++count % fast_period != 0 ? 10.0 : 1.0};
+    };
+    fixture.client.submit_program(RetryFixture::make_program("chains", 12, 50));
+    fixture.cluster.get_simulator().run_for(4s);
+    EXPECT_GT(fixture.list_suspension_periods_s().at(3), 0) << "seed " << seed;
+  }
+}
+
+TEST(SlowSite, IsFoundAlthoughItsTasksEndSoonAfterADelayedOffer) { expect_prompt_suspension(28ms, INT32_MAX); }
+
+TEST(SlowSite, IsFoundAlthoughItsFastTasksMakeNeedlessOffers) { expect_prompt_suspension(28ms, 5); }
+
 TEST(SlowSite, StillHelpsAWideProgram) {
   const Submission submission = RetryFixture::make_program("phases", 21, 50);
   RetryFixture baseline(3, 50ms);
