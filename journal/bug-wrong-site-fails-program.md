@@ -14,6 +14,7 @@
 - In a pool of two, the program waits up to 5 minutes for a third site. An impure module that disagrees with itself on both sites still fails at once.
 
 **What failed.** At first a program could wait repeatedly. In seed 12000000030 a broken third site ended each wait for a moment, so it now waits once.
+The independent test of the core found that replacing the faulty site did not end the wait. It now does.
 
 **Cost.** Disk format and wire protocol 7. Without a third site, the failure comes 5 minutes later.
 

@@ -80,7 +80,8 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<std::map<uint64_t, ProcessId>> arbiters;  ///< By dispute id. It may also have ended disputes.
     /// `stop` ends in a restart, unless a participant has changed a named item.
     AppendedField<bool> is_restart_pending;
-    AppendedField<std::string> undecided_verdict;  ///< Not empty while the next attempt waits for a third site.
+    AppendedField<std::string> undecided_verdict;        ///< Not empty while the next attempt waits for a third site.
+    AppendedField<std::vector<SiteId>> undecided_sites;  ///< Those that worked at that verdict.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);

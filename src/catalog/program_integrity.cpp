@@ -78,6 +78,7 @@ void ProgramCoordinator::handle_undecided_verdict(const std::string& description
   // Another attempt of a durable program on the same two sites could write wrong values to named items.
   if ((is_repeated || record_.spec.is_durable) && !has_waited && !has_third_site(context_.membership.get_view())) {
     *record_.undecided_verdict = description;
+    *record_.undecided_sites = list_working_sites(context_.membership.get_view());
   } else if (is_repeated) {
     return decide_outcome(ProgramPhase::kFailed, description);
   }
@@ -88,7 +89,10 @@ bool ProgramCoordinator::wait_for_third_site() {
   if (record_.undecided_verdict->empty()) {
     return false;
   }
-  if (has_third_site(context_.membership.get_view())) {
+  // The third site may also replace one of the two.
+  const std::vector<SiteId> sites = list_working_sites(context_.membership.get_view());
+  if (has_third_site(context_.membership.get_view()) ||
+      (sites.size() == 2 && record_.undecided_sites->size() == 2 && sites != *record_.undecided_sites)) {
     record_.undecided_verdict->clear();
     *record_.undecided_count = kMaxUndecidedCount;
     third_site_timer_.cancel();

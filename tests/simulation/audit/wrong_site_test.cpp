@@ -97,6 +97,21 @@ TEST(PoolOfTwo, AProgramWaitsForAThirdSiteToSettleADispute) {
   }
 }
 
+TEST(PoolOfTwo, AWaitEndsIfTheFaultySiteIsReplaced) {
+  // Site 2 has no workers, and keeps the quorum.
+  DataflowFixture fixture(
+      {.configure_site = [](size_t index, MembershipOptions& options) { options.worker_count = index == 2 ? 0 : 1; },
+       .select_error = [](size_t index, const Task& /*task*/) { return index == 1; }});
+  const Submission ring = AuditFixture::make_ring(300);
+  const ProgramUid program = fixture.client.submit_program(ring);
+  fixture.cluster.get_simulator().run_for(1min);
+  ASSERT_THAT(explain_program(fixture.client, program).at(0), HasSubstr("waits for a third site"));
+  fixture.cluster.stop_site(1);
+  fixture.cluster.get_simulator().run_for(1min);
+  fixture.cluster.add_site();
+  EXPECT_EQ(fixture.wait_for_output(program), AuditFixture::compute_expected_output(ring));
+}
+
 TEST(PoolOfTwo, AnImpureModuleFailsWithoutAWait) {
   AuditFixture fixture(2);
   Simulator& simulator = fixture.cluster.get_simulator();
