@@ -8,6 +8,7 @@ namespace neap {
 namespace {
 
 constexpr const char* kKeyPrefix = "u";
+constexpr const char* kRecoveryKey = "!upload_recoveries";
 
 }  // namespace
 
@@ -15,6 +16,17 @@ UploadTable::UploadTable(Shard& shard, RecordJournal& journal, const RecordMap& 
     : shard_(shard), journal_(journal) {
   for (const auto& [key, value] : select_records(records, kKeyPrefix)) {
     ages_[read_key_part<Uid>(key, 1)] = Duration(decode<Duration::rep>(value));
+  }
+  if (const auto record = records.find(kRecoveryKey); record != records.end()) {
+    recovery_entry_count_ = decode<uint64_t>(record->second);
+  }
+}
+
+void UploadTable::handle_recoveries(const RecoveryHistory& history) {
+  const uint64_t entry_count = history.excluded_sites.size() + history.earlier_history_ids.size();
+  if (std::exchange(recovery_entry_count_, entry_count) != entry_count) {
+    journal_.put_record(kRecoveryKey, encode(entry_count));
+    expire_uploads(/*elapsed=*/{}, /*timeout=*/{});
   }
 }
 

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "base/hash.h"
+#include "membership/view.h"
 #include "program/record_journal.h"
 
 namespace neap {
@@ -23,6 +24,8 @@ class UploadTable {
   void delete_chunks(const Uid& upload_id);
   /// Ends the uploads that are as old as `timeout`, and adds `elapsed` to the age of the others.
   void expire_uploads(Duration elapsed, Duration timeout);
+  /// Ends all uploads if `history` has a new recovery, after which a stale shard may lack their chunks.
+  void handle_recoveries(const RecoveryHistory& history);
 
  private:
   void set_age(const Uid& upload_id, Duration age);
@@ -30,6 +33,7 @@ class UploadTable {
   Shard& shard_;
   RecordJournal& journal_;
   std::map<Uid, Duration> ages_;
+  uint64_t recovery_entry_count_ = 0;  ///< Of the last RecoveryHistory.
 };
 
 }  // namespace neap

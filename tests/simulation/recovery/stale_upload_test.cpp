@@ -1,0 +1,48 @@
+// A recovery continues from an old disk, and loses no shard, while a large value is uploaded.
+#include "client/recovery_operations.h"
+#include "dataflow_fixture.h"
+
+namespace neap {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StaleUpload : public testing::TestWithParam<uint64_t>, public DataflowFixture {
+ protected:
+  StaleUpload() : DataflowFixture({.seed = GetParam(), .site_count = 3}) {}
+
+  void recover_from_disk(const SimulatedDisk& old_disk) {
+    cluster.kill_site(1);
+    cluster.kill_site(2);
+    cluster.get_host(1).get_disk() = old_disk;
+    cluster.restart_site(1);
+    cluster.get_simulator().run_for(3s);
+    const RecoveryPlan plan = plan_recovery(client);
+    ASSERT_EQ(plan.lost_catalog_shard_count + plan.lost_work_shard_count, 0);
+    recover_cluster(client, plan);
+  }
+};
+
+TEST_P(StaleUpload, FailsAndKeepsTheOldValue) {
+  client.put_item("terrain", "old");
+  cluster.get_simulator().run_for(15s);
+  const SimulatedDisk old_disk = cluster.get_host(1).get_disk();
+  size_t byte_count = 0;
+  const ValueSource source = [&](size_t max_byte_count) {
+    if (byte_count > abi::kMaxItemBytes) {
+      recover_from_disk(old_disk);
+      return Buffer();
+    }
+    byte_count += max_byte_count;
+    return Buffer::copy_from(std::string(max_byte_count, 'x'));
+  };
+  const Uid upload_id{1, GetParam()};
+  EXPECT_THAT([&] { put_item(client, "terrain", source, upload_id); },
+              testing::ThrowsMessage<ClientError>(testing::HasSubstr("put it again")));
+  EXPECT_TRUE(get_item(client, "terrain") == "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StaleUpload, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace neap
