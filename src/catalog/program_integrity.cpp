@@ -76,7 +76,9 @@ void ProgramCoordinator::handle_undecided_verdict(const std::string& description
   // A broken third site works for a moment after each suspension, so further waits might never end.
   const bool has_waited = *record_.undecided_count > kMaxUndecidedCount;
   // Another attempt of a durable program on the same two sites could write wrong values to named items.
-  if ((is_repeated || record_.spec.is_durable) && !has_waited && !has_third_site(context_.membership.get_view())) {
+  const bool is_unsafe = record_.spec.is_durable && !has_third_site(context_.membership.get_view());
+  // If the third site has returned since the dispute began, the wait ends at once.
+  if ((is_repeated || is_unsafe) && !has_waited) {
     *record_.undecided_verdict = description;
     *record_.undecided_sites = list_working_sites(context_.membership.get_view());
   } else if (is_repeated) {

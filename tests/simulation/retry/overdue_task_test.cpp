@@ -173,6 +173,20 @@ TEST(SlowSite, IsNotInferredFromShortBursts) {
   EXPECT_EQ(fixture.count_fault_point("retry.site_suspended"), 0);
 }
 
+// Expected to fail: journal/bug-known-n30-healthy-sites-suspended.md.
+TEST(KnownBug, EqualSitesOfAnOverloadedHostAreNotSuspended) {
+  RetryFixture fixture(6, 20ms);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  // Each site in turn gets a tenth of its core for 3 s.
+  fixture.select_fault = [&simulator](size_t index, const Task& /*task*/) {
+    return WorkerFault{.slowdown =
+                           std::cmp_equal(simulator.get_time().time_since_epoch() / 3s % 6, index) ? 10.0 : 1.0};
+  };
+  fixture.run_program(RetryFixture::make_program("phases", 100, 100));
+  const uint64_t suspension_count = fixture.count_fault_point("retry.site_suspended");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspension_count, 0), "suspension_count");
+}
+
 // Expected to fail: journal/bug-known-n27-slow-site-cost.md.
 TEST(KnownBug, SlowSiteCostsUnderATenthWithTwoTasksBetweenBarriers) {
   const Submission submission = RetryFixture::make_program("phases", 2, 100);
