@@ -1,4 +1,6 @@
-// A recovery continues from an old disk, and loses no shard, while a large value is uploaded.
+// A recovery continues from an old disk, and loses no shard, during or after an upload.
+#include <gtest/gtest-spi.h>
+
 #include "client/recovery_operations.h"
 #include "dataflow_fixture.h"
 
@@ -9,7 +11,9 @@ using namespace std::chrono_literals;
 
 class StaleUpload : public testing::TestWithParam<uint64_t>, public DataflowFixture {
  protected:
-  StaleUpload() : DataflowFixture({.seed = GetParam(), .site_count = 3}) {}
+  StaleUpload()
+      : DataflowFixture(
+            {.seed = GetParam(), .site_count = 3, .executor = {.min_task_duration = 1s, .max_task_duration = 1s}}) {}
 
   void recover_from_disk(const SimulatedDisk& old_disk) {
     cluster.kill_site(1);
@@ -40,6 +44,23 @@ TEST_P(StaleUpload, FailsAndKeepsTheOldValue) {
   EXPECT_THAT([&] { put_item(client, "terrain", source, upload_id); },
               testing::ThrowsMessage<ClientError>(testing::HasSubstr("put it again")));
   EXPECT_TRUE(get_item(client, "terrain") == "old");
+}
+
+TEST_P(StaleUpload, ProgramKeepsItsInputs) {
+  constexpr int kInputCount = 64;
+  cluster.get_simulator().run_for(15s);
+  const SimulatedDisk old_disk = cluster.get_host(1).get_disk();
+  Submission submission{.module_path = NEAP_MODULE_DIRECTORY "/echo_inputs.so"};
+  for (int index = 0; index < kInputCount; ++index) {
+    submission.inputs.push_back({std::to_string(index), "x"});
+    submission.arguments.push_back(std::to_string(index));
+  }
+  const ProgramUid program = client.submit_program(submission);
+  recover_from_disk(old_disk);
+  const std::string output = wait_for_output(program);
+  // An expected failure: journal/bug-stale-recovery-drops-program-inputs.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, std::string(kInputCount, 'x')), "error: ");
+  EXPECT_THAT(output, testing::ContainsRegex("there is no input|without a module"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StaleUpload, testing::Values(1, 2));
