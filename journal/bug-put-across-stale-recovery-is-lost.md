@@ -8,7 +8,7 @@
 
 **Fix.** A catalog shard ends its open uploads when the view shows a further excluded site or replacement of the voters. The put fails, and the old value stays.
 
-**Limit.** A recovery that has a quorum and excludes no site leaves no such trace. It needs old disks under both replicas of a shard.
+A recovery that has a quorum and excludes no site leaves no such trace, but its old disks [cause a reset](bug-stale-recovery-drops-program-inputs.md).
 
 **Cost.** Such a put also fails if no chunk was lost. Each catalog shard of a recovered cluster has one more record.
 

@@ -120,7 +120,11 @@ void CatalogShard::collect_changes(std::vector<Mutation>& mutations) {
 
 void CatalogShard::handle_view_change() {
   handle_relocations();
-  uploads_.handle_recoveries(context_.membership.get_view().recovery);
+  if (uploads_.handle_recoveries(context_.membership.get_view().recovery)) {
+    for (auto& [program, coordinator] : programs_) {
+      coordinator.restore_inputs();
+    }
+  }
   if (context_.shard.get_id() == EventHistory::kSiteEventShard) {
     history_.record_site_changes(context_.membership.get_view());
   }

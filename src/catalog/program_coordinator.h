@@ -118,6 +118,8 @@ class ProgramCoordinator final : private CheckpointHost {
   // program_resumption.cpp
   /// A shard reset has dropped all attempts. The program must not have ended.
   void handle_reset();
+  /// After a recovery with no reset, in which a copy may be stale unnoticed: takes the inputs from their stored copies.
+  void restore_inputs();
   void handle_lost_inputs();
   ProgramManifest make_manifest(const CheckpointState& state) const override;
   /// To be called after construction from the record and the state of a manifest.

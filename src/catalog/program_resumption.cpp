@@ -105,6 +105,19 @@ void ProgramCoordinator::handle_reset() {
   }
 }
 
+void ProgramCoordinator::restore_inputs() {
+  const CheckpointState& state = checkpointer_.get_state();
+  const bool has_all_inputs = state.relocation_count > 0 || state.archived_shards.size() == kCatalogShardCount;
+  const auto is_available = [&view = context_.membership.get_view()](const auto& entry) {
+    return entry.second.count_live_holders(view) > 0;
+  };
+  if (!has_ended() && !record_.stop && state.manifest && !state.is_relocation_due && has_all_inputs &&
+      std::ranges::all_of(state.inputs, is_available)) {
+    checkpointer_.demand_relocation();
+    roll_back_program("a recovery may have lost some of its inputs");
+  }
+}
+
 void ProgramCoordinator::handle_lost_inputs() {
   if (checkpointer_.get_state().is_relocation_due) {
     publish_outcome(catalog::ProgramPhase::kFailed, "a recovery lost all copies of some inputs of the program");

@@ -22,12 +22,14 @@ UploadTable::UploadTable(Shard& shard, RecordJournal& journal, const RecordMap& 
   }
 }
 
-void UploadTable::handle_recoveries(const RecoveryHistory& history) {
+bool UploadTable::handle_recoveries(const RecoveryHistory& history) {
   const uint64_t entry_count = history.excluded_sites.size() + history.earlier_history_ids.size();
-  if (std::exchange(recovery_entry_count_, entry_count) != entry_count) {
-    journal_.put_record(kRecoveryKey, encode(entry_count));
-    expire_uploads(/*elapsed=*/{}, /*timeout=*/{});
+  if (std::exchange(recovery_entry_count_, entry_count) == entry_count) {
+    return false;
   }
+  journal_.put_record(kRecoveryKey, encode(entry_count));
+  expire_uploads(/*elapsed=*/{}, /*timeout=*/{});
+  return true;
 }
 
 bool UploadTable::close_upload(const Uid& upload_id) {

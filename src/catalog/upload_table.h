@@ -24,8 +24,9 @@ class UploadTable {
   void delete_chunks(const Uid& upload_id);
   /// Ends the uploads that are as old as `timeout`, and adds `elapsed` to the age of the others.
   void expire_uploads(Duration elapsed, Duration timeout);
-  /// Ends all uploads if `history` has a new recovery, after which a stale shard may lack their chunks.
-  void handle_recoveries(const RecoveryHistory& history);
+  /// Ends all uploads if `history` has a new recovery, after which a stale shard may lack their chunks. Returns whether
+  /// it has.
+  bool handle_recoveries(const RecoveryHistory& history);
 
  private:
   void set_age(const Uid& upload_id, Duration age);

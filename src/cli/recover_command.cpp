@@ -52,6 +52,9 @@ void print_plan(const RecoveryPlan& plan) {
   }
   if (plan.lost_catalog_shard_count + plan.lost_work_shard_count > 0) {
     std::cout << "LOST: every unfinished --durable program, and the named items that a lost shard was writing.\n";
+  } else if (plan.unverified_shard_count > 0) {
+    std::cout
+        << "If a disk is known to be old, each unfinished program fails that is --durable or has no third copy.\n";
   }
 }
 

@@ -62,7 +62,7 @@ void apply_recovery_order(View& draft, const RecoveryOrder& order) {
   for (const auto& [shard, copy] : order.newer_copies) {
     adopt_newer_copy(draft, shard, copy);
   }
-  if (!order.lost_shards.empty()) {
+  if (!order.lost_shards.empty() || order.has_old_copy) {
     reset_shards(draft, order);
   }
 }

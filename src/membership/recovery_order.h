@@ -1,7 +1,7 @@
 // How `neap recover` changes the view. It is the only change that can lose saved data.
 //
 // Excluded sites never take part again, so a shard with one remaining disk resumes from it. If a durable shard has no
-// disk, the other shards' channels and items refer to state that is gone, so all shards are reset: see
+// disk or an old one, the other shards' channels and items refer to state that is gone, so all shards are reset: see
 // replication/shard_reset.h.
 #pragma once
 
@@ -30,6 +30,7 @@ struct RecoveryOrder {
   SiteId successor = kNoSite;      ///< A remaining member. It takes the lost catalog shards, and the vote if needed.
   std::set<ShardId> stale_shards;  ///< Durable shards of which both replicas have old disks.
   std::map<ShardId, NewerCopy> newer_copies;  ///< The newest of each shard.
+  bool has_old_copy = false;  ///< A shard continues from one, so it may lack inputs, chunks or channel traffic.
 };
 
 void apply_recovery_order(View& draft, const RecoveryOrder& order);

@@ -106,6 +106,9 @@ void classify_shards(const RecoverySurvey& survey, PlannedRecovery& recovery) {
     if (copy_count > 0 && has_old_copy(config.primary.site) && has_old_copy(config.backup.site)) {
       order.stale_shards.insert(shard);
     }
+    if (copy_count > 0 && std::ranges::all_of(list_remaining_replicas(survey, shard), has_old_copy, &ProcessId::site)) {
+      order.has_old_copy = true;
+    }
     if (copy_count == 1) {
       ++plan.single_copy_shard_count;
     } else if (copy_count == 0) {

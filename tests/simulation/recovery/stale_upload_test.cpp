@@ -1,6 +1,4 @@
 // A recovery continues from an old disk, and loses no shard, during or after an upload.
-#include <gtest/gtest-spi.h>
-
 #include "client/recovery_operations.h"
 #include "dataflow_fixture.h"
 
@@ -57,10 +55,20 @@ TEST_P(StaleUpload, ProgramKeepsItsInputs) {
   }
   const ProgramUid program = client.submit_program(submission);
   recover_from_disk(old_disk);
-  const std::string output = wait_for_output(program);
-  // An expected failure: journal/bug-stale-recovery-drops-program-inputs.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output, std::string(kInputCount, 'x')), "error: ");
-  EXPECT_THAT(output, testing::ContainsRegex("there is no input|without a module"));
+  EXPECT_EQ(wait_for_output(program), std::string(kInputCount, 'x'));
+}
+
+TEST_P(StaleUpload, DurableProgramFailsWithTheCause) {
+  cluster.get_simulator().run_for(15s);
+  cluster.kill_site(1);
+  const SimulatedDisk old_disk = cluster.get_host(1).get_disk();
+  cluster.restart_site(1);
+  ASSERT_TRUE(cluster.wait_until_stable());
+  cluster.get_simulator().run_for(15s);
+  const ProgramUid program = client.submit_program(
+      {.module_path = NEAP_MODULE_DIRECTORY "/fibonacci.so", .arguments = {"8"}, .is_durable = true});
+  recover_from_disk(old_disk);
+  EXPECT_THAT(wait_for_output(program), testing::HasSubstr("a recovery"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StaleUpload, testing::Values(1, 2));
