@@ -209,8 +209,13 @@ bool ProgramCoordinator::is_keeping_checkpoint() const {
 
 void ProgramCoordinator::discard_site_results(SiteId site, const std::string& reason) {
   const std::optional<std::set<SiteId>> sites = list_checkpoint_sites();
-  const bool keeps_checkpoint =
-      sites && !sites->contains(site) && find_quarantined_site(context_.membership.get_view(), *sites) == kNoSite;
+  // If the attempt has avoided the site, the checkpoint has brought the audit back, and would do so again.
+  const bool is_audit_in_checkpoint = record_.blamed_sites->contains(site) && !record_.task_sites->contains(site);
+  if (sites && is_audit_in_checkpoint) {
+    context_.platform.reach_fault_point("rollback.checkpoint_disputed");
+  }
+  const bool keeps_checkpoint = sites && !is_audit_in_checkpoint && !sites->contains(site) &&
+                                find_quarantined_site(context_.membership.get_view(), *sites) == kNoSite;
   // Otherwise its further wrong results lead to its quarantine, and cost the program little.
   if (keeps_checkpoint || *record_.verification || record_.spec.is_durable) {
     record_.blamed_sites->insert(site);
