@@ -65,8 +65,16 @@ TEST_P(StaleUpload, DurableProgramFailsWithTheCause) {
   cluster.restart_site(1);
   ASSERT_TRUE(cluster.wait_until_stable());
   cluster.get_simulator().run_for(15s);
-  const ProgramUid program = client.submit_program(
-      {.module_path = NEAP_MODULE_DIRECTORY "/fibonacci.so", .arguments = {"8"}, .is_durable = true});
+  // The record must survive.
+  Site& survivor = cluster.get_site(0);
+  ProgramUid program{1, 1};
+  while (!survivor.get_view().shards.at(get_catalog_shard(program)).has_holder(survivor.get_report().process.site)) {
+    ++program.low;
+  }
+  const Submission submission{
+      .module_path = NEAP_MODULE_DIRECTORY "/fibonacci.so", .arguments = {"8"}, .is_durable = true};
+  submit_program(client, program, read_module_file(submission.module_path), submission,
+                 [] { return WorkDeclaration(); });
   recover_from_disk(old_disk);
   EXPECT_THAT(wait_for_output(program), testing::HasSubstr("a recovery"));
 }
