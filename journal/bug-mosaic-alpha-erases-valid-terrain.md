@@ -6,6 +6,7 @@
 
 **Cause.** [That fix](bug-alpha-band-read-as-terrain.md) applied both. A VRT skips a tile's NODATA cells, but copies their alpha of 0.
 
-**Fix.** As in GDAL, a NODATA value takes precedence.
+**Fix.** As in GDAL, a NODATA value takes precedence. A further test found the same loss with `gdalbuildvrt -vrtnodata None`, so the alpha band of a mosaic
+of several tiles is never applied.
 
 **Test.** `test_transparent_nodata_of_a_tile_does_not_erase_its_neighbour` in tests/cluster/test_flood_raster_formats.py.

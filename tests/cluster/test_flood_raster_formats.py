@@ -267,12 +267,13 @@ def test_transparent_cells_are_nodata(tmp_path, data_type):
         assert "alpha band" in run_terrain(tmp_path, name, 1)["error"]
 
 
-def test_transparent_nodata_of_a_tile_does_not_erase_its_neighbour(tmp_path):
+@pytest.mark.parametrize("options", ["", "-vrtnodata None"])
+def test_transparent_nodata_of_a_tile_does_not_erase_its_neighbour(tmp_path, options):
     paths = [str(tmp_path / name) for name in ("a.tif", "b.tif")]
     for path, west in zip(paths, (500_000, 500_200)):
         tile = write_tile(tmp_path / "tile.tif", west=west)
         gdal.Warp(path, tile, options="-ot Float32 -te 500000 4399800 500400 4400000 -dstalpha -dstnodata -9999")
-    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), paths)
+    gdal.BuildVRT(str(tmp_path / "mosaic.vrt"), paths, options=options)
     read_elevations_m(tmp_path, "mosaic.vrt", [(500_305, 4_399_995)])
     assert not read_nodata_mask(tmp_path).any()
 

@@ -180,10 +180,7 @@ void check_vrt_source_values(GDALDataset& mosaic, GDALDataset& source) {
         "only one of the source and the mosaic has signed bytes; convert the source to Int16 with gdal_calc.py");
   }
   check_saga_source(source);
-  // The transparent cells of one source would overwrite the values of another.
-  const auto* mosaic_band = dynamic_cast<VRTSourcedRasterBand*>(mosaic.GetRasterBand(1));
-  if (find_alpha_band(source) != nullptr &&
-      (find_alpha_band(mosaic) == nullptr || (mosaic_band != nullptr && mosaic_band->nSources > 1))) {
+  if (find_alpha_band(source) != nullptr && find_alpha_band(mosaic) == nullptr) {
     throw_error("the mosaic ignores its alpha band; give it a NODATA value with `gdalwarp -dstnodata -9999`");
   }
   if (!list_uncovered_cells(band, {{0, band.GetXSize()}, {0, band.GetYSize()}}).empty()) {

@@ -181,6 +181,11 @@ std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box) {
 }
 
 GDALRasterBand* find_alpha_band(GDALDataset& dataset) {
+  const auto* mosaic_band =
+      dataset.GetRasterCount() > 1 ? dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1)) : nullptr;
+  if (mosaic_band != nullptr && mosaic_band->nSources > 1) {
+    return nullptr;  // The transparent cells of one source overwrite the alpha of another.
+  }
   GDALRasterBand* band = dataset.GetRasterCount() > 1 ? dataset.GetRasterBand(dataset.GetRasterCount()) : nullptr;
   return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand &&
                  dataset.GetRasterBand(1)->GetMaskFlags() == GMF_ALL_VALID
