@@ -257,7 +257,8 @@ def test_transparent_cells_are_nodata(tmp_path, data_type):
     for path in paths:
         gdal.Warp(path, tile, options=f"-ot {data_type} -te {bounds} -dstalpha -dstnodata None")
     gdal.BuildVRT(str(tmp_path / "a.vrt"), paths[:1])
-    for name in ("a.tif", "a.vrt"):
+    gdal.Translate(str(tmp_path / "tagged.tif"), paths[0], noData=-9999)
+    for name in ("a.tif", "a.vrt", "tagged.tif"):
         read_elevations_m(tmp_path, name)
         mask = read_nodata_mask(tmp_path)
         assert mask[-3:].all() and not mask[:-3].any()

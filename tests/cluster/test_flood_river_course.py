@@ -69,6 +69,23 @@ def test_side_channel_that_rises_to_a_near_edge_drains_nothing(tmp_path, cell_co
     assert run_river(tmp_path, elevations, 0) == DISCHARGE
 
 
+def run_undulating_river(directory, seed):
+    """Returns the final discharge for each of two inflows in the river's last third, or the error."""
+    elevations = make_plain(0.0003)
+    undulations = numpy.convolve(numpy.random.RandomState(seed).normal(size=114), numpy.hanning(25), "valid")
+    elevations += 0.1 * undulations[:, None] / undulations.std()
+    lines = [[[x, 895 - 10 * row] for x in (185, 255)] for row in (63, 72)]
+    settings = "".join(f"[[inflow]]\nline = {line}\nfile = 'series.csv'\n" for line in lines)
+    error = run_terrain(directory, elevations, settings + "[[gauge]]\nname = 'a'\nline = [[250, 100], [190, 100]]")
+    return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"]) / 2
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_position_of_inflows_does_not_overrule_a_weak_slope(tmp_path, seed):
+    result = run_undulating_river(tmp_path, seed)
+    assert "which end is upstream" in str(result) or result == DISCHARGE
+
+
 def test_inflow_in_the_middle_of_a_level_channel_needs_a_closed_edge(tmp_path):
     error = str(run_river(tmp_path, make_plain(0), 45))
     assert "which end is upstream" in error and "(row 1, column 21)" in error

@@ -9,7 +9,7 @@ from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
-from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_river
+from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_river, run_undulating_river
 
 
 @mark_known_bug("known-n18-unknown-later-run")
@@ -105,3 +105,9 @@ def test_short_side_channel_that_rises_to_the_edge_drains_nothing(tmp_path):
     result = run_river(tmp_path, elevations, 0)
     assert isinstance(result, float)
     verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")
+
+
+@mark_known_bug("level-river-loses-water")
+def test_nearly_level_noisy_river_with_two_inflows_runs_downstream(tmp_path):
+    result = run_undulating_river(tmp_path, 33)
+    verify_promise("which end is upstream" in str(result) or result == DISCHARGE, f"{result} of each 20 m3/s arrive")

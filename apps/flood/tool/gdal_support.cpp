@@ -54,6 +54,11 @@ GDALDatasetUniquePtr open_with_background(VRTRasterBand& band) {
   return copy;
 }
 
+GDALRasterBand* find_last_alpha_band(GDALDataset& dataset) {
+  GDALRasterBand* band = dataset.GetRasterCount() > 1 ? dataset.GetRasterBand(dataset.GetRasterCount()) : nullptr;
+  return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand ? band : nullptr;
+}
+
 }  // namespace
 
 void initialize_gdal() {
@@ -181,16 +186,13 @@ std::vector<size_t> list_uncovered_cells(GDALRasterBand& band, const Box& box) {
 }
 
 GDALRasterBand* find_alpha_band(GDALDataset& dataset) {
-  const auto* mosaic_band =
-      dataset.GetRasterCount() > 1 ? dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1)) : nullptr;
-  if (mosaic_band != nullptr && mosaic_band->nSources > 1) {
-    return nullptr;  // The transparent cells of one source overwrite the alpha of another.
+  GDALRasterBand* band = find_last_alpha_band(dataset);
+  if (band == nullptr || dataset.GetRasterBand(1)->GetMaskFlags() != GMF_ALL_VALID) {
+    return nullptr;
   }
-  GDALRasterBand* band = dataset.GetRasterCount() > 1 ? dataset.GetRasterBand(dataset.GetRasterCount()) : nullptr;
-  return band != nullptr && band->GetColorInterpretation() == GCI_AlphaBand &&
-                 dataset.GetRasterBand(1)->GetMaskFlags() == GMF_ALL_VALID
-             ? band
-             : nullptr;
+  // The transparent cells of one source overwrite the alpha of another.
+  const auto* mosaic_band = dynamic_cast<VRTSourcedRasterBand*>(dataset.GetRasterBand(1));
+  return mosaic_band != nullptr && mosaic_band->nSources > 1 ? nullptr : band;
 }
 
 void apply_scale_and_offset(GDALRasterBand& band, std::vector<double>& values) {
@@ -208,6 +210,14 @@ std::vector<double> read_values(GDALRasterBand& band, const Box& box) {
   const std::vector<uint8_t> mask = read_box<uint8_t>(mask_band, box, GDT_Byte);
   for (size_t index = 0; index < values.size(); ++index) {
     values[index] = mask[index] == 0 ? NAN : values[index];
+  }
+  // Any other alpha band may hide valid cells, but a transparent 0 is gdalwarp's background.
+  if (GDALRasterBand* other_band = find_last_alpha_band(*band.GetDataset());
+      other_band != nullptr && alpha_band == nullptr) {
+    const std::vector<uint8_t> alphas = read_box<uint8_t>(*other_band, box, GDT_Byte);
+    for (size_t index = 0; index < values.size(); ++index) {
+      values[index] = alphas[index] == 0 && values[index] == 0 ? NAN : values[index];
+    }
   }
   for (const size_t offset : list_uncovered_cells(band, box)) {
     values[offset] = NAN;

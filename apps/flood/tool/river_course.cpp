@@ -288,8 +288,13 @@ std::optional<bool> is_upstream_of(const Terrain& terrain, const ChannelEnd& fir
     return std::nullopt;  // Another inflow is in the last third.
   }
   // A gap in a bank can hide a trend, which contradicts any inflow but one at the very end.
-  const int bank_direction =
-      std::min(first.path.size(), second.path.size()) > kMinOutletDistance ? median_banks.direction : 0;
+  // So does a slope that the bed and the banks share, however weak.
+  const bool has_shared_slope = bed.fall_m * banks.fall_m > 0 &&
+                                std::min(std::abs(bed.fall_m), std::abs(banks.fall_m)) > convert_to_metres(kDryDepth);
+  const int weak_direction = has_shared_slope ? static_cast<int>(std::copysign(1, bed.fall_m)) : 0;
+  const int bank_direction = std::min(first.path.size(), second.path.size()) <= kMinOutletDistance ? 0
+                             : median_banks.direction != 0 ? median_banks.direction
+                                                           : weak_direction;
   if (2 * first.path.size() < second.path.size() && bed.fall_m > -kBedNoiseM && bank_direction >= 0) {
     return true;
   }
