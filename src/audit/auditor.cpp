@@ -136,8 +136,10 @@ void Auditor::send_reply(const Audit& audit, bool is_compared) {
 
 void Auditor::handle_verdict(const AttemptId& attempt, catalog::AuditFinding finding) {
   if (finding != catalog::AuditFinding::kConfirmed) {
-    discarded_attempts_.push_back(attempt);
-    if (discarded_attempts_.size() > kMaxAuditCount) {
+    // Without a third site, further disputes could blame no site, and would only hold up other programs' audits.
+    const size_t verdict_count = finding == catalog::AuditFinding::kUndecided ? kMaxVerdictCountPerAttempt : 1;
+    discarded_attempts_.insert(discarded_attempts_.end(), verdict_count, attempt);
+    while (discarded_attempts_.size() > kMaxAuditCount) {
       discarded_attempts_.pop_front();
     }
   }

@@ -44,7 +44,8 @@ ObjectUpload::ObjectUpload(SiteContext& context, const Uid& program, BlockMap bl
       blocks_(std::move(blocks)),
       request_(std::move(request)),
       on_end_(std::move(on_end)),
-      substitution_time_(get_platform().loop.get_time() + CheckpointIntervals(*get_platform().limits).substitution_delay),
+      substitution_time_(get_platform().loop.get_time() +
+                         CheckpointIntervals(*get_platform().limits).substitution_delay),
       policy_(std::move(policy)) {
   uint64_t byte_count = 0;
   for (const auto& [block, contents] : blocks_) {
