@@ -6,7 +6,7 @@
 
 **Cause.** A bit flipped in the audit's inputs in memory. Every auditor dropped the request for its checksum, and it was repeated for ever.
 
-**Fix.** Before it repeats an urgent request, the shard checks the inputs. It ends a damaged audit with a warning, and audits the next task of that kind.
-If there is none, that result stays unaudited.
+**Fix.** Before it repeats an urgent request, the shard checks the inputs. Damaged ones are repaired like any other value.
+A first fix dropped the audit instead, which could leave a result unaudited.
 
 **Test.** `RequiredAudit.EndsIfItsInputsAreDamagedInMemory`.

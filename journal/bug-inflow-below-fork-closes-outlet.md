@@ -17,7 +17,9 @@ A closed end to which the bed and the banks certainly fall is reopened. If they 
 **Cost.** Of 480 random rivers, two that ran correctly are refused, and none newly loses water. Loading searches the channel once for each pair of ends; this was not timed.
 
 **Limits.** A reach of under 16 cells is not judged. Only the eight lowest ends count, if they have banks of 1 m and are under 3 m above the inflow.
-The finder's case with the fork below the inflow now passes 7.9 of 30 m3/s through the outlet, and its check asks for 9.
+
+**Status.** Open. The finder's case with the fork below the inflow now passes 7.9 of 30 m3/s through the outlet, and its check asks for 9. The cause was not traced.
+`test_main_arm_keeps_its_share_at_a_fork_below_the_inflow` in tests/cluster/test_known_flood.py is expected to fail.
 
 **Test.** `test_inflow_below_a_distributary_leaves_its_own_outlet_open`, `test_both_arms_of_a_fork_above_the_inflow_drain` and
 `test_short_arm_with_a_slight_fall_needs_a_stage` in tests/cluster/test_flood_river_course.py.

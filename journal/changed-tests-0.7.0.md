@@ -35,7 +35,7 @@ Gaps that remain:
 | `CommutativeWritesRunAtTheOwner` (W10) | **Restored** to 100 moves. It makes 53 |
 | `OfMinutesIsLegal...`, and the other three limits of W10 | The product misses the original limits, which are now [strict expected failures](bug-relaxed-speed-limits.md). The relaxed ones must still hold |
 | `MemberStall.ALeaveCostsOneTransfer...` | Unchanged, since it already is a [strict expected failure](bug-leave-to-one-site-stalls-longer.md) of the original limit. The original seed stalls for 0.97 s |
-| `InjectedDefect.trusted_old_disk`, `forgotten_outcome` | **Confirmed** at 03b4256: a search from seed 0 finds them at 737 and 1650, within the same 4,000 seeds. The start seeds stay, and save only time |
+| `InjectedDefect.trusted_old_disk`, `forgotten_outcome` | **Confirmed** at 03b4256: a search from seed 0 finds them at 737 and 1650, within the same 4,000 seeds. The first again starts at 0. The start seed of the second saves only time |
 | W5: bounds under 6 s | Still skipped. Without the skip, 7 of 800 seeds fail, by at most 11 tasks. Only tests can set those bounds of 0.3 and 1.2 s, so they are no promise |
 | W5: over 1,500 steps | Still skipped, for CPU time. With 1,500 to 12,000 steps, 200 seeds passed, with 24 rollbacks |
 | W5: a program that outlasts 10 minutes | Accepted. Each further minute must commit one worker's tasks, so a hang still fails |
@@ -58,9 +58,18 @@ Gaps that remain:
 
 ## After 03b4256
 
-Only one change was reviewed. `no_lost_frames` now lets a timeout lose a shard with one failed and one offline replica. That is **weaker, by design**: it is the
-rule of [a fix](bug-offline-replica-blocks-rollback.md), and still needs a timeout and a failed replica. As before, the check calls the product's own predicate,
-so it cannot find a mistake in `can_abandon_shard`.
+A second reviewer read all changes of tests in 03b4256..1ae6d2f, the narrower checks above among them.
+
+| Change | Verdict |
+|---|---|
+| `no_lost_frames` lets a timeout lose a shard with one failed and one offline replica | **Weaker, by design:** it is the rule of [a fix](bug-offline-replica-blocks-rollback.md). The check has since got its own predicate for that case, which is unreviewed |
+| Rain with steps of 1, 3, 6 and 6 hours is refused | **Weaker** on accepted input, and stricter on gaps |
+| A checkpoint's delay of 8 s before it substitutes a holder now scales with the loss bound, after the new seed 13000000216 failed `loss_bound` | **It changes only the timing of tests**, since only they can shorten the bound |
+| `DurableProgramWithAWrongResultFails` is replaced; the narrower checks; three expected failures must now pass | Stricter |
+| test_flood_alerts, test_flood_publication, flood unit tests, the third-copy helper, the miscomputing executor | As strict |
+
+`test_position_of_inflows_does_not_overrule_a_weak_slope` would pass if every river were refused, and `DurableRestartSeeds` demands no restart; other tests cover both.
+`Drain.AStencilContinuesWhileBothReplicasOfLargeShardsLeave` failed at 8ae92b1, with a leave ratio of 1.29 against 1.25. It is unchanged, and passes after later fixes. The cause was not traced.
 
 ## Tests that had not been seen to fail
 

@@ -17,3 +17,12 @@ The same method, with no warm-up. 7f9a980 is unverified in both rows, and all ou
 |---|---|---|---|
 | Off | 33.14, 30.57, 29.97 | 34.71, 34.97, 35.06 | 1.14 |
 | On | 32.43, 31.36, 31.56 | 71.58, 71.92, 68.45 | 2.27 |
+
+## At 0326a04
+
+The same method. The candidate's forecasts have 3% more tasks, and its daemons used 72.6 s of CPU time against 54.2 s without verification.
+
+| Verification | 7f9a980, s | 0326a04, s | Ratio of the medians |
+|---|---|---|---|
+| Off | 31.25, 30.69, 31.57 | 35.42, 34.21, 35.59 | 1.13 |
+| On | 31.62, 31.83, 30.59 | 69.31, 69.70, 68.64 | 2.19 |

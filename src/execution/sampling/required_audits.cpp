@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "execution/damage_handler.h"
 #include "memory/record_key.h"
 
 namespace neap {
@@ -273,11 +274,7 @@ void RequiredAudits::schedule_urgent_request(uint64_t id, Duration delay) {
   audit.retry_timer.start(delay, [this, id, &audit] {
     audit.is_expedited = true;
     if (audit.urgent_request_count > 0 && !audit.record.task.inputs.is_intact()) {
-      // Every auditor drops such a request, so the next task of this kind is audited instead.
-      link_.get_platform().logger.warn("an audit of program {} is void: its inputs have a checksum mismatch",
-                                       format_uid(link_.get_id().program));
-      audited_effects_.erase({audit.record.origin, audit.record.microthread});
-      handle_reply(kNoSite, {id, /*is_compared=*/true});
+      repair_value(link_, "the inputs of an audit");  // Every auditor drops such a request.
     } else if (audit.has_auditor) {
       send_request(id, /*is_urgent=*/true);
       const uint32_t shift = std::min(audit.urgent_request_count++, kMaxBackoffShift);

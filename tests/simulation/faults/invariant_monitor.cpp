@@ -11,6 +11,18 @@ namespace {
 /// A scan of all items is slow, and a second owner persists, so only some transfers and failovers cause one.
 constexpr uint64_t kEventsPerOwnerScan = 16;
 
+/// Returns whether both replicas have failed, or one has and the other is offline.
+bool may_time_out(const View& view, const ShardConfig& config) {
+  const auto has_state = [&view](const ProcessId& replica, SiteState state) {
+    const SiteInfo* info = view.find_site(replica.site);
+    return info != nullptr && info->state == state;
+  };
+  const bool has_primary_failed = config.is_primary_abandoned || has_state(config.primary, SiteState::kSuspect);
+  const bool has_backup_failed = config.is_backup_abandoned || has_state(config.backup, SiteState::kSuspect);
+  return is_shard_suspect(view, config) || (has_primary_failed && has_state(config.backup, SiteState::kOffline)) ||
+         (has_backup_failed && has_state(config.primary, SiteState::kOffline));
+}
+
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedCluster& cluster, Counters& counters)
@@ -143,7 +155,7 @@ size_t InvariantMonitor::get_site_index(const SimulatedHost& host) const {
 void InvariantMonitor::record_timeouts(const View& view, Duration timeout) {
   constexpr int kMaxClockRate = 2;  // A faster clock turns no_lost_frames off.
   for (const auto& [shard, time] : first_suspicion_times_) {
-    if (view.shards.contains(shard) && can_abandon_shard(view, view.shards.at(shard)) &&
+    if (view.shards.contains(shard) && may_time_out(view, view.shards.at(shard)) &&
         cluster_.get_simulator().get_time() - time >= timeout / kMaxClockRate) {
       timed_out_shards_.insert(shard);
     }
@@ -158,7 +170,7 @@ void InvariantMonitor::record_view(size_t site_index) {
   }
   site_indexes_[site.get_report().process] = site_index;
   for (const auto& [shard, config] : view.shards) {
-    if (can_abandon_shard(view, config)) {
+    if (may_time_out(view, config)) {
       first_suspicion_times_.try_emplace(shard, cluster_.get_simulator().get_time());
     }
   }
