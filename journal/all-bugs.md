@@ -181,7 +181,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | N27 | [known-n27-slow-site-cost](bug-known-n27-slow-site-cost.md) | Open: speed |
 | N28 | [n28-verified-run-on-slow-site](bug-n28-verified-run-on-slow-site.md) | Fixed, with a stated limit |
 | N29 | [n29-leaves-restart-verified-run](bug-n29-leaves-restart-verified-run.md) | Fixed |
-| N30 | [known-n30-healthy-sites-suspended](bug-known-n30-healthy-sites-suspended.md) | Open: partly fixed; overloaded hosts and speed estimates remain |
+| N30 | [known-n30-healthy-sites-suspended](bug-known-n30-healthy-sites-suspended.md) | Open: partly fixed; overloaded hosts remain |
 | N31 | [known-n31-one-crash-rolls-back](bug-known-n31-one-crash-rolls-back.md) | Open: an irreproducible task cannot be replayed |
 | N32 | [catch-up-exceeds-memory-cap](bug-catch-up-exceeds-memory-cap.md) | Open: frames and small values are not spilled; the catch-up of a new copy is fixed |
 | N32 | [design-limits](design-limits.md) | No bug: a design limit |
@@ -207,9 +207,12 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | T3 | [browser-renderer-disconnects](bug-browser-renderer-disconnects.md) | Not reproduced; the probable cause is fixed |
 | T4 | [short-program-publishes-falsified-output](bug-short-program-publishes-falsified-output.md) | Fixed |
 | T5 | [quorum-lost-during-joins-and-leaves](bug-quorum-lost-during-joins-and-leaves.md) | Fixed |
+| Later | [alpha-band-read-as-terrain](bug-alpha-band-read-as-terrain.md) | Fixed |
 | Later | [bench-fault-stops-startup-check](bug-bench-fault-stops-startup-check.md) | Not reproduced; the probable cause is fixed |
 | Later | [brief-suspicion-ends-handover](bug-brief-suspicion-ends-handover.md) | Fixed |
+| Later | [cdo-cannot-open-ensemble-gauges](bug-cdo-cannot-open-ensemble-gauges.md) | Fixed |
 | Later | [cdo-skips-gauge-series](bug-cdo-skips-gauge-series.md) | Fixed |
+| Later | [checkpoint-repeats-disputed-audit](bug-checkpoint-repeats-disputed-audit.md) | Fixed |
 | Later | [clock-correction-ends-pause](bug-clock-correction-ends-pause.md) | Fixed |
 | Later | [closed-edge-with-nodata-border-drains](bug-closed-edge-with-nodata-border-drains.md) | Fixed |
 | Later | [cluster-up-names-no-cause](bug-cluster-up-names-no-cause.md) | Fixed |
@@ -222,23 +225,31 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [cout-state-reaches-later-tasks](bug-cout-state-reaches-later-tasks.md) | Fixed |
 | Later | [csv-numeric-timestamp-overrides-time-s](bug-csv-numeric-timestamp-overrides-time-s.md) | Fixed |
 | Later | [csv-shifted-column-read-as-rain](bug-csv-shifted-column-read-as-rain.md) | Fixed |
+| Later | [damaged-audit-blocks-program](bug-damaged-audit-blocks-program.md) | Fixed |
 | Later | [date-conversion-fails-program](bug-date-conversion-fails-program.md) | Fixed |
 | Later | [detach-fails-after-recovery](bug-detach-fails-after-recovery.md) | Fixed |
 | Later | [discarded-run-anchors-frame-on-freed-item](bug-discarded-run-anchors-frame-on-freed-item.md) | Fixed |
+| Later | [disjoint-recoveries-flood-the-network](bug-disjoint-recoveries-flood-the-network.md) | Fixed |
 | Later | [dispute-waits-for-absent-site](bug-dispute-waits-for-absent-site.md) | Fixed |
 | Later | [dry-member-shifts-state-histories](bug-dry-member-shifts-state-histories.md) | Fixed |
+| Later | [dry-side-channel-reverses-river](bug-dry-side-channel-reverses-river.md) | Fixed |
 | Later | [element-type-stops-compiling](bug-element-type-stops-compiling.md) | Open: no probe avoids the instantiation; four of six types are fixed |
 | Later | [explain-names-no-awaited-site](bug-explain-names-no-awaited-site.md) | Fixed |
 | Later | [failed-collect-withdraws-removed-forecast](bug-failed-collect-withdraws-removed-forecast.md) | Fixed |
+| Later | [fast-clock-reorders-history](bug-fast-clock-reorders-history.md) | Fixed |
 | Later | [first-desktop-fails-waiting-programs](bug-first-desktop-fails-waiting-programs.md) | Fixed, with a stated limit |
+| Later | [flat-tributary-opens-upstream-edge](bug-flat-tributary-opens-upstream-edge.md) | Fixed |
 | Later | [flood-silent-misreads](bug-flood-silent-misreads.md) | Fixed |
 | Later | [fractional-split-loses-rain](bug-fractional-split-loses-rain.md) | Fixed |
+| Later | [freed-names-leak](bug-freed-names-leak.md) | Open: not attempted; a wrong fix would hide saved items |
 | Later | [gauge-row-limit-ignores-members](bug-gauge-row-limit-ignores-members.md) | Fixed |
 | Later | [grib-bulletin-header-refused](bug-grib-bulletin-header-refused.md) | Fixed |
 | Later | [grib-mercator-date-line-refused](bug-grib-mercator-date-line-refused.md) | Fixed |
+| Later | [grid-gap-in-short-steps-accepted](bug-grid-gap-in-short-steps-accepted.md) | Fixed |
 | Later | [history-omits-readmit-by-day](bug-history-omits-readmit-by-day.md) | Fixed |
 | Later | [history-recorder-blames-healthy-site](bug-history-recorder-blames-healthy-site.md) | Fixed |
 | Later | [increasing-time-steps-refused](bug-increasing-time-steps-refused.md) | Fixed |
+| Later | [inflow-below-fork-closes-outlet](bug-inflow-below-fork-closes-outlet.md) | Open: the outlet is open now, but its share can be too small |
 | Later | [inflow-enters-ditch-in-valley](bug-inflow-enters-ditch-in-valley.md) | Fixed |
 | Later | [inflow-leaks-in-wide-or-winding-river](bug-inflow-leaks-in-wide-or-winding-river.md) | Fixed |
 | Later | [key-change-forgets-failed-detach](bug-key-change-forgets-failed-detach.md) | Fixed |
@@ -247,8 +258,11 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [large-pool-delays-program-end](bug-large-pool-delays-program-end.md) | Fixed |
 | Later | [large-result-fails-retried-task](bug-large-result-fails-retried-task.md) | Fixed |
 | Later | [large-shard-copy-delays-checkpoints](bug-large-shard-copy-delays-checkpoints.md) | Open: repairs go first on links of 16 Mbit/s or less |
+| Later | [late-site-hides-subtree](bug-late-site-hides-subtree.md) | Fixed |
+| Later | [late-verdict-refuses-recomputed-output](bug-late-verdict-refuses-recomputed-output.md) | Fixed |
 | Later | [lateral-inflow-closes-distributary](bug-lateral-inflow-closes-distributary.md) | Fixed |
 | Later | [lateral-inflow-closes-downstream-edge](bug-lateral-inflow-closes-downstream-edge.md) | Fixed |
+| Later | [leader-as-own-learner-aborts](bug-leader-as-own-learner-aborts.md) | Fixed |
 | Later | [leaked-memory-fails-later-task](bug-leaked-memory-fails-later-task.md) | Fixed |
 | Later | [leave-during-power-cut-blocks-programs](bug-leave-during-power-cut-blocks-programs.md) | Fixed |
 | Later | [leave-during-power-cut-loses-quorum](bug-leave-during-power-cut-loses-quorum.md) | Fixed |
@@ -256,15 +270,23 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [leave-to-one-site-stalls-longer](bug-leave-to-one-site-stalls-longer.md) | Open: speed |
 | Later | [leaver-flushes-departing-tiles](bug-leaver-flushes-departing-tiles.md) | Fixed |
 | Later | [leavers-give-up-on-overloaded-voters](bug-leavers-give-up-on-overloaded-voters.md) | Fixed |
+| Later | [level-river-loses-water](bug-level-river-loses-water.md) | Open: partly fixed; stricter rules refuse plain rivers |
+| Later | [local-system-forecast-unwritable](bug-local-system-forecast-unwritable.md) | Fixed |
 | Later | [long-audit-blocks-other-programs](bug-long-audit-blocks-other-programs.md) | Fixed |
 | Later | [long-name-fails-whole-detach](bug-long-name-fails-whole-detach.md) | Fixed |
 | Later | [loss-raster-in-mm-per-h-refused](bug-loss-raster-in-mm-per-h-refused.md) | Fixed |
 | Later | [loss-raster-unit-ignored](bug-loss-raster-unit-ignored.md) | Fixed |
+| Later | [lost-large-item-keeps-chunks](bug-lost-large-item-keeps-chunks.md) | Open: not attempted; a wrong fix would delete intact items |
 | Later | [mapped-arena-reset-exceeds-memory](bug-mapped-arena-reset-exceeds-memory.md) | Fixed |
 | Later | [misspelled-option-keeps-old-summary](bug-misspelled-option-keeps-old-summary.md) | Fixed |
+| Later | [mosaic-alpha-erases-valid-terrain](bug-mosaic-alpha-erases-valid-terrain.md) | Fixed |
 | Later | [moving-anchor-repeats-arguments](bug-moving-anchor-repeats-arguments.md) | Fixed |
 | Later | [ndfd-grib-refused](bug-ndfd-grib-refused.md) | Fixed |
 | Later | [new-site-captured-by-other-cluster](bug-new-site-captured-by-other-cluster.md) | Fixed |
+| Later | [obsolete-disputes-delay-audits](bug-obsolete-disputes-delay-audits.md) | Fixed |
+| Later | [offer-backoff-hides-slow-site](bug-offer-backoff-hides-slow-site.md) | Fixed |
+| Later | [offline-replica-blocks-rollback](bug-offline-replica-blocks-rollback.md) | Fixed |
+| Later | [omitted-input-never-archived](bug-omitted-input-never-archived.md) | Fixed |
 | Later | [optional-beside-array-not-zeroed](bug-optional-beside-array-not-zeroed.md) | Fixed |
 | Later | [optional-storage-not-zeroed](bug-optional-storage-not-zeroed.md) | Fixed, with a stated limit |
 | Later | [padding-pass-zeroes-field-bytes](bug-padding-pass-zeroes-field-bytes.md) | Fixed |
@@ -277,34 +299,49 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [private-item-newer-than-named-view](bug-private-item-newer-than-named-view.md) | Fixed |
 | Later | [prj-beside-tiff-ignored](bug-prj-beside-tiff-ignored.md) | Fixed |
 | Later | [program-list-has-no-pages](bug-program-list-has-no-pages.md) | Fixed |
+| Later | [put-across-recovery-is-lost](bug-put-across-recovery-is-lost.md) | Fixed |
+| Later | [put-across-stale-recovery-is-lost](bug-put-across-stale-recovery-is-lost.md) | Fixed |
 | Later | [raster-same-projection-refused](bug-raster-same-projection-refused.md) | Fixed |
 | Later | [readers-stall-named-writers](bug-readers-stall-named-writers.md) | Fixed |
 | Later | [recover-calls-stale-minority-current](bug-recover-calls-stale-minority-current.md) | Fixed |
 | Later | [recover-dates-stale-data-too-late](bug-recover-dates-stale-data-too-late.md) | Fixed |
+| Later | [recovery-loses-readable-item](bug-recovery-loses-readable-item.md) | Fixed, with a stated limit |
 | Later | [recovery-redates-events](bug-recovery-redates-events.md) | Fixed |
+| Later | [recovery-refused-during-repairs](bug-recovery-refused-during-repairs.md) | Fixed |
 | Later | [recovery-serves-refused-output](bug-recovery-serves-refused-output.md) | Fixed, with a stated limit |
+| Later | [refused-commit-blames-healthy-site](bug-refused-commit-blames-healthy-site.md) | Fixed |
 | Later | [rejoined-site-gets-third-copy-late](bug-rejoined-site-gets-third-copy-late.md) | Fixed |
+| Later | [relaxed-speed-limits](bug-relaxed-speed-limits.md) | Open: speed |
+| Later | [repeated-collect-json-omits-forecasts](bug-repeated-collect-json-omits-forecasts.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |
+| Later | [repeated-collect-withdraws-only-copy](bug-repeated-collect-withdraws-only-copy.md) | Fixed |
 | Later | [replayed-state-changes-volume](bug-replayed-state-changes-volume.md) | Fixed |
 | Later | [required-audits-queue-on-one-site](bug-required-audits-queue-on-one-site.md) | Fixed |
 | Later | [restore-error-withdraws-all-forecasts](bug-restore-error-withdraws-all-forecasts.md) | Fixed |
+| Later | [returned-third-site-fails-program](bug-returned-third-site-fails-program.md) | Fixed |
 | Later | [reused-call-id-exits-site](bug-reused-call-id-exits-site.md) | Fixed |
 | Later | [river-runs-backwards](bug-river-runs-backwards.md) | Fixed |
+| Later | [rollback-keeps-empty-site-filter](bug-rollback-keeps-empty-site-filter.md) | Fixed |
 | Later | [running-total-decrease-refused](bug-running-total-decrease-refused.md) | Fixed |
 | Later | [running-total-noise-read-as-rain](bug-running-total-noise-read-as-rain.md) | Fixed |
+| Later | [saga-z-factor-ignored](bug-saga-z-factor-ignored.md) | Fixed |
 | Later | [schedule-misreads-local-time](bug-schedule-misreads-local-time.md) | Fixed |
 | Later | [second-run-blocks-required-run](bug-second-run-blocks-required-run.md) | Fixed |
+| Later | [short-side-channel-drains-river](bug-short-side-channel-drains-river.md) | Open: fixed unless the channel is very short and level |
 | Later | [sigterm-to-both-processes-pauses-site](bug-sigterm-to-both-processes-pauses-site.md) | Fixed |
 | Later | [silent-first-address-hides-host](bug-silent-first-address-hides-host.md) | Fixed |
 | Later | [site-clock-hides-failed-programs](bug-site-clock-hides-failed-programs.md) | Fixed |
 | Later | [slow-desktop-clock-rewrites-crash-as-leave](bug-slow-desktop-clock-rewrites-crash-as-leave.md) | Fixed |
-| Later | [split-forecast-unaligned-time](bug-split-forecast-unaligned-time.md) | Open: its fix lost water, and was undone |
+| Later | [split-changes-infiltrated-rain](bug-split-changes-infiltrated-rain.md) | Fixed |
+| Later | [split-forecast-unaligned-time](bug-split-forecast-unaligned-time.md) | Open: fixed except in unstable flow |
 | Later | [stage-edge-omits-receded-coast](bug-stage-edge-omits-receded-coast.md) | Fixed |
 | Later | [stage-edge-skips-bay](bug-stage-edge-skips-bay.md) | Fixed |
 | Later | [stage-peak-between-rounds-is-cut](bug-stage-peak-between-rounds-is-cut.md) | Fixed |
 | Later | [stale-manifest-discards-checkpoint](bug-stale-manifest-discards-checkpoint.md) | Fixed |
 | Later | [stale-read-causes-false-race](bug-stale-read-causes-false-race.md) | Fixed |
+| Later | [stale-recovery-drops-program-inputs](bug-stale-recovery-drops-program-inputs.md) | Fixed, with a stated limit |
 | Later | [stalled-site-regains-anchors](bug-stalled-site-regains-anchors.md) | Fixed |
+| Later | [state-version-byte-crashes-tool](bug-state-version-byte-crashes-tool.md) | Fixed |
 | Later | [static-heap-reused-under-library](bug-static-heap-reused-under-library.md) | Fixed |
 | Later | [static-local-mapping-leaks](bug-static-local-mapping-leaks.md) | Fixed |
 | Later | [submission-acknowledged-without-input-copy](bug-submission-acknowledged-without-input-copy.md) | Fixed |
@@ -313,7 +350,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [suspended-task-blocks-named-item](bug-suspended-task-blocks-named-item.md) | Fixed |
 | Later | [task-writes-reserved-name](bug-task-writes-reserved-name.md) | Fixed |
 | Later | [thread-exit-hangs-worker](bug-thread-exit-hangs-worker.md) | Fixed |
-| Later | [tributary-inflow-opens-upstream-edge](bug-tributary-inflow-opens-upstream-edge.md) | Open: no fix has been tried yet |
+| Later | [tributary-inflow-opens-upstream-edge](bug-tributary-inflow-opens-upstream-edge.md) | Fixed |
 | Later | [truncated-text-file-accepted](bug-truncated-text-file-accepted.md) | Open: the remaining cases are those of N15 |
 | Later | [unbounded-round-counts-abort-sites](bug-unbounded-round-counts-abort-sites.md) | Fixed |
 | Later | [verified-finish-range-ignores-second-half](bug-verified-finish-range-ignores-second-half.md) | Fixed, with a stated limit |
@@ -321,11 +358,16 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [verified-forecasts-share-one-half](bug-verified-forecasts-share-one-half.md) | Fixed, with a stated limit |
 | Later | [verified-program-loses-first-run](bug-verified-program-loses-first-run.md) | Fixed |
 | Later | [volume-error-published](bug-volume-error-published.md) | Fixed |
+| Later | [voter-removal-loses-quorum](bug-voter-removal-loses-quorum.md) | Fixed, with a stated limit |
+| Later | [vrt-declared-depths-read-as-elevations](bug-vrt-declared-depths-read-as-elevations.md) | Fixed |
 | Later | [wait-rejected-in-rolling-restart](bug-wait-rejected-in-rolling-restart.md) | Fixed |
 | Later | [waiting-forecasts-use-half-the-pool](bug-waiting-forecasts-use-half-the-pool.md) | Fixed |
 | Later | [waiting-program-gets-no-third-copy](bug-waiting-program-gets-no-third-copy.md) | Fixed |
 | Later | [waiting-program-has-two-copies](bug-waiting-program-has-two-copies.md) | Fixed |
 | Later | [wcout-and-iword-outlive-call](bug-wcout-and-iword-outlive-call.md) | Fixed |
 | Later | [writers-livelock-on-read-pins](bug-writers-livelock-on-read-pins.md) | Fixed |
-| Later | [wrong-site-fails-program](bug-wrong-site-fails-program.md) | Open: no fix has been tried yet |
+| Later | [wrong-index-blocks-program](bug-wrong-index-blocks-program.md) | Fixed |
+| Later | [wrong-index-fails-program](bug-wrong-index-fails-program.md) | Fixed |
+| Later | [wrong-site-fails-program](bug-wrong-site-fails-program.md) | Open: a durable program that has written cannot restart; the rest is fixed |
 | Later | [wrong-value-fails-verified-program](bug-wrong-value-fails-verified-program.md) | Fixed |
+| Later | [xyz-columns-read-by-position](bug-xyz-columns-read-by-position.md) | Fixed |

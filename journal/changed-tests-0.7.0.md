@@ -70,6 +70,7 @@ A second reviewer read all changes of tests in 03b4256..1ae6d2f, the narrower ch
 
 `test_position_of_inflows_does_not_overrule_a_weak_slope` would pass if every river were refused, and `DurableRestartSeeds` demands no restart; other tests cover both.
 `Drain.AStencilContinuesWhileBothReplicasOfLargeShardsLeave` failed at 8ae92b1, with a leave ratio of 1.29 against 1.25. It is unchanged, and passes after later fixes. The cause was not traced.
+The expected failure `test_collect_writes_a_forecast_whose_attempt_item_is_lost` passed once, presumably since no such item was lost. It now repeats its setup until one is; that is unreviewed.
 
 ## Tests that had not been seen to fail
 

@@ -23,7 +23,15 @@ def test_collect_refuses_a_forecast_whose_successor_failed_on_another_machine(cl
 
 @mark_known_bug("collect-refuses-surviving-forecast")
 def test_collect_writes_a_forecast_whose_attempt_item_is_lost(start_cluster, tmp_path):
-    _, forecasts = collect_after_recovery(start_cluster, tmp_path)
+    # The placement of shards is random, and the lost ones may hold no attempt item.
+    for index in range(4):
+        (tmp_path / str(index)).mkdir()
+        cluster, forecasts = collect_after_recovery(start_cluster, tmp_path / str(index))
+        names = [f"flood/attempt/{report['name']}" for _, report in forecasts]
+        if any("was lost" in cluster.run_neap("get", name, expected_exit_code=None).stderr for name in names):
+            break
+    else:
+        raise AssertionError("no recovery lost an attempt item")
     verify_promise(all("error" not in report for _, report in forecasts), "collect refused a surviving forecast")
 
 
