@@ -258,6 +258,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [large-pool-delays-program-end](bug-large-pool-delays-program-end.md) | Fixed |
 | Later | [large-result-fails-retried-task](bug-large-result-fails-retried-task.md) | Fixed |
 | Later | [large-shard-copy-delays-checkpoints](bug-large-shard-copy-delays-checkpoints.md) | Open: repairs go first on links of 16 Mbit/s or less |
+| Later | [late-dispute-refuses-output](bug-late-dispute-refuses-output.md) | Open: not attempted |
 | Later | [late-site-hides-subtree](bug-late-site-hides-subtree.md) | Fixed |
 | Later | [late-verdict-refuses-recomputed-output](bug-late-verdict-refuses-recomputed-output.md) | Fixed |
 | Later | [lateral-inflow-closes-distributary](bug-lateral-inflow-closes-distributary.md) | Fixed |
@@ -299,6 +300,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [private-item-newer-than-named-view](bug-private-item-newer-than-named-view.md) | Fixed |
 | Later | [prj-beside-tiff-ignored](bug-prj-beside-tiff-ignored.md) | Fixed |
 | Later | [program-list-has-no-pages](bug-program-list-has-no-pages.md) | Fixed |
+| Later | [programs-missing-after-two-double-faults](bug-programs-missing-after-two-double-faults.md) | Open: seen once; not attempted |
 | Later | [put-across-recovery-is-lost](bug-put-across-recovery-is-lost.md) | Fixed |
 | Later | [put-across-stale-recovery-is-lost](bug-put-across-stale-recovery-is-lost.md) | Fixed |
 | Later | [raster-same-projection-refused](bug-raster-same-projection-refused.md) | Fixed |
@@ -312,6 +314,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [refused-commit-blames-healthy-site](bug-refused-commit-blames-healthy-site.md) | Fixed |
 | Later | [rejoined-site-gets-third-copy-late](bug-rejoined-site-gets-third-copy-late.md) | Fixed |
 | Later | [relaxed-speed-limits](bug-relaxed-speed-limits.md) | Open: speed |
+| Later | [relocated-program-not-found](bug-relocated-program-not-found.md) | Open: not traced; one attempt failed |
 | Later | [repeated-collect-json-omits-forecasts](bug-repeated-collect-json-omits-forecasts.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |
 | Later | [repeated-collect-withdraws-only-copy](bug-repeated-collect-withdraws-only-copy.md) | Fixed |
