@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Neap VERSION 0.7.0 LANGUAGES C CXX)
+project(Neap VERSION 0.8.0 LANGUAGES C CXX)
 
 # add_subdirectory and FetchContent provide only the SDK.
 if(NOT PROJECT_IS_TOP_LEVEL)

@@ -43,7 +43,7 @@ def check_rollback_to_checkpoint(cluster, checkpointed):
     assert any(f"checkpoint of {checkpointed['checkpoint_task_count']} tasks" in line for line in restarts)
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
 @pytest.mark.parametrize("stop_method", HOSTS)
 def test_items_results_and_unfinished_programs_survive_an_upgrade(released_cluster, version, stop_method):
     cluster = released_cluster

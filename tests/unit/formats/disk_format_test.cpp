@@ -12,7 +12,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 6;
+constexpr uint32_t kReleasedVersion = 7;
 
 TypeSamples build_record_samples() {
   TypeSamples types = build_shard_record_samples();

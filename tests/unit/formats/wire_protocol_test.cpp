@@ -22,7 +22,7 @@
 namespace neap::formats {
 namespace {
 
-constexpr uint32_t kReleasedVersion = 6;
+constexpr uint32_t kReleasedVersion = 7;
 
 void add_framing_samples(Samples& samples) {
   add_enumerators<Port>(samples);
