@@ -2,13 +2,13 @@
 
 #include "base/overloaded.h"
 #include "membership/working_sites.h"
+#include "parameters/repetition.h"
 
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxAuditCount = 256;
 /// A verdict against an attempt ends it, but a quarantine needs this many.
 constexpr ptrdiff_t kMaxVerdictCountPerAttempt = 3;
 constexpr size_t kMaxRetainedBytes = size_t{256} << 20U;
@@ -104,7 +104,7 @@ void Auditor::add_audit(SiteId sender, AuditRequest request) {
   const auto position =
       std::ranges::find_if(audits_, [&](const Audit& audit) { return has_precedence(request, audit.request); });
   audits_.insert(position, {sender, std::move(request), now + timeout, had_idle_worker});
-  if (audits_.size() > kMaxAuditCount) {
+  if (audits_.size() > parameters::max_queued_audit_count) {
     audits_.pop_back();
   }
   advance_audits();
@@ -139,7 +139,7 @@ void Auditor::handle_verdict(const AttemptId& attempt, catalog::AuditFinding fin
     // Without a third site, further disputes could blame no site, and would only hold up other programs' audits.
     const size_t verdict_count = finding == catalog::AuditFinding::kUndecided ? kMaxVerdictCountPerAttempt : 1;
     discarded_attempts_.insert(discarded_attempts_.end(), verdict_count, attempt);
-    while (discarded_attempts_.size() > kMaxAuditCount) {
+    while (discarded_attempts_.size() > parameters::max_queued_audit_count) {
       discarded_attempts_.pop_front();
     }
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "parameters/repetition.h"
+
 namespace neap {
 namespace {
 
@@ -9,7 +11,6 @@ using namespace std::chrono_literals;
 
 /// Repetitions take about one part in this many of a busy site's time, at most.
 constexpr int kDelayFactor = 10;
-constexpr Duration kMaxDelay = 1s;
 constexpr Duration kMinTimeout = 10s;
 constexpr int kMaxSlowdown = 20;
 constexpr Duration kMinOverdueTime = 1s;
@@ -106,7 +107,8 @@ void RepeatingExecutor::begin_run(Repetition repetition) {
     delay = kDelayFactor * Duration(run.repetition.task.run_time_ns) / std::max(get_worker_count(), 1U);
   }
   if (run.repetition.is_awaited()) {
-    const Duration capacity_timeout = std::max(last_result_time_ + kMaxDelay - loop_.get_time(), kOverduePollInterval);
+    const Duration capacity_timeout =
+        std::max(last_result_time_ + parameters::max_audit_delay - loop_.get_time(), kOverduePollInterval);
     run.capacity_timer.start(capacity_timeout, [this, &run] {
       run.ignores_capacity = true;
       submit_if_ready(run);
@@ -118,7 +120,7 @@ void RepeatingExecutor::begin_run(Repetition repetition) {
   if (!run.repetition.perturbation && Duration(run.repetition.task.run_time_ns) > 2 * kProgramPollInterval) {
     poll_program(run);
   }
-  run.run_timer.start(std::min(delay, kMaxDelay), [this, &run] {
+  run.run_timer.start(std::min(delay, parameters::max_audit_delay), [this, &run] {
     run.is_due = true;
     start_timeout_timer(run);
     submit_if_ready(run);
@@ -175,7 +177,7 @@ void RepeatingExecutor::poll_preemption(Run& run) {
     run.preemption_time.reset();
   } else if (!run.preemption_time) {
     const Duration age = run.is_submitted && is_long(run.repetition.task) ? now - run.start_time : Duration();
-    run.preemption_time = now + std::min(age / kPreemptionDelayDivisor, kMaxDelay);
+    run.preemption_time = now + std::min(age / kPreemptionDelayDivisor, parameters::max_audit_delay);
   }
   if (!run.preemption_time || now + kPreemptionPollInterval <= *run.preemption_time) {
     run.capacity_timer.start(kPreemptionPollInterval, [this, &run] { poll_preemption(run); });

@@ -4,13 +4,10 @@
 
 #include "checkpoint/intervals.h"
 #include "membership/program_homes.h"
+#include "parameters/checkpoints.h"
 
 namespace neap::checkpoint {
 namespace {
-
-constexpr size_t kMaxUploadCount = 32;
-/// So many bytes fill the link. Further objects would only delay the first ones.
-constexpr uint64_t kMaxUploadBytes = uint64_t{32} << 20U;
 
 size_t count_active_sites(const View& view) {
   return std::ranges::count(std::views::values(view.sites), SiteState::kActive, &SiteInfo::state);
@@ -71,7 +68,8 @@ FileHandover::Progress FileHandover::advance_copies(const std::map<Uid, ProgramF
   for (const DueObject& object : list_due_objects(programs)) {
     ++progress.object_count;
     progress.required_count += object.is_required ? 1 : 0;
-    if (!object.is_deferred && selected_objects.size() < kMaxUploadCount && selected_bytes < kMaxUploadBytes) {
+    if (!object.is_deferred && selected_objects.size() < parameters::max_handover_upload_count &&
+        selected_bytes < parameters::max_handover_upload_bytes) {
       selected_objects.insert(object.key);
       selected_bytes += object.info.byte_count;
       start_copy(object);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "platform/site_limits.h"
+#include "parameters/site_limits.h"
 
 namespace neap {
 

@@ -1,12 +1,12 @@
 #include "checkpoint/object_download.h"
 
+#include "parameters/checkpoints.h"
+
 namespace neap::checkpoint {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Covers a round trip and an fsync at the rate of an office link.
-constexpr uint64_t kWindowBytes = uint64_t{4} << 20U;
 constexpr Duration kMinTimeout = 2s;
 constexpr Duration kMaxTimeout = 32s;
 
@@ -19,7 +19,7 @@ ObjectDownload::ObjectDownload(SiteContext& context, const Uid& program, StoredO
 }
 
 void ObjectDownload::fill_window() {
-  while (!has_ended_ && !waiting_blocks_.empty() && window_bytes_ < kWindowBytes) {
+  while (!has_ended_ && !waiting_blocks_.empty() && window_bytes_ < parameters::checkpoint_download_window_bytes) {
     const BlockId block = waiting_blocks_.front();
     waiting_blocks_.pop_front();
     window_bytes_ += block.byte_count;

@@ -1,6 +1,7 @@
 #include "checkpoint/object_upload.h"
 
 #include "checkpoint/intervals.h"
+#include "parameters/checkpoints.h"
 #include "replication/shard_health.h"
 
 namespace neap::checkpoint {
@@ -8,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPollInterval = 500ms;
 constexpr Duration kStallTimeout = 10s;
 /// In a drain, a block may wait behind the catch-ups of hundreds of shards, and would on the link of any other holder.
 constexpr Duration kLinkStallTimeout = 60s;
@@ -92,7 +92,7 @@ bool ObjectUpload::serve_block(SiteId requester, const BlockId& block) {
 }
 
 void ObjectUpload::poll_holders() {
-  timer_.start(kPollInterval, [this] { poll_holders(); });
+  timer_.start(parameters::checkpoint_upload_poll_interval, [this] { poll_holders(); });
   for (const auto& [site, progress] : std::map(unfinished_holders_)) {
     if (get_view().is_site_live(site) && !is_stalled(progress)) {
       send_payload(site, request_);
@@ -102,7 +102,7 @@ void ObjectUpload::poll_holders() {
   }
   // One slow disk or link must not delay the checkpoint. If a substitute is slow too, the cause is here.
   if (unfinished_holders_.size() == 1 && holders_.size() == copy_count_ && !request_.is_handover &&
-      get_platform().loop.get_time() > deferral_time_ + 2 * kPollInterval &&
+      get_platform().loop.get_time() > deferral_time_ + 2 * parameters::checkpoint_upload_poll_interval &&
       get_platform().loop.get_time() >= substitution_time_) {
     substitution_time_ = TimePoint::max();
     std::vector<SiteId> finished_holders = holders_;

@@ -17,6 +17,7 @@
 #include "cli/submission_options.h"
 #include "daemon/daemon.h"
 #include "daemon/memory_size.h"
+#include "parameters/table.h"
 #include "platform/real/tcp_socket.h"
 #include "supervisor/local_time_zone.h"
 #include "supervisor/schedule.h"
@@ -53,6 +54,14 @@ CLI::Validator make_range_validator(double min, double max) {
     return value >= min && value <= max ? "" : fmt::format("expected a number from {} to {}, got '{}'", min, max, text);
   };
   return {check_value, ""};
+}
+
+void set_parameter(const std::string& assignment) {
+  try {
+    parameters::set_parameter(assignment);
+  } catch (const std::invalid_argument& error) {
+    throw CLI::ValidationError(error.what());
+  }
 }
 
 void add_timeout_option(CLI::App& command, std::chrono::milliseconds& timeout, const std::string& description) {
@@ -154,6 +163,11 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
       command.add_flag("--no-speculation", site.trade_offs.withholds_unsaved_tokens,
                        "Send a token only once it is saved"),
       command.add_flag("--compress", site.trade_offs.compresses_bodies, "Compress the item bodies that the site sends"),
+      command.add_option("--set", "Set tuning parameters for an experiment; see `neap parameters`")
+          ->type_name("NAME=VALUE")
+          ->delimiter(',')
+          ->take_all()
+          ->each(set_parameter),
       command.add_option("--log-level", site.log_level, "Least severity to log")
           ->capture_default_str()
           ->check(CLI::IsMember({"trace", "debug", "info", "warn", "error", "off"})),
@@ -246,6 +260,9 @@ void add_site_commands(CLI::App& app, Invocation& invocation) {
   };
   add_control_command("pause", "Give this machine back now: its site leaves until its next scheduled period");
   add_control_command("resume", "Undo `neap pause`");
+  app.add_subcommand("parameters", "List the tuning parameters that `neap site --set` takes")->callback([] {
+    fmt::print("{}", parameters::format_table());
+  });
 }
 
 void add_cluster_commands(CLI::App& app, Invocation& invocation) {

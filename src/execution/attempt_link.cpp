@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "membership/program_homes.h"
+#include "parameters/execution.h"
 
 namespace neap {
 namespace {
@@ -9,15 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr char kCountsKeyByte = 'c';
-/// The delay of a passive report adds to the program's run time, so it is a small fraction of the time so far.
-constexpr int kPassiveDelayDivisor = 64;
 constexpr Duration kMinPassiveDelay = 200us;
-constexpr Duration kMaxPassiveDelay = 100ms;
 constexpr Duration kFinalReportDelay = 1ms;
-constexpr Duration kMinProgressInterval = 250ms;
-constexpr Duration kProgressIntervalPerSite = 10ms;
-/// A report costs about ten messages and four fsyncs, so the interval grows with the attempt's age, up to this.
-constexpr Duration kSteadyProgressInterval = 3s;
 constexpr int kProgressAgeDivisor = 8;
 
 }  // namespace
@@ -190,11 +184,12 @@ void AttemptLink::schedule_progress_report() {
   if (!progress_timer_.is_pending()) {
     // A new shard reports sooner, unless the attempt is known to have many others.
     const Duration early_interval =
-        std::max(get_age(), 2 * kProgressIntervalPerSite * static_cast<int64_t>(state_.info.core_share));
+        std::max(get_age(), 2 * parameters::progress_interval_per_site * static_cast<int64_t>(state_.info.core_share));
     const Duration interval =
-        std::min(kProgressIntervalPerSite * std::ssize(membership_.get_view().sites), early_interval);
+        std::min(parameters::progress_interval_per_site * std::ssize(membership_.get_view().sites), early_interval);
     progress_timer_.start(
-        std::max(interval, std::clamp(get_age() / kProgressAgeDivisor, kMinProgressInterval, kSteadyProgressInterval)),
+        std::max(interval, std::clamp(get_age() / kProgressAgeDivisor, parameters::min_progress_interval,
+                                      parameters::steady_progress_interval)),
         [this] { send_report(0); });
   }
 }
@@ -213,8 +208,9 @@ void AttemptLink::schedule_report(bool is_passive, size_t frame_count) {
     final_run_time_ = 4 * run_time;  // So the number of such reports is logarithmic.
     passive_timer_.start(kFinalReportDelay, [this] { report_if_empty(); });
   } else if (!passive_timer_.is_pending()) {
-    const Duration delay = (loop_.get_time() - start_time_) / kPassiveDelayDivisor;
-    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, kMaxPassiveDelay), [this] { report_if_empty(); });
+    const Duration delay = (loop_.get_time() - start_time_) / parameters::passive_delay_divisor;
+    passive_timer_.start(std::clamp(delay, kMinPassiveDelay, parameters::max_passive_delay),
+                         [this] { report_if_empty(); });
   }
 }
 
@@ -237,7 +233,7 @@ void AttemptLink::send_report(uint64_t probe_id) {
   report.core_share = state_.info.core_share;
   const TimePoint now = loop_.get_time();
   const uint64_t run_time_ns = counts_.totals.run_time_ns;
-  if (now - share_sample_time_ >= kMinProgressInterval / 2) {
+  if (now - share_sample_time_ >= parameters::min_progress_interval / 2) {
     local_core_share_ = static_cast<float>(run_time_ns - std::exchange(share_sample_ns_, run_time_ns)) /
                         static_cast<float>((now - std::exchange(share_sample_time_, now)).count());
   }

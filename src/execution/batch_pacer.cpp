@@ -1,20 +1,11 @@
 #include "execution/batch_pacer.h"
 
+#include "parameters/batches.h"
+
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// 10 MB/s, which costs about 1% of a core at each end.
-constexpr Duration kIntervalPerByte = 100ns;
-constexpr Duration kMaxInterval = 10s;
-/// A crash repeats at most this fraction of the attempt's time in the shard.
-constexpr int kAgeDivisor = 4;
-
-/// Four times what the primary and the backup spend together.
-constexpr Duration kDelayPerMutation = 8us;
-constexpr Duration kDelayPerByte = 12ns;
-constexpr Duration kMaxDelay = 20ms;
 
 int64_t count_bytes(std::span<const Mutation> mutations) {
   int64_t byte_count = 0;
@@ -27,7 +18,9 @@ int64_t count_bytes(std::span<const Mutation> mutations) {
 }  // namespace
 
 Duration compute_batch_delay(std::span<const Mutation> mutations) {
-  return std::min(kDelayPerMutation * std::ssize(mutations) + kDelayPerByte * count_bytes(mutations), kMaxDelay);
+  return std::min(parameters::batch_delay_per_mutation * std::ssize(mutations) +
+                      parameters::batch_delay_per_byte * count_bytes(mutations),
+                  parameters::max_batch_delay);
 }
 
 bool BatchPacer::defer_batch() {
@@ -40,8 +33,8 @@ bool BatchPacer::defer_batch() {
 
 void BatchPacer::record_batch(std::span<const Mutation> mutations) {
   const TimePoint now = loop_.get_time();
-  due_time_ =
-      now + std::min({kIntervalPerByte * count_bytes(mutations), (now - start_time_) / kAgeDivisor, kMaxInterval});
+  due_time_ = now + std::min({parameters::batch_interval_per_byte * count_bytes(mutations),
+                              (now - start_time_) / parameters::batch_age_divisor, parameters::max_batch_interval});
   timer_.cancel();
 }
 

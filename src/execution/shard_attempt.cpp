@@ -1,13 +1,12 @@
 #include "execution/shard_attempt.h"
 
 #include "execution/task_dispatcher.h"
+#include "parameters/batches.h"
 
 namespace neap {
 namespace {
 
 constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
-/// Other sites wait for the grants and releases of a shard that accumulates (journal/hot-item-rounds.md).
-constexpr Duration kMaxAccumulationDelay = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -180,7 +179,7 @@ Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
     return {};
   }
   const bool is_accumulating = runner.get_sharing_cost(link_.get_platform().loop.get_time()) > Duration();
-  return std::min(compute_batch_delay(batch), is_accumulating ? kMaxAccumulationDelay : Duration::max());
+  return std::min(compute_batch_delay(batch), is_accumulating ? parameters::max_accumulation_delay : Duration::max());
 }
 
 bool ShardAttempt::has_urgent_tokens(Duration save_time) const {

@@ -4,13 +4,12 @@
 #include "base/overloaded.h"
 #include "membership/program_homes.h"
 #include "memory/record_key.h"
+#include "parameters/batches.h"
+#include "parameters/execution.h"
 
 namespace neap {
 namespace {
 
-/// The longest time for which a move waits for other shards to acknowledge large messages.
-constexpr Duration kMaxMoveDelay = std::chrono::seconds(3);
-constexpr Duration kDilatedBatchInterval = std::chrono::milliseconds(40);
 constexpr size_t kMinDilatedBacklogCount = 3;  ///< For each worker.
 
 }  // namespace
@@ -100,7 +99,7 @@ bool WorkShard::should_await_receipts() {
     is_move_pending_ = false;
     move_timer_.cancel();
   } else if (!std::exchange(is_move_pending_, true)) {
-    move_timer_.start(kMaxMoveDelay, [this] { shard_.mark_changed(); });
+    move_timer_.start(parameters::max_shard_move_delay, [this] { shard_.mark_changed(); });
   }
   if (sent_bytes < services_.platform.limits->min_staged_packet_bytes) {
     move_timer_.cancel();
@@ -162,7 +161,8 @@ Duration WorkShard::compute_dilation_delay() const {
   for (const auto& [id, attempt] : attempts_) {
     backlog_count += attempt.get_coupled_backlog_count();
   }
-  const Duration interval = platform.dilate_time(kDilatedBatchInterval) - kDilatedBatchInterval;
+  const Duration interval =
+      platform.dilate_time(parameters::dilated_batch_interval) - parameters::dilated_batch_interval;
   // The backlog is counted again after a part of the interval.
   return backlog_count >= kMinDilatedBacklogCount * dispatcher_.get_worker_count()
              ? std::clamp(last_batch_time_ + interval - platform.loop.get_time(), Duration(), interval / 3)

@@ -4,14 +4,12 @@
 #include <algorithm>
 
 #include "membership/working_sites.h"
+#include "parameters/membership.h"
 
 namespace neap {
 
 /// Returns whether the pool has too many sites for each to be connected to most others.
-inline bool is_large_pool(const View& view) {
-  constexpr size_t kMaxSmallPoolSiteCount = 64;
-  return view.sites.size() > kMaxSmallPoolSiteCount;
-}
+inline bool is_large_pool(const View& view) { return view.sites.size() > parameters::max_small_pool_site_count; }
 
 /// Returns Platform::time_dilation for a site whose tasks take `preemption_ratio` times their CPU time. It is 1 up to a
 /// ratio of 2, and in a small pool, where a starved site should rather give its work away at once.

@@ -1,1 +1,1 @@
-neap_add_layer(placement USES neap_base)
+neap_add_layer(placement USES neap_base neap_parameters)

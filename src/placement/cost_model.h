@@ -16,7 +16,7 @@
 
 #include <span>
 
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 #include "placement/snapshot.h"
 
 namespace neap::placement {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 #include "placement/snapshot.h"
 
 namespace neap::placement {
@@ -32,6 +32,8 @@ class BandwidthEstimator {
   explicit BandwidthEstimator(const Parameters& parameters) { samples_.fill(parameters.default_bytes_per_s); }
 
   double get_bytes_per_s() const { return std::ranges::max(samples_); }
+  /// Returns whether the rate no longer depends on Parameters::default_bytes_per_s.
+  bool is_measured() const { return sample_count_ >= samples_.size(); }
   void add_transfers(double byte_count, double time_s);
 
  private:

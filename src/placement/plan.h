@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 #include "placement/snapshot.h"
 
 namespace neap::placement {

@@ -5,9 +5,10 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/duration.h"
+
 namespace neap {
 
-using Duration = std::chrono::nanoseconds;
 /// Monotonic time. Only differences on one site have a meaning.
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Callback = absl::AnyInvocable<void()>;

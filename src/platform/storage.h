@@ -12,7 +12,7 @@
 
 namespace neap {
 
-inline constexpr uint32_t kDiskFormatVersion = 7;
+inline constexpr uint32_t kDiskFormatVersion = 8;
 inline constexpr size_t kMaxKeyBytes = 400;
 inline constexpr size_t kMaxValueBytes = size_t{192} << 20;
 

@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
+#include "parameters/batches.h"
+
 namespace neap::replication {
-namespace {
-
-constexpr size_t kMaxBatchesInFlight = 4;
-/// Bounds the work that a crash repeats.
-constexpr Duration kMaxAgeLimit = std::chrono::seconds(2);
-
-}  // namespace
 
 void BatchScheduler::request_lazy_cut() {
   if (demand_ == Demand::kNone) {
@@ -34,11 +29,11 @@ void BatchScheduler::update_pipeline(size_t in_flight_count, bool can_accept_bat
 
 void BatchScheduler::record_save_duration(Duration duration) {
   // Batches on which nothing waits then occupy the link for about half of the time.
-  age_limit_ = std::clamp(2 * duration, kBatchAgeLimit, kMaxAgeLimit);
+  age_limit_ = std::clamp(2 * duration, kBatchAgeLimit, parameters::max_batch_age);
 }
 
 bool BatchScheduler::is_cut_due() const {
-  return can_accept_batch_ && ((demand_ == Demand::kAwaited && in_flight_count_ < kMaxBatchesInFlight) ||
+  return can_accept_batch_ && ((demand_ == Demand::kAwaited && in_flight_count_ < parameters::max_batches_in_flight) ||
                                (demand_ == Demand::kAged && in_flight_count_ == 0));
 }
 

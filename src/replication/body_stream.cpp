@@ -3,17 +3,9 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "parameters/replication.h"
 
 namespace neap::replication {
-namespace {
-
-/// Bounds the queue that bodies can build in a switch. It fills 1 Gbit/s up to a round trip of 6 ms.
-constexpr size_t kBodyWindowBytes = size_t{1} << 20;
-
-/// A steady flow of urgent bodies must not starve a catch-up.
-constexpr size_t kMaxOvertakingBytes = size_t{16} << 20;
-
-}  // namespace
 
 BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounters::*sent_bytes_counter,
                                 BodyPriority priority) {
@@ -26,7 +18,7 @@ BodyHandle BodySender::add_body(const Buffer& buffer, uint64_t ReplicationCounte
 BodyHandle BodySender::take_unsent_body() {
   while (!urgent_bodies_.empty() || !ordinary_bodies_.empty()) {
     const bool is_overtaking =
-        !urgent_bodies_.empty() && !ordinary_bodies_.empty() && overtaking_bytes_ < kMaxOvertakingBytes;
+        !urgent_bodies_.empty() && !ordinary_bodies_.empty() && overtaking_bytes_ < parameters::max_overtaking_bytes;
     auto& queue = is_overtaking || ordinary_bodies_.empty() ? urgent_bodies_ : ordinary_bodies_;
     BodyHandle body = queue.front().lock();
     queue.pop_front();
@@ -62,7 +54,7 @@ bool BodySender::are_bodies_held(std::span<const BodyHandle> bodies) {
 
 void BodySender::send_bodies() {
   // A second entry keeps the link busy while the receipt for a body larger than the window returns.
-  while (window_.get_queued_bytes() < kBodyWindowBytes || sent_bodies_.size() < 2) {
+  while (window_.get_queued_bytes() < parameters::body_window_bytes || sent_bodies_.size() < 2) {
     BodyEntry entry{.released_ids = std::exchange(released_ids_, {})};
     std::vector<std::weak_ptr<Body>> bodies;
     for (size_t entry_bytes = 0; entry_bytes < kEntryBytes / 2;) {

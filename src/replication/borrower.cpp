@@ -3,18 +3,13 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "parameters/replication.h"
 
 namespace neap::replication {
 namespace {
 
-/// Bounds the view's size, and the sites that must not crash together with the primary.
-constexpr size_t kMaxLenderCount = 24;
-/// A site is listed once it has sent this many times SiteLimits::min_lineage_bytes, so that one message causes no view.
-constexpr uint64_t kMinLenderBodyCount = 16;
 /// A sender is idle after this fraction of SiteLimits::min_loan_time without a large body.
 constexpr int kIdleTimeDivisor = 2;
-/// Values are replicated in steps of this size, so that little is sent for records that are erased meanwhile.
-constexpr size_t kStagingBytes = size_t{8} << 20U;
 
 /// Returns the body of a value that is an encoded Buffer, or null.
 const Buffer* find_sole_body(const Message& value) {
@@ -192,8 +187,8 @@ void Borrower::propose_lenders() {
   std::erase_if(lenders.processes,
                 [this](const ProcessId& lender) { return senders_.at(lender).status == Status::kRetired; });
   for (const auto& [process, sender] : senders_) {
-    if (sender.status == Status::kOpen && lenders.processes.size() < kMaxLenderCount &&
-        sender.received_bytes >= kMinLenderBodyCount * platform_.limits->min_lineage_bytes *
+    if (sender.status == Status::kOpen && lenders.processes.size() < parameters::max_lender_count &&
+        sender.received_bytes >= parameters::min_lender_body_count * platform_.limits->min_lineage_bytes *
                                      static_cast<uint64_t>(platform_.time_dilation) &&
         is_suitable(process)) {
       lenders.processes.insert(process);
@@ -216,8 +211,8 @@ void Borrower::stage_due_values() {
   std::vector<Buffer> bodies;
   size_t byte_count = 0;
   BodyPriority priority = BodyPriority::kOrdinary;
-  for (auto entry = store_.get_loans().begin(); entry != store_.get_loans().end() && byte_count < kStagingBytes;
-       ++entry) {
+  for (auto entry = store_.get_loans().begin();
+       entry != store_.get_loans().end() && byte_count < parameters::loan_staging_bytes; ++entry) {
     const Record& record = store_.get_records().at(entry->first);
     const bool is_urgent = !may_keep_loans(entry->second.lender);
     if (is_urgent || record.generation <= expired_generation_) {

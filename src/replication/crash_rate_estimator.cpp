@@ -3,14 +3,12 @@
 #include <cmath>
 #include <ranges>
 
+#include "parameters/replication.h"
+
 namespace neap::replication {
 namespace {
 
 using Seconds = std::chrono::duration<double>;
-
-constexpr double kDecayTimeS = 3600;
-/// A site starts as if it had seen one failure in this many seconds of all sites together.
-constexpr double kPriorSiteS = 1000;
 
 }  // namespace
 
@@ -19,8 +17,9 @@ void CrashRateEstimator::handle_view_change(const View& view, const ViewChange& 
   if (change.sites.empty() && previous_number > 0) {
     return;
   }
-  const double weight = std::exp(Seconds(std::exchange(update_time_, now) - now).count() / kDecayTimeS);
-  observed_site_s_ = std::lerp(live_site_count_ * kDecayTimeS, observed_site_s_, weight);
+  const double weight =
+      std::exp(Seconds(std::exchange(update_time_, now) - now).count() / parameters::crash_rate_decay_time_s);
+  observed_site_s_ = std::lerp(live_site_count_ * parameters::crash_rate_decay_time_s, observed_site_s_, weight);
   // Sites that fail together cause one stall.
   const bool has_failure =
       previous_number > 0 && std::ranges::any_of(change.sites, [&](SiteId site) {
@@ -32,8 +31,8 @@ void CrashRateEstimator::handle_view_change(const View& view, const ViewChange& 
 }
 
 double CrashRateEstimator::get_rate(TimePoint now) const {
-  return (1 + failure_count_) /
-         (kPriorSiteS + observed_site_s_ + live_site_count_ * Seconds(now - update_time_).count());
+  return (1 + failure_count_) / (parameters::crash_rate_prior_site_s + observed_site_s_ +
+                                 live_site_count_ * Seconds(now - update_time_).count());
 }
 
 }  // namespace neap::replication

@@ -3,15 +3,10 @@
 #include <algorithm>
 
 #include "base/injected_defect.h"
+#include "parameters/replication.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
-namespace {
-
-/// A candidate that falls this far behind slows the batches down, or it might never catch up.
-constexpr size_t kMaxCandidateBacklogBytes = size_t{64} << 20;
-
-}  // namespace
 
 void Followers::update_streams() {
   const ShardConfig& config = context_.get_config();
@@ -106,7 +101,8 @@ uint64_t Followers::get_held_batch() const {
 
 bool Followers::can_accept_batch() const {
   return backup_ && backup_->get_backlog_bytes() < kWindowBytes &&
-         (!candidate_ || !candidate_->is_open() || candidate_->get_backlog_bytes() < kMaxCandidateBacklogBytes);
+         (!candidate_ || !candidate_->is_open() ||
+          candidate_->get_backlog_bytes() < parameters::max_candidate_backlog_bytes);
 }
 
 bool Followers::stage_buffers(uint64_t staging_id, std::span<const Buffer> buffers, BodyPriority priority) {

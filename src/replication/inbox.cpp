@@ -1,6 +1,7 @@
 #include "replication/inbox.h"
 
 #include "base/codec.h"
+#include "parameters/replication.h"
 #include "replication/record_key.h"
 
 namespace neap::replication {
@@ -9,9 +10,6 @@ namespace {
 /// Followed by the sender. The value is the count of packets delivered.
 constexpr std::string_view kReceivedCountPrefix = "\xffr";
 static_assert(kReceivedCountPrefix.starts_with(kReservedKeyByte));
-/// A receipt only frees the sender's memory, so one serves for all the packets of this period, unless they take a
-/// part of the sender's window.
-constexpr Duration kReceiptDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxReceiptDelay = std::chrono::milliseconds(700);
 constexpr size_t kMaxDelayedBytes = kWindowBytes / 8;
 
@@ -154,7 +152,7 @@ void Inbox::acknowledge_counts(const std::vector<ReceivedCount>& counts) {
       if (channel.bytes_since_receipt > kMaxDelayedBytes) {
         send_delayed_receipts();
       } else if (!receipt_timer_.is_pending()) {
-        receipt_timer_.start(std::min(context_.get_platform().dilate_time(kReceiptDelay), kMaxReceiptDelay),
+        receipt_timer_.start(std::min(context_.get_platform().dilate_time(parameters::receipt_delay), kMaxReceiptDelay),
                              [this] { send_delayed_receipts(); });
       }
     }

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/injected_defect.h"
+#include "parameters/replication.h"
 #include "replication/record_key.h"
 
 namespace neap::replication {
@@ -9,9 +10,6 @@ namespace {
 
 /// Followed by the borrower, and by the incarnation and the index of a LoanId. The value is a StoredLoan.
 constexpr std::string_view kDiskPrefix = "loan/";
-/// A body that its borrower no longer needs stays for about this long, or until this much more has been lent.
-constexpr Duration kQueryInterval = std::chrono::seconds(1);
-constexpr uint64_t kMaxBytesPerQuery = uint64_t{32} << 20U;
 
 }  // namespace
 
@@ -69,9 +67,9 @@ void LoanTable::add_loan(Account& account, const LoanId& loan, Buffer body) {
   byte_count_ += body.size();
   account.bytes_since_query += body.size();
   account.bodies.emplace_hint(account.bodies.end(), loan, std::move(body));
-  const bool is_query_due = account.bytes_since_query >= kMaxBytesPerQuery;
+  const bool is_query_due = account.bytes_since_query >= parameters::max_bytes_per_loan_query;
   if (is_query_due || !query_timer_.is_pending()) {
-    query_timer_.start(is_query_due ? Duration() : kQueryInterval, [this] { send_queries(); });
+    query_timer_.start(is_query_due ? Duration() : parameters::loan_query_interval, [this] { send_queries(); });
   }
 }
 
@@ -85,7 +83,7 @@ void LoanTable::send_queries() {
     }
   }
   if (!accounts_.empty()) {
-    query_timer_.start(kQueryInterval, [this] { send_queries(); });
+    query_timer_.start(parameters::loan_query_interval, [this] { send_queries(); });
   }
 }
 

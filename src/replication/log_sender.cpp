@@ -1,14 +1,9 @@
 #include "replication/log_sender.h"
 
 #include "base/codec.h"
+#include "parameters/replication.h"
 
 namespace neap::replication {
-namespace {
-
-/// Smaller than kWindowBytes, because other shards' batches to the same site queue behind a snapshot.
-constexpr size_t kSnapshotWindowBytes = size_t{2} << 20;
-
-}  // namespace
 
 LogSender::LogSender(ShardContext& context, const ReplicaStore& store, const ProcessId& follower, uint64_t batch_number)
     : context_(context),
@@ -190,7 +185,7 @@ void LogSender::append_part(std::span<const Change> changes, const std::optional
 
 void LogSender::advance_catch_up(CatchUp& catch_up) {
   const size_t previous_bytes = window_->get_queued_bytes();
-  while (catch_up.is_walking() && window_->get_queued_bytes() < kSnapshotWindowBytes) {
+  while (catch_up.is_walking() && window_->get_queued_bytes() < parameters::snapshot_window_bytes) {
     append_changes(catch_up.walk_records(), std::nullopt);
     context_.get_platform().reach_fault_point("replication.snapshot_part_sent");
   }

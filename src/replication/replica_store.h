@@ -21,7 +21,7 @@
 #include <memory>
 
 #include "base/key_map.h"
-#include "platform/site_limits.h"
+#include "parameters/site_limits.h"
 #include "replication/protocol.h"
 #include "replication/shard.h"
 

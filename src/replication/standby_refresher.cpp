@@ -1,11 +1,11 @@
 #include "replication/standby_refresher.h"
 
+#include "parameters/replication.h"
 #include "replication/shard_health.h"
 
 namespace neap::replication {
 namespace {
 
-constexpr Duration kMinRecordAge = std::chrono::seconds(5);
 /// A refresh that falls this far behind the batches is abandoned, and tried again later.
 constexpr size_t kMaxBacklogBytes = 2 * kWindowBytes;
 /// The standby may differ by this fraction of SiteLimits::min_large_shard_bytes.
@@ -54,7 +54,7 @@ void StandbyRefresher::schedule_check() {
     return;
   }
   checked_generation_ = store_.get_generation() + 1;
-  timer_.start(kMinRecordAge, [this, standby = *standby_] {
+  timer_.start(parameters::min_standby_record_age, [this, standby = *standby_] {
     if (count_outdated_bytes() >= context_.get_platform().limits->min_large_shard_bytes / kOutdatedDivisor) {
       refreshed_generation_ = checked_generation_;
       refreshed_bytes_ = count_bytes_before(refreshed_generation_);

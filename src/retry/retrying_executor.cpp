@@ -5,13 +5,13 @@
 #include "base/overloaded.h"
 #include "catalog/explanation.h"
 #include "membership/large_pool.h"
+#include "parameters/repetition.h"
 
 namespace neap::retry {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kOfferCount = 3;
 /// In a large pool, this many rounds of offers go to the site's ring neighbours.
 constexpr uint32_t kNeighbourRoundCount = 4;
 /// After a needless offer, no younger task is offered for kBackoffTime. That bounds the messages of a healthy site.
@@ -19,14 +19,12 @@ constexpr Duration kBackoffAge = 250ms;
 constexpr Duration kBackoffTime = 1s;
 /// Multiplies both in a large pool, whose sites often share their cores, so that run times vary widely.
 constexpr int kLargePoolBackoffFactor = 4;
-/// A task is not overdue before its inputs could have been sent at 20 MB/s.
-constexpr Duration kTransferTimePerByte = 50ns;
+/// A task is not overdue before its inputs could have been sent this many times.
+constexpr int kTransferTimeFactor = 6;
 constexpr Duration kMinOfferInterval = 250ms;
 constexpr uint64_t kHeartbeatPollCount = 1s / kPollInterval;
 constexpr Duration kMinHeartbeatTimeout = 10s;
 constexpr uint32_t kMaxDoublingCount = 6;
-/// A site starts no further task while this many for each worker have no local run.
-constexpr size_t kMaxRemoteTasksPerWorker = 4;
 /// A program that the only site with workers cannot run fails if no other has joined after this time.
 constexpr Duration kMaxSiteWaitTime = 10min;
 /// The conditions of should_await_server(), relative to the server's expected run time.
@@ -77,8 +75,8 @@ bool RetryingExecutor::has_capacity() const {
     return !entry.second.runs.contains(get_local_site()) && !entry.second.site_wait_time;
   };
   return ForwardingExecutor::has_capacity() &&
-         (retries_.empty() ||
-          std::cmp_less(std::ranges::count_if(retries_, is_remote), kMaxRemoteTasksPerWorker * get_worker_count()));
+         (retries_.empty() || std::cmp_less(std::ranges::count_if(retries_, is_remote),
+                                            parameters::max_remote_task_count_per_worker * get_worker_count()));
 }
 
 void RetryingExecutor::submit_task(Task task) {
@@ -108,7 +106,7 @@ void RetryingExecutor::resume_task(TaskId task, ItemSnapshot snapshot) {
   schedule_poll();
   if (Retry* retry = find_retry(task)) {
     retry->pending_request.reset();
-    const Duration transfer_time = kTransferTimePerByte * static_cast<int64_t>(snapshot.body.size());
+    const Duration transfer_time = kTransferTimeFactor * platform_.estimate_transfer_time(snapshot.body.size());
     retry->transfer_time += transfer_time;
     retry->round_delay += retry->runs.empty() ? Duration() : transfer_time;
     for (Run& run : std::views::values(retry->runs)) {
@@ -174,7 +172,8 @@ RetryingExecutor::Retry* RetryingExecutor::find_retry(TaskId task) {
 RetryingExecutor::Retry& RetryingExecutor::add_retry(TaskId task, bool has_local_run) {
   const Duration age = ages_.contains(task) ? ages_.at(task) : Duration();
   Retry& retry = retries_[task] = {source_->describe_task(task), platform_.loop.get_time() - age};
-  retry.transfer_time = kTransferTimePerByte * static_cast<int64_t>(count_input_bytes(retry.description.inputs));
+  retry.transfer_time =
+      kTransferTimeFactor * platform_.estimate_transfer_time(count_input_bytes(retry.description.inputs));
   if (has_local_run) {
     const size_t answer_count = retry.description.inputs.requested_items.size();
     retry.runs[get_local_site()] = {.age = age, .request_count = answer_count, .answer_count = answer_count};
@@ -340,10 +339,10 @@ std::vector<SiteId> RetryingExecutor::choose_servers(const Retry& retry, std::ve
   }
   const Uid seed = derive_uid(retry.description.inputs.task.frame, retry.round_count);
   std::ranges::sort(sites, {}, [&seed](SiteId site) { return (site ^ seed.high) * (seed.low | 1U); });
-  if (sites.size() > kOfferCount) {
+  if (sites.size() > parameters::retry_offer_count) {
     // The attempt's sites know the microthread's run time, but any other is more likely to be idle.
     std::stable_partition(sites.begin() + 1, sites.end(), [&peers](SiteId site) { return peers.contains(site); });
-    sites.resize(kOfferCount);
+    sites.resize(parameters::retry_offer_count);
   }
   return sites;
 }

@@ -1,15 +1,13 @@
 #include "retry/serving_executor.h"
 
 #include "base/overloaded.h"
+#include "parameters/repetition.h"
 
 namespace neap::retry {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// A task is overdue at this multiple of its run time here. An idle worker loses nothing by a needless run.
-constexpr double kIdleOverdueFactor = 1.1;
-constexpr double kBusyOverdueFactor = 3;
 /// For an idle worker, if the microthread has never run here.
 constexpr Duration kDefaultOverdueTime = 2s;
 /// A run that exceeds this multiple of its estimate shows that the task is long, and not that its origin is slow.
@@ -135,9 +133,9 @@ bool ServingExecutor::is_due(const StoredOffer& stored, bool is_idle) const {
   const Duration age = Duration(offer.age_ns) + (platform_.loop.get_time() - stored.arrival_time);
   const Duration run_time = estimate_run_time(offer.program, offer.microthread);
   is_idle &= run_time < kLongRunTime || platform_.loop.get_time() >= last_busy_time_ + kPollInterval;
-  return offer.has_no_run ||
-         (run_time == Duration() ? is_idle && age >= kDefaultOverdueTime
-                                 : age >= run_time * (is_idle ? kIdleOverdueFactor : kBusyOverdueFactor));
+  return offer.has_no_run || (run_time == Duration() ? is_idle && age >= kDefaultOverdueTime
+                                                     : age >= run_time * (is_idle ? parameters::idle_overdue_factor
+                                                                                  : parameters::busy_overdue_factor));
 }
 
 void ServingExecutor::accept_offer(bool is_idle) {

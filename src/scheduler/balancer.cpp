@@ -1,5 +1,7 @@
 #include "scheduler/balancer.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
 
@@ -7,16 +9,10 @@ using namespace std::chrono_literals;
 
 /// Longer than a planner waits for all replies.
 constexpr Duration kOrderTimeout = 500ms;
-/// The anchors that no plan has taken by then move with their shards.
-constexpr Duration kEvacuationTimeout = 250ms;
 constexpr Duration kMaxEvacuationTimeout = 1s;
-/// A thief with under half of the load divides the intervals between plans by this.
-constexpr int kLightThiefDivisor = 8;
 /// After a plan, a site waits for at least this fraction of the time that its dilation adds to the longest interval.
 constexpr int kDilatedIntervalDivisor = 4;
 constexpr double kMinCongestingTransferS = 0.02;
-/// What a site offers to a further stencil while it spills. A refusal would gather the parts of leavers on a few sites.
-constexpr double kSpillingCoreFraction = 0.5;
 /// This many new anchors at once are planned at once.
 constexpr size_t kMinNewCount = 2;
 
@@ -101,7 +97,7 @@ void Balancer::begin_leave() {
   while (!locks_.empty()) {
     unlock_collection(CollectionId(locks_.begin()->first));
   }
-  evacuation_timer_.start(std::min(platform_.dilate_time(kEvacuationTimeout), kMaxEvacuationTimeout),
+  evacuation_timer_.start(std::min(platform_.dilate_time(parameters::evacuation_timeout), kMaxEvacuationTimeout),
                           [this] { dispatcher_.request_dispatch(); });
   restart_plans();
 }
@@ -129,7 +125,7 @@ void Balancer::schedule_plan(const CollectionId& collection, const TransferOrder
   }
   schedule.next_time = platform_.loop.get_time() + delay;
   // The sites of a spanning collection would all plan at once, and each would find the others locked.
-  schedule.early_time = platform_.loop.get_time() + delay / (order.plan_id == 0 ? kLightThiefDivisor : 1);
+  schedule.early_time = platform_.loop.get_time() + delay / (order.plan_id == 0 ? parameters::light_thief_divisor : 1);
   schedule_check(schedule.next_time);
 }
 
@@ -214,7 +210,8 @@ void Balancer::handle_message(SiteId sender, const SnapshotRequest& request) {
   }
   const bool is_candidate = part.anchors.empty();
   part.main_shard = is_candidate ? select_shard_(request.shard_kind) : part.main_shard;
-  reply.site.core_count *= is_candidate && platform_.is_under_memory_pressure() ? kSpillingCoreFraction : 1;
+  reply.site.core_count *=
+      is_candidate && platform_.is_under_memory_pressure() ? parameters::spilling_core_fraction : 1;
   const bool has_memory = collection.key == kIndependentAnchors ? !platform_.is_under_memory_pressure()
                                                                 : !platform_.get_memory_usage().is_full;
   // Two plans that both took the site for light would overload it. But a spanning collection displaces backfill.

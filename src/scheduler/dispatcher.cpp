@@ -2,6 +2,7 @@
 
 #include "execution/frames/frame_runner.h"
 #include "execution/lineage/attempt_replay.h"
+#include "parameters/scheduler.h"
 #include "scheduler/replay_policy.h"
 #include "scheduler/time_sharing.h"
 #include "task/task_priority.h"
@@ -13,19 +14,9 @@ using namespace std::chrono_literals;
 
 /// Shorter than the time that a 10 Gbit/s link needs to empty a full channel.
 constexpr Duration kThrottlePollInterval = 5ms;
-/// A program keeps the workers for this long, since a switch changes the worker process and cools the caches.
-constexpr Duration kTimeSlice = 50ms;
 /// Charged for each task on top of its run time, so that empty tasks use up a time slice too.
 constexpr Duration kTaskOverhead = 2us;
-/// A worker with no queued task waits for the site between two tasks, so shorter ones are never held back as backfill.
-constexpr Duration kMinBackfillTime = 2ms;
-/// The parallel loops of backfill use the cores of the workers that it leaves free: this many for a task, on average.
-constexpr double kMaxBackfillThreadCount = 2;
 constexpr uint32_t kBackfillReplayDivisor = 2;
-/// A replay that has found no free worker for this long runs on other sites, although its inputs must then travel.
-constexpr Duration kMaxReplayWait = 2s;
-/// A site with no free workers has other sites run at most this many of its replayed tasks at once.
-constexpr size_t kMaxRemoteReplayedTasks = 8;
 
 }  // namespace
 
@@ -101,10 +92,11 @@ std::tuple<int64_t, int64_t, double> Dispatcher::get_rank(const FrameRunner& run
   const AttemptLink& link = runner.get_link();
   const Duration run_time = programs_.at(link.get_id().program).run_time;
   const AnchorLoads::Sum& anchors = runner.get_graph().get_anchors().get_loads().get_total();
-  if (anchors.anchor_count > 0 && runner.get_graph().is_coupled() && run_time < run_time_floor_ - kTimeSlice) {
+  if (anchors.anchor_count > 0 && runner.get_graph().is_coupled() &&
+      run_time < run_time_floor_ - parameters::time_slice) {
     return {link.get_urgency().deadline_unix_ms, INT64_MIN, -get_remaining_fraction(runner)};
   }
-  return {link.get_urgency().deadline_unix_ms, run_time / kTimeSlice, 0};
+  return {link.get_urgency().deadline_unix_ms, run_time / parameters::time_slice, 0};
 }
 
 uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
@@ -117,11 +109,12 @@ uint8_t Dispatcher::compute_priority(const FrameRunner& runner) const {
 }
 
 size_t Dispatcher::compute_task_limit(const FrameRunner& runner) const {
-  if (runner.get_mean_run_time() < kMinBackfillTime || compute_lead_fraction(runner, runners_) < kLeadFractionUnit) {
+  if (runner.get_mean_run_time() < parameters::min_backfill_time ||
+      compute_lead_fraction(runner, runners_) < kLeadFractionUnit) {
     return SIZE_MAX;
   }
   const double thread_count =
-      std::min(programs_.at(runner.get_link().get_id().program).thread_count, kMaxBackfillThreadCount);
+      std::min(programs_.at(runner.get_link().get_id().program).thread_count, parameters::max_backfill_thread_count);
   return static_cast<size_t>(std::ceil(get_worker_count() / thread_count));
 }
 
@@ -151,7 +144,7 @@ bool Dispatcher::update_replay_wait() {
     is_replay_waiting_ = false;
     replay_wait_timer_.cancel();
   } else if (!std::exchange(is_replay_waiting_, true)) {
-    replay_wait_timer_.start(kMaxReplayWait, [this] { dispatch_tasks(); });
+    replay_wait_timer_.start(parameters::max_replay_wait, [this] { dispatch_tasks(); });
   }
   return is_replay_waiting_ && !replay_wait_timer_.is_pending();
 }
@@ -166,7 +159,7 @@ void Dispatcher::dispatch_tasks() {
   }
   if (!is_stopped_ && (update_replay_wait() || executor_.get_worker_count() == 0)) {
     for (AttemptReplay* replay : replays_) {
-      while (replayed_tasks_.size() < kMaxRemoteReplayedTasks && replay->submit_next_task()) {
+      while (replayed_tasks_.size() < parameters::max_remote_replayed_task_count && replay->submit_next_task()) {
       }
     }
   } else if (!is_stopped_ && executor_.has_capacity()) {
@@ -338,11 +331,11 @@ void Dispatcher::handle_task_result(TaskResult result) {
   FrameRunner& runner = *running_tasks_.extract(result.id).mapped();
   const Duration task_time(result.run_time_ns);
   Program& program = programs_.at(runner.get_link().get_id().program);
-  program.thread_count =
-      std::lerp(program.thread_count, result.useful_thread_count, 1.0 * task_time / (task_time + kTimeSlice));
+  program.thread_count = std::lerp(program.thread_count, result.useful_thread_count,
+                                   1.0 * task_time / (task_time + parameters::time_slice));
   Duration& run_time = program.run_time;
   const TimeShare share = compute_time_share(runner, runners_);
-  run_time = std::max(run_time, run_time_floor_ - 2 * kTimeSlice - share.credit);
+  run_time = std::max(run_time, run_time_floor_ - 2 * parameters::time_slice - share.credit);
   run_time_floor_ = std::max(run_time_floor_, run_time);
   run_time += std::chrono::duration_cast<Duration>((task_time + kTaskOverhead) * share.charge_rate);
   total_run_time_ += task_time;

@@ -205,6 +205,9 @@ void LocalParts::log_parts() {
 
 void LocalParts::record_transfers(double byte_count, Duration time) {
   bandwidth_estimator_.add_transfers(byte_count, convert_to_seconds(time));
+  if (bandwidth_estimator_.is_measured()) {
+    platform_.link_bytes_per_s = bandwidth_estimator_.get_bytes_per_s();
+  }
 }
 
 }  // namespace neap

@@ -1,5 +1,7 @@
 #include "scheduler/migrator.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
 
@@ -7,8 +9,6 @@ namespace {
 constexpr size_t kMinBulkBytes = size_t{2} << 20U;
 /// A body above this fraction of SiteLimits::min_staged_packet_bytes is pushed, so that no token waits behind it.
 constexpr size_t kPushedBodyDivisor = 4;
-/// A migration reserves the link for at most this multiple of the expected time of its bytes.
-constexpr double kReservationFactor = 1.5;
 
 bool should_push_body(const FrameRunner& runner, const ItemId& anchor) {
   const Item* item = runner.get_graph().get_items().find_item(anchor);
@@ -39,8 +39,8 @@ bool Migrator::is_link_reserved(float core_share) {
       continue;
     }
     // The reservation ends even if a receiver has failed.
-    const double time_s =
-        kReservationFactor * static_cast<double>(migration.byte_count) / parts_.describe_site().bytes_per_s;
+    const double time_s = parameters::link_reservation_factor * static_cast<double>(migration.byte_count) /
+                          parts_.describe_site().bytes_per_s;
     if (const Duration delay = migration.start_time + convert_to_duration(time_s) - platform_.loop.get_time();
         delay > Duration()) {
       reservation_timer_.start(delay, [this] { send_anchors(); });

@@ -1,17 +1,15 @@
 #include "scheduler/planner.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
 
-constexpr Duration kReplyTimeout = std::chrono::milliseconds(60);
 constexpr Duration kMaxReplyTimeout = std::chrono::milliseconds(400);
 /// A dilated site plans smaller regions, down to this fraction of Parameters::max_plan_site_count.
 constexpr double kMaxRegionDivisor = 4;
 constexpr double kMaxToleratedLoadRatio = 6;
 constexpr int kReplyTimeoutRoundTripCount = 4;
-/// A plan asks this many sites with no part, one for each part, and further ones for as long as they turn out to be
-/// empty.
-constexpr size_t kCandidateCount = 8;
 constexpr size_t kFurtherCandidateCount = 2;
 constexpr size_t kMinRegionAnchorCount = 128;
 
@@ -58,7 +56,7 @@ std::vector<Participant> Planner::list_candidates(const LocalParts::Totals& tota
     if (!membership_.get_view().is_site_live(candidate.id)) {
       candidates_.remove_site(candidate.id);
     } else if (may_start_part(candidate.id, candidate.site) &&
-               (candidates.size() < kCandidateCount || candidate.site.load_s == 0)) {
+               (candidates.size() < parameters::plan_candidate_count || candidate.site.load_s == 0)) {
       candidates.push_back({candidate.id, candidate.site});
     }
   }
@@ -120,7 +118,7 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
   for (const Participant& candidate : candidates) {
     ask_candidate(candidate.id);
   }
-  ask_random_sites(is_exploring ? kCandidateCount : kFurtherCandidateCount);
+  ask_random_sites(is_exploring ? parameters::plan_candidate_count : kFurtherCandidateCount);
   return true;
 }
 
@@ -131,7 +129,7 @@ bool Planner::send_request(SiteId site) {
   }
   session_.awaited_sites.insert(site);
   send_scheduler_message(messenger_, site, session_.request);
-  const Duration timeout = std::min(platform_.dilate_time(kReplyTimeout), kMaxReplyTimeout);
+  const Duration timeout = std::min(platform_.dilate_time(parameters::plan_reply_timeout), kMaxReplyTimeout);
   timer_.start(timeout + kReplyTimeoutRoundTripCount * round_trip_, [this] { finish_plan(); });
   return true;
 }
@@ -153,7 +151,7 @@ void Planner::ask_peers(std::vector<ShardId> shards) {
 
 void Planner::ask_candidate(SiteId site) {
   const size_t max_count = std::min(static_cast<size_t>(parameters_.max_plan_site_count / platform_.time_dilation),
-                                    std::max(session_.anchor_count, kCandidateCount));
+                                    std::max(session_.anchor_count, parameters::plan_candidate_count));
   if (session_.asked_sites.size() - session_.asked_peer_count <= max_count &&
       is_working_site(membership_.get_view(), site, session_.filter)) {
     send_request(site);

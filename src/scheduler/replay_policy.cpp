@@ -1,10 +1,9 @@
 #include "scheduler/replay_policy.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
-
-/// An attempt with no new ready frame for this long is stalled, possibly behind a replaying attempt's messages.
-constexpr Duration kStallTime = std::chrono::milliseconds(200);
 
 bool has_far_more_cores(const AttemptLink& link, const AttemptLink& other, uint32_t worker_count) {
   return link.get_id() != other.get_id() &&
@@ -18,7 +17,7 @@ bool is_backfill_replay(AttemptReplay& replay, std::span<FrameRunner* const> run
   return std::ranges::any_of(runners, [&](const FrameRunner* runner) {
     const FrameGraph& graph = runner->get_graph();
     const bool is_active = runner->get_backlog_count() + runner->get_run_count() > runner->get_fetching_count() ||
-                           now - graph.get_last_ready_time() < kStallTime;
+                           now - graph.get_last_ready_time() < parameters::replay_stall_time;
     return graph.is_coupled() && is_active && has_far_more_cores(runner->get_link(), replay.get_link(), worker_count);
   });
 }

@@ -1,13 +1,13 @@
 #include "scheduler/steal_policy.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
 using Kind = StealRequest::Kind;
 
-/// A program takes over busy sites from one that has this many times as many cores.
-constexpr float kUnfairShareRatio = 1.25F;
 /// A moved leaf is saved, sent and has its items fetched, and its token comes back.
 constexpr int kLeafMoveRoundTripCount = 4;
 /// A dilated site gives leaves only if it has this many times the thief's load. Its run times vary so much that leaves
@@ -15,8 +15,6 @@ constexpr int kLeafMoveRoundTripCount = 4;
 constexpr int kDilatedImbalanceRatio = 3;
 /// For this long after frames were sent to their items, a thief may be about to get its own.
 constexpr Duration kHomeArrivalTime = 20ms;
-/// A shorter backlog of such frames is left to idle thieves.
-constexpr Duration kMinBusyStealTime = 400ms;
 
 bool has_homed_frames(const FrameRunner& runner) {
   const Frame* newest = runner.get_graph().get_ready_queue().get_newest_spawned_frame();
@@ -40,7 +38,8 @@ ShardId get_receiver(const FrameRunner& runner, const StealRequest& request) {
 bool has_precedence(const FrameRunner& runner, const StealRequest& request) {
   const Urgency urgency = runner.get_link().get_urgency();
   return request.kind == Kind::kBusy && urgency.program_tag != request.urgency.program_tag &&
-         Urgency{urgency.deadline_unix_ms, urgency.core_share * kUnfairShareRatio, UINT64_MAX} < request.urgency;
+         Urgency{urgency.deadline_unix_ms, urgency.core_share * parameters::unfair_share_ratio, UINT64_MAX} <
+             request.urgency;
 }
 
 bool share_continuations(FrameRunner& runner, const StealRequest& request, TimePoint now, uint32_t worker_count) {
@@ -150,7 +149,8 @@ bool share_frames(const Dispatcher& dispatcher, SiteId thief, const StealRequest
   const SiteLoad load = measure_load(dispatcher, now);
   if (dispatcher.get_runners().size() == 1 && !candidates.empty() && has_homed_frames(*candidates.front()) &&
       !has_precedence(*candidates.front(), request)) {
-    return (request.kind != Kind::kBusy || load.surplus_time > 4 * Duration(request.load_ns) + kMinBusyStealTime) &&
+    return (request.kind != Kind::kBusy ||
+            load.surplus_time > 4 * Duration(request.load_ns) + parameters::min_busy_steal_time) &&
            share_homed_frames(*candidates.front(), request, worker_count);
   }
   if (load.leaf_time > Duration() && !candidates.empty() &&

@@ -1,6 +1,7 @@
 #include "scheduler/thief.h"
 
 #include "membership/large_pool.h"
+#include "parameters/scheduler.h"
 #include "scheduler/steal_policy.h"
 
 namespace neap {
@@ -9,15 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = StealRequest::Kind;
 
-constexpr uint32_t kImmediateProbeCount = 3;
-/// Further probes back off from kFirstBackoff, doubling each time, and then stop: an idle pool is silent.
+/// Further probes back off from first_probe_backoff, doubling each time, and then stop: an idle pool is silent.
 constexpr uint32_t kBackoffProbeCount = 8;
-constexpr Duration kFirstBackoff = 10ms;
-constexpr Duration kBusyProbeInterval = 200ms;
-/// A site with anchors is idle for a moment in most rounds, so its backoff outlasts each wait, and ends here.
-constexpr Duration kMaxStencilBackoff = 80ms;
-/// About this many sites of the pool follow the hint of a site with twice their load.
-constexpr double kHintFollowerCount = 32;
 /// A dilated site states this much more load for each step of its dilation, so it steals only from long backlogs.
 constexpr Duration kDilatedStealCost = 30ms;
 constexpr Duration kProbeTimeout = 50ms;
@@ -31,7 +25,7 @@ constexpr int kLeafProbeDivisor = 8;
 constexpr Duration kMinLeafProbeInterval = 8ms;
 
 Duration get_leaf_probe_delay(const SiteLoad& load) {
-  return std::clamp(load.time / kLeafProbeDivisor, kMinLeafProbeInterval, kBusyProbeInterval);
+  return std::clamp(load.time / kLeafProbeDivisor, kMinLeafProbeInterval, parameters::busy_probe_interval);
 }
 
 }  // namespace
@@ -112,33 +106,35 @@ void Thief::update_idle_state() {
     refusal_count_ = 0;
     schedule_probe(load.time > Duration() ? transient_idle_time : Duration());
   } else {
-    refusal_count_ = kImmediateProbeCount;
-    schedule_probe(kBusyProbeInterval);
+    refusal_count_ = parameters::immediate_probe_count;
+    schedule_probe(parameters::busy_probe_interval);
   }
 }
 
-bool Thief::knows_loaded_site() const { return Duration(gossip_.list_hints({}).front().period_ns) > kFirstBackoff; }
+bool Thief::knows_loaded_site() const {
+  return Duration(gossip_.list_hints({}).front().period_ns) > parameters::first_probe_backoff;
+}
 
 Duration Thief::get_probe_delay() const {
-  if (refusal_count_ < kImmediateProbeCount) {
+  if (refusal_count_ < parameters::immediate_probe_count) {
     return {};
   }
   const TimePoint now = platform_.loop.get_time();
-  const Duration backoff = platform_.dilate_time(kFirstBackoff) *
-                           (1U << std::min(refusal_count_ - kImmediateProbeCount, kBackoffProbeCount));
+  const Duration backoff = platform_.dilate_time(parameters::first_probe_backoff) *
+                           (1U << std::min(refusal_count_ - parameters::immediate_probe_count, kBackoffProbeCount));
   const SiteLoad load = measure_load(dispatcher_, now);
   if (load.leaf_time > Duration() && !idle_start_time_) {
     return get_leaf_probe_delay(load);
   }
   if (load.round_time == Duration()) {
-    return !idle_start_time_     ? kBusyProbeInterval
-           : knows_loaded_site() ? std::min(backoff, platform_.dilate_time(kBusyProbeInterval))
+    return !idle_start_time_     ? parameters::busy_probe_interval
+           : knows_loaded_site() ? std::min(backoff, platform_.dilate_time(parameters::busy_probe_interval))
                                  : backoff;
   }
   // In a long stall, the probes become rarer.
-  return std::min(backoff, idle_start_time_
-                               ? std::max(platform_.dilate_time(kMaxStencilBackoff), (now - *idle_start_time_) / 2)
-                               : kBusyProbeInterval);
+  return std::min(backoff, idle_start_time_ ? std::max(platform_.dilate_time(parameters::max_stencil_backoff),
+                                                       (now - *idle_start_time_) / 2)
+                                            : parameters::busy_probe_interval);
 }
 
 void Thief::schedule_probe(Duration delay) {
@@ -196,7 +192,7 @@ SiteId Thief::choose_hinted_site(const StealRequest& request) const {
   }
   const double excess_ratio =
       static_cast<double>(hint.load_ns - request.load_ns) / static_cast<double>(request.load_ns + 1);
-  return site_rank < excess_ratio * kHintFollowerCount ? hint.site : kNoSite;
+  return site_rank < excess_ratio * parameters::hint_follower_count ? hint.site : kNoSite;
 }
 
 SiteId Thief::choose_victim(const StealRequest& request) {
@@ -212,7 +208,7 @@ void Thief::send_probe() {
     return;
   }
   // While a dilated site has no task, the other sites on its cores use them.
-  const Duration interval = idle_start_time_ ? kFirstBackoff : kBusyProbeInterval / 2;
+  const Duration interval = idle_start_time_ ? parameters::first_probe_backoff : parameters::busy_probe_interval / 2;
   if (const Duration delay = probe_time_ + platform_.dilate_time(interval) - interval - platform_.loop.get_time();
       delay > Duration()) {
     schedule_probe(delay);
@@ -252,7 +248,7 @@ void Thief::handle_reply(SiteId victim, const StealReply& reply) {
     refusal_count_ = 0;
     schedule_probe((1 + kTransientIdleRoundTripCount) * round_trip_);
   } else if (victim == probed_site_) {
-    refusal_count_ += reply.is_work_sent ? kImmediateProbeCount : 0;
+    refusal_count_ += reply.is_work_sent ? parameters::immediate_probe_count : 0;
     handle_refusal();
   }
 }
@@ -261,11 +257,11 @@ void Thief::handle_refusal() {
   refused_sites_.at(++refusal_count_ % refused_sites_.size()) = probed_site_;
   schedule_probe(get_probe_delay());
   // Several lifelines could each fill the small gap of a loaded site, and overload it.
-  if (refusal_count_ >= kImmediateProbeCount && idle_start_time_ &&
+  if (refusal_count_ >= parameters::immediate_probe_count && idle_start_time_ &&
       measure_load(dispatcher_, platform_.loop.get_time()).time == Duration()) {
     needs_lifelines_ = true;
     register_lifelines();
-    if (refusal_count_ >= kImmediateProbeCount + kBackoffProbeCount && !knows_loaded_site()) {
+    if (refusal_count_ >= parameters::immediate_probe_count + kBackoffProbeCount && !knows_loaded_site()) {
       probe_timer_.cancel();
     }
   }

@@ -1,11 +1,11 @@
 #include "scheduler/time_sharing.h"
 
+#include "parameters/scheduler.h"
+
 namespace neap {
 namespace {
 
 constexpr float kMaxChargeRate = 16;
-/// A delay of a stencil that spans sites idles all of them, so it gets this many times the share of other work.
-constexpr float kCoupledShareRatio = 8;
 
 /// Stencils advance by equal numbers of rounds: a part that got less would hold back the other parts of its collection.
 TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, std::span<FrameRunner* const> runners) {
@@ -19,8 +19,8 @@ TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, 
   const Duration mean_time = total_time / stencil_count;
   const float ratio = static_cast<float>(mean_time.count()) / static_cast<float>(round_time.count());
   const auto lead_factor = static_cast<float>(std::exp2(compute_lead_fraction(runner, runners) / kLeadFractionUnit));
-  return {std::min(ratio, kMaxChargeRate) * std::min(lead_factor, kCoupledShareRatio) /
-              (runner.get_graph().is_coupled() ? kCoupledShareRatio : 1),
+  return {std::min(ratio, kMaxChargeRate) * std::min(lead_factor, static_cast<float>(parameters::coupled_share_ratio)) /
+              (runner.get_graph().is_coupled() ? parameters::coupled_share_ratio : 1),
           mean_time};
 }
 

@@ -1,6 +1,7 @@
 #include "scheduler/victim.h"
 
 #include "membership/large_pool.h"
+#include "parameters/scheduler.h"
 #include "scheduler/steal_policy.h"
 
 namespace neap {
@@ -18,8 +19,6 @@ constexpr Duration kFirstBurstDuration = 60ms;
 constexpr int kArrivalLatencyCount = 8;
 constexpr int kCreationLatencyCount = 16;
 constexpr Duration kMaxStartLatency = 400ms;
-/// A site with more frames for each worker has got more than its share of a burst.
-constexpr size_t kMaxBurstShareCount = 32;
 /// A worker that runs an audit counts as idle, but a frame does not wait for one that is this long.
 constexpr Duration kLongAuditTime = 250ms;
 constexpr Duration kBlockedEvacuationInterval = 1s;
@@ -99,7 +98,7 @@ bool Victim::serve_request(SiteId thief, StealRequest request) {
   // The thief is about to get its own share of the burst, and steals would scatter the elements that these create.
   const bool is_unfolding =
       runners.size() == 1 && is_first_burst(kArrivalLatencyCount * start_latency_.value_or(kMaxStartLatency)) &&
-      runners[0]->get_backlog_count() <= kMaxBurstShareCount * dispatcher_.get_worker_count() &&
+      runners[0]->get_backlog_count() <= parameters::max_burst_share_count * dispatcher_.get_worker_count() &&
       estimate_run_time(*runners[0], 1) <= start_latency_.value_or(kMaxStartLatency) / kArrivalLatencyCount;
   if (is_needed_here || is_unfolding || !share_frames(dispatcher_, thief, request, platform_.loop.get_time())) {
     return false;

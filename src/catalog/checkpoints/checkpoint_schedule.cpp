@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "checkpoint/holder_selection.h"
+#include "parameters/checkpoints.h"
 #include "replication/shard_health.h"
 
 namespace neap {
@@ -14,9 +15,6 @@ using std::chrono::milliseconds;
 /// is for the checkpoint itself, and for its retries.
 constexpr uint64_t kMinIntervalPercent = 55;
 constexpr uint64_t kMaxIntervalPercent = 65;
-/// Leaves and the repairs of large shards delay checkpoints or make them fail, so the interval then shrinks by this
-/// factor.
-constexpr double kLeaveIntervalFactor = 0.75;
 
 bool has_leaving_site(const View& view) {
   return std::ranges::count(std::views::values(view.sites), SiteState::kLeaving, &SiteInfo::state) > 0;
@@ -92,7 +90,7 @@ bool CheckpointSchedule::is_checkpoint_due(bool has_progressed) const {
       lost_copy_count > 0 ? intervals.base_loss : intervals.compute_loss_bound(get_elapsed_time(now));
   const bool may_be_delayed =
       has_leaving_site(services_.get_view()) || is_large_shard_under_repair(services_.get_view());
-  const double fraction = interval_fraction_ * (may_be_delayed ? kLeaveIntervalFactor : 1);
+  const double fraction = interval_fraction_ * (may_be_delayed ? parameters::checkpoint_leave_interval_factor : 1);
   // A state that is too large for the bound is stored for at most half of the time.
   Duration interval =
       std::min(std::chrono::duration_cast<Duration>(loss_bound * fraction), loss_bound - 2 * last_duration_);

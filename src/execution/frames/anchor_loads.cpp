@@ -10,8 +10,7 @@ constexpr Duration kMinComparedTime = std::chrono::milliseconds(5);
 }  // namespace
 
 const placement::Parameters& get_placement_parameters(const Platform& platform) {
-  static const placement::Parameters kDefaults;
-  return platform.limits->placement != nullptr ? *platform.limits->placement : kDefaults;
+  return platform.limits->placement != nullptr ? *platform.limits->placement : parameters::placement_model;
 }
 
 void AnchorLoads::add_sum(CollectionKey key, const Sum& sum, int64_t sign) {

@@ -3,7 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 #include "platform/platform.h"
 #include "task/task.h"
 

@@ -14,7 +14,6 @@ constexpr size_t kFrameMessageBytes = size_t{4} << 20U;
 /// Above this sum of the copies of its spec, a waiting keyed frame moves whole, instead of as one token for each slot.
 constexpr size_t kMaxRepeatedSpecBytes = size_t{64} << 10U;
 constexpr size_t kMaxTokensPerMessage = 1024;
-constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(8);
 constexpr size_t kMaxDescribedFrameCount = 3;
 
 size_t estimate_message_bytes(const Frame& frame) {
@@ -249,7 +248,8 @@ void FrameGraph::complete_frame(Frame& frame, TaskResult& result) {
 void FrameGraph::report_item_uses(const Frame& frame, std::vector<ItemUse> uses) {
   home_transfer_time_ = {};
   for (const ItemUse& use : uses) {
-    home_transfer_time_ += kTransferTimePerByte * (frame.is_at_home && !is_shared_item(use.item) ? use.byte_count : 0);
+    home_transfer_time_ +=
+        platform_.estimate_transfer_time(frame.is_at_home && !is_shared_item(use.item) ? use.byte_count : 0);
   }
   if (uses.empty()) {
     return;
@@ -483,7 +483,7 @@ void FrameGraph::convert_to_update(Frame& frame, const abi::Access& write) {
 }
 
 std::vector<Frame*> FrameGraph::take_update_share() {
-  return ready_queue_.get_updates().take_share([this](const ItemId& id) {
+  return ready_queue_.get_updates().take_share(platform_, [this](const ItemId& id) {
     const Item* item = items_.find_item(id);
     return items_.is_owned(id) && (item == nullptr || (!item->is_write_pinned && item->waits.empty()));
   });

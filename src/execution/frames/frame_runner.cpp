@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "execution/task_dispatcher.h"
+#include "parameters/execution.h"
 #include "task/frame_bundle.h"
 
 namespace neap {
@@ -11,12 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 using Status = Transaction::Status;
 
-/// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
-/// cannot be stolen.
-constexpr Duration kFetchHorizon = 120ms;
 constexpr size_t kMinFetchCountPerWorker = 2;
-constexpr size_t kMaxFetchCountPerWorker = 512;
-constexpr Duration kFetchTimePerByte = 16ns;
+/// A fetched item crosses the link from its owner, and again to the backup.
+constexpr int kTransfersPerFetch = 2;
 constexpr Duration kNegligibleFetchTime = 4ms;
 constexpr size_t kMaxDescribedRunCount = 3;
 
@@ -74,13 +72,13 @@ size_t FrameRunner::get_backlog_count() const {
 }
 
 size_t FrameRunner::get_fetch_limit() const {
-  size_t count = mean_run_time_ ? kFetchHorizon / (*mean_run_time_ + 1ns) : 0;
+  size_t count = mean_run_time_ ? parameters::fetch_horizon / (*mean_run_time_ + 1ns) : 0;
   // The mean may be that of the short tasks that have spawned these frames.
   if (fetching_microthread_) {
     const Duration peak_time = get_peak_run_time(*fetching_microthread_);
-    count = peak_time > Duration() ? std::min<size_t>(count, 2 * kFetchHorizon / peak_time) : 0;
+    count = peak_time > Duration() ? std::min<size_t>(count, 2 * parameters::fetch_horizon / peak_time) : 0;
   }
-  return std::clamp(count, kMinFetchCountPerWorker, kMaxFetchCountPerWorker) *
+  return std::clamp(count, kMinFetchCountPerWorker, parameters::max_fetch_count_per_worker) *
          dispatcher_.get_executor().get_worker_count();
 }
 
@@ -447,7 +445,8 @@ void FrameRunner::release_runnable_runs() {
   const Duration start_interval = mean_run_time_.value_or(Duration()) / std::max(dispatcher_.get_worker_count(), 1U);
   for (; !runnable_runs_.empty(); runnable_runs_.pop_back()) {
     Run& run = *runnable_runs_.back();
-    const Duration fetch_time = kFetchTimePerByte * (run.has_fetched ? count_declared_bytes(run.frame) : 0);
+    const Duration fetch_time = kTransfersPerFetch * link_.get_platform().estimate_transfer_time(
+                                                         run.has_fetched ? count_declared_bytes(run.frame) : 0);
     // A run that has waited for long may wait for as long again.
     if (fetch_time > std::max({start_interval * std::ssize(runnable_runs_),
                                link_.get_platform().loop.get_time() - run.runnable_time, kNegligibleFetchTime})) {

@@ -4,6 +4,7 @@
 // so the join of a round of short frames would otherwise take longer than the round.
 #pragma once
 
+#include "parameters/batches.h"
 #include "program/frame.h"
 
 namespace neap {
@@ -26,14 +27,14 @@ class JoinTokenBatcher {
 
   /// Returns how much longer the messages should wait, if there are `uncollected_count` in all.
   Duration compute_delay(uint64_t uncollected_count, TimePoint now) const {
-    return is_due_ || uncollected_count != message_count_ ? Duration()
-                                                          : std::max(first_token_time_ + kMaxDelay - now, Duration());
+    return is_due_ || uncollected_count != message_count_
+               ? Duration()
+               : std::max(first_token_time_ + parameters::max_join_token_delay - now, Duration());
   }
 
  private:
   static constexpr size_t kMaxByteCount = size_t{32} << 10U;
   static constexpr size_t kMaxSearchBytes = 1024;
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(100);
 
   /// Returns whether an argument of `frame` seems to be a slot of the same frame as `slot`.
   static bool has_slot(const Frame& frame, const SlotId& slot) {

@@ -1,12 +1,11 @@
 #include "execution/frames/speculator.h"
 
 #include "execution/task_dispatcher.h"
+#include "parameters/execution.h"
 
 namespace neap {
 namespace {
 
-/// Bounds the memory of results whose frames wait for a failover.
-constexpr size_t kMaxCountPerWorker = 3;
 constexpr uint32_t kMaxBackoffCount = 255;
 
 bool has_same_inputs(const Task& left, const Task& right) {
@@ -37,7 +36,8 @@ std::optional<Task> Speculator::start_speculation() {
   TokenPreviews& previews = graph_.get_previews();
   while (previews.has_queued_frame()) {
     const Frame* frame = graph_.find_frame(previews.pop_frame());
-    if (frame == nullptr || speculations_.size() >= kMaxCountPerWorker * dispatcher_.get_worker_count()) {
+    if (frame == nullptr ||
+        speculations_.size() >= parameters::max_speculation_count_per_worker * dispatcher_.get_worker_count()) {
       continue;
     }
     std::optional<std::vector<Buffer>> slots = previews.predict_slots(*frame);

@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "parameters/batches.h"
 #include "program/frame.h"
 
 namespace neap {
@@ -45,24 +46,20 @@ class TokenBatcher {
     const Duration max_delay = frame_time < kMinLongFrameTime
                                    ? commit_interval * ready_count * kMaxBacklogRatio
                                    : commit_interval * (ready_count - worker_count) / kLongBacklogDivisor;
-    const Duration delay = first_token_time_ + std::min(max_delay, kMaxDelay) - now;
-    return delay > commit_interval / 2 && commit_interval < kMaxDelay ? delay : Duration();
+    const Duration delay = first_token_time_ + std::min(max_delay, parameters::max_token_delay) - now;
+    return delay > commit_interval / 2 && commit_interval < parameters::max_token_delay ? delay : Duration();
   }
 
   /// Returns whether workers that have a backlog like this one would wait for the tokens to be saved, for long enough
   /// to pay for the further messages of previews.
   bool are_tokens_urgent(int64_t ready_count, Duration frame_time, uint32_t worker_count, Duration save_time) const {
-    return token_count_ > 0 && std::min(frame_time, save_time) >= kMinPreviewGain &&
+    return token_count_ > 0 && std::min(frame_time, save_time) >= parameters::min_preview_gain &&
            frame_time / worker_count * (ready_count - worker_count) < save_time;
   }
 
  private:
-  /// About ten times the CPU time of a message.
-  static constexpr Duration kMinPreviewGain = std::chrono::milliseconds(1);
   /// Of a token's delay to the run time of the frames that remain (journal/stencil-cost.md).
   static constexpr int kMaxBacklogRatio = 3;
-  /// A batch and its packets then cost a few percent of a core.
-  static constexpr Duration kMaxDelay = std::chrono::milliseconds(12);
   /// A batch costs little beside such a frame, so its tokens wait only for a part of the unstarted backlog.
   static constexpr Duration kMinLongFrameTime = std::chrono::milliseconds(3);
   static constexpr int kLongBacklogDivisor = 2;

@@ -1,19 +1,16 @@
 #include "execution/frames/update_queue.h"
 
 #include "base/assert.h"
+#include "parameters/execution.h"
+#include "platform/platform.h"
 
 namespace neap {
 namespace {
 
 using namespace std::chrono_literals;
 
-/// Long enough to hide the round trip to the worker. The results of a batch wait for its end.
-constexpr Duration kBatchTime = 4ms;
-constexpr size_t kMaxBatchFrameCount = 1024;
-/// Moving a contended item takes about 4 ms on an office link.
-constexpr Duration kMaxRepeatedRunTime = 1ms;
-/// On an office link, to the backup and to the thief. Updates that are still on their way here must follow too.
-constexpr Duration kSendTimePerByte = 16ns;
+/// To the backup and to the thief. Updates that are still on their way here must follow too.
+constexpr int kTransfersPerSend = 2;
 constexpr Duration kUnmeasuredFrameTime = 100us;
 
 }  // namespace
@@ -99,18 +96,18 @@ void UpdateQueue::unblock_group(const Frame& leader) {
   unblocked_frame_count_ += group.frames.size();
 }
 
-bool UpdateQueue::is_worth_sending(const Frame& frame) const {
+bool UpdateQueue::is_worth_sending(const Platform& platform, const Frame& frame) const {
   const auto time = frame_times_.find(frame.header.spec.microthread);
-  return kSendTimePerByte * static_cast<int64_t>(frame.byte_count) <
+  return kTransfersPerSend * platform.estimate_transfer_time(frame.byte_count) <
          (time == frame_times_.end() ? kUnmeasuredFrameTime : time->second);
 }
 
-std::vector<Frame*> UpdateQueue::take_share(absl::FunctionRef<bool(const ItemId&)> can_move) {
+std::vector<Frame*> UpdateQueue::take_share(const Platform& platform, absl::FunctionRef<bool(const ItemId&)> can_move) {
   std::vector<Frame*> share;
   const size_t kept_group_count = (groups_.size() + 1) / 2;
   for (auto turn = turns_.rbegin(); turn != turns_.rend() && groups_.size() > kept_group_count; ++turn) {
     if (const std::list<Frame*>& frames = (*turn)->frames;
-        is_worth_sending(*frames.front()) && can_move(frames.front()->header.anchor)) {
+        is_worth_sending(platform, *frames.front()) && can_move(frames.front()->header.anchor)) {
       share.insert(share.end(), frames.begin(), frames.end());
       groups_.erase(get_key(*share.back()));
       *turn = nullptr;
@@ -128,13 +125,14 @@ size_t BatchSizer::get_frame_limit(uint32_t microthread) const {
 
 bool BatchSizer::is_cheap_to_repeat(uint32_t microthread) const {
   const auto estimate = estimates_.find(microthread);
-  return estimate != estimates_.end() && estimate->second.frame_time <= kMaxRepeatedRunTime;
+  return estimate != estimates_.end() && estimate->second.frame_time <= parameters::max_repeated_update_time;
 }
 
 void BatchSizer::record_success(uint32_t microthread, size_t frame_count, Duration run_time) {
   Estimate& estimate = estimates_[microthread];
   estimate.frame_time = run_time / static_cast<int64_t>(frame_count);
-  const size_t time_limit = std::clamp<size_t>(kBatchTime / std::max(estimate.frame_time, 1ns), 1, kMaxBatchFrameCount);
+  const size_t time_limit = std::clamp<size_t>(parameters::update_batch_time / std::max(estimate.frame_time, 1ns), 1,
+                                               parameters::max_update_batch_frame_count);
   estimate.frame_limit = std::min(std::max(estimate.frame_limit, 2 * frame_count), time_limit);
 }
 

@@ -17,6 +17,8 @@
 
 namespace neap {
 
+struct Platform;
+
 /// A batch takes no further frame once its arguments and slots have this size.
 inline constexpr size_t kMaxBatchBytes = size_t{16} << 20U;
 
@@ -43,7 +45,7 @@ class UpdateQueue {
   void record_frame_time(uint32_t microthread, Duration frame_time) { frame_times_[microthread] = frame_time; }
   /// Removes up to half of the groups, among those that are not blocked, whose frames take longer to run than to send,
   /// and whose item satisfies `can_move`.
-  std::vector<Frame*> take_share(absl::FunctionRef<bool(const ItemId&)> can_move);
+  std::vector<Frame*> take_share(const Platform& platform, absl::FunctionRef<bool(const ItemId&)> can_move);
 
  private:
   using GroupKey = std::pair<ItemId, std::optional<uint32_t>>;  ///< Frames that are not batchable have no microthread.
@@ -54,7 +56,7 @@ class UpdateQueue {
   };
 
   static GroupKey get_key(const Frame& frame);
-  bool is_worth_sending(const Frame& frame) const;
+  bool is_worth_sending(const Platform& platform, const Frame& frame) const;
 
   absl::flat_hash_map<uint32_t, Duration> frame_times_;  ///< By microthread.
   absl::node_hash_map<GroupKey, Group> groups_;

@@ -4,12 +4,11 @@
 #include <cmath>
 
 #include "membership/working_sites.h"
+#include "parameters/repetition.h"
 
 namespace neap {
 namespace {
 
-/// For each second of audited task time. At a fraction of 1%, that is 100 KB for each core-second.
-constexpr double kBudgetBytesPerSecond = 10e6;
 constexpr double kInitialBudgetBytes = 64e3;
 constexpr double kMaxBudgetBytes = 2.0 * abi::kMaxItemBytes;
 /// Charged for each request, so that tiny tasks cause few.
@@ -64,7 +63,8 @@ void AuditSender::handle_view_change() {
 }
 
 bool AuditSender::draw_task(Duration run_time) {
-  const double earned_bytes = kBudgetBytesPerSecond * get_fraction() * std::chrono::duration<double>(run_time).count();
+  const double earned_bytes =
+      parameters::audit_budget_bytes_per_s * get_fraction() * std::chrono::duration<double>(run_time).count();
   budget_bytes_ = std::min(budget_bytes_ + earned_bytes, kMaxBudgetBytes);
   if (run_time >= kMinSpeedSampleTime && run_time < kMaxSpeedSampleTime &&
       ++short_task_count_ <= kMaxSpeedSampleNumber && std::has_single_bit(short_task_count_) && get_fraction() > 0) {

@@ -4,6 +4,7 @@
 
 #include "execution/damage_handler.h"
 #include "memory/record_key.h"
+#include "parameters/repetition.h"
 
 namespace neap {
 namespace {
@@ -23,10 +24,10 @@ constexpr Duration kMinUrgencyAge = 30s;
 constexpr Duration kEmptyShardDelay = 5s;
 constexpr int kUrgencyAgeFactor = 100;
 constexpr Duration kMinRetryDelay = 200ms;
-constexpr Duration kTransferTimePerByte = 80ns;
+/// An audit's inputs have the lowest priority on the link.
+constexpr int kTransferTimeFactor = 10;
 constexpr uint32_t kMaxBackoffShift = 6;
 constexpr size_t kMaxOfferCount = 3;
-constexpr Duration kOfferInterval = 50ms;
 
 /// Returns a bit for each kind of effect of `result` that carries bytes. The lowest bit stands for the task itself.
 uint32_t compute_effect_bits(const TaskResult& result) {
@@ -45,9 +46,9 @@ uint32_t compute_effect_bits(const TaskResult& result) {
 bool is_cheap(const RepeatableTask& task) { return task.inputs.get_byte_count() <= kMaxCheapInputBytes; }
 
 /// Returns how long an auditor of the origin's speed needs, with a margin.
-Duration compute_reply_time(const RepeatableTask& task) {
+Duration compute_reply_time(const Platform& platform, const RepeatableTask& task) {
   return kMinRetryDelay + Duration(task.run_time_ns) +
-         kTransferTimePerByte * static_cast<int64_t>(task.inputs.get_byte_count());
+         kTransferTimeFactor * platform.estimate_transfer_time(task.inputs.get_byte_count());
 }
 
 }  // namespace
@@ -139,8 +140,9 @@ RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record
     schedule_urgent_request(id, kMinRetryDelay);
   } else {
     // Large inputs burden every flush, move and checkpoint for as long as they are kept.
-    schedule_urgent_request(
-        id, task.inputs.get_byte_count() <= kMaxPromptInputBytes ? Duration() : 2 * compute_reply_time(task));
+    schedule_urgent_request(id, task.inputs.get_byte_count() <= kMaxPromptInputBytes
+                                    ? Duration()
+                                    : 2 * compute_reply_time(link_.get_platform(), task));
   }
   return audit;
 }
@@ -155,7 +157,7 @@ void RequiredAudits::handle_empty_shard() {
       if (!is_long(audit.record.task)) {
         send_request(id, /*is_urgent=*/false);
       }
-      schedule_urgent_request(id, kEmptyShardDelay + compute_reply_time(audit.record.task));
+      schedule_urgent_request(id, kEmptyShardDelay + compute_reply_time(link_.get_platform(), audit.record.task));
     }
   }
 }
@@ -166,7 +168,8 @@ void RequiredAudits::expedite_audits() {
       // An auditor may be running a long task already. Repeating a short one costs less than waiting for it.
       const bool may_be_running =
           is_long(audit.record.task) && (is_cheap(audit.record.task) || !audit.requests.empty());
-      schedule_urgent_request(id, may_be_running ? compute_reply_time(audit.record.task) : Duration());
+      schedule_urgent_request(
+          id, may_be_running ? compute_reply_time(link_.get_platform(), audit.record.task) : Duration());
     }
   }
 }
@@ -210,7 +213,7 @@ void RequiredAudits::send_request(uint64_t id, bool is_urgent) {
 
 void RequiredAudits::schedule_offers(uint64_t id, size_t site_count) {
   Audit& audit = audits_.at(id);
-  audit.offer_timer.start(kOfferInterval, [=, this, &audit] {
+  audit.offer_timer.start(parameters::audit_offer_interval, [=, this, &audit] {
     if (audit.accepting_site == kNoSite && site_count > 0) {
       send_request(id, /*is_urgent=*/false);
       schedule_offers(id, site_count - 1);
@@ -278,7 +281,7 @@ void RequiredAudits::schedule_urgent_request(uint64_t id, Duration delay) {
     } else if (audit.has_auditor) {
       send_request(id, /*is_urgent=*/true);
       const uint32_t shift = std::min(audit.urgent_request_count++, kMaxBackoffShift);
-      schedule_urgent_request(id, compute_reply_time(audit.record.task) * (1U << shift));
+      schedule_urgent_request(id, compute_reply_time(link_.get_platform(), audit.record.task) * (1U << shift));
     }
   });
 }

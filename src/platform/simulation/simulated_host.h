@@ -42,7 +42,7 @@ struct HostOptions {
   /// The speed of the monotonic clock and of timers, relative to true time.
   double clock_rate = 1;
 
-  SiteLimits limits;
+  SiteLimits limits = parameters::site_limits;
   TradeOffs trade_offs;      ///< Read when a process starts. The simulated network compresses nothing.
   double time_dilation = 1;  ///< Read when a process starts. It slows nothing down: see Platform.
   bool is_under_memory_pressure = false;

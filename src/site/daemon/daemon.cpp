@@ -152,8 +152,8 @@ SiteExit run_site(const DaemonOptions& options) {
   require_way_to_join(options, !has_site_state(*storage));
 
   Platform platform{loop, *network, *storage, logger};
-  const SiteLimits limits{
-      .result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days)};
+  SiteLimits limits = parameters::site_limits;
+  limits.result_retention = std::chrono::duration_cast<Duration>(std::chrono::days(1) * options.result_retention_days);
   platform.limits = &limits;
   platform.trade_offs = options.trade_offs;
   platform.is_under_memory_pressure = [&memory_cap] { return memory_cap.is_under_pressure(); };

@@ -1,5 +1,5 @@
 #include "dataflow_fixture.h"
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 #include "site/cluster_status.h"
 
 namespace neap {

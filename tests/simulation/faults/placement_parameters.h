@@ -1,7 +1,7 @@
 #pragma once
 
 #include "faults/random_source.h"
-#include "placement/parameters.h"
+#include "parameters/placement.h"
 
 namespace neap::faults {
 

@@ -9,6 +9,7 @@
 #include "faults/loss_bound_check.h"
 #include "faults/placement_parameters.h"
 #include "faults/program_workload.h"
+#include "faults/random_parameters.h"
 #include "faults/seed_range.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
@@ -158,7 +159,8 @@ class Scenario {
         has_bulk_work_(is_in_range(seed, SeedRange::kBulkWork) || is_in_range(seed, SeedRange::kBulkTransactions)),
         has_transactions_(is_in_range(seed, SeedRange::kTransactions) ||
                           is_in_range(seed, SeedRange::kBulkTransactions)),
-        has_verified_programs_(is_in_range(seed, SeedRange::kVerification)),
+        has_verified_programs_(is_in_range(seed, SeedRange::kVerification) ||
+                               is_in_range(seed, SeedRange::kVerifiedParameters)),
         has_durable_restarts_(is_in_range(seed, SeedRange::kDurableRestarts)),
         is_progress_promised_(random_.draw_chance(0.94)),
         key_count_(random_.draw_count(1, 5)),
@@ -466,6 +468,10 @@ class Scenario {
 }  // namespace
 
 ScenarioReport run_scenario(uint64_t seed, const ModuleLibrary& modules) {
+  std::optional<RandomParameters> random_parameters;
+  if (is_in_range(seed, SeedRange::kParameters) || is_in_range(seed, SeedRange::kVerifiedParameters)) {
+    random_parameters.emplace(seed);
+  }
   return Scenario(seed, modules).run_phases();
 }
 

@@ -8,13 +8,15 @@ namespace neap::faults {
 /// N * kSeedRangeSize, so a new kind changes no existing seed.
 enum class SeedRange : uint8_t {
   kGeneral = 0,
-  kBulkWork = 1,           ///< See bulk_work_check.h.
-  kTransactions = 2,       ///< Tasks conflict on named and private items.
-  kVerification = 7,       ///< Each episode has a program with optional verification, like a forecast.
-  kFalsification = 12,     ///< A site falsifies every result of a program that is not verified.
-  kDurableRestarts = 13,   ///< As kFalsification, but the program is durable.
-  kBulkTransactions = 20,  ///< Both kBulkWork and kTransactions.
-  kRecalls = 21,           ///< Executors offer queued tasks back; see RecallingExecutor.
+  kBulkWork = 1,             ///< See bulk_work_check.h.
+  kTransactions = 2,         ///< Tasks conflict on named and private items.
+  kVerification = 7,         ///< Each episode has a program with optional verification, like a forecast.
+  kFalsification = 12,       ///< A site falsifies every result of a program that is not verified.
+  kDurableRestarts = 13,     ///< As kFalsification, but the program is durable.
+  kBulkTransactions = 20,    ///< Both kBulkWork and kTransactions.
+  kRecalls = 21,             ///< Executors offer queued tasks back; see RecallingExecutor.
+  kParameters = 22,          ///< The tuning parameters are random; see random_parameters.h.
+  kVerifiedParameters = 23,  ///< Both kVerification and kParameters.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

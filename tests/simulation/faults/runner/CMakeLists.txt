@@ -20,6 +20,8 @@ add_test(NAME FaultSimulation.DurableRestartSeeds COMMAND simulate_faults --firs
 add_test(NAME FaultSimulation.BulkTransactionSeeds COMMAND simulate_faults --first-seed 20000000000 --seed-count 250)
 add_test(NAME FaultSimulation.RecallSeeds COMMAND simulate_faults --first-seed 21000000000 --seed-count 250)
 set_tests_properties(FaultSimulation.RecallSeeds PROPERTIES FAIL_REGULAR_EXPRESSION "scenario.recalled_tasks.:0")
+add_test(NAME FaultSimulation.ParameterSeeds COMMAND simulate_faults --first-seed 22000000000 --seed-count 250)
+add_test(NAME FaultSimulation.VerifiedParameterSeeds COMMAND simulate_faults --first-seed 23000000000 --seed-count 250)
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "night/simulated_night.h"
+#include "parameters/table.h"
 
 namespace neap {
 namespace {
@@ -44,6 +45,10 @@ void add_options(CLI::App& app, CommandOptions& options) {
         ->check(CLI::PositiveNumber);
   }
 
+  app.add_option("--set", "NAME=VALUE of a tuning parameter")
+      ->delimiter(',')
+      ->take_all()
+      ->each(parameters::set_parameter);
   app.add_option("--backfill", options.night.backfill_count, "Run the largest forecast and this many of the smallest");
   app.add_option("--length", options.simulated_s, "Seconds of weather (default: the long night, or that of member)")
       ->check(CLI::Range(60, 1'000'000));

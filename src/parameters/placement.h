@@ -1,4 +1,4 @@
-// All tuning constants of the placement of anchors. They affect only speed, sites may differ in them, and the fault
+// Parameters of the placement of anchors. They affect only speed, sites may differ in them, and the fault
 // simulation randomizes them. journal/placement.md has the measurements.
 #pragma once
 
@@ -63,3 +63,7 @@ struct Parameters {
 };
 
 }  // namespace neap::placement
+
+namespace neap::parameters {
+inline placement::Parameters placement_model;
+}

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "platform/event_loop.h"
+#include "parameters/parameter.h"
 
 namespace neap {
 
@@ -8,7 +8,7 @@ namespace placement {
 struct Parameters;
 }
 
-/// Bounds on what a site accumulates.
+/// Bounds on what a site accumulates. Unlike the other parameters, they can differ between the sites of one simulation.
 struct SiteLimits {
   /// Programs that send on a channel pause while this much of it is unacknowledged. It is two send windows, so that a
   /// throttled channel still keeps its link busy.
@@ -65,9 +65,13 @@ struct SiteLimits {
   Duration result_retention = std::chrono::days(30);
   /// A program that has not been started this long after its submission is cancelled, which deletes its inputs.
   Duration upload_timeout = std::chrono::days(1);
-  const placement::Parameters* placement = nullptr;  ///< Null selects the defaults.
+  const placement::Parameters* placement = nullptr;  ///< Null selects `placement_model`.
 };
 
 inline constexpr SiteLimits kDefaultSiteLimits;
+
+namespace parameters {
+inline SiteLimits site_limits;
+}
 
 }  // namespace neap

@@ -1,0 +1,35 @@
+// Parameters of a shard's frames and reports.
+#pragma once
+
+#include "parameters/parameter.h"
+
+namespace neap::parameters {
+
+/// The delay of a passive report adds to the program's run time, so it is a small fraction of the time so far.
+NEAP_PARAMETER(int, passive_delay_divisor, 64, 16, 256);
+/// Bounds that delay.
+NEAP_PARAMETER(Duration, max_passive_delay, 100ms, 1ms, 400ms);
+/// The interval between a shard's first progress reports in a small pool.
+NEAP_PARAMETER(Duration, min_progress_interval, 250ms, 50ms, 1s);
+/// Bounds the rate at which a coordinator gets the reports of a large pool.
+NEAP_PARAMETER(Duration, progress_interval_per_site, 10ms, 1ms, 100ms);
+/// A report costs about ten messages and four fsyncs, so the interval grows with the attempt's age, up to this.
+NEAP_PARAMETER(Duration, steady_progress_interval, 3s, 1s, 12s);
+/// The run time to fetch for in parallel: a miss that revokes other holders takes some ten round trips. Fetching frames
+/// cannot be stolen.
+NEAP_PARAMETER(Duration, fetch_horizon, 120ms, 1ms, 500ms);
+/// Bounds the frames that fetch their items at once, for very short tasks.
+NEAP_PARAMETER(size_t, max_fetch_count_per_worker, 512, 2, 2048);
+/// Bounds the memory of results whose frames wait for a failover.
+NEAP_PARAMETER(size_t, max_speculation_count_per_worker, 3, 1, 12);
+/// Long enough to hide the round trip to the worker. The results of a batch wait for its end.
+NEAP_PARAMETER(Duration, update_batch_time, 4ms, 100us, 40ms);
+/// Bounds a batch of very short updates.
+NEAP_PARAMETER(size_t, max_update_batch_frame_count, 1024, 2, 1024);
+/// A shorter task runs again at the owner of a contended item, since moving the item takes about 4 ms on an office
+/// link.
+NEAP_PARAMETER(Duration, max_repeated_update_time, 1ms, 10us, 100ms);
+/// The longest time for which a move waits for other shards to acknowledge large messages.
+NEAP_PARAMETER(Duration, max_shard_move_delay, 3s, 100ms, 6s);
+
+}  // namespace neap::parameters

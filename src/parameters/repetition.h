@@ -1,0 +1,25 @@
+// Parameters of audits and retries, which run a task again on another site.
+#pragma once
+
+#include "parameters/parameter.h"
+
+namespace neap::parameters {
+
+/// Bounds the audits that a site holds for others.
+NEAP_PARAMETER(size_t, max_queued_audit_count, 256, 16, 1024);
+/// An audit waits at most this long for an idle worker.
+NEAP_PARAMETER(Duration, max_audit_delay, 1s, 10ms, 2s);
+/// Bounds the inputs that samples send for each second of audited run time: 100 KB a core-second at a fraction of 1%.
+NEAP_PARAMETER(double, audit_budget_bytes_per_s, 10e6, 1e5, 1e8);
+/// A long audit is offered to the next site after this time.
+NEAP_PARAMETER(Duration, audit_offer_interval, 50ms, 10ms, 200ms);
+/// A failed or overdue task is offered to this many sites at once.
+NEAP_PARAMETER(size_t, retry_offer_count, 3, 1, 6);
+/// A site starts no further task while this many for each worker have no local run.
+NEAP_PARAMETER(size_t, max_remote_task_count_per_worker, 4, 1, 16);
+/// A task is overdue at this multiple of its run time here. An idle worker loses nothing by a needless run.
+NEAP_PARAMETER(double, idle_overdue_factor, 1.1, 1.05, 3);
+/// The same for a busy site, whose own tasks then wait.
+NEAP_PARAMETER(double, busy_overdue_factor, 3, 3, 12);
+
+}  // namespace neap::parameters

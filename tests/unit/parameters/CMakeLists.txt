@@ -1,0 +1,1 @@
+neap_add_test(parameters_test USES neap_parameters)
