@@ -18,7 +18,7 @@ NEAP_PARAMETER(size_t, max_remote_replayed_task_count, 8, 1, 32);
 /// An attempt with no new ready frame for this long is stalled, possibly behind a replaying attempt's messages.
 NEAP_PARAMETER(Duration, replay_stall_time, 200ms, 20ms, 2s);
 /// A delay of a stencil that spans sites idles all of them, so it gets this many times the share of other work.
-NEAP_PARAMETER(double, coupled_share_ratio, 8, 1, 64);
+NEAP_PARAMETER(float, coupled_share_ratio, 8, 1, 64);
 /// An idle site probes this many victims without a pause.
 NEAP_PARAMETER(uint32_t, immediate_probe_count, 3, 1, 8);
 /// The pause before its next probe, which then doubles.
@@ -30,7 +30,7 @@ NEAP_PARAMETER(Duration, max_stencil_backoff, 80ms, 10ms, 800ms);
 /// About this many sites of the pool follow the hint of a site with twice their load.
 NEAP_PARAMETER(double, hint_follower_count, 32, 1, 128);
 /// A program takes over busy sites from one that has this many times as many cores.
-NEAP_PARAMETER(double, unfair_share_ratio, 1.25, 1.1, 4);
+NEAP_PARAMETER(float, unfair_share_ratio, 1.25F, 1.1F, 4);
 /// A shorter backlog of frames that are at their items is left to idle thieves.
 NEAP_PARAMETER(Duration, min_busy_steal_time, 400ms, 10ms, 4s);
 /// A site with more frames for each worker has got more than its share of a burst.

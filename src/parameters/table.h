@@ -19,7 +19,9 @@ struct Variable {
 };
 
 struct Parameter {
-  std::variant<Variable<Duration>, Variable<double>, Variable<int>, Variable<uint32_t>, Variable<size_t>> variable;
+  std::variant<Variable<Duration>, Variable<double>, Variable<float>, Variable<int>, Variable<uint32_t>,
+               Variable<size_t>>
+      variable;
   /// It is a field of `site_limits` or `placement_model`, of which a simulated site can have its own copy.
   bool is_per_site = false;
 };

@@ -19,7 +19,7 @@ TimeShare compute_stencil_share(const FrameRunner& runner, Duration round_time, 
   const Duration mean_time = total_time / stencil_count;
   const float ratio = static_cast<float>(mean_time.count()) / static_cast<float>(round_time.count());
   const auto lead_factor = static_cast<float>(std::exp2(compute_lead_fraction(runner, runners) / kLeadFractionUnit));
-  return {std::min(ratio, kMaxChargeRate) * std::min(lead_factor, static_cast<float>(parameters::coupled_share_ratio)) /
+  return {std::min(ratio, kMaxChargeRate) * std::min(lead_factor, parameters::coupled_share_ratio) /
               (runner.get_graph().is_coupled() ? parameters::coupled_share_ratio : 1),
           mean_time};
 }
