@@ -10,8 +10,9 @@ class KnownBugError(Exception):
 
 
 def mark_known_bug(slug):
-    """Marks a test that must raise KnownBugError. Remove the mark with the fix of the bug."""
-    return pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"journal/bug-{slug}.md")
+    """Marks a test that must raise KnownBugError, and appends `[KnownBug]` to its name. The fix removes the mark."""
+    failure = pytest.mark.xfail(strict=True, raises=KnownBugError, reason=f"journal/bug-{slug}.md")
+    return pytest.mark.parametrize((), [pytest.param(id="KnownBug", marks=failure)])
 
 
 def verify_promise(is_kept, message):

@@ -88,7 +88,7 @@ TEST(Audit, SingleWrongResultIsRecomputedWithoutAQuarantine) {
 }
 
 // An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
-TEST(Audit, FindsASingleWrongResultByDefault) {
+TEST(AuditKnownBug, FindsASingleWrongResultByDefault) {
   const Submission ring = AuditFixture::make_ring(200);
   const std::string expected_output = AuditFixture::compute_expected_output(ring);
   int wrong_output_count = 0;

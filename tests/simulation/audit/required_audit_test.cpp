@@ -92,7 +92,7 @@ TEST(RequiredAudit, RestartsAProgramWhoseTaskThrowsAfterAWrongAccess) {
 }
 
 // An expected failure: journal/bug-rare-wrong-result-escapes-audits.md.
-TEST(RequiredAudit, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
+TEST(RequiredAuditKnownBug, RestartsAProgramInWhichAnotherTaskRacesWithAWrongAccess) {
   EXPECT_NONFATAL_FAILURE(expect_success_despite_errors("race", false, kArgumentError), "data race");
 }
 

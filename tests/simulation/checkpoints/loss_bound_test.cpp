@@ -65,13 +65,13 @@ TEST(LossBound, HoldsForShortTasks) {
 TEST(LossBound, HoldsWhileLargeShardsAreRepaired) { EXPECT_LT(measure_age_during_repair_s(40, 200), kLossBoundS); }
 
 // An expected failure: journal/bug-large-shard-copy-delays-checkpoints.md.
-TEST(LossBound, HoldsWhileLargeShardsAreRepairedOnVerySlowLinks) {
+TEST(LossBoundKnownBug, HoldsWhileLargeShardsAreRepairedOnVerySlowLinks) {
   const int64_t age_s = measure_age_during_repair_s(8, 100);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(age_s, kLossBoundS), "age_s");
 }
 
 // An expected failure: docs/checkpoints.md, "Limits".
-TEST(LossBound, HoldsIfACheckpointIsSlow) {
+TEST(LossBoundKnownBug, HoldsIfACheckpointIsSlow) {
   SimulatedClusterOptions options = CheckpointFixture::make_options(3);
   options.host.disk_bytes_per_s = 200e3;
   options.executor.min_task_duration = options.executor.max_task_duration = 20s;
@@ -83,7 +83,7 @@ TEST(LossBound, HoldsIfACheckpointIsSlow) {
 }
 
 // An expected failure: docs/checkpoints.md, "Limits".
-TEST(LossBound, HoldsIfATaskTakesMinutes) {
+TEST(LossBoundKnownBug, HoldsIfATaskTakesMinutes) {
   const auto measure_run_time_s = [](bool has_power_cut) {
     SimulatedClusterOptions options = CheckpointFixture::make_options(3);
     options.executor.min_task_duration = options.executor.max_task_duration = 5min;

@@ -71,7 +71,7 @@ TEST(SilentVoters, LeaversOfALargePoolWaitAndHandEverythingOver) {
 }
 
 // Each voter has the CPU time per site of one with 5% of a core in a pool of 420, at 120 us a message.
-TEST(OverloadedVoters, ReleaseEachLeaverOfADrain) {
+TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
   constexpr size_t kSiteCount = 100;
   CheckpointFixture fixture(make_options(kSiteCount, 1));
   const auto set_voter_options = [&](const HostOptions& options) {
@@ -93,7 +93,7 @@ TEST(OverloadedVoters, ReleaseEachLeaverOfADrain) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreleased_count, 0), "unreleased_count");
 }
 
-TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
+TEST_P(LeaveWithoutQuorum, KnownBugRollsNothingBack) {
   stop_desktops_without(kVoterCount - 1);
   fixture.cluster.get_simulator().heal_network();
   const uint64_t rollback_count = finish_program();
@@ -101,7 +101,7 @@ TEST_P(LeaveWithoutQuorum, RollsNothingBack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 
-TEST_P(LeaveWithoutQuorum, RollsNothingBackIfNoOtherSiteIsReachable) {
+TEST_P(LeaveWithoutQuorum, KnownBugRollsNothingBackIfNoOtherSiteIsReachable) {
   stop_desktops_without(kVoterCount);
   fixture.cluster.get_simulator().heal_network();
   const uint64_t rollback_count = finish_program();

@@ -50,14 +50,14 @@ TEST(Reclamation, ElementsFreedInOrderTakeConstantSpace) {
 }
 
 // An expected failure: journal/bug-interleaved-frees-grow-memory.md.
-TEST(Reclamation, ElementsFreedByInterleavedChainsTakeConstantSpace) {
+TEST(ReclamationKnownBug, ElementsFreedByInterleavedChainsTakeConstantSpace) {
   const uint64_t small_count = measure_peak_state("element_reuse", {"lanes", "1000", "2"});
   const uint64_t large_count = measure_peak_state("element_reuse", {"lanes", "10000", "2"});
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(large_count, 2 * small_count), "large_count");
 }
 
 // An expected failure: journal/bug-freed-names-leak.md.
-TEST(Reclamation, ANameThatAProgramHasFreedLeavesNoRecord) {
+TEST(ReclamationKnownBug, ANameThatAProgramHasFreedLeavesNoRecord) {
   DataflowFixture fixture(make_options(16));
   for (const char* action : {"store", "free"}) {
     const ProgramUid program =

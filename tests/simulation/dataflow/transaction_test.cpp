@@ -127,7 +127,7 @@ TEST(Transactions, ContendedPrivateItemsCauseFewRerunsAndTimeouts) {
 }
 
 // An expected failure: journal/bug-known-n4-contended-items.md.
-TEST(Transactions, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
+TEST(TransactionsKnownBug, ContendedPrivateItemsRunAtATenthOfTheWorkersRate) {
   constexpr int kSiteCount = 6;
   DataflowFixture fixture({.site_count = kSiteCount, .executor = {.min_task_duration = 1ms, .max_task_duration = 1ms}});
   const TimePoint start_time = fixture.cluster.get_simulator().get_time();

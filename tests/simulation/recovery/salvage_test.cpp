@@ -158,7 +158,7 @@ TEST_P(LostCatalogShard, LeavesNoChunkOfItsLargeItems) {
 }
 
 // An expected failure: journal/bug-lost-large-item-keeps-chunks.md.
-TEST_P(LostCatalogShard, LeavesNoOtherChunkOfAnItemWhoseChunkItHad) {
+TEST_P(LostCatalogShard, KnownBugLeavesNoOtherChunkOfAnItemWhoseChunkItHad) {
   Uid upload_id{1, 1};
   while (!is_name_lost(make_chunk_prefix(upload_id) + "0")) {
     ++upload_id.low;

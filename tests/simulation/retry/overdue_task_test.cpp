@@ -239,7 +239,7 @@ TEST(OverdueTask, RunsOnABusySite) {
   EXPECT_EQ(fixture.count_fault_point("retry.run_failed"), 0);
 }
 
-TEST(OverdueTask, OfMinutesIsLegalAndSeldomRepeated) {
+TEST(OverdueTaskKnownBug, OfMinutesIsLegalAndSeldomRepeated) {
   const Submission submission = RetryFixture::make_program("chains", 1, 10);
   RetryFixture fixture(3, 5min);
   EXPECT_EQ(fixture.run_program(submission), RetryFixture::compute_expected_output(submission));

@@ -51,7 +51,7 @@ size_t find_leader_index(ScaleFixture& fixture) {
 
 class JoinStorm : public testing::TestWithParam<size_t> {};
 
-TEST_P(JoinStorm, NewcomersAreBusyWithinOneSecond) {
+TEST_P(JoinStorm, KnownBugNewcomersAreBusyWithinOneSecond) {
   ScaleFixture fixture(20, 20ms);
   fixture.submit_tree(100'000'000, 4, 65536);
   fixture.simulator.run_for(1s);

@@ -14,7 +14,7 @@ TEST(Examples, ThePartitionsOfAnIterativeProgramStayWhereTheyWereCreated) {
   EXPECT_GT(report.efficiency, 0.7);
 }
 
-TEST(Examples, AShuffleFetchesFewBucketsTwice) {
+TEST(ExamplesKnownBug, AShuffleFetchesFewBucketsTwice) {
   ExampleReport report = simulate_example({.name = "shuffle", .site_count = 16, .duration_s = 1});
   EXPECT_LT(report.counters["copied_item_count"], 1.2 * 64 * 64);
   EXPECT_GT(report.efficiency, 0.4);  // Unlimited downloads give 0.17 to 0.27.

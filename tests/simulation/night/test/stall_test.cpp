@@ -40,7 +40,7 @@ double sum_stalls_s(const cli::Json& report, double time_s, double period_s) {
   return total_s;
 }
 
-TEST(MemberStall, ALeaveCostsOneTransferOfTheLeaversTiles) {
+TEST(MemberStallKnownBug, ALeaveCostsOneTransferOfTheLeaversTiles) {
   // One sample changes with any change of timing.
   std::vector<double> stalls_s{sum_stalls_s(simulate_member({{8, Action::kLeave}}), 8, 0.5)};
   for (uint64_t seed = 2; seed <= 9; ++seed) {
