@@ -13,7 +13,7 @@ Usage: ./run.sh [COMMAND]
   build    install missing Debian packages, and build build/bin/neap and build/bin/neap-flood
   test     run the linters and all tests, and repeat some tests with sanitizers
   lint     run only the linters
-  package  build a relocatable archive and a Debian package in build/package
+  package  build a relocatable archive, a Debian package and a Python wheel in build/package
 END
 }
 
@@ -41,7 +41,7 @@ build_targets() {
 
 build_programs() {
   sed '/^# Tests and packaging/q' packaging/debian-packages.txt | install_packages
-  build_targets neap neap-flood examples/all
+  build_targets neap neap-flood neap_python examples/all
 }
 
 build_all() {
@@ -55,12 +55,21 @@ build_sanitizers_and_lint() {
   "$python" scripts/lint.py
 }
 
+# A test of an open bug is expected to fail, and so counts as passed. Its name contains KnownBug.
+print_known_bug_counts() {
+  local cpp_count python_count
+  cpp_count=$(ctest --test-dir build -N -R KnownBug | sed -n 's/^Total Tests: //p')
+  python_count=$("$python" -m pytest --collect-only -q -k KnownBug | grep -c '::' || true)
+  echo "Expected failures (see Known issues in README.md): $cpp_count C++ and $python_count Python tests"
+}
+
 run_test_suites() {
   local sanitizer_job_count=$1
   ctest --test-dir build --parallel "$(nproc)" --timeout 1200 --no-tests=error --output-on-failure --progress
   # Each test runs several sites with their workers.
   "$python" -m pytest -ra --numprocesses "$((($(nproc) + 3) / 4))"
   printf '%s\n' address thread | xargs -n 1 -P "$sanitizer_job_count" scripts/run_sanitizers.sh
+  print_known_bug_counts
 }
 
 run_tests() {
@@ -102,6 +111,7 @@ case ${1:-demo} in
     build_all
     "$python" packaging/build_archive.py --build-dir build --output-dir build/package
     "$python" packaging/build_deb.py --build-dir build --output-dir build/package
+    "$python" packaging/build_wheel.py --build-dir build --output-dir build/package
     ;;
   help | --help | -h)
     print_usage

@@ -1,12 +1,10 @@
 """Builds a Debian package that uses the system's libraries, and prints its path."""
 
-import argparse
 import shutil
 import subprocess
-import tempfile
 from pathlib import Path
 
-from build_archive import COMPILED_IN_PACKAGES, PACKAGING_DIRECTORY, is_dynamic_binary, run_tool, write_notices
+from bundling import COMPILED_IN_PACKAGES, PACKAGING_DIRECTORY, is_dynamic_binary, run_builder, run_tool, write_notices
 
 CONFIGURATION_FILE = "etc/neap/site.toml"
 PACKAGING_FILES = {
@@ -43,33 +41,22 @@ def find_library_packages(root: Path) -> str:
     return output.strip().removeprefix("shlibs:Depends=")
 
 
-def build_package(build_directory: Path, output_directory: Path) -> Path:
-    version = run_tool(build_directory / "bin" / "neap", "--version").split()[-1]
-    output_directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=output_directory.resolve()) as staging_directory:
-        root = Path(staging_directory) / "debian" / "neap"
-        run_tool("cmake", "--install", build_directory, "--prefix", root / "usr")
-        write_notices(root / "usr/share/doc/neap/third-party", sorted(COMPILED_IN_PACKAGES))
-        for source, destination in PACKAGING_FILES.items():
-            (root / destination).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(PACKAGING_DIRECTORY / source, root / destination)
-        (root / "DEBIAN/conffiles").write_text(f"/{CONFIGURATION_FILE}\n")
-        (root / "DEBIAN/triggers").write_text("activate-noawait ldconfig\n")
-        fields = {"size_kib": run_tool("du", "-sk", root).split()[0], "library_packages": find_library_packages(root)}
-        (root / "DEBIAN/control").write_text(CONTROL_TEMPLATE.format(version=version, **fields))
-        package = root.parent / f"neap_{version}_amd64.deb"
-        run_tool("chmod", "-R", "u+w,go=rX", root)
-        run_tool("dpkg-deb", "--root-owner-group", "--build", root, package)
-        return package.replace(output_directory / package.name)
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--build-dir", type=Path, required=True)
-    parser.add_argument("--output-dir", type=Path, required=True)
-    arguments = parser.parse_args()
-    print(build_package(arguments.build_dir, arguments.output_dir))
+def build_package(build_directory: Path, version: str, staging_directory: Path) -> Path:
+    root = staging_directory / "debian" / "neap"
+    run_tool("cmake", "--install", build_directory, "--prefix", root / "usr")
+    write_notices(root / "usr/share/doc/neap/third-party", sorted(COMPILED_IN_PACKAGES))
+    for source, destination in PACKAGING_FILES.items():
+        (root / destination).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(PACKAGING_DIRECTORY / source, root / destination)
+    (root / "DEBIAN/conffiles").write_text(f"/{CONFIGURATION_FILE}\n")
+    (root / "DEBIAN/triggers").write_text("activate-noawait ldconfig\n")
+    fields = {"size_kib": run_tool("du", "-sk", root).split()[0], "library_packages": find_library_packages(root)}
+    (root / "DEBIAN/control").write_text(CONTROL_TEMPLATE.format(version=version, **fields))
+    package = root.parent / f"neap_{version}_amd64.deb"
+    run_tool("chmod", "-R", "u+w,go=rX", root)
+    run_tool("dpkg-deb", "--root-owner-group", "--build", root, package)
+    return package
 
 
 if __name__ == "__main__":
-    main()
+    run_builder(build_package, __doc__)

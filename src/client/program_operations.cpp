@@ -1,6 +1,7 @@
 #include "client/program_operations.h"
 
 #include <fmt/format.h>
+#include <neap/stop_scope.h>
 
 #include <algorithm>
 #include <fstream>
@@ -201,6 +202,9 @@ void submit_program(RequestChannel& channel, const ProgramUid& program, const Bu
   try {
     status = await_result<catalog::ProgramStatus>(
         channel.start_timed_request(start, channel.get_default_timeout() + copy_time));
+  } catch (const CallStopped&) {
+    discard_submission(channel, program);
+    throw;
   } catch (const ClientError& error) {
     // The request may have been repeated after the program had run, and its record was removed or lost.
     const bool is_record_gone = error.get_code() == Code::kNotFound || error.get_code() == Code::kLost;

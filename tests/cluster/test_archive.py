@@ -33,11 +33,22 @@ def assert_only_glibc_is_external(library_paths, archive_root):
     assert [path for path in libraries if not path.is_relative_to(archive_root)] == []
 
 
-@pytest.mark.parametrize("binary", ["bin/neap", "bin/neap-worker", "libexec/neap-flood", "lib/libneap_client.so"])
+@pytest.mark.parametrize("binary", ["bin/neap", "bin/neap-worker", "libexec/neap-flood"])
 def test_binary_links_only_to_bundled_libraries_and_glibc(archive_root, binary):
     listing = run_command("ldd", archive_root / binary).stdout.decode()
     assert "not found" not in listing
     assert_only_glibc_is_external(re.findall(r"=> (.+) \(0x", listing), archive_root)
+
+
+def test_client_library_leaves_the_names_of_its_dependencies_to_the_program(archive_root):
+    listing = run_command("ldd", archive_root / "lib/libneap_client.so").stdout.decode()
+    assert "not found" not in listing
+    paths = dict(re.findall(r"(\S+) => (.+) \(0x", listing))
+    for name in ("libstdc++.so.6", "libgcc_s.so.1"):
+        assert not Path(paths.pop(name)).is_relative_to(archive_root)
+    assert_only_glibc_is_external(paths.values(), archive_root)
+    bundled_names = [name for name, path in paths.items() if Path(path).is_relative_to(archive_root)]
+    assert [name for name in bundled_names if not re.search(r"-[0-9a-f]{8}\.so", name)] == []
 
 
 def test_demo_loads_only_bundled_libraries_and_glibc(archive_root, tmp_path):

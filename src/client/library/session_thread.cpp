@@ -1,8 +1,15 @@
 #include "client/library/session_thread.h"
 
+#include <neap/stop_scope.h>
+
 #include <future>
 
 namespace neap {
+namespace {
+
+constexpr Duration kStopCheckInterval = std::chrono::milliseconds(50);
+
+}  // namespace
 
 SessionThread::SessionThread(const NetworkFactory& create_network, const SessionOptions& options,
                              Duration default_timeout)
@@ -18,7 +25,12 @@ SessionThread::~SessionThread() {
 
 ReplyFuture SessionThread::start_timed_request(client_protocol::Request request, Duration timeout) {
   std::promise<client_protocol::Reply> promise;
-  ReplyFuture reply_future = [future = promise.get_future()]() mutable { return future.get(); };
+  ReplyFuture reply_future = [future = promise.get_future()]() mutable {
+    do {
+      StopScope::throw_if_stopped();
+    } while (future.wait_for(kStopCheckInterval) != std::future_status::ready);
+    return future.get();
+  };
   auto on_reply = [this, promise = std::move(promise)](client_protocol::Reply reply) mutable {
     // After a failure there is no site to wait for.
     has_reached_site_ = !failure_ && session_.get_selector().has_reached_site();
