@@ -13,8 +13,8 @@ from pathlib import Path
 PACKAGING_DIRECTORY = Path(__file__).resolve().parent
 # Apart from lib/, so that a program which links the client library does not find these instead of the system's.
 BUNDLED_LIBRARY_DIRECTORY = "lib/neap/bundled"
-# A process can have only one C++ runtime, and modules name it too. So it keeps its names, and only Neap's own executables
-# search its directory: the client library uses the runtime of the program that loads it.
+# A process can have only one C++ runtime, and modules name it too. So it keeps its names, and only Neap's own
+# executables search its directory: the client library uses the runtime of the program that loads it.
 CXX_RUNTIME_DIRECTORY = "lib/neap/cxx-runtime"
 CXX_RUNTIME_PACKAGES = {"libgcc-s1", "libstdc++6"}
 # Packages whose code is compiled into the binaries, so that ldd does not show them.

@@ -20,7 +20,7 @@ _ARRAY_PREFIX = b"\x93NUMPY\x01\x00"
 
 
 def encode_value(subject: str, value: StorableValue) -> tuple[bytes, Bytes]:
-    """Returns a header and the data that follows it. It copies only a value that is not contiguous in row-major order."""
+    """Returns a header and the data that follows it. It copies only a value that is not C-contiguous."""
     if isinstance(value, (np.ndarray, np.generic)):
         return _encode_array(subject, value)
     if not isinstance(value, (bytes, bytearray, memoryview)):
@@ -68,7 +68,7 @@ def decode_value(data: Bytes) -> Value:
 
 
 def decode_array(subject: str, data: Bytes, dtype: DTypeLike) -> NDArray[Any]:
-    """Returns the stored array, which must have `dtype` unless that is None, or else raw bytes as elements of `dtype`."""
+    """Returns a stored array, which must have `dtype` unless that is None, or raw bytes as elements of `dtype`."""
     array = parse_array(data)
     if dtype is None:
         if array is None:
