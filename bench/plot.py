@@ -32,6 +32,18 @@ def plot_timelines(reports: Reports) -> Figure:
     return figure
 
 
+def plot_sites(reports: Reports) -> Figure:
+    """Draws how busy each site was against time, the last to finish on top, with one panel for each report."""
+    figure = Figure(figsize=(8, 4 * len(reports)), layout="constrained")
+    for axes, (path, report) in zip(figure.subplots(len(reports), squeeze=False).flat, reports.items()):
+        rows = [site["busy_percent"] for site in report["time_table"]["sites"]]
+        extent = (0, report["makespan_s"], 0, len(rows))
+        image = axes.imshow(rows, aspect="auto", vmin=0, vmax=100, interpolation="nearest", extent=extent)
+        axes.set(title=f"{path.stem}: {describe_setting(report)}", xlabel="Time, s", ylabel="Sites")
+        figure.colorbar(image, label="Workers in tasks, %")
+    return figure
+
+
 def plot_throughput(reports: Reports) -> Figure:
     """Draws hot-item updates a second against writers. Each report is a point, and the lines join the medians."""
     series: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
@@ -53,7 +65,8 @@ def plot_throughput(reports: Reports) -> Figure:
 
 
 def main() -> None:
-    plots = {"timeline": plot_timelines, "throughput": plot_throughput}
+    plots = {"timeline": plot_timelines, "sites": plot_sites, "throughput": plot_throughput}
+    required_fields = {"timeline": "timeline", "sites": "time_table", "throughput": "updates_per_s"}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plot", choices=list(plots))
     parser.add_argument("reports", nargs="+", type=Path, help="JSON files")
@@ -61,7 +74,7 @@ def main() -> None:
     options = parser.parse_args()
     reports = {path: json.loads(path.read_text()) for path in options.reports}
     for path, report in reports.items():
-        if report.get("timeline" if options.plot == "timeline" else "updates_per_s") is None:
+        if report.get(required_fields[options.plot]) is None:
             parser.error(f"{path} has no data for a {options.plot} plot")
     # Text stays text, and the same reports give the same file.
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "neap"})

@@ -10,6 +10,7 @@
 #include "cli/exit_code.h"
 #include "cli/files.h"
 #include "driver/control_cluster.h"
+#include "driver/machine_sampler.h"
 #include "driver/process_table.h"
 #include "driver/report.h"
 #include "driver/timing.h"
@@ -19,6 +20,9 @@ namespace {
 
 constexpr size_t kMaxSeedCount = 4;
 constexpr size_t kMaxWaitReasonLength = 300;
+/// Host 0 receives the end of each site's log.
+constexpr size_t kMaxLogBytes = size_t{256} << 10;
+constexpr size_t kMaxTotalLogBytes = size_t{24} << 20;
 /// Without --run-timeout, a run is abandoned at this efficiency, plus --timeout.
 constexpr double kMinEfficiency = 0.1;
 
@@ -35,21 +39,22 @@ struct RunState {
   ClusterResources resources;
   std::vector<Event> events;
   double start_s = 0;
-  CpuStateTimes initial_cpu_times_s{};
   HostGroup::CallCounts call_counts;
   SiteSupervisor::State sites;
 };
 
 /// Returns the costs at the mean speed of all cores.
-template <class Host>
-std::vector<double> average_costs(const std::vector<Host>& hosts, std::vector<double> Host::*costs_s) {
-  std::vector<double> means((hosts[0].*costs_s).size());
+std::vector<double> average_costs(const std::vector<HostInfo>& hosts) {
+  std::vector<double> means(hosts[0].costs_s.size());
   for (size_t kernel = 0; kernel < means.size(); ++kernel) {
     double core_count = 0;
     double runs_per_s = 0;
-    for (const Host& host : hosts) {
-      core_count += host.core_count;
-      runs_per_s += host.core_count / (host.*costs_s).at(kernel);
+    for (const HostInfo& host : hosts) {
+      // A client host has no counted core, so it may have timed no kernel.
+      if (host.core_count > 0) {
+        core_count += host.core_count;
+        runs_per_s += host.core_count / host.costs_s.at(kernel);
+      }
     }
     means[kernel] = core_count / runs_per_s;
   }
@@ -99,8 +104,7 @@ class Benchmark {
       plan_run(resources);
       const double start_s = hosts_.synchronize_start(result_.initial_sequential_s / resources.core_count);
       supervisor_.start_schedule(result_.events, start_s);
-      return complete_run({read_boot_id(), resources, result_.events, start_s,
-                           read_cpu_state_times(get_host_cores(options_)), hosts_.get_call_counts()});
+      return complete_run({read_boot_id(), resources, result_.events, start_s, hosts_.get_call_counts()});
     } catch (const std::exception& error) {
       hosts_.report_failure(error.what());
       throw;
@@ -131,7 +135,7 @@ class Benchmark {
       }
     }
     if (hosts_.is_leader()) {
-      resources.costs_s = average_costs(hosts, &HostInfo::costs_s);
+      resources.costs_s = average_costs(hosts);
     }
     return hosts_.broadcast_value(resources);
   }
@@ -216,8 +220,12 @@ class Benchmark {
             }
           });
     }
-    run_workload(state.start_s, state.initial_cpu_times_s);
-    return collect_report(state.start_s);
+    MachineSampler sampler(
+        get_usable_cores(options_), [this] { return supervisor_.list_daemons(); }, state.start_s);
+    run_workload(state.start_s);
+    const CounterSeries machine_series = sampler.finish_series();
+    wait_for_last_samples();
+    return collect_report(machine_series, state.start_s);
   }
 
   /// Records a failure of `run_step`, so that the measurements of the run are still reported.
@@ -231,7 +239,7 @@ class Benchmark {
     }
   }
 
-  void run_workload(double start_s, const CpuStateTimes& initial_times_s) {
+  void run_workload(double start_s) {
     if (hosts_.is_leader()) {
       result_.start_unix_ms = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
       record_failure([&] {
@@ -244,9 +252,10 @@ class Benchmark {
     } else {
       result_.makespan_s = hosts_.broadcast_value(0.0);
     }
-    std::ranges::transform(read_cpu_state_times(get_host_cores(options_)), initial_times_s, cpu_times_s_.begin(),
-                           std::minus());
     supervisor_.stop_schedule();
+  }
+
+  void wait_for_last_samples() {
     sleep_interruptibly(2e-3 * *options_.sample_ms);  // Each site writes a sample that follows the run.
     for (const double deadline_s = get_time_s() + options_.timeout_s / 2;
          supervisor_.has_leaving_site() && get_time_s() < deadline_s;) {
@@ -254,10 +263,12 @@ class Benchmark {
     }
   }
 
-  std::optional<Json> collect_report(double start_s) {
-    HostReport local =
-        build_host_report(options_, supervisor_.get_histories(), result_.events, start_s, result_.makespan_s);
-    local.cpu_times_s = cpu_times_s_;
+  std::optional<Json> collect_report(const CounterSeries& machine_series, double start_s) {
+    HostReport local = build_host_report(options_, supervisor_.get_histories(), machine_series, result_.events, start_s,
+                                         result_.makespan_s);
+    if (!hosts_.is_leader() && !options_.directory.empty()) {
+      local.site_logs = launcher_.read_log_tails(std::min(kMaxLogBytes, kMaxTotalLogBytes / options_.site_count));
+    }
     local.final_costs_s = workload_->measure_costs();
     result_.hosts = hosts_.gather_values(local, options_.timeout_s, &result_.errors);
     std::optional<Json> report;
@@ -268,12 +279,42 @@ class Benchmark {
         record_failure([&] { result_.history = client_.get_history({}); });
       }
       work_amounts_ = workload_->get_final_work().value_or(work_amounts_);
-      result_.final_sequential_s = compute_sequential_s(average_costs(result_.hosts, &HostReport::final_costs_s));
+      std::vector<HostInfo> final_hosts;
+      final_hosts.reserve(result_.hosts.size());
+      for (const HostReport& host : result_.hosts) {
+        final_hosts.push_back({.core_count = host.usage.core_count, .costs_s = host.final_costs_s});
+      }
+      result_.final_sequential_s = compute_sequential_s(average_costs(final_hosts));
       result_.is_initial_time_an_estimate = workload_->has_costs_that_depend_on_plan();
+      for (HostReport& host : result_.hosts) {
+        host.usage.relative_speed = result_.final_sequential_s / compute_sequential_s(host.final_costs_s);
+      }
       report = build_report(options_, result_, *workload_);
+      save_files(*report);
     }
     hosts_.finish_run();
     return report;
+  }
+
+  /// Leaves everything about the run in host 0's --dir. A failure must not lose the report, which is printed next.
+  void save_files(const Json& report) const {
+    if (options_.directory.empty()) {
+      return;
+    }
+    try {
+      cli::replace_file(directory_.get_path() / "report.json",
+                        report.dump(-1, ' ', true, Json::error_handler_t::replace));
+      cli::replace_file(directory_.get_path() / "report.txt", format_report(report));
+      for (const HostReport& host : result_.hosts) {
+        for (const auto& [site, log] : host.site_logs) {
+          const std::filesystem::path log_directory = directory_.get_path() / "other-hosts";
+          std::filesystem::create_directory(log_directory);
+          cli::replace_file(log_directory / fmt::format("site-{}.log", site), log);
+        }
+      }
+    } catch (const std::system_error& error) {
+      print_progress(error.what());
+    }
   }
 
   const Options& options_;
@@ -288,7 +329,6 @@ class Benchmark {
   Client client_;
   HostGroup hosts_;
   RunResult result_;
-  CpuStateTimes cpu_times_s_{};
   // Known only on host 0.
   std::vector<std::string> addresses_;
   std::vector<double> work_amounts_;

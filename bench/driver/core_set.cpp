@@ -10,23 +10,23 @@
 
 namespace neap::bench {
 
-CoreSet get_host_cores(const Options& options) {
-  if (!options.is_confined) {
-    return {};
-  }
+CoreSet get_usable_cores(const Options& options) {
   cpu_set_t available_cores;
   if (sched_getaffinity(0, sizeof available_cores, &available_cores) != 0) {
     throw fmt::system_error(errno, "cannot read the CPU affinity");
   }
   // The first CPUs tend to serve interrupts and other programs.
   CoreSet cores;
-  for (int core = CPU_SETSIZE - 1; core >= 0 && cores.size() < options.get_local_core_count(); --core) {
+  for (int core = CPU_SETSIZE - 1; core >= 0 && (!options.is_confined || cores.size() < options.get_local_core_count());
+       --core) {
     if (CPU_ISSET(core, &available_cores)) {
       cores.push_back(core);
     }
   }
   return cores;
 }
+
+CoreSet get_host_cores(const Options& options) { return options.is_confined ? get_usable_cores(options) : CoreSet(); }
 
 CoreSet get_site_cores(const Options& options, uint32_t site) {
   CoreSet cores = get_host_cores(options);

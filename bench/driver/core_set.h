@@ -11,6 +11,9 @@ namespace neap::bench {
 /// CPU numbers. An empty set imposes no limit.
 using CoreSet = std::vector<int>;
 
+/// Returns the CPUs on which this host's sites can run.
+CoreSet get_usable_cores(const Options& options);
+
 /// Returns the last Options::get_local_core_count() CPUs of this process, or no limit if the run is not confined.
 CoreSet get_host_cores(const Options& options);
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "driver/counter_series.h"
+#include "driver/worker_fault.h"
 
 namespace neap::bench {
 namespace {
 
-constexpr size_t kMaxBinCount = 500;
+constexpr double kMaxBinCount = 500;
 /// A site that had been idle for longer when a fault occurred is not stalled by that fault.
 constexpr double kMaxIdleS = 2;
 
@@ -71,32 +71,22 @@ ProcessReport summarize_process(const ProcessHistory& history, const CounterSeri
           .peak_resident_bytes = static_cast<double>(history.peak_resident_bytes)};
 }
 
-void add_to_timeline(const CounterSeries& series, Window lifetime, uint32_t worker_count, double bin_s,
-                     std::vector<TimelineBin>& timeline) {
-  // A task's run time is counted when it commits, so what exceeds a bin's capacity belongs to the bins before it.
-  double unassigned_busy_s = 0;
-  for (size_t index = timeline.size(); index-- > 0;) {
-    const double begin_s = index * bin_s;
-    const double end_s = begin_s + bin_s;
-    const double online_s = std::max(0.0, std::min(end_s, lifetime.end_s) - std::max(begin_s, lifetime.begin_s));
-    unassigned_busy_s += series.get_increase(&CounterSample::busy_s, begin_s, end_s);
-    const double busy_s = std::min(unassigned_busy_s, online_s * worker_count);
-    unassigned_busy_s -= busy_s;
-    timeline[index].online_site_s += online_s;
-    timeline[index].busy_s += busy_s;
-    timeline[index].task_count += series.get_increase(&CounterSample::task_count, begin_s, end_s);
-  }
-}
-
 }  // namespace
 
+UsageScale choose_usage_scale(const Options& options, double makespan_s) {
+  return {makespan_s, static_cast<uint32_t>(std::clamp(makespan_s * 1e3 / *options.sample_ms, 1.0, kMaxBinCount)),
+          options.worker_count};
+}
+
 HostReport build_host_report(const Options& options, const std::vector<ProcessHistory>& histories,
-                             const std::vector<Event>& events, double start_s, double makespan_s) {
+                             const CounterSeries& machine_series, const std::vector<Event>& events, double start_s,
+                             double makespan_s) {
   const std::vector<Outage> outages = list_outages(events, makespan_s);
-  HostReport report{.core_count = options.get_local_core_count()};
+  const uint32_t core_count = options.get_local_core_count();
+  const auto usable_core_count = static_cast<uint32_t>(get_usable_cores(options).size());
+  HostReport report{.usage = {options.host_index, core_count, std::max(usable_core_count, core_count) - core_count}};
   report.faults.resize(outages.size());
-  report.timeline.resize(std::clamp<size_t>(makespan_s * 1e3 / *options.sample_ms, 1, kMaxBinCount));
-  const double bin_s = makespan_s / report.timeline.size();
+  const UsageScale scale = choose_usage_scale(options, makespan_s);
   for (const ProcessHistory& history : histories) {
     if (!history.error.empty()) {
       report.errors.push_back(history.error);
@@ -108,9 +98,11 @@ HostReport build_host_report(const Options& options, const std::vector<ProcessHi
     const CounterSeries series(history.counter_file, start_s);
     report.processes.push_back(summarize_process(history, series, start_s, makespan_s));
     const Window lifetime{history.start_s - start_s, history.exit_s - start_s};
-    add_to_timeline(series, lifetime, options.worker_count, bin_s, report.timeline);
+    SiteUsage& usage = scale.add_process(history.site, series, lifetime, report.usage);
+    usage.has_faulty_workers = get_worker_fault(options, history.site) != WorkerFault::kNone;
     report.counters.add_series(series, lifetime, makespan_s);
     if (const double leave_s = history.leave_s - start_s; leave_s < makespan_s) {
+      usage.stays = false;
       report.leaves.push_back({history.site, leave_s, history.last_worker_run_s - history.leave_s,
                                history.exit_s - history.leave_s,
                                series.get_value(&CounterSample::held_bytes, leave_s - *options.sample_ms / 1e3),
@@ -122,9 +114,7 @@ HostReport build_host_report(const Options& options, const std::vector<ProcessHi
       }
     }
   }
-  for (TimelineBin& bin : report.timeline) {
-    bin.online_core_s = std::min(bin.online_site_s * options.worker_count, report.core_count * bin_s);
-  }
+  scale.add_machine(machine_series, report.usage);
   return report;
 }
 

@@ -3,6 +3,7 @@
 
 #include "driver/counter_totals.h"
 #include "driver/site_supervisor.h"
+#include "driver/usage_record.h"
 
 namespace neap::bench {
 
@@ -40,28 +41,22 @@ struct FaultReport {
   double failover_s = INFINITY;  ///< From the fault to the first promotion of a shard.
 };
 
-/// One of the equal intervals into which the run is divided.
-struct TimelineBin {
-  double online_site_s = 0;
-  double online_core_s = 0;
-  double busy_s = 0;
-  double task_count = 0;
-};
-
 struct HostReport {
-  uint32_t core_count = 0;
   std::vector<double> final_costs_s;  ///< The workload's kernel costs, measured again after the run.
   std::vector<ProcessReport> processes;
   std::vector<LeaveReport> leaves;
   std::vector<FaultReport> faults;  ///< In the order of the schedule.
-  std::vector<TimelineBin> timeline;
+  HostUsage usage;
   CounterTotals counters;
-  CpuStateTimes cpu_times_s{};  ///< Of the counted cores during the timed run, if it was confined.
+  std::vector<std::pair<uint32_t, std::string>> site_logs;  ///< The end of each, if the run keeps its files.
   std::vector<std::string> errors;
 };
 
+UsageScale choose_usage_scale(const Options& options, double makespan_s);
+
 /// `start_s` is the start of the timed run on this host's clock.
 HostReport build_host_report(const Options& options, const std::vector<ProcessHistory>& histories,
-                             const std::vector<Event>& events, double start_s, double makespan_s);
+                             const CounterSeries& machine_series, const std::vector<Event>& events, double start_s,
+                             double makespan_s);
 
 }  // namespace neap::bench

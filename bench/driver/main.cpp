@@ -124,7 +124,12 @@ CLI::App& add_forecast_options(CLI::App& app, Options& options) {
       ->transform(
           CLI::Transformer(std::map<std::string, int>{{"night", kNightSimulatedS}, {"long", kLongNightSimulatedS}})
               .description(""));
-  group.add_flag("--eighth", options.is_eighth, "Catchments of full size with one member each");
+  CLI::Option* members = add_number(group, "--members", options.member_count, 1, 1000,
+                                    "Catchments of full size with this many members each; the night has 8");
+  group
+      .add_flag_callback(
+          "--eighth", [&options] { options.member_count = 1; }, "The same as --members 1")
+      ->excludes(members);
   group
       .add_option("--scenario-setting", options.scenario_settings,
                   "A TOML line that does not affect the output: tile_size=400")
@@ -132,6 +137,8 @@ CLI::App& add_forecast_options(CLI::App& app, Options& options) {
   add_number(group, "--max-sequential-s", options.max_sequential_s, 1e-3, 1e9,
              "neap-flood --local computes the expected output of members that would take longer")
       ->capture_default_str();
+  add_number(group, "--max-reference-s", options.max_reference_s, 0, 1e9,
+             "Compute no expected output that would take one host longer; such forecasts stay unverified");
   group.add_flag("--allow-unverified", options.allows_unverified,
                  "Compute no expected output; the run fails after its report if --cache-file lacks one");
   group.add_flag("--verify", options.runs_forecasts_twice,
@@ -162,7 +169,7 @@ void complete_options(const WorkloadEntry& workload, Options& options) {
   require_condition(uint64_t{options.site_count} * options.worker_count * options.round_task_count <= max_round_size,
                     fmt::format("--round-tasks: a round has at most {} updates over all writers", max_round_size));
   require_condition(!options.has_fixed_forecasts() || (!options.task_count && !options.duration_s),
-                    "--length sets the work of member and of --eighth; it excludes --tasks and --duration");
+                    "--length sets the work of member, --members and --eighth; it excludes --tasks and --duration");
   require_condition(options.workload != "example" || !options.task_count,
                     "--duration sets the work of example; it excludes --tasks");
   require_condition(options.workload != "flat-bag" || options.task_count <= abi::kMaxSlotCount,

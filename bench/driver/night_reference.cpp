@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
 #include <semaphore>
 #include <sstream>
 
@@ -80,7 +79,7 @@ void ReferenceSet::compute_on_all_hosts(HostGroup& hosts) {
     }
   };
   gather_references(options_.timeout_s);
-  const std::vector<uint32_t> missing_indexes = hosts.broadcast_value(select_missing(list_indexes()));
+  const std::vector<uint32_t> missing_indexes = hosts.broadcast_value(select_missing(list_affordable_indexes()));
   compute_references(select_local_share(missing_indexes));
   gather_references(options_.timeout_s + 2 * sum_nominal_work_s(scenarios_));
   if (hosts.is_leader() && !select_missing(missing_indexes).empty()) {
@@ -88,7 +87,9 @@ void ReferenceSet::compute_on_all_hosts(HostGroup& hosts) {
   }
 }
 
-void ReferenceSet::compute_local_share() { compute_references(select_missing(select_local_share(list_indexes()))); }
+void ReferenceSet::compute_local_share() {
+  compute_references(select_missing(select_local_share(list_affordable_indexes())));
+}
 
 /// Gives each of `indexes` in turn to the host that has the least work.
 std::vector<uint32_t> ReferenceSet::select_local_share(const std::vector<uint32_t>& indexes) const {
@@ -109,9 +110,14 @@ std::vector<uint32_t> ReferenceSet::select_missing(std::vector<uint32_t> indexes
   return indexes;
 }
 
-std::vector<uint32_t> ReferenceSet::list_indexes() const {
-  std::vector<uint32_t> indexes(scenarios_.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
+/// Returns the scenarios whose references this host could compute within --max-reference-s.
+std::vector<uint32_t> ReferenceSet::list_affordable_indexes() const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < scenarios_.size(); ++index) {
+    if (kLocalSlowdown * scenarios_[index].nominal_work_s / options_.core_count <= options_.max_reference_s) {
+      indexes.push_back(index);
+    }
+  }
   return indexes;
 }
 
@@ -119,13 +125,13 @@ void ReferenceSet::compute_references(const std::vector<uint32_t>& indexes) {
   print_progress(fmt::format("computing {} expected outputs on this host", indexes.size()));
   std::counting_semaphore<> free_cores(options_.core_count);
   std::mutex reservation_mutex;
+  const double max_s = std::max(std::min(options_.max_sequential_s, options_.max_reference_s), 1e-3);
   run_in_parallel(indexes.size(), options_.core_count, [&](size_t job) {
     const ForecastScenario& scenario = scenarios_[indexes[job]];
-    const bool is_sequential = scenario.nominal_work_s / scenario.member_count <= options_.max_sequential_s;
+    const bool is_sequential = scenario.nominal_work_s / scenario.member_count <= max_s;
     const auto core_count = static_cast<uint32_t>(std::min<double>(
-        options_.core_count, is_sequential
-                                 ? scenario.member_count
-                                 : std::ceil(kLocalSlowdown * scenario.nominal_work_s / options_.max_sequential_s)));
+        options_.core_count,
+        is_sequential ? scenario.member_count : std::ceil(kLocalSlowdown * scenario.nominal_work_s / max_s)));
     const CoreReservation reservation(free_cores, reservation_mutex, core_count);
     const FloodCommand command{options_.installation,
                                directory_.get_data_path() / scenario.name,

@@ -39,7 +39,7 @@ class ReferenceSet {
  private:
   std::vector<uint32_t> select_local_share(const std::vector<uint32_t>& indexes) const;
   std::vector<uint32_t> select_missing(std::vector<uint32_t> indexes) const;
-  std::vector<uint32_t> list_indexes() const;
+  std::vector<uint32_t> list_affordable_indexes() const;
   void compute_references(const std::vector<uint32_t>& indexes);
   void add_reference(const ForecastReference& reference);
 

@@ -12,6 +12,10 @@ constexpr double kStateBytesPerSite = kFullStateBytes / 420;
 /// Two replicas, items in transit, the output, and a reserve.
 constexpr double kMemoryPerStateByte = 6;
 
+/// Each phase of the time table, and the field of list_forecast_times() at which it ends.
+constexpr auto kForecastPhases = std::to_array<std::pair<const char*, const char*>>(
+    {{"inputs_uploaded", "submit_s"}, {"results_saved", "finish_s"}, {"files_written", "collect_s"}});
+
 using SystemClock = std::chrono::system_clock;
 
 /// Returns the size of a run for which Options::has_fixed_forecasts().
@@ -22,7 +26,7 @@ NightSize get_fixed_size(const Options& options) {
   if (options.data_mib) {
     size.cell_count *= *options.data_mib * kMebibyte / size.get_state_bytes();
   }
-  size.member_count = options.is_eighth ? 1 : size.member_count;
+  size.member_count = options.member_count.value_or(size.member_count);
   return size;
 }
 
@@ -141,6 +145,19 @@ class NightWorkload final : public Workload {
     return wrong_forecast_count_ == 0;
   }
 
+  std::vector<Phase> list_phases() const override {
+    std::vector<Phase> phases;
+    for (const auto& [name, field] : kForecastPhases) {
+      Phase& phase = phases.emplace_back(Phase{name});
+      for (size_t index = 0; index < result_.forecasts.size(); ++index) {
+        if (const Json times = list_forecast_times(result_.forecasts[index], start_time_); times.contains(field)) {
+          phase.end_times_s.emplace_back(times[field], scenarios_.at(index).name);
+        }
+      }
+    }
+    return phases;
+  }
+
   void add_figures(Json& report) const override {
     const double cell_update_count = sum_update_counts(&ForecastReference::cell_update_count, "cell_update_count");
     if (!digests_.empty()) {
@@ -202,7 +219,8 @@ class NightWorkload final : public Workload {
       entry.update(Json{{"task_count", forecast.at("task_count")},
                         {"task_time_s", round_figure(forecast.at("cpu_s"))},
                         {"key", get_reference_key(scenarios_[index], sample_digests_)},
-                        {"digest", digests_[index].results}});
+                        {"digest", digests_[index].results},
+                        {"report_digest", digests_[index].reports}});
       forecasts.push_back(std::move(entry));
     }
     const auto terrain_bytes = static_cast<uint64_t>(size_.cell_count * kTerrainBytesPerCell);
@@ -210,6 +228,7 @@ class NightWorkload final : public Workload {
         Json{{"task_count", task_count},
              {"live_state_bytes", state_bytes > 0 ? Json(state_bytes + terrain_bytes) : Json()},
              {"reference_cpu_s", local_reference_count + unverified_forecast_count_ == 0 ? reference_cpu_s : NAN},
+             {"report_format", sample_digests_.reports},
              {"client_cpu_s", result_.process_cpu_s},
              {"wrong_forecast_count", wrong_forecast_count_},
              {"unverified_forecast_count", unverified_forecast_count_},

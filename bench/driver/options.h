@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -30,9 +31,10 @@ struct Options {
   std::vector<std::pair<double, uint32_t>> power_cuts;  ///< The time of each, and its number of sites.
 
   std::optional<int> simulated_s;
-  bool is_eighth = false;
+  std::optional<uint32_t> member_count;
   std::vector<std::string> scenario_settings;
   double max_sequential_s = 1200;
+  double max_reference_s = INFINITY;
   bool allows_unverified = false;
   bool runs_forecasts_twice = false;
 
@@ -66,7 +68,7 @@ struct Options {
 
   bool runs_forecasts() const { return workload == "night" || workload == "member"; }
   /// Returns whether the forecasts are independent of the hosts' cores and memory.
-  bool has_fixed_forecasts() const { return workload == "member" || is_eighth || simulated_s; }
+  bool has_fixed_forecasts() const { return workload == "member" || member_count || simulated_s; }
   bool plans_without_cluster() const { return is_plan_only && has_fixed_forecasts() && join_address.empty(); }
 
   uint32_t get_site_host_count() const { return host_count - (has_client_host ? 1 : 0); }

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 namespace neap::bench {
@@ -13,6 +16,8 @@ namespace {
 struct ProcessState {
   char state = 0;
   pid_t parent = 0;
+  double own_cpu_s = 0;
+  double reaped_cpu_s = 0;  ///< Of the descendants that have exited.
 };
 
 ProcessState read_process_state(pid_t pid) {
@@ -20,20 +25,43 @@ ProcessState read_process_state(pid_t pid) {
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
   ProcessState process;
   // The fields follow the command name, which may hold any character.
-  std::istringstream(line.substr(line.rfind(')') + 1)) >> process.state >> process.parent;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  fields >> process.state >> process.parent;
+  // They are fields 5 to 17 of proc(5), and end with utime, stime, cutime and cstime.
+  std::array<double, 13> numbers{};
+  for (double& number : numbers) {
+    fields >> number;
+  }
+  const auto ticks_per_s = static_cast<double>(sysconf(_SC_CLK_TCK));
+  process.own_cpu_s = (numbers[9] + numbers[10]) / ticks_per_s;
+  process.reaped_cpu_s = (numbers[11] + numbers[12]) / ticks_per_s;
   return process;
 }
 
 }  // namespace
 
-std::map<pid_t, std::vector<pid_t>> list_child_processes() {
-  std::map<pid_t, std::vector<pid_t>> children;
-  for (const std::filesystem::directory_entry& entry : std::filesystem::directory_iterator("/proc")) {
-    if (const pid_t pid = std::atoi(entry.path().filename().c_str()); pid > 0) {
-      children[read_process_state(pid).parent].push_back(pid);
-    }
+std::vector<pid_t> list_children(pid_t pid) {
+  std::vector<pid_t> children;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error);
+       thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+    std::ifstream file(thread->path() / "children");
+    children.insert(children.end(), std::istream_iterator<pid_t>(file), {});
   }
   return children;
+}
+
+double read_descendant_cpu_s(pid_t pid) {
+  double cpu_s = 0;
+  // Parents come first, so a process that is reaped meanwhile is not counted twice.
+  for (std::vector<pid_t> pending = {pid}; !pending.empty();) {
+    const pid_t current = pending.back();
+    pending.pop_back();
+    const ProcessState process = read_process_state(current);
+    cpu_s += process.reaped_cpu_s + (current == pid ? 0 : process.own_cpu_s);
+    std::ranges::copy(list_children(current), std::back_inserter(pending));
+  }
+  return cpu_s;
 }
 
 bool is_process_runnable(pid_t pid) { return read_process_state(pid).state == 'R'; }

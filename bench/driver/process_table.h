@@ -4,15 +4,16 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace neap::bench {
 
-/// Returns the children of every process that has any.
-std::map<pid_t, std::vector<pid_t>> list_child_processes();
+std::vector<pid_t> list_children(pid_t pid);
+
+/// Returns the CPU seconds of all descendants of the process, including those that have exited.
+double read_descendant_cpu_s(pid_t pid);
 
 /// Returns whether the process is on a core or waiting for one.
 bool is_process_runnable(pid_t pid);

@@ -27,6 +27,10 @@ void ProgramWorkload::run_workload(const ReadyCluster& cluster, double deadline_
 
 bool ProgramWorkload::verify_answers(const ReadyCluster& /*cluster*/) { return run_->verify_answers(); }
 
+std::vector<Phase> ProgramWorkload::list_phases() const {
+  return {{"inputs_uploaded", {{submission_s_, "the program"}}}};
+}
+
 void ProgramWorkload::add_figures(Json& report) const {
   const double makespan_s = report["makespan_s"];
   // Unlike the sites' counters, this counts a task once even if a crash made it run again.

@@ -14,6 +14,7 @@ class ProgramWorkload : public Workload {
   std::vector<double> plan_work(const ClusterResources& resources, HostGroup& hosts) override;
   void run_workload(const ReadyCluster& cluster, double deadline_s) override;
   bool verify_answers(const ReadyCluster& cluster) override;
+  std::vector<Phase> list_phases() const override;
   void add_figures(Json& report) const override;
 
  protected:

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "cli/text_output.h"
-#include "driver/core_time.h"
 #include "driver/disturbance_report.h"
 #include "driver/statistics.h"
 
@@ -24,21 +23,13 @@ double sum_field(const std::vector<T>& records, double T::*field) {
 
 HostReport merge_hosts(const std::vector<HostReport>& hosts) {
   HostReport merged;
-  merged.timeline.resize(hosts[0].timeline.size());
   merged.faults.resize(hosts[0].faults.size());
   for (const HostReport& host : hosts) {
-    merged.core_count += host.core_count;
+    merged.usage.core_count += host.usage.core_count;
     merged.counters.add_totals(host.counters);
-    std::ranges::transform(merged.cpu_times_s, host.cpu_times_s, merged.cpu_times_s.begin(), std::plus());
     merged.processes.insert(merged.processes.end(), host.processes.begin(), host.processes.end());
     merged.leaves.insert(merged.leaves.end(), host.leaves.begin(), host.leaves.end());
     merged.errors.insert(merged.errors.end(), host.errors.begin(), host.errors.end());
-    for (size_t index = 0; index < merged.timeline.size(); ++index) {
-      for (const auto field :
-           {&TimelineBin::online_site_s, &TimelineBin::online_core_s, &TimelineBin::busy_s, &TimelineBin::task_count}) {
-        merged.timeline[index].*field += host.timeline.at(index).*field;
-      }
-    }
     for (size_t index = 0; index < merged.faults.size(); ++index) {
       FaultReport& fault = merged.faults[index];
       fault.commit_gap_s = std::max(fault.commit_gap_s, host.faults.at(index).commit_gap_s);
@@ -49,13 +40,25 @@ HostReport merge_hosts(const std::vector<HostReport>& hosts) {
   return merged;
 }
 
+/// Returns the usage of the hosts that ran sites.
+std::vector<HostUsage> list_usage(const std::vector<HostReport>& hosts) {
+  std::vector<HostUsage> usages;
+  for (const HostReport& host : hosts) {
+    if (host.usage.core_count > 0) {
+      usages.push_back(host.usage);
+    }
+  }
+  return usages;
+}
+
 class ReportBuilder {
  public:
   ReportBuilder(const Options& options, const RunResult& result)
       : options_(options),
         result_(result),
         cluster_(merge_hosts(result.hosts)),
-        bin_s_(result.makespan_s / cluster_.timeline.size()),
+        scale_(choose_usage_scale(options, result.makespan_s)),
+        totals_(sum_usage(list_usage(result.hosts))),
         sequential_s_(result.has_finished && result.hosts.size() == options.host_count
                           ? std::lerp(result.initial_sequential_s, result.final_sequential_s,
                                       result.is_initial_time_an_estimate ? 1 : 0.5)
@@ -63,7 +66,6 @@ class ReportBuilder {
 
   Json build_report(const Workload& workload) {
     add_totals();
-    report_["core_time"] = summarize_core_time(cluster_.timeline, bin_s_, result_.events, sequential_s_);
     add_costs();
     add_site_spreads();
     add_storm();
@@ -78,12 +80,21 @@ class ReportBuilder {
     add_coarse_timeline();
     cluster_.counters.add_figures(report_);
     add_timeline();
+    report_["time_table"] = build_time_table({scale_, list_usage(result_.hosts), result_.events, workload.list_phases(),
+                                              sequential_s_, options_.runs_forecasts_twice ? 2U : 1U, get_link_mbit()},
+                                             report_["counters"]);
     return report_;
   }
 
  private:
+  double get_link_mbit() const { return options_.link_mbit > 0 ? options_.link_mbit : kOfficeLinkMbit; }
+
+  double sum_window(const std::string& column_name, Window window = {0, INFINITY}) const {
+    return scale_.sum_window(totals_, column_name, window);
+  }
+
   void add_totals() {
-    const double online_core_s = sum_field(cluster_.timeline, &TimelineBin::online_core_s);
+    const double online_core_s = sum_window(kOnlineCoreColumn);
     report_ = {{"workload", options_.workload},
                {"variant", options_.variant},
                {"correct", result_.is_correct},
@@ -102,7 +113,7 @@ class ReportBuilder {
                 {{"host_count", options_.host_count},
                  {"site_count", options_.site_count},
                  {"workers_per_site", options_.worker_count},
-                 {"core_count", cluster_.core_count},
+                 {"core_count", cluster_.usage.core_count},
                  {"confined", options_.is_confined},
                  {"client_host", options_.has_client_host},
                  {"seed", options_.seed},
@@ -121,20 +132,9 @@ class ReportBuilder {
     report_.update(Json{{"task_time_ratio", divide_by_work("worker_busy_s")},
                         {"daemon_cpu_ratio", divide_by_work("daemon_cpu_s")},
                         {"sent_bytes_per_useful_s", divide_by_work("sent_bytes")}});
-    for (size_t state = 0; options_.is_confined && state < kCpuStateNames.size(); ++state) {
-      report_["counted_cores_s"][kCpuStateNames[state]] = round_figure(cluster_.cpu_times_s[state]);
+    for (const char* state : kCpuStateNames) {
+      report_["counted_cores_s"][state] = round_figure(sum_window(state));
     }
-  }
-
-  /// Sums `field` over the bins of the timeline, each in proportion to its overlap with `window`.
-  double sum_window(double TimelineBin::*field, Window window) const {
-    double sum = 0;
-    for (size_t index = 0; index < cluster_.timeline.size(); ++index) {
-      const double overlap = std::max(
-          0.0, std::min(index + 1.0, window.end_s / bin_s_) - std::max<double>(index, window.begin_s / bin_s_));
-      sum += overlap * cluster_.timeline[index].*field;
-    }
-    return sum;
   }
 
   /// Returns `field` for each site, times `factor`. `combine` merges the processes of a site that was restarted.
@@ -174,10 +174,10 @@ class ReportBuilder {
   /// times include waits for a core, so it is its share of the tasks.
   double compute_efficiency(Window window) const {
     window.end_s = std::max(window.end_s, window.begin_s + kMinWindowS * std::min(result_.time_scale, 1.0));
-    const auto progress = options_.site_count * options_.worker_count > cluster_.core_count ? &TimelineBin::task_count
-                                                                                            : &TimelineBin::busy_s;
-    return sequential_s_ * sum_window(progress, window) / sum_field(cluster_.timeline, progress) /
-           sum_window(&TimelineBin::online_core_s, window);
+    const char* progress = options_.site_count * options_.worker_count > cluster_.usage.core_count
+                               ? "committed_frame_count"
+                               : "run_time_ns";
+    return sequential_s_ * sum_window(progress, window) / sum_window(progress) / sum_window(kOnlineCoreColumn, window);
   }
 
   void add_storm() {
@@ -214,8 +214,7 @@ class ReportBuilder {
       window = {std::min(window.begin_s, leave.time_s), std::max(window.end_s, leave.time_s + leave.duration_s)};
       durations_s.push_back(leave.duration_s);
       worker_stops_s.push_back(leave.worker_stop_s);
-      const double transfer_s =
-          leave.held_bytes * 8e-6 / (options_.link_mbit > 0 ? options_.link_mbit : kOfficeLinkMbit);
+      const double transfer_s = leave.held_bytes * 8e-6 / get_link_mbit();
       late_count += leave.duration_s > 3 + 1.5 * transfer_s;
       if (leave.duration_s > 3) {
         on_time_mbit = std::min(on_time_mbit, 1.5 * leave.held_bytes * 8e-6 / (leave.duration_s - 3));
@@ -274,26 +273,28 @@ class ReportBuilder {
     for (size_t index = 0; index < kCoarseIntervalCount; ++index) {
       const Window window{index * interval_s, (index + 1) * interval_s};
       timeline["end_s"].push_back(round_figure(window.end_s));
-      timeline["online_cores"].push_back(round_figure(sum_window(&TimelineBin::online_core_s, window) / interval_s));
-      timeline["busy_workers"].push_back(round_figure(sum_window(&TimelineBin::busy_s, window) / interval_s));
+      timeline["online_cores"].push_back(round_figure(sum_window(kOnlineCoreColumn, window) / interval_s));
+      timeline["busy_workers"].push_back(round_figure(sum_window("run_time_ns", window) / 1e9 / interval_s));
     }
   }
 
   void add_timeline() {
     Json& timeline = report_["timeline"];
-    for (size_t index = 0; index < cluster_.timeline.size(); ++index) {
-      const TimelineBin& bin = cluster_.timeline[index];
-      timeline["time_s"].push_back(round_figure((index + 0.5) * bin_s_));
-      timeline["online_sites"].push_back(round_figure(bin.online_site_s / bin_s_));
-      timeline["busy_sites"].push_back(round_figure(bin.busy_s / options_.worker_count / bin_s_));
-      timeline["tasks_per_s"].push_back(std::llround(bin.task_count / bin_s_));
+    const double bin_s = scale_.get_bin_s();
+    for (size_t index = 0; index < scale_.bin_count; ++index) {
+      const auto get_rate = [&](const char* name) { return sum_window(name, scale_.get_bin(index)) / bin_s; };
+      timeline["time_s"].push_back(round_figure((index + 0.5) * bin_s));
+      timeline["online_sites"].push_back(round_figure(get_rate(kOnlineColumn)));
+      timeline["busy_sites"].push_back(round_figure(get_rate("run_time_ns") / 1e9 / options_.worker_count));
+      timeline["tasks_per_s"].push_back(std::llround(get_rate("committed_frame_count")));
     }
   }
 
   const Options& options_;
   const RunResult& result_;
   HostReport cluster_;
-  double bin_s_;
+  UsageScale scale_;
+  UsageColumns totals_;
   double sequential_s_;
   Json report_;
 };
@@ -325,11 +326,12 @@ Json build_report(const Options& options, const RunResult& result, const Workloa
 std::string format_report(const Json& report) {
   std::vector<cli::TableRow> rows;
   for (const auto& figure : report.items()) {
-    if (figure.key().ends_with("timeline") || figure.key() == "leaves" || figure.key() == "forecasts") {
+    if (figure.key().ends_with("timeline") || figure.key() == "leaves" || figure.key() == "forecasts" ||
+        figure.key() == "time_table") {
       continue;
     }
-    if (figure.key() == "per_site" || figure.key() == "core_time" || figure.key() == "counters" ||
-        figure.key() == "gauges" || figure.value().is_array()) {
+    if (figure.key() == "per_site" || figure.key() == "counters" || figure.key() == "gauges" ||
+        figure.value().is_array()) {
       for (const auto& part : figure.value().items()) {
         rows.push_back({figure.key() + "." + part.key(), format_value(part.value())});
       }
@@ -337,7 +339,7 @@ std::string format_report(const Json& report) {
       rows.push_back({figure.key(), format_value(figure.value())});
     }
   }
-  return cli::format_table(rows);
+  return cli::format_table(rows) + "\n" + format_time_table(report.at("time_table"));
 }
 
 }  // namespace neap::bench

@@ -26,7 +26,7 @@ struct RunResult {
 
 Json build_report(const Options& options, const RunResult& result, const Workload& workload);
 
-/// Returns `report` as a table, without the timelines and the lists of leaves and forecasts.
+/// Returns `report` as text that ends with the time table, without the timelines and the lists of leaves and forecasts.
 std::string format_report(const Json& report);
 
 }  // namespace neap::bench

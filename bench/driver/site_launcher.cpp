@@ -111,6 +111,22 @@ std::filesystem::path SiteLauncher::get_counter_file(uint32_t site, size_t proce
   return directory_.get_path() / fmt::format("site-{}.{}.csv", site, process_index);
 }
 
+std::filesystem::path SiteLauncher::get_log_file(uint32_t site) const {
+  return directory_.get_path() / fmt::format("site-{}.log", site);
+}
+
+std::vector<std::pair<uint32_t, std::string>> SiteLauncher::read_log_tails(size_t max_byte_count) const {
+  std::vector<std::pair<uint32_t, std::string>> tails;
+  for (const auto& [site, address] : addresses_) {
+    if (std::ifstream file(get_log_file(site), std::ios::ate); file) {
+      const std::streamoff byte_count = std::min<std::streamoff>(file.tellg(), static_cast<int64_t>(max_byte_count));
+      std::string& tail = tails.emplace_back(site, std::string(byte_count, 0)).second;
+      file.seekg(-byte_count, std::ios::cur).read(tail.data(), byte_count);
+    }
+  }
+  return tails;
+}
+
 std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t process_index) const {
   const std::string name = fmt::format("site-{}", site);
   std::vector<std::string> arguments = {options_.installation / "bin/neap",
@@ -128,7 +144,7 @@ std::unique_ptr<ChildProcess> SiteLauncher::start_site(uint32_t site, size_t pro
     arguments.push_back("--memory=" + options_.memory_cap);
   }
   arguments.insert(arguments.end(), options_.site_arguments.begin(), options_.site_arguments.end());
-  const std::filesystem::path log_path = directory_.get_path() / (name + ".log");
+  const std::filesystem::path log_path = get_log_file(site);
   // The site inherits the mask, so a SIGTERM that arrives while its program is being loaded is a leave too.
   mask_stop_signals(SIG_BLOCK);
   const absl::Cleanup unblock_signals = [] { mask_stop_signals(SIG_UNBLOCK); };

@@ -101,6 +101,17 @@ bool SiteSupervisor::has_leaving_site() const {
   return std::ranges::any_of(processes_, &SiteProcess::is_leaving);
 }
 
+std::vector<pid_t> SiteSupervisor::list_daemons() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<pid_t> daemons;
+  for (const SiteProcess& site : processes_) {
+    if (site.is_running()) {
+      daemons.push_back(site.process->get_pid());
+    }
+  }
+  return daemons;
+}
+
 void SiteSupervisor::check_sites() const {
   const std::lock_guard lock(mutex_);
   for (const SiteProcess& site : processes_) {
@@ -214,10 +225,9 @@ void SiteSupervisor::record_exit(SiteProcess& site) {
 }
 
 void SiteSupervisor::find_workers() {
-  std::map<pid_t, std::vector<pid_t>> children = list_child_processes();
   for (SiteProcess& site : processes_) {
     if (site.is_running()) {
-      site.workers = children[site.process->get_pid()];
+      site.workers = list_children(site.process->get_pid());
     }
   }
 }

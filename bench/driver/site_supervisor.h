@@ -49,6 +49,7 @@ class SiteSupervisor {
   /// Drops the pending events, but resumes frozen sites.
   void stop_schedule();
   bool has_leaving_site() const;
+  std::vector<pid_t> list_daemons() const;
   /// Throws if a site has exited unexpectedly.
   void check_sites() const;
   std::vector<ProcessHistory> get_histories();

@@ -38,7 +38,7 @@ void inject_worker_fault(const std::stop_token& stop_token, pid_t daemon, const 
   }
   while (!stop_token.stop_requested()) {
     const double end_s = get_time_s() + kPeriodS * (1 - kSlowSiteSpeed);
-    const std::vector<pid_t> workers = list_child_processes()[daemon];
+    const std::vector<pid_t> workers = list_children(daemon);
     signal_processes(workers, fault == WorkerFault::kKilled ? SIGKILL : SIGSTOP);
     sleep_for_s(end_s - get_time_s());
     if (fault == WorkerFault::kSlow) {

@@ -4,6 +4,7 @@
 #include "driver/host_group.h"
 #include "driver/schedule.h"
 #include "driver/site_launcher.h"
+#include "driver/time_table.h"
 
 namespace neap::bench {
 
@@ -47,6 +48,8 @@ class Workload {
   virtual std::optional<std::vector<double>> get_final_work() const { return std::nullopt; }
   /// Returns whether every answer equals the expected one. It is called only if run_workload() has returned.
   virtual bool verify_answers(const ReadyCluster& cluster) = 0;
+  /// Returns the stages of the timed run that the time table shows besides the sites' finish.
+  virtual std::vector<Phase> list_phases() const { return {}; }
   /// Adds the sizes and the workload's own figures to `report`, which has the common ones.
   virtual void add_figures(Json& report) const = 0;
 };

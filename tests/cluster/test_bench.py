@@ -3,6 +3,7 @@
 import csv
 import json
 import os
+import re
 import secrets
 import signal
 import sys
@@ -296,6 +297,68 @@ def test_hosts_merge_their_measurements(start_hosts, tmp_path, arguments):
     assert "7 sites" in read_plot_text("timeline", [report], tmp_path)
 
 
+def test_client_host_sizes_a_storm_and_keeps_every_file(start_hosts, tmp_path):
+    hosts = start_hosts("join-storm", "--sites=5", "--duration=2", "--data-mib=4", "--client-host", "--cores=1")
+    report = json.loads([finish_command(host).stdout for host in hosts][0])
+    assert report["correct"] and report["newcomer_count"] == 2 and report["sequential_cpu_s"] > 0
+    table = report["time_table"]
+    assert sorted((site["site"], site["host"]) for site in table["sites"]) == [(0, 1), (1, 2), (2, 1), (3, 2), (4, 1)]
+    assert json.loads((tmp_path / "host-0/report.json").read_text()) == report
+    assert "Last sites" in (tmp_path / "host-0/report.txt").read_text()
+    log_start = (tmp_path / "host-0/other-hosts/site-3.log").read_text()
+    assert log_start and (tmp_path / "host-2/site-3.log").read_text().startswith(log_start)
+    assert "Workers in tasks" in read_plot_text("sites", [report], tmp_path)
+
+
+def test_time_table_accounts_for_the_run():
+    report = run_bench("stencil", "--sites=2", "--duration=2", "--confine")
+    table = report["time_table"]
+    assert table["limit_s"] == pytest.approx(report["sequential_cpu_s"] / report["sizes"]["core_count"])
+    sites = table["phases"]["sites_finished"]
+    assert sites["count"] == 2 and 0 < sites["half_s"] <= sites["p90_s"] <= report["makespan_s"] + 0.001
+    assert table["periods"]["up_to_90"]["end_s"] == sites["p90_s"]
+    cores, workers = (table["periods"]["whole_run"][name] for name in ("cores", "workers"))
+    assert cores["sequential_work"] == pytest.approx(report["efficiency"], abs=1e-4)
+    assert cores["daemons"] == pytest.approx(report["daemon_cpu_s"] / report["online_core_s"], abs=1e-4)
+    assert sum(workers.values()) == pytest.approx(1, abs=1e-3)
+    # The kernel's count of the workers' CPU time, which is independent of the sites' counters, includes the work.
+    assert table["per_sequential_s"]["worker_cpu_s"] > 0.5
+    assert cores["sequential_work"] + cores["further_worker_time"] <= 1.05
+    assert table["bytes"]["log"] == report["counters"]["sent_log_bytes"] > 0
+
+
+def test_time_table_names_a_faulty_site_and_is_printed_as_text():
+    text = run_command(NEAP, "bench", "fork-join", "--sites=2", "--duration=1", "--slow-sites=1").stdout.decode()
+    assert re.search(r"^  site 1 on host 0 .* a fault$", text, re.MULTILINE)
+    assert re.search(r"^  site 0 on host 0 .*(more work|a slower machine|waiting: [a-z ]+)$", text, re.MULTILINE)
+    assert re.search(r"^Limit +[0-9.]+ s  when the cores online add up to 1 x", text, re.MULTILINE)
+
+
+def test_outputs_are_checked_after_the_run(tmp_path):
+    arguments = ("night", "--sites=6", "--members=2", "--length=600", "--data-mib=30", "--no-churn", "--cores=2")
+    arguments += ("--cache-file", tmp_path / "cache")
+    report = run_bench(
+        *arguments, "--verify", "--max-reference-s=0.005", "--dir", tmp_path / "run", expected_exit_code=1
+    )
+    unverified_count = report["unverified_forecast_count"]
+    assert report["sizes"]["member_count"] == 2 and 0 < unverified_count < 60 and report["wrong_forecast_count"] == 0
+    table = report["time_table"]
+    assert table["limit_s"] == pytest.approx(2 * table["one_execution_limit_s"])
+    assert table["phases"]["files_written"]["last_s"] == max(forecast["collect_s"] for forecast in report["forecasts"])
+
+    def check_report(expected_exit_code):
+        command = (sys.executable, SOURCE_DIRECTORY / "bench/check_report.py", tmp_path / "run/report.json")
+        return run_command(*command, tmp_path / "cache", expected_exit_code=expected_exit_code).stdout.decode()
+
+    assert f"{60 - unverified_count} identical, 0 different, {unverified_count} without" in check_report(1)
+    run_command(NEAP, "bench", *arguments, "--plan-only")
+    assert "60 identical, 0 different, 0 without" in check_report(0)
+    cache = (tmp_path / "cache").read_text()
+    for field in ("digest", "report_digest"):
+        (tmp_path / "cache").write_text(cache.replace(report["forecasts"][0][field], "0" * 64))
+        assert "forecast-01 differs" in check_report(1)
+
+
 def test_killed_hosts_resume_with_their_data(start_hosts, tmp_path):
     arguments = (*SMALL_MEMBER, "--link-rtt-ms=200", "--client-host", f"--control={HOST}:9090")
     arguments += ("--data-dir", tmp_path / "disks")
@@ -355,6 +418,8 @@ def test_run_that_times_out_still_reports_its_measurements():
         "stencil --sites=3 --slow-sites=1 --broken-sites=2",
         "stencil --sites=3 --power-cut=1:4",
         "stencil --sites=3 --power-cut=nan:1",
+        "night --sites=6 --members=0",
+        "night --sites=6 --members=2 --eighth",
         "night --sites=6 --resume",
         "night --sites=6 --client-host",
         "night --sites=6 --length=short",
