@@ -35,22 +35,27 @@ float find_wetting_time_s(const flood::Forecast& forecast, const flood::Member& 
   return INFINITY;
 }
 
-/// The storms of member 0 wet the cells of all members.
 std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& cells) {
-  const flood::Member member = flood::draw_member(forecast, 0);
-  flood::WettingTimes times_s;
-  for (int index = 0; index < std::ssize(times_s); ++index) {
-    times_s[index] = find_wetting_time_s(forecast, member, flood::get_part_cells(cells, index));
+  std::string input;
+  for (int member_index = 0; member_index < forecast.member_count; ++member_index) {
+    const flood::Member member = flood::draw_member(forecast, member_index);
+    flood::WettingTimes times_s;
+    for (int index = 0; index < std::ssize(times_s); ++index) {
+      times_s[index] = find_wetting_time_s(forecast, member, flood::get_part_cells(cells, index));
+    }
+    input += encode_value(times_s);
   }
-  std::string input = encode_value(times_s);
   input.resize(input.size() +
                flood::get_bed_box(cells, forecast.steps_per_round).get_cell_count() * kPackedBedBits / 8);
   return input;
 }
 
+/// No token or item of the module starts like a modelled body.
+bool is_modelled_body(const Buffer& body) { return body.as_string_view().starts_with("\1\1\1\1\1\1\1\1"); }
+
 Buffer copy_visible_bytes(const Buffer& body) {
-  return body.size() > flood::kVisibleBodyBytes ? Buffer::copy_from(body.as_span().first(flood::kVisibleBodyBytes))
-                                                : body;
+  const size_t byte_count = is_modelled_body(body) ? sizeof(flood::Placeholder) : flood::kVisibleInputBytes;
+  return body.size() > byte_count ? Buffer::copy_from(body.as_span().first(byte_count)) : body;
 }
 
 }  // namespace
@@ -69,7 +74,7 @@ Submission make_modelled_submission(const bench::ForecastScenario& scenario, con
   const flood::Tiling tiling = flood::make_tiling(
       forecast, {.task_ms = scenario.task_ms, .tile_size = model.tile_size, .is_in_batch = is_in_batch});
   const std::vector<flood::RainSample> rain = {{0, 0}, {forecast.duration_s, forecast.duration_s * kRainMPerS}};
-  Submission submission{.module_path = MODELLED_FLOOD_PATH, .name = scenario.name};
+  Submission submission{.module_path = MODELLED_FLOOD_PATH, .name = scenario.name, .is_verified = model.is_verified};
   submission.inputs = {{std::string(flood::kForecastInputKey), encode_value(flood::ForecastInput{forecast, tiling})},
                        {flood::get_rain_input_key(0), encode_value(rain)}};
   for (flood::TileIndex tile = 0; tile < tiling.get_tile_count(); ++tile) {
@@ -89,8 +94,8 @@ double get_useful_work_s(const ForecastModel& model, std::string_view key, std::
 
 void PlaceholderExecutor::shrink_inputs(Task& task) {
   for (Buffer& slot : task.slots) {
-    // The module does not decode the halos, and no other token starts like a modelled body.
-    slot = slot.as_string_view().starts_with("\1\1\1\1\1\1\1\1") ? Buffer() : slot;
+    // The module does not decode the halos.
+    slot = is_modelled_body(slot) ? Buffer() : slot;
   }
   for (ItemSnapshot& item : task.items) {
     item.body = copy_visible_bytes(item.body);
@@ -105,7 +110,8 @@ Duration PlaceholderExecutor::expand_result(TaskResult& result) {
   for (ItemWrite& write : result.writes) {
     duration += write.body ? expand_body(*write.body) : Duration();
   }
-  duration *= round_stride_;
+  // The tasks at the end of a member stand for themselves alone.
+  duration *= result.keyed_tokens.empty() ? 1 : round_stride_;
   for (TaskOutput& output : result.outputs) {
     duration += expand_body(output.value);
   }

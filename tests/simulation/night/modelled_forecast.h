@@ -11,9 +11,10 @@ namespace neap {
 struct ForecastModel {
   int tile_size = 0;  ///< 0 selects the tiles of neap-flood.
   /// Each simulated round stands for this many, with their task time and their halo bytes. A value of 4 makes a
-  /// simulation about three times as fast, but the runtime then sees longer tasks than a real night has, so confirm
+  /// simulation about 2.5 times as fast, but the runtime then sees longer tasks than a real night has, so confirm
   /// results with 1 (journal/night-simulation.md).
   int round_stride = 1;
+  bool is_verified = false;  ///< See Submission.
 };
 
 /// Returns the submission of `scenario`, whose inputs have their real sizes. For `is_in_batch`, see

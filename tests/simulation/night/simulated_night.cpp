@@ -19,6 +19,8 @@ using cli::Json;
 constexpr Duration kSampleInterval = 500ms;
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kMinStallDuration = 100ms;
+/// The messages that recur in each round, for each task. The others follow the time or the bytes.
+constexpr double kRoundMessagesPerTask = 3;
 constexpr double kDefaultRunTimeoutS = 4000;
 /// neap-flood uploads this many of the night's smallest forecasts first, and then the others by decreasing size.
 constexpr size_t kEarlyForecastCount = 5;
@@ -40,10 +42,25 @@ std::vector<bench::ForecastScenario> select_scenarios(const NightOptions& option
   return scenarios;
 }
 
+/// Returns the kernel's CPU time for `traffic`, and for `skipped_message_count` further messages sent or received.
+Duration compute_kernel_cpu_time(const MachineModel& machine, const TrafficCounters& traffic,
+                                 double skipped_message_count) {
+  const auto message_count = static_cast<double>(traffic.sent_message_count + traffic.received_message_count);
+  const auto byte_count = static_cast<double>(traffic.sent_byte_count + traffic.received_byte_count);
+  return convert_seconds(((message_count + skipped_message_count) * machine.kernel_message_cpu_us +
+                          byte_count / 1024 * machine.kernel_kibibyte_cpu_us) /
+                         1e6);
+}
+
+/// Valid while the process runs.
+struct ProcessModel {
+  const SimulatedEventLoop* loop = nullptr;
+  const ModelledExecutor* executor = nullptr;
+  std::optional<TrafficCounters> initial_traffic = {};  ///< Set once the process counts as online.
+};
+
 struct SiteProcess {
   size_t host_index = 0;
-  const SimulatedEventLoop* loop = nullptr;  ///< Valid while the process runs.
-  TrafficCounters initial_traffic;
   bench::Window lifetime;
   std::vector<bench::CounterSample> samples = {};
 };
@@ -119,22 +136,48 @@ class SimulatedNight {
     for (uint32_t site = 0; site < options_.benchmark.site_count; ++site) {
       mean_speed += get_relative_speed(machine, site) / options_.benchmark.site_count;
     }
-    loops_[starting_host_index_] = &dynamic_cast<SimulatedEventLoop&>(loop);
-    const WorkerModel model{.slowdown = mean_speed / get_relative_speed(machine, sites_.at(starting_host_index_)),
-                            .max_interrupting_time = 2ms * options_.forecast.round_stride,
-                            .task_cpu_time = convert_seconds(machine.task_cpu_us / 1e6),
-                            .token_cpu_time = convert_seconds(machine.token_cpu_us / 1e6),
-                            .daemon_interference = machine.daemon_interference,
-                            .max_thread_count = machine.max_thread_count,
-                            .min_thread_time = WorkerModel().min_thread_time * options_.forecast.round_stride};
-    return stall_recorder_.wrap_executor(
-        std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, options_.forecast.round_stride),
-        starting_host_index_);
+    const int round_stride = options_.forecast.round_stride;
+    const auto get_system_cpu_time = [this, &loop, host_index = starting_host_index_] {
+      const double core_count = options_.machine.stolen_fraction * options_.benchmark.worker_count;
+      return std::chrono::duration_cast<Duration>(loop.get_time().time_since_epoch() * core_count) +
+             get_kernel_cpu_time(host_index);
+    };
+    const double task_cpu_us =
+        machine.task_cpu_us * round_stride + 2 * count_skipped_messages(1) * machine.message_cpu_us;
+    process_models_[starting_host_index_] = {};
+    const WorkerModel model{
+        .slowdown = machine.task_slowdown * mean_speed / get_relative_speed(machine, sites_.at(starting_host_index_)),
+        .max_interrupting_time = 2ms * round_stride,
+        .task_cpu_time = convert_seconds(task_cpu_us / 1e6),
+        .token_cpu_time = convert_seconds(machine.token_cpu_us * round_stride / 1e6),
+        .daemon_interference = machine.daemon_interference,
+        .get_system_cpu_time = get_system_cpu_time,
+        .max_thread_count = machine.max_thread_count,
+        .min_thread_time = WorkerModel().min_thread_time * round_stride};
+    auto modelled = std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, round_stride);
+    process_models_[starting_host_index_] = {&dynamic_cast<SimulatedEventLoop&>(loop), modelled.get()};
+    return stall_recorder_.wrap_executor(std::move(modelled), starting_host_index_);
+  }
+
+  /// Returns the messages that the rounds within the strides of `task_count` tasks would have sent.
+  double count_skipped_messages(uint64_t task_count) const {
+    return kRoundMessagesPerTask * (options_.forecast.round_stride - 1) * static_cast<double>(task_count);
+  }
+
+  /// Returns the total for the host's process since add_process().
+  Duration get_kernel_cpu_time(size_t host_index) {
+    const ProcessModel& model = process_models_.at(host_index);
+    if (!model.initial_traffic) {
+      return {};
+    }
+    return compute_kernel_cpu_time(options_.machine, cluster_.get_host(host_index).get_traffic(),
+                                   2 * count_skipped_messages(model.executor->get_task_count())) -
+           compute_kernel_cpu_time(options_.machine, *model.initial_traffic, 0);
   }
 
   void add_process(size_t host_index) {
-    processes_.push_back(
-        {host_index, loops_.at(host_index), cluster_.get_host(host_index).get_traffic(), {get_elapsed_s(), INFINITY}});
+    process_models_.at(host_index).initial_traffic = cluster_.get_host(host_index).get_traffic();
+    processes_.push_back({host_index, {get_elapsed_s(), INFINITY}});
   }
 
   void trace_fault_point(const SimulatedHost& host, std::string_view name) const {
@@ -194,10 +237,14 @@ class SimulatedNight {
       }
       const TrafficCounters& traffic = cluster_.get_host(process.host_index).get_traffic();
       std::map<std::string, uint64_t> counters = name_counters(cluster_.get_site(process.host_index).get_report());
-      counters.insert(
-          {{"daemon_cpu_ns", process.loop->get_cpu_time().count()},
-           {"network_sent_bytes", traffic.sent_byte_count - process.initial_traffic.sent_byte_count},
-           {"network_sent_message_count", traffic.sent_message_count - process.initial_traffic.sent_message_count}});
+      const ProcessModel& model = process_models_.at(process.host_index);
+      const uint64_t message_count = traffic.sent_message_count - model.initial_traffic->sent_message_count +
+                                     std::llround(count_skipped_messages(model.executor->get_task_count()));
+      counters.insert({{"daemon_cpu_ns", model.loop->get_cpu_time().count()},
+                       {"worker_cpu_ns", model.executor->get_worker_cpu_time().count()},
+                       {"kernel_cpu_ns", get_kernel_cpu_time(process.host_index).count()},
+                       {"network_sent_bytes", traffic.sent_byte_count - model.initial_traffic->sent_byte_count},
+                       {"network_sent_message_count", message_count}});
       bench::CounterSample& sample = process.samples.emplace_back(bench::CounterSample{.time_s = get_elapsed_s()});
       for (const auto& [name, value] : counters) {
         sample.columns.push_back(static_cast<double>(value));
@@ -209,6 +256,9 @@ class SimulatedNight {
   }
 
   void submit_forecasts() {
+    if (options_.overlaps_uploads) {
+      client_.skip_third_copy_wait();
+    }
     const size_t early_count = std::min(kEarlyForecastCount, scenarios_.size());
     for (size_t position = 0; position < scenarios_.size(); ++position) {
       const size_t index = position < early_count ? scenarios_.size() - 1 - position : position - early_count;
@@ -247,13 +297,14 @@ class SimulatedNight {
         get_elapsed_s() - static_cast<double>(simulator_.get_unix_time_ms() - info.end_unix_ms) / 1e3;
     double work_s = 0;
     read_output(client_, program, [&](std::string_view key, std::string_view value) {
-      work_s += get_useful_work_s(options_.forecast, key, value);
+      work_s += get_useful_work_s(options_.forecast, key, value) * options_.machine.sequential_slowdown;
     });
     forecasts_[index].update(Json{{"finish_s", finish_s},
                                   {"collect_s", get_elapsed_s()},
                                   {"task_count", info.task_count},
                                   {"sequential_cpu_s", work_s},
                                   {"shard_count", info.shard_count},
+                                  {"is_verified", info.is_verified},
                                   {"attempt_number", info.attempt_number}});
     remove_program(client_, program);
     pending_programs_.erase(info.id);
@@ -298,6 +349,10 @@ class SimulatedNight {
                        {"online_core_s", online_core_s},
                        {"worker_busy_s", get_counter("run_time_ns") / 1e9},
                        {"daemon_cpu_s", get_counter("daemon_cpu_ns") / 1e9},
+                       {"worker_cpu_s", get_counter("worker_cpu_ns") / 1e9},
+                       {"kernel_cpu_s", get_counter("kernel_cpu_ns") / 1e9},
+                       {"stolen_cpu_s", online_core_s * options_.machine.stolen_fraction},
+                       {"runs_per_forecast", options_.forecast.is_verified ? 2 : 1},
                        {"sent_bytes", get_counter("network_sent_bytes")},
                        {"fault_points", simulator_.get_fault_point_counts()},
                        {"forecasts", forecasts_}});
@@ -308,8 +363,8 @@ class SimulatedNight {
   bench::Schedule schedule_;
   std::vector<bench::ForecastScenario> scenarios_;
   ModelledBodies bodies_{abi::kMaxItemBytes};
-  std::vector<uint32_t> sites_;                        ///< For each host of `cluster_`, its site in `schedule_`.
-  std::map<size_t, const SimulatedEventLoop*> loops_;  ///< Of each host's latest process.
+  std::vector<uint32_t> sites_;                    ///< For each host of `cluster_`, its site in `schedule_`.
+  std::map<size_t, ProcessModel> process_models_;  ///< Of each host's latest process.
   size_t starting_host_index_ = 0;
   StallRecorder stall_recorder_{kMinStallDuration * options_.forecast.round_stride};
   SimulatedCluster cluster_;
@@ -326,13 +381,6 @@ class SimulatedNight {
 
 }  // namespace
 
-Json simulate_night(NightOptions options) {
-  // Each round pays these once.
-  MachineModel& machine = options.machine;
-  for (double* cost : {&machine.link_rtt_ms, &machine.message_cpu_us, &machine.task_cpu_us, &machine.token_cpu_us}) {
-    *cost *= options.forecast.round_stride;
-  }
-  return SimulatedNight(options).run_night();
-}
+Json simulate_night(const NightOptions& options) { return SimulatedNight(options).run_night(); }
 
 }  // namespace neap

@@ -9,20 +9,42 @@
 
 namespace neap {
 
-/// The defaults are those of the virtual machines of docs/performance.md.
+/// The defaults are those of 52 virtual machines with spare cores for the network. Also see kFullNightMachine.
 struct MachineModel {
   double link_mbit = 711;
   double link_rtt_ms = 2.7;
   /// The ratio of the fastest machine's speed to the slowest one's.
   double speed_ratio = 1.7;
+  // These multiply the times that flood::kSequentialUpdateNs gives to the sequential program and to tasks.
+  double sequential_slowdown = 1;
+  double task_slowdown = 1;
   // The daemon's CPU time: for each message that it sends or receives, each KiB of those, each task and each token.
   double message_cpu_us = 60;
   double kibibyte_cpu_us = 4;
   double task_cpu_us = 130;
   double token_cpu_us = 5;
+  // The CPU time of the kernel and the tunnel, outside the daemon: for each message sent or received, and each KiB.
+  double kernel_message_cpu_us = 0;
+  double kernel_kibibyte_cpu_us = 0;
+  /// The share of each core that the hypervisor and the kernel of an idle machine take.
+  double stolen_fraction = 0;
   double daemon_interference = 1;  ///< See WorkerModel, as for the next.
   int max_thread_count = 5;
 };
+
+/// The machines on which the full night was measured (journal/night-simulation.md). The simulated network packs
+/// nothing, so the link and the costs of bytes apply to the bytes before packing.
+inline constexpr MachineModel kFullNightMachine{.link_mbit = 1000,
+                                                .link_rtt_ms = 3.5,
+                                                .speed_ratio = 1.4,
+                                                .sequential_slowdown = 1.42,
+                                                .task_slowdown = 1.36,
+                                                .kibibyte_cpu_us = 2.6,
+                                                .task_cpu_us = 500,
+                                                .kernel_message_cpu_us = 100,
+                                                .kernel_kibibyte_cpu_us = 6,
+                                                .stolen_fraction = 0.035,
+                                                .max_thread_count = 4};
 
 /// Befalls the site that runs most of the largest forecast. A killed or frozen site returns, as in bench::Schedule.
 struct Incident {
@@ -37,6 +59,8 @@ struct NightOptions {
   ForecastModel forecast;
   MachineModel machine;
   bool takes_checkpoints = true;
+  /// Like neap-flood, the client uploads the next forecast while the last one gets its third copy.
+  bool overlaps_uploads = false;
   TradeOffs trade_offs;
   /// If set, only the largest forecast and this many of the smallest ones run.
   std::optional<size_t> backfill_count;
@@ -47,6 +71,6 @@ struct NightOptions {
 
 /// Returns a report with fields of `neap bench --json`. `correct` means that every program succeeded, and
 /// `stalls` has the periods in which the largest forecast completed no round.
-cli::Json simulate_night(NightOptions options);
+cli::Json simulate_night(const NightOptions& options);
 
 }  // namespace neap

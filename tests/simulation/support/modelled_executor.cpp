@@ -112,14 +112,22 @@ void ModelledExecutor::handle_capacity_change() {
   }
 }
 
+Duration ModelledExecutor::get_system_cpu_time() const {
+  return model_.get_system_cpu_time ? model_.get_system_cpu_time() : Duration();
+}
+
 void ModelledExecutor::apply_interference() {
+  const Duration previous_system_time = std::exchange(applied_system_time_, get_system_cpu_time());
+  const Duration system_time = applied_system_time_ - previous_system_time;
   const Duration cpu_time = loop_.get_cpu_time() - std::exchange(applied_cpu_time_, loop_.get_cpu_time());
   const auto core_count = static_cast<int>(get_worker_count());
   if (std::transform_reduce(running_runs_.begin(), running_runs_.end(), 0, std::plus(),
                             std::mem_fn(&Run::thread_count)) == core_count) {
     for (Run& run : running_runs_) {
-      run.add_work(
-          std::chrono::duration_cast<Duration>(cpu_time * model_.daemon_interference * run.thread_count / core_count));
+      const auto lost_time = std::chrono::duration_cast<Duration>(
+          (cpu_time * model_.daemon_interference + system_time) * run.thread_count / core_count);
+      run.add_work(lost_time);
+      run.lost_time += lost_time;
     }
   }
 }
@@ -156,6 +164,7 @@ void ModelledExecutor::advance_runs() {
     model_time_ += step;
     for (auto run = running_runs_.begin(); run != running_runs_.end();) {
       run->remaining_time -= step * run->thread_count;
+      run->result.helper_time_ns += step.count() * (run->thread_count - 1);
       if (run->remaining_time > Duration()) {
         ++run;
       } else {
@@ -183,6 +192,8 @@ void ModelledExecutor::finish_runs() {
     ended_runs_.pop_front();
     active_tasks_.erase(run.result.id);
     has_freed_capacity_ = true;
+    ++task_count_;
+    worker_cpu_time_ += Duration(run.result.run_time_ns) - run.lost_time;
     loop_.charge_cpu_time(model_.task_cpu_time + model_.token_cpu_time * (std::ssize(run.result.tokens) +
                                                                           std::ssize(run.result.keyed_tokens)));
     run.result.anchor.steady_time_ns =

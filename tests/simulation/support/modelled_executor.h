@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
 #include "platform/simulation/simulated_event_loop.h"
@@ -39,6 +40,8 @@ struct WorkerModel {
   /// While all cores run tasks, they together lose this multiple of the event loop's CPU time. It is 0 if the daemon
   /// has a spare core, 1 if it has none, and more if the network stack has none either.
   double daemon_interference = 0;
+  /// If set, it returns the CPU time so far of the host's kernel and hypervisor, which busy workers lose too.
+  std::function<Duration()> get_system_cpu_time;
   /// Idle cores join a task, by Task::priority, until it has this many threads or `min_thread_time` for each.
   int max_thread_count = 1;
   Duration min_thread_time = std::chrono::milliseconds(4);
@@ -62,6 +65,10 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   /// The bodies differ only in their sizes.
   uint64_t compute_checksum(std::span<Buffer* const> outputs) const override;
 
+  /// Returns the CPU time of the tasks that have ended, without what they have lost to the daemon and the system.
+  Duration get_worker_cpu_time() const { return worker_cpu_time_; }
+  uint64_t get_task_count() const { return task_count_; }
+
  private:
   struct Run {
     TaskResult result;
@@ -69,6 +76,7 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
     Duration modelled_time{};                 ///< Without add_work().
     Duration remaining_time = modelled_time;  ///< On one core.
     int thread_count = 1;
+    Duration lost_time{};  ///< The part of add_work() that the daemon and the system have caused.
 
     void add_work(Duration time) {
       remaining_time += time;
@@ -90,6 +98,7 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   void handle_task_result(TaskResult result) override;
   void handle_access_request(TaskId task, const abi::Access& access) override;
   void handle_capacity_change() override;
+  Duration get_system_cpu_time() const;
   void apply_interference();
   /// Starts waiting runs on free workers, and divides the other cores among the running ones.
   void assign_cores();
@@ -109,6 +118,9 @@ class ModelledExecutor : public ForwardingExecutor, private ExecutorListener {
   std::deque<Run> ended_runs_;
   TimePoint model_time_;  ///< At which Run::remaining_time is valid.
   Duration applied_cpu_time_{};
+  Duration applied_system_time_ = get_system_cpu_time();
+  Duration worker_cpu_time_{};
+  uint64_t task_count_ = 0;  ///< That have ended.
   PreemptionFilter preemption_filter_{[this] { return loop_.get_cpu_time(); }};
   uint64_t short_microthreads_ = 0;
   uint64_t long_microthreads_ = 0;

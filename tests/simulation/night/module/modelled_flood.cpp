@@ -2,6 +2,7 @@
 // replaces tile.cpp and ensemble.cpp by a model whose constants journal/night-simulation.md derives.
 #include <cmath>
 #include <cstring>
+#include <map>
 #include <utility>
 
 #include "module/tile_tokens.h"
@@ -16,6 +17,7 @@ constexpr double kRowUs = 0.2;
 constexpr double kFinishNsPerCell = 40;
 constexpr double kStateBytesPerCell = 16;
 constexpr double kHaloBytesPerCell = 4;
+constexpr double kPeakBytesPerCell = 3;
 constexpr double kOutputBytesPerCell = 4.5;
 
 double compute_max_depth_m(double time_s) { return std::min(1.1 * std::pow(time_s / 1200, 0.68), 4.5); }
@@ -24,8 +26,10 @@ Placeholder make_placeholder(double byte_count, double duration_us) {
   return {.byte_count = static_cast<int32_t>(byte_count), .duration_us = static_cast<int32_t>(duration_us)};
 }
 
-std::vector<Box> list_wet_parts(const Box& cells, std::span<const std::byte> tile_input, double time_s) {
-  const auto times_s = neap::decode_value<WettingTimes>(tile_input.first(sizeof(WettingTimes)));
+std::vector<Box> list_wet_parts(const Box& cells, std::span<const std::byte> tile_input, int member_index,
+                                double time_s) {
+  const auto times_s =
+      neap::decode_value<WettingTimes>(tile_input.subspan(member_index * sizeof(WettingTimes), sizeof(WettingTimes)));
   std::vector<Box> parts;
   parts.reserve(times_s.size());
   for (int index = 0; index < std::ssize(times_s); ++index) {
@@ -44,23 +48,66 @@ double count_cells_in(const Box& box, std::span<const Box> parts) {
   return static_cast<double>(count);
 }
 
+void write_placeholder(neap::Rewrite<Word> item, const Placeholder& placeholder) {
+  std::memcpy(item.allocate_elements(sizeof placeholder / sizeof(Word)).data(), &placeholder, sizeof placeholder);
+}
+
+/// Emits the output of a member that needs no statistics.
 void emit_tile(neap::Context& context, neap::Rewrite<Word> state, neap::Read<std::byte> tile_input, TileIndex tile,
                const Box& cells) {
-  const double cell_count = count_cells_in(cells, list_wet_parts(cells, tile_input, INFINITY));
+  const double cell_count = count_cells_in(cells, list_wet_parts(cells, tile_input, 0, INFINITY));
   context.emit_value({kPartOutputPrefix, tile},
                      make_placeholder(cell_count * kOutputBytesPerCell, cell_count * kFinishNsPerCell / 1e3));
   context.free(state.get_item());
 }
 
-void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, int member_index) {
+/// Reduces the tile to its peak depths, and returns its index.
+TileIndex finish_tile(neap::Context& /*context*/, neap::Rewrite<Word> state, neap::Read<std::byte> tile_input,
+                      int member_index, TileIndex tile, const Box& cells) {
+  const double cell_count = count_cells_in(cells, list_wet_parts(cells, tile_input, member_index, INFINITY));
+  write_placeholder(state, make_placeholder((cell_count + cells.rows.get_length()) * kPeakBytesPerCell,
+                                            cell_count * kFinishNsPerCell / 1e3));
+  return tile;
+}
+
+MemberPeaks join_tiles(neap::Context& /*context*/, MemberPeaks peaks, neap::Tokens<TileIndex> /*tiles*/) {
+  return peaks;
+}
+
+void compute_statistics(neap::Context& context, neap::Rewrite<Word> /*local_peaks*/,
+                        const std::vector<neap::Read<Word>>& other_peaks, TileIndex tile, const Box& cells) {
+  const auto cell_count = static_cast<double>(cells.get_cell_count());
+  const auto member_count = static_cast<double>(other_peaks.size() + 1);
+  context.emit_value({kPartOutputPrefix, tile}, make_placeholder(cell_count * kOutputBytesPerCell,
+                                                                 cell_count * member_count * kFinishNsPerCell / 1e3));
+}
+
+void start_statistics(neap::Context& context, const Tiling& tiling, neap::Tokens<MemberPeaks> members) {
+  std::map<TileIndex, std::vector<neap::Item<Word>>> peaks_by_tile;
+  for (const MemberPeaks member : members) {
+    for (const TileIndex tile : member.existing_tiles) {
+      peaks_by_tile[tile].push_back(member.tiles[tile]);
+    }
+  }
+  for (auto& [tile, items] : peaks_by_tile) {
+    const neap::Item<Word> local_item = std::exchange(items[tile % items.size()], items.back());
+    items.pop_back();
+    context.update<compute_statistics>(local_item, items, tile, tiling.get_cells(tile));
+  }
+}
+
+void start_member(neap::Context& context, neap::Read<std::byte> forecast_input, int member_index,
+                  neap::Slot<MemberPeaks> result) {
   const auto [forecast, tiling, cost_profile] = neap::decode_value<ForecastInput>(forecast_input);
   const auto interval_count = static_cast<uint32_t>(forecast.get_outflow_interval_count());
   const MemberItems items{.tiling = tiling,
                           .tiles = context.create_collection<Word>(),
                           .series = context.create_item<int64_t>(interval_count),
                           .interval_count = interval_count,
-                          .duration_s = forecast.duration_s};
+                          .duration_s = forecast.duration_s,
+                          .member_index = member_index};
   const MemberJob job{.member_index = member_index,
+                      .result = result,
                       .progress = MemberProgress::start_attempt(draw_member(forecast, member_index), {})};
   context.send(std::get<0>(get_coordinator_slots(context, items, 0, 0)), CoordinatorState{job});
 }
@@ -74,7 +121,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
   const Tiling& tiling = items.tiling;
   const TimeWindow window = order.plan.value().window;
   const Box cells = tiling.get_cells(tile);
-  const std::vector<Box> wet_parts = list_wet_parts(cells, tile_input, window.end_s);
+  const std::vector<Box> wet_parts = list_wet_parts(cells, tile_input, items.member_index, window.end_s);
   const double wet_cell_count = count_cells_in(cells, wet_parts);
   const double halo_factor = static_cast<double>(dilate(cells, window.step_count).get_cell_count()) /
                              static_cast<double>(cells.get_cell_count());
@@ -82,7 +129,7 @@ void advance_tile(neap::Context& context, const MemberItems& items, TileIndex ti
       make_placeholder((wet_cell_count + cells.rows.get_length()) * kStateBytesPerCell,
                        wet_cell_count * halo_factor * window.step_count * kSequentialUpdateNs * kTaskSlowdown / 1e3 +
                            cells.rows.get_length() * kRowUs);
-  std::memcpy(state.allocate_elements(sizeof placeholder / sizeof(Word)).data(), &placeholder, sizeof placeholder);
+  write_placeholder(state, placeholder);
   context.set_anchor_progress(window.end_s / items.duration_s);
 
   for (const TileIndex receiver : order.halo_receivers) {
@@ -117,9 +164,20 @@ void end_attempt(neap::Context& context, const Forecast& /*forecast*/, const Mem
     throw std::logic_error("compute_max_depth_m rises too fast for the planned time steps");
   }
   context.emit_value({kMeasurementOutputPrefix, job.member_index}, Measurement{job.update_counts});
-  for (const TileIndex tile : job.existing_tiles) {
-    context.update<emit_tile>(items.tiles[tile], context.get_input<std::byte>(get_tile_input_key(tile)), tile,
-                              items.tiling.get_cells(tile));
+  if (context.read_input<ForecastInput>(kForecastInputKey).forecast.member_count == 1) {
+    for (const TileIndex tile : job.existing_tiles) {
+      context.update<emit_tile>(items.tiles[tile], context.get_input<std::byte>(get_tile_input_key(tile)), tile,
+                                items.tiling.get_cells(tile));
+    }
+    return;
+  }
+  const auto tile_slots = context.create_frame<join_tiles>(job.result, MemberPeaks{items.tiles, job.existing_tiles},
+                                                           neap::SlotCount(job.existing_tiles.size()));
+  for (size_t index = 0; index < tile_slots.size(); ++index) {
+    const TileIndex tile = job.existing_tiles[index];
+    context.update<finish_tile>(tile_slots[index], items.tiles[tile],
+                                context.get_input<std::byte>(get_tile_input_key(tile)), job.member_index, tile,
+                                items.tiling.get_cells(tile));
   }
 }
 
@@ -129,7 +187,13 @@ void neap_main(neap::Context& context, const neap::Arguments& /*arguments*/) {
   const auto input = context.read_input<flood::ForecastInput>(flood::kForecastInputKey);
   const int member_count = input.forecast.member_count;
   context.add_progress(0, member_count * input.cost_profile.unit_count);
+  if (member_count == 1) {
+    return context.spawn<flood::start_member>(context.get_input<std::byte>(flood::kForecastInputKey), 0,
+                                              neap::Slot<flood::MemberPeaks>());
+  }
+  const auto member_slots = context.create_frame<flood::start_statistics>(input.tiling, neap::SlotCount(member_count));
   for (int index = 0; index < member_count; ++index) {
-    context.spawn<flood::start_member>(context.get_input<std::byte>(flood::kForecastInputKey), index);
+    context.spawn<flood::start_member>(context.get_input<std::byte>(flood::kForecastInputKey), index,
+                                       member_slots[index]);
   }
 }

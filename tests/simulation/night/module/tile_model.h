@@ -18,13 +18,14 @@ struct Placeholder {
   int32_t duration_us = 0;
 };
 
-/// Of a larger body, a task sees only this many bytes.
-inline constexpr size_t kVisibleBodyBytes = 512;
-
 inline constexpr int kPartsPerSide = 8;
-/// Starts a tile's input: the time at which rain first falls on the centre of each of its parts, row by row. The part
-/// is wet from then on.
+/// A tile's input starts with one for each member: the time at which rain first falls on the centre of each of its
+/// parts, row by row. The part is wet from then on.
 using WettingTimes = std::array<float, size_t{kPartsPerSide} * kPartsPerSide>;
+
+inline constexpr int kMaxMemberCount = 16;
+/// Of a larger input, a task sees only this many bytes.
+inline constexpr size_t kVisibleInputBytes = kMaxMemberCount * sizeof(WettingTimes);
 
 /// Returns the part of `cells` that has `index` in WettingTimes.
 inline Box get_part_cells(const Box& cells, int index) {

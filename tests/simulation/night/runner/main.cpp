@@ -2,7 +2,12 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
+#include "night/module/tile_model.h"
 #include "night/simulated_night.h"
+#include "parameters/batches.h"
+#include "parameters/placement.h"
+#include "parameters/replication.h"
+#include "parameters/scheduler.h"
 #include "parameters/table.h"
 
 namespace neap {
@@ -11,13 +16,19 @@ namespace {
 using cli::Json;
 
 constexpr size_t kListedForecastCount = 4;
+/// Of more stalls than this, only the long ones are listed.
+constexpr size_t kMaxListedStallCount = 20;
+constexpr double kLongStallS = 2;
+constexpr double kSitesPerMember = 420.0 / bench::kNightMemberCount;
 
 struct CommandOptions {
-  NightOptions night;
+  NightOptions night{
+      .benchmark = {.workload = "night", .variant = "mixed", .site_count = 52, .worker_count = 4, .time_scale = 1},
+      .machine = kFullNightMachine,
+      .overlaps_uploads = true};
   std::optional<int> simulated_s;
-  uint32_t member_count = 1;
+  std::optional<uint32_t> member_count;
   double cell_fraction = 1;
-  double daemon_cost_factor = 1;
   std::vector<std::string> timeline_patterns;
   std::map<bench::Action, std::vector<double>> incident_times_s;
   bool is_json = false;
@@ -50,9 +61,11 @@ void add_options(CLI::App& app, CommandOptions& options) {
       ->take_all()
       ->each(parameters::set_parameter);
   app.add_option("--backfill", options.night.backfill_count, "Run the largest forecast and this many of the smallest");
-  app.add_option("--length", options.simulated_s, "Seconds of weather (default: the long night, or that of member)")
+  app.add_option("--length", options.simulated_s, "Seconds of weather (default: that of the night or of member)")
       ->check(CLI::Range(60, 1'000'000));
-  app.add_option("--members", options.member_count, "Of each forecast")->check(CLI::Range(1, 100));
+  app.add_option("--members", options.member_count, "Of each forecast (default: 8 for 420 sites, and in proportion)")
+      ->check(CLI::Range(1, flood::kMaxMemberCount));
+  app.add_flag("--verify", options.night.forecast.is_verified, "Verifies each forecast, as neap-flood does by default");
   app.add_option("--cell-fraction", options.cell_fraction, "Multiplies the catchments' areas")
       ->check(CLI::Range(1e-3, 1.0));
   app.add_option("--tile-size", options.night.forecast.tile_size, "As in a scenario (default: as neap-flood chooses)")
@@ -65,9 +78,19 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--link-mbit", machine.link_mbit, "Bandwidth of each machine")->check(CLI::NonNegativeNumber);
   app.add_option("--link-rtt-ms", machine.link_rtt_ms, "Round trip")->check(CLI::NonNegativeNumber);
   app.add_option("--speed-ratio", machine.speed_ratio, "Fastest to slowest machine")->check(CLI::Range(1.0, 100.0));
+  app.add_option("--task-slowdown", machine.task_slowdown, "Multiplies the times of all tasks")
+      ->check(CLI::PositiveNumber);
+  for (const auto& [name, cost_us, help] :
+       {std::tuple("--message-cpu-us", &machine.message_cpu_us, "A daemon's, for each message sent or received"),
+        {"--kibibyte-cpu-us", &machine.kibibyte_cpu_us, "A daemon's, for each KiB sent or received"},
+        {"--task-cpu-us", &machine.task_cpu_us, "A daemon's, for each task"},
+        {"--kernel-message-cpu-us", &machine.kernel_message_cpu_us, "The kernel's and the tunnel's, for each message"},
+        {"--kernel-kibibyte-cpu-us", &machine.kernel_kibibyte_cpu_us, "The kernel's and the tunnel's, for each KiB"}}) {
+    app.add_option(name, *cost_us, help)->check(CLI::NonNegativeNumber);
+  }
+  app.add_option("--stolen-fraction", machine.stolen_fraction, "The share of each core that the hypervisor takes")
+      ->check(CLI::Range(0.0, 0.5));
   app.add_flag("--no-checkpoints{false}", options.night.takes_checkpoints, "Shows what checkpoints cost");
-  app.add_option("--daemon-cost-factor", options.daemon_cost_factor, "Multiplies all CPU costs of a daemon")
-      ->check(CLI::NonNegativeNumber);
   app.add_option("--daemon-interference", machine.daemon_interference,
                  "Time that busy workers lose for each second of their daemon; 0 models a spare core")
       ->check(CLI::NonNegativeNumber);
@@ -85,20 +108,29 @@ NightOptions complete_options(const CommandOptions& options) {
   NightOptions night = options.night;
   const bool is_member = night.benchmark.workload == "member";
   night.size = is_member ? bench::kLoneMemberSize : bench::kFullNightSize;
-  night.size.simulated_s =
-      options.simulated_s.value_or(is_member ? night.size.simulated_s : bench::kLongNightSimulatedS);
+  night.size.simulated_s = options.simulated_s.value_or(night.size.simulated_s);
   for (const auto& [action, times_s] : options.incident_times_s) {
     for (const double time_s : times_s) {
       night.incidents.push_back({time_s, action});
     }
   }
-  night.size.member_count = options.member_count;
+  const auto proportional_count = static_cast<uint32_t>(std::lround(night.benchmark.site_count / kSitesPerMember));
+  night.size.member_count = options.member_count.value_or(
+      is_member ? 1 : std::clamp<uint32_t>(proportional_count, 1, flood::kMaxMemberCount));
   night.size.cell_count *= options.cell_fraction;
-  for (const auto cost_us : {&MachineModel::message_cpu_us, &MachineModel::kibibyte_cpu_us, &MachineModel::task_cpu_us,
-                             &MachineModel::token_cpu_us}) {
-    night.machine.*cost_us *= options.daemon_cost_factor;
-  }
   return night;
+}
+
+/// Lengthens the runtime's delays and costs that each round pays once, as simulate_night() does with the machine's.
+void scale_round_parameters(int round_stride) {
+  for (Duration* parameter :
+       {&parameters::batch_delay_per_mutation, &parameters::max_batch_delay, &parameters::min_preview_gain,
+        &parameters::max_token_delay, &parameters::time_slice, &parameters::min_backfill_time,
+        &parameters::replay_stall_time, &parameters::receipt_delay}) {
+    *parameter *= round_stride;
+  }
+  parameters::placement_model.token_cpu_s *= round_stride;
+  parameters::placement_model.default_work_s *= round_stride;
 }
 
 /// Returns `value` with three digits and a metric prefix. If `name` is that of nanoseconds, it returns seconds.
@@ -153,10 +185,38 @@ void print_stalls(const Json& stalls) {
   double total_s = 0;
   fmt::print("stalls of the largest forecast (begin+duration s):");
   for (const Json& stall : stalls) {
-    total_s += stall.value("duration_s", 0.0);
-    fmt::print(" {:.1f}+{:.2f}", stall.value("begin_s", 0.0), stall.value("duration_s", 0.0));
+    const double duration_s = stall.value("duration_s", 0.0);
+    total_s += duration_s;
+    if (stalls.size() <= kMaxListedStallCount || duration_s >= kLongStallS) {
+      fmt::print(" {:.1f}+{:.2f}", stall.value("begin_s", 0.0), duration_s);
+    }
   }
   fmt::print("; total {:.1f} s\n", total_s);
+}
+
+/// Prints the shares of all online core time, and the costs for each sequential second and execution.
+void print_costs(const Json& report) {
+  const auto get_figure = [&](const char* name) { return report.at(name).get<double>(); };
+  const auto get_counter = [&](const char* name) { return report.at("counters").value(name, 0.0); };
+  const double work_s = get_figure("sequential_cpu_s") * get_figure("runs_per_forecast");
+  const double percent_s = get_figure("online_core_s") / 100;
+  const double used_s =
+      get_figure("worker_cpu_s") + get_figure("daemon_cpu_s") + get_figure("kernel_cpu_s") + get_figure("stolen_cpu_s");
+  fmt::print(
+      "core time %: sequential {:.1f}, further workers {:.1f}, daemons {:.1f}, kernel {:.1f}, stolen {:.1f}, idle "
+      "{:.1f}; "
+      "awaiting tokens {:.1f}, no frame {:.1f}\n",
+      work_s / percent_s, (get_figure("worker_cpu_s") - work_s) / percent_s, get_figure("daemon_cpu_s") / percent_s,
+      get_figure("kernel_cpu_s") / percent_s, get_figure("stolen_cpu_s") / percent_s, 100 - used_s / percent_s,
+      get_counter("idle_awaiting_tokens_ns") / 1e9 / percent_s,
+      get_counter("idle_without_frames_ns") / 1e9 / percent_s);
+  fmt::print(
+      "for each sequential second and execution: workers {:.2f} s, daemons {:.3f} s, kernel {:.3f} s, {:.1f} MB before "
+      "packing, "
+      "{:.0f} messages; parallel loops {:.0f}% of task time\n",
+      get_figure("worker_cpu_s") / work_s, get_figure("daemon_cpu_s") / work_s, get_figure("kernel_cpu_s") / work_s,
+      get_figure("sent_bytes") / 1e6 / work_s, get_counter("network_sent_message_count") / work_s,
+      100 * get_counter("parallel_helper_time_ns") / get_counter("run_time_ns"));
 }
 
 void print_report(const Json& report, const std::vector<std::string>& timeline_patterns) {
@@ -173,6 +233,7 @@ void print_report(const Json& report, const std::vector<std::string>& timeline_p
   for (const Json& error : report.at("errors")) {
     fmt::print("error: {}\n", error.get<std::string>());
   }
+  print_costs(report);
   print_figures("counters", report.at("counters"));
   print_figures("gauge peaks", report.at("gauges"));
   print_timeline(report.at("coarse_timeline"), timeline_patterns);
@@ -189,10 +250,11 @@ void print_report(const Json& report, const std::vector<std::string>& timeline_p
 }  // namespace neap
 
 int main(int argc, char** argv) try {
-  CLI::App app("Simulates the night of neap bench: by default, an eighth of the long night.");
+  CLI::App app("Simulates the night of neap bench: by default, an eighth of the night.");
   neap::CommandOptions options;
   neap::add_options(app, options);
   CLI11_PARSE(app, argc, argv);
+  neap::scale_round_parameters(options.night.forecast.round_stride);
   const neap::cli::Json report = neap::simulate_night(neap::complete_options(options));
   if (options.is_json) {
     fmt::print("{}\n", report.dump());
