@@ -39,6 +39,7 @@ ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::Cr
                                               .deadline_unix_ms = request.spec.deadline_unix_ms,
                                               .submit_unix_ms = context.platform.loop.get_unix_time_ms()})},
           {}) {
+  *record_.disk_format_version = kDiskFormatVersion;
   if (request.is_verified) {
     *record_.verification->emplace().is_optional = request.is_verification_optional;
   }
@@ -169,6 +170,7 @@ void ProgramCoordinator::end_attempt() {
 
 void ProgramCoordinator::handle_view_change() {
   checkpointer_.handle_view_change();
+  restart_after_upgrade();
   if (record_.stop && is_closing()) {
     publish_outcome(record_.stop->phase, record_.stop->error);
   } else if (retire_lost_participants()) {
@@ -203,6 +205,15 @@ void ProgramCoordinator::restart_from_entry(const std::string& reason) {
   context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
   checkpointer_.revoke_checkpoints();
   start_next_attempt();
+}
+
+bool ProgramCoordinator::restart_after_upgrade() {
+  const bool is_outdated = std::exchange(*record_.disk_format_version, kDiskFormatVersion) != kDiskFormatVersion &&
+                           record_.status.phase == ProgramPhase::kRunning && !record_.spec.is_durable && !record_.stop;
+  if (is_outdated) {
+    restart_from_entry("the cluster was upgraded");
+  }
+  return is_outdated;
 }
 
 void ProgramCoordinator::start_next_attempt() {

@@ -82,6 +82,7 @@ class ProgramCoordinator final : private CheckpointHost {
     AppendedField<bool> is_restart_pending;
     AppendedField<std::string> undecided_verdict;        ///< Not empty while the next attempt waits for a third site.
     AppendedField<std::vector<SiteId>> undecided_sites;  ///< Those that worked at that verdict.
+    AppendedField<uint32_t> disk_format_version;         ///< Of the attempt and its checkpoint, or 0 for up to 7.
   };
 
   ProgramCoordinator(const Context& context, const catalog::CreateProgram& request);
@@ -155,6 +156,8 @@ class ProgramCoordinator final : private CheckpointHost {
   void recompute_program(const std::string& reason) override;
   /// As recompute_program(), but also for a durable program.
   void restart_from_entry(const std::string& reason);
+  /// Returns whether it has restarted a program whose frames and checkpoint have an earlier disk format.
+  bool restart_after_upgrade();
   void start_next_attempt();
   void send_entry_frame();
   void end_attempt();

@@ -55,6 +55,9 @@ bool ProgramCoordinator::retire_lost_participants() {
 }
 
 void ProgramCoordinator::roll_back_program(const std::string& reason) {
+  if (restart_after_upgrade()) {
+    return;
+  }
   const std::optional<Checkpoint>& checkpoint = checkpointer_.get_state().checkpoint;
   if (!checkpoint) {
     return recompute_program(reason);

@@ -67,7 +67,7 @@ bool ProgramCoordinator::update_site_filter() {
     add_unreported_sites(view, verification.site_filter, used_sites);
   }
   const auto selection =
-      verification.select_filter(view, used_sites, *record_.blamed_sites, starts_on_high_ids(record_.status.program));
+      verification.select_filter(view, used_sites, *record_.blamed_sites, record_.status.program.high % 2 == 0);
   const bool is_due =
       selection && (record_.participants.empty() || verification.is_filter_due(view, used_sites, *selection));
   // A site whose suspensions outlast the wait has failed repeatedly, and is not worth waiting for.

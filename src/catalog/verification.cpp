@@ -60,6 +60,7 @@ SiteFilter halve_filter(const View& view, SiteFilter filter, const std::vector<S
   } else {
     filter.max_site = boundary - 1;
   }
+  std::erase_if(filter.exceptions, [&filter](SiteId site) { return !filter.is_in_range(site); });
   return filter;
 }
 
@@ -83,7 +84,7 @@ SiteFilter select_half(const View& view, SiteFilter filter, const std::set<SiteI
   }
   // The run takes no site that joins, so that it can still move to the preferred half.
   if (const std::vector<SiteId> half = list_working_sites(view, filter); half.size() == 1) {
-    filter.min_site = filter.max_site = half.front();
+    filter = {half.front(), half.front()};
   }
   return filter;
 }
@@ -111,7 +112,7 @@ std::optional<Verification::Selection> Verification::select_filter(const View& v
                                                                    bool prefers_high_ids) const {
   const Pairing pairing = pair_runs(runs);
   const bool has_open_pair = pairing.is_completed_by(used_sites);
-  SiteFilter filter{.barred_sites = blamed_sites};
+  SiteFilter filter{.exceptions = blamed_sites};
   if (list_working_sites(view, filter).size() < 2) {
     filter = {};
   }
@@ -179,7 +180,9 @@ uint64_t count_workers(const View& view, std::span<const SiteId> sites) {
 
 bool bar_sites(const View& view, const std::set<SiteId>& sites, SiteFilter& filter) {
   SiteFilter narrower = filter;
-  narrower.barred_sites.insert(sites.begin(), sites.end());
+  for (const SiteId site : sites) {
+    narrower.set_admission(site, false);
+  }
   if (list_working_sites(view, narrower).empty()) {
     return false;
   }

@@ -7,6 +7,9 @@
 
 namespace neap {
 
+/// Returns which half of the pool the first run of a verified program prefers.
+inline bool starts_on_high_ids(const Uid& program) { return program.high % 2 == 0; }
+
 /// Starts each verified program in the half of the pool that has fewer runs. One bit of a program's id selects the
 /// half, since no catalog shard knows the programs of the others. It is thread-safe.
 class HalfSelector {

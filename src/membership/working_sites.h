@@ -12,22 +12,29 @@ namespace neap {
 
 /// The sites to which one attempt of a program is confined. By default, that is all.
 struct SiteFilter {
+  /// An inclusive range of ids. It wraps around if `min_site` is the greater.
   SiteId min_site = 0;
   SiteId max_site = UINT64_MAX;
-  std::set<SiteId> barred_sites;
+  std::set<SiteId> exceptions;  ///< One inside the range is barred, and one outside it is admitted.
 
-  bool excludes_sites() const { return min_site > 0 || max_site < UINT64_MAX || !barred_sites.empty(); }
+  bool is_in_range(SiteId site) const { return site - min_site <= max_site - min_site; }
+  bool admits_site(SiteId site) const { return is_in_range(site) != exceptions.contains(site); }
+  void set_admission(SiteId site, bool is_admitted) {
+    if (is_admitted == is_in_range(site)) {
+      exceptions.erase(site);
+    } else {
+      exceptions.insert(site);
+    }
+  }
+  bool excludes_sites() const { return max_site - min_site != UINT64_MAX || !exceptions.empty(); }
   uint64_t compute_hash() const {
     Uid hash{min_site, max_site};
-    for (const SiteId site : barred_sites) {
+    for (const SiteId site : exceptions) {
       hash = derive_uid(hash, site);
     }
     return derive_uid(hash, 0).low;
   }
 };
-
-/// Returns which half of the pool the first run of a verified program prefers: see client/half_selector.h.
-inline bool starts_on_high_ids(const Uid& program) { return program.high % 2 == 0; }
 
 inline std::optional<Suspension> find_suspension(const View& view, SiteId site) {
   const auto found = view.suspensions->find(site);
@@ -37,8 +44,7 @@ inline std::optional<Suspension> find_suspension(const View& view, SiteId site) 
 /// The one rule for keeping tasks off a site. The scheduler consults it before it starts a task, and, through the
 /// functions below, before it sends work anywhere. A site passes on the frames that it may not run.
 inline bool may_run_tasks(const View& view, SiteId site, const SiteFilter& filter = {}) {
-  return !is_quarantined(view, site) && !view.suspensions->contains(site) && filter.min_site <= site &&
-         site <= filter.max_site && !filter.barred_sites.contains(site);
+  return !is_quarantined(view, site) && !view.suspensions->contains(site) && filter.admits_site(site);
 }
 
 inline bool is_working_site(const View& view, SiteId id, const SiteFilter& filter = {}) {

@@ -85,7 +85,7 @@ ReplicaStore::ReplicaStore(Storage& storage, const SiteLimits& limits, ShardId s
 
 void ReplicaStore::load_record(std::string_view key, const Message& value) {
   if (key.starts_with(kClosedTag)) {
-    closed_by_ = decode<std::vector<ProcessId>>(value);
+    closure_ = decode<Closure>(value);
   } else if (key.starts_with(kPositionTag)) {
     position_ = decode<std::optional<LogPosition>>(value);
   } else if (key.starts_with(kDisplacedTag)) {
@@ -243,7 +243,7 @@ Message ReplicaStore::read_disk_value(const std::string& key) const {
 }
 
 void ReplicaStore::erase_from_disk() {
-  if (position_ && (is_durable_ || !closed_by_.empty())) {
+  if (position_ && (is_durable_ || !closure_.processes.empty())) {
     write_mutations({{Mutation::Kind::kErasePrefix, key_prefix_}});
   }
 }
@@ -265,19 +265,23 @@ void ReplicaStore::close(const ProcessId& process) {
           {Mutation::Kind::kPut, make_key(key_prefix_ + kDisplacedTag, record.version), encode(record)});
     }
   }
-  const bool is_first_disk_copy = !is_durable_ && closed_by_.empty();
-  closed_by_.push_back(process);
-  mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kClosedTag, encode(closed_by_)});
+  const bool is_first_disk_copy = !is_durable_ && closure_.processes.empty();
+  if (closure_.processes.empty()) {
+    *closure_.disk_format_version = kDiskFormatVersion;
+  }
+  closure_.processes.push_back(process);
+  mutations.push_back({Mutation::Kind::kPut, key_prefix_ + kClosedTag, encode(closure_)});
   write_with_position(std::move(mutations), is_first_disk_copy);
 }
 
 bool ReplicaStore::is_closed_by(const ProcessId& process) const {
-  return std::ranges::find(closed_by_, process) != closed_by_.end();
+  return std::ranges::count(closure_.processes, process) > 0 &&
+         (is_durable_ || *closure_.disk_format_version == kDiskFormatVersion);
 }
 
 void ReplicaStore::clear_closed_marks() {
-  if (!closed_by_.empty()) {
-    closed_by_.clear();
+  if (!closure_.processes.empty()) {
+    closure_.processes.clear();
     // No acknowledgement waits for this write: a mark that outlives its purpose is never matched.
     storage_.write_batch({{Mutation::Kind::kErasePrefix, is_durable_ ? key_prefix_ + kClosedTag : key_prefix_}}, [] {});
   }

@@ -20,6 +20,7 @@
 #include <map>
 #include <memory>
 
+#include "base/appended_field.h"
 #include "base/key_map.h"
 #include "parameters/site_limits.h"
 #include "replication/protocol.h"
@@ -32,6 +33,12 @@ struct Record {
   Message value;
   bool is_missing = false;
   uint64_t generation = 0;  ///< See ReplicaStore::get_generation(). It is 0 after loading.
+};
+
+/// The processes that have closed a copy: see ReplicaStore::close().
+struct Closure {
+  std::vector<ProcessId> processes;
+  AppendedField<uint32_t> disk_format_version;  ///< Of the records. It is 0 for the versions up to 7.
 };
 
 using VersionedRecords = KeyMap<Record>;
@@ -98,6 +105,7 @@ class ReplicaStore {
 
   /// Writes the copy with a mark that it includes every batch that `process` acknowledged, or ever will.
   void close(const ProcessId& process);
+  /// It is false for a recomputable copy of another disk format, so that an upgrade abandons such shards unread.
   bool is_closed_by(const ProcessId& process) const;
   /// Forgets the marks, once the view names the local process and so never again an earlier one.
   void clear_closed_marks();
@@ -135,7 +143,7 @@ class ReplicaStore {
   std::optional<uint64_t> shared_generation_;
   /// Each has the generation that displaced it. Only a recomputable copy has them.
   std::deque<Record> displaced_records_;
-  std::vector<ProcessId> closed_by_;
+  Closure closure_;
   uint64_t write_count_ = 0;
   uint64_t synced_count_ = 0;
 };

@@ -9,7 +9,7 @@ import pytest
 
 from commands import NEAP, get_module_path, run_command
 from local_cluster import LocalCluster
-from released_cluster import ARCHIVE_DIRECTORY, AWAITED_NAME, HOSTS, ITEM_SIZES, make_item_value
+from released_cluster import ARCHIVE_DIRECTORY, AWAITED_NAME, HOSTS, ITEM_SIZES, UNFINISHED_PROGRAMS, make_item_value
 
 
 @pytest.fixture
@@ -35,12 +35,14 @@ def check_stored_data(cluster, expected_results):
         assert {field: result[field] for field in expected} == expected
 
 
-def check_rollback_to_checkpoint(cluster, checkpointed):
-    """The program of the status `checkpointed` must never have returned to its start."""
-    history_lines = cluster.run_neap("history").stdout.decode().splitlines()
-    restarts = [line for line in history_lines if f"{checkpointed['name']} restarted" in line]
-    assert restarts and all("rolls back to its checkpoint" in line for line in restarts)
-    assert any(f"checkpoint of {checkpointed['checkpoint_task_count']} tasks" in line for line in restarts)
+def check_restarts(cluster, results):
+    """Every unfinished program has restarted from its submission, unless it is durable."""
+    history = cluster.run_neap("history").stdout.decode()
+    restarted_count = sum(result["attempt_number"] > 1 for result in results)
+    assert restarted_count == len(results) - len(UNFINISHED_PROGRAMS)
+    upgrade_lines = [line for line in history.splitlines() if " restarted" in line and "was upgraded" in line]
+    assert len(upgrade_lines) >= restarted_count
+    assert "rolls back to its checkpoint" not in history
 
 
 @pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"])
@@ -57,10 +59,8 @@ def test_items_results_and_unfinished_programs_survive_an_upgrade(released_clust
         result = cluster.run_json("result", program_id)
         assert "".join(entry["value"] for entry in result["output"]) == output
         assert result["end_unix_ms"] > upgrade_unix_ms, result["name"]
-        assert result["attempt_number"] == 1 or stop_method == "killed"
         expected["results"].append(result)
-    if version != "0.1.0" and stop_method == "killed":
-        check_rollback_to_checkpoint(cluster, expected["checkpointed"])
+    check_restarts(cluster, expected["results"][-len(expected["outputs"]) :])
 
     # The stores now mix the records of both versions, and a new site receives copies of both.
     site_count = len(cluster.addresses)

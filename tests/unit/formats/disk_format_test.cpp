@@ -16,7 +16,8 @@ constexpr uint32_t kReleasedVersion = 7;
 
 TypeSamples build_record_samples() {
   TypeSamples types = build_shard_record_samples();
-  types.add_decoded_type<std::vector<ProcessId>>("ReplicaClosure");
+  types.add_decoded_type<ProcessId>("ProcessId");
+  types.add_decoded_type<replication::Closure>("ReplicaClosure");
   types.add_decoded_type<std::optional<replication::LogPosition>>("ReplicaPosition");
   types.add_decoded_type<replication::Record>("ReplicaRecord");
   types.add_decoded_type<replication::LoanId>("LoanId");

@@ -20,7 +20,7 @@ TEST(LargePool, RingNeighboursAreWorkingSitesAtDoublingDistances) {
   View view = make_view(100);
   EXPECT_THAT(list_ring_neighbours(view, 10), ElementsAre(11, 12, 14, 18, 26, 42, 74, 1));
   view.sites[14].state = SiteState::kLeaving;
-  EXPECT_THAT(list_ring_neighbours(view, 10, {.barred_sites = {1, 11}}), ElementsAre(12, 15, 18, 26, 42, 74, 2));
+  EXPECT_THAT(list_ring_neighbours(view, 10, {.exceptions = {1, 11}}), ElementsAre(12, 15, 18, 26, 42, 74, 2));
   EXPECT_THAT(list_ring_neighbours(make_view(1), 1), ElementsAre());
 }
 
