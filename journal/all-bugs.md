@@ -300,7 +300,7 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [private-item-newer-than-named-view](bug-private-item-newer-than-named-view.md) | Fixed |
 | Later | [prj-beside-tiff-ignored](bug-prj-beside-tiff-ignored.md) | Fixed |
 | Later | [program-list-has-no-pages](bug-program-list-has-no-pages.md) | Fixed |
-| Later | [programs-missing-after-two-double-faults](bug-programs-missing-after-two-double-faults.md) | Open: seen once; not attempted |
+| Later | [programs-missing-after-two-double-faults](bug-programs-missing-after-two-double-faults.md) | Fixed, with a stated limit |
 | Later | [put-across-recovery-is-lost](bug-put-across-recovery-is-lost.md) | Fixed |
 | Later | [put-across-stale-recovery-is-lost](bug-put-across-stale-recovery-is-lost.md) | Fixed |
 | Later | [raster-same-projection-refused](bug-raster-same-projection-refused.md) | Fixed |
@@ -314,7 +314,8 @@ The file of a bug that is "fixed, with a stated limit" describes a case that the
 | Later | [refused-commit-blames-healthy-site](bug-refused-commit-blames-healthy-site.md) | Fixed |
 | Later | [rejoined-site-gets-third-copy-late](bug-rejoined-site-gets-third-copy-late.md) | Fixed |
 | Later | [relaxed-speed-limits](bug-relaxed-speed-limits.md) | Open: speed |
-| Later | [relocated-program-not-found](bug-relocated-program-not-found.md) | Open: not traced; one attempt failed |
+| Later | [relocated-program-not-found](bug-relocated-program-not-found.md) | Fixed |
+| Later | [corruption-and-disk-loss-in-one-scenario](bug-corruption-and-disk-loss-in-one-scenario.md) | Fixed, in the scenario |
 | Later | [repeated-collect-json-omits-forecasts](bug-repeated-collect-json-omits-forecasts.md) | Fixed |
 | Later | [repeated-collect-records-failure](bug-repeated-collect-records-failure.md) | Fixed |
 | Later | [repeated-collect-withdraws-only-copy](bug-repeated-collect-withdraws-only-copy.md) | Fixed |

@@ -4,10 +4,10 @@
 
 **Symptom.** In a pool with one falsifying site, an output is refused because two sites disagree "and no third site could run it".
 
-**Cause**, by reading. A late verdict is ignored only if it blames a site whose results the output lacks. An undecided one blames no site.
+**Cause.** The program had rolled back to a checkpoint without the falsifying site, and finished. An audit of the earlier attempt ended 22 s later. A late verdict is ignored only if it blames a site whose results the output lacks. An undecided one blames no site.
 
 **Attempt.** None. The refusal is safe.
 
-**Test.** `KnownBug.LateDisputeRefusesNoOutput`, expected to fail.
+**Test.** `KnownBug.LateDisputeRefusesNoOutputThatLacksTheDisputedResult`, expected to fail. It sends both kinds of verdict itself, so it depends on no seed.
 
 **Status.** Open.

@@ -17,6 +17,6 @@ All of it ran on the final product code unless a row says otherwise, at the same
 |---|---|
 | 7330000638 | [A relocated program is called absent](bug-relocated-program-not-found.md) |
 | 12330001672 | [A late dispute refuses an output](bug-late-dispute-refuses-output.md) |
-| 7330001879 | Shards wait after one replica's machine is destroyed and the other exits 14 ms later on a damaged value. By the log, that is the documented wait for `neap recover`, which the scenario does not allow for |
+| 7330001879 | Shards wait after one replica's machine is destroyed and the other exits 14 ms later on a damaged value. That is the documented wait for `neap recover`, [which the scenario did not allow for](bug-corruption-and-disk-loss-in-one-scenario.md) |
 
 The large chaos test, the night of 52 sites and the drain of 420 were not run again.

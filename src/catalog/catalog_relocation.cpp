@@ -112,6 +112,20 @@ void CatalogShard::handle_inputs_check(ShardId sender, const InputsCheck& check)
   }
 }
 
+bool CatalogShard::awaits_result_copies() const {
+  return std::ranges::any_of(programs_, [](const auto& entry) {
+    return entry.second.has_ended() && entry.second.get_checkpointer().awaits_result_copy();
+  });
+}
+
+void CatalogShard::check_result_copies() {
+  const ShardConfig& config = context_.membership.get_view().shards.at(context_.shard.get_id());
+  const std::set<SiteId> sites{config.primary.site, config.backup.site, config.target_primary, config.target_backup};
+  // A new replica may be the holder of a copy. Other changes can wait, since a holder may be absent only briefly.
+  const bool has_new_site = !std::ranges::includes(std::exchange(replica_sites_, sites), sites);
+  schedule_result_repair(has_new_site ? Duration() : CheckpointIntervals(*context_.platform.limits).tick_interval);
+}
+
 void CatalogShard::schedule_result_repair(Duration delay) {
   const TimePoint time = context_.platform.loop.get_time() + delay;
   if (!result_repair_timer_.is_pending() || time < result_repair_time_) {

@@ -131,7 +131,7 @@ void CatalogShard::handle_view_change() {
   for (auto& [program, coordinator] : programs_) {
     coordinator.handle_view_change();
   }
-  schedule_result_repair(CheckpointIntervals(*context_.platform.limits).tick_interval);
+  check_result_copies();
 }
 
 ProgramCoordinator* CatalogShard::find_coordinator(const AttemptId& attempt) {

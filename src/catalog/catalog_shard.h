@@ -28,6 +28,8 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   void handle_view_change();
   /// Tells `holder` which of its stored objects of `program` are still needed.
   void answer_retention_query(SiteId holder, const ProgramUid& program, const std::set<BlockId>& roots);
+  /// Returns whether a result is on the shard's replicas only, and is about to get a third copy.
+  bool awaits_result_copies() const;
   ItemSpace& get_shared_items() { return shared_items_.get_space(); }
 
  private:
@@ -71,6 +73,8 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   void handle_inputs_check(ShardId sender, const InputsCheck& check);
   /// Gives each result after `previous_program` the third copy that it lacks, one at a time.
   void repair_results(const ProgramUid& previous_program);
+  /// Schedules a repair after a view change.
+  void check_result_copies();
   void schedule_result_repair(Duration delay);
   /// Returns a responder that first waits for a current view, if one of `programs` may have been relocated, and drops
   /// the reply if it was.
@@ -97,7 +101,8 @@ class CatalogShard : public StateMachine, private AdoptionHost {
   Timer input_check_timer_{context_.platform.loop};
   Timer result_repair_timer_{context_.platform.loop};
   TimePoint result_repair_time_;
-  ProgramUid repaired_result_;  ///< The program whose result was last copied.
+  ProgramUid repaired_result_;      ///< The program whose result was last copied.
+  std::set<SiteId> replica_sites_;  ///< The replicas and their targets, as of check_result_copies().
   Timer expiry_timer_{context_.platform.loop};
 };
 

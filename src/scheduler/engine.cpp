@@ -149,6 +149,16 @@ class SiteEngine final : public Engine {
 
   void set_replica_reader(ReplicaReader read_replica) override { auditor_.set_replica_reader(std::move(read_replica)); }
 
+  std::set<ShardId> list_shards_awaiting_result_copies() const override {
+    std::set<ShardId> shards;
+    for (const auto& [id, shard] : catalog_shards_) {
+      if (shard->awaits_result_copies()) {
+        shards.insert(id);
+      }
+    }
+    return shards;
+  }
+
   EngineCounters get_counters() const override {
     EngineCounters counters = counters_;
     dispatcher_.fill_counters(counters);

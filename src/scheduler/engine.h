@@ -34,6 +34,8 @@ class Engine : public StateMachineFactory {
   /// Gives audits the records of this site's replicas: `read_replica` returns that of a shard and a key, if it exists.
   virtual void set_replica_reader(std::function<std::optional<Message>(ShardId, const std::string&)> read_replica) = 0;
   virtual EngineCounters get_counters() const = 0;
+  /// Returns the catalog shards of this site with a result that is about to get its third copy.
+  virtual std::set<ShardId> list_shards_awaiting_result_copies() const = 0;
 };
 
 /// The engine does not use the platform's network or storage directly. Without a `checkpoint_store`, programs take no

@@ -156,7 +156,10 @@ void assess_shards(const View& view, const StatusEvidence& evidence, ClusterStat
   }
   for (const auto& [shard, config] : view.shards) {
     const ShardHealth health = get_shard_health(view, config);
-    status.under_replicated_shard_count += health.is_under_replicated ? 1 : 0;
+    const auto report = evidence.reports.find(config.primary.site);
+    const bool awaits_result_copies =
+        report != evidence.reports.end() && report->second.shards_awaiting_result_copies.contains(shard);
+    status.under_replicated_shard_count += health.is_under_replicated || awaits_result_copies ? 1 : 0;
     const bool awaits_disk =
         config.kind != ShardKind::kRecomputable && (has_stalled_disk(config.primary.site, evidence.reports) ||
                                                     has_stalled_disk(config.backup.site, evidence.reports));

@@ -26,6 +26,7 @@ struct SiteReport {
   std::vector<SiteFailure> unsaved_failures;  ///< See FailureReporter.
   std::set<SiteId> relayed_peers;             ///< The sites to which this one has no direct link.
   bool is_disk_stalled = false;
+  std::set<ShardId> shards_awaiting_result_copies;
 };
 
 using SiteReports = std::map<SiteId, SiteReport>;

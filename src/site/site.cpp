@@ -84,7 +84,8 @@ SiteReport Site::get_report() {
           platform_.trace.list_totals(),
           failure_reporter_.list_unsaved_failures(),
           membership_service_.list_relayed_peers(),
-          is_disk_stalled_};
+          is_disk_stalled_,
+          engine_->list_shards_awaiting_result_copies()};
 }
 
 void Site::set_disk_stalled(bool is_stalled) {

@@ -3,6 +3,7 @@
 
 #include "catalog/checkpoints/program_checkpointer.h"
 #include "catalog/program_output.h"
+#include "replication/shard_health.h"
 
 namespace neap {
 namespace {
@@ -48,8 +49,15 @@ void ProgramCheckpointer::start_archive_round() {
 }
 
 checkpoint::ExtraCopy ProgramCheckpointer::describe_result_copy() const {
-  const ShardConfig& config = services_.get_view().shards.at(services_.shard.get_id());
-  return {{config.primary.site, config.backup.site}, program_.low, true};
+  const View& view = services_.get_view();
+  const ShardConfig& config = view.shards.at(services_.shard.get_id());
+  checkpoint::ExtraCopy copy{{config.primary.site, config.backup.site}, program_.low, true};
+  // A copy on a site that is about to become a replica would then add nothing, so it moves ahead of the shard.
+  checkpoint::ExtraCopy lasting_copy = copy;
+  lasting_copy.other_holders.insert(lasting_copy.other_holders.end(), {config.target_primary, config.target_backup});
+  return get_shard_health(view, config).is_moving && checkpoint::select_extra_holder(view, lasting_copy, {}) != kNoSite
+             ? lasting_copy
+             : copy;
 }
 
 bool ProgramCheckpointer::lacks_result_copy() const {
@@ -79,6 +87,7 @@ void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
         program_, encode(host_.make_manifest(state)), {state_.last_cut_number, true}, {},
         {may_pause ? std::function<bool()>(std::false_type()) : nullptr, describe_result_copy()},
         [this](std::optional<StoredObject> manifest) {
+          has_result_upload_failed_ = !manifest;
           if (manifest) {
             state_.manifest = std::move(manifest);
             *state_.has_result = true;

@@ -105,10 +105,26 @@ bool ProgramCheckpointer::update_home(bool is_needed) {
   if (state_.relocation_count > 0 || is_registering_ || (current && !is_closing_)) {
     home = {services_.shard.get_id(), state_.relocation_count, state_.min_checkpoint_number, !is_closing_};
   }
+  if (current && current->is_running && is_closing_ && !request_saved_outcome()) {
+    return false;
+  }
   if (home != current && (!current || current->relocation_count <= state_.relocation_count)) {
     services_.propose_home(program_, current, home);
   }
   return home == current;
+}
+
+bool ProgramCheckpointer::request_saved_outcome() {
+  if (!is_outcome_saved_) {
+    is_outcome_saved_ = std::make_shared<bool>(false);
+    services_.shard.call_when_saved([this, token = std::weak_ptr(is_outcome_saved_)] {
+      if (const auto is_saved = token.lock()) {
+        *is_saved = true;
+        update_home(false);
+      }
+    });
+  }
+  return *is_outcome_saved_;
 }
 
 void ProgramCheckpointer::handle_view_change() {

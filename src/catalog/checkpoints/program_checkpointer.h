@@ -99,6 +99,8 @@ class ProgramCheckpointer {
   /// Releases all stored objects but the result, and keeps the status.
   void end_program();
   bool lacks_result_copy() const;
+  /// As lacks_result_copy(), but false if no site accepted the last copy, so that waiting would not help.
+  bool awaits_result_copy() const { return !has_result_upload_failed_ && lacks_result_copy(); }
   /// The host has changed its record after close_program(), so the result needs a new copy.
   void invalidate_result_copy();
   bool is_storing_result() const { return result_token_ != nullptr; }
@@ -120,6 +122,9 @@ class ProgramCheckpointer {
   void save_state();
   /// Proposes the entry that the view should have, and returns whether it has it.
   bool update_home(bool is_needed);
+  /// Returns whether the record with the outcome is saved, and otherwise calls update_home() once it is. No shard
+  /// adopts a program whose entry is closed, so a failover to a replica without that record would lose the program.
+  bool request_saved_outcome();
 
   void start_due_round();
   void start_round(bool is_stored);
@@ -160,6 +165,8 @@ class ProgramCheckpointer {
   bool is_ending_;   ///< The outcome is decided.
   bool is_closing_;  ///< It no longer waits for its third copy either.
   bool is_registering_ = false;
+  bool has_result_upload_failed_ = false;
+  std::shared_ptr<bool> is_outcome_saved_;  ///< Null until request_saved_outcome() is called.
   CheckpointState state_;
   CheckpointSchedule schedule_{services_, state_};
 

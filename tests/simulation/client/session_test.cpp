@@ -35,6 +35,7 @@ class ScriptedSite final : public Engine, public SiteLifeCycle {
   void stop_workers() override {}
   void set_replica_reader(std::function<std::optional<Message>(ShardId, const std::string&)> /*reader*/) override {}
   EngineCounters get_counters() const override { return {}; }
+  std::set<ShardId> list_shards_awaiting_result_copies() const override { return {}; }
   std::unique_ptr<StateMachine> restore_state_machine(Shard& /*shard*/, const RecordMap& /*records*/) override {
     return nullptr;
   }

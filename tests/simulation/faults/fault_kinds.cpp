@@ -346,6 +346,7 @@ void FaultInjector::corrupt_records(size_t index) {
   for (size_t count = parts.empty() ? 0 : random_.draw_value({1, 1, 4, 50}); count > 0; --count) {
     const Buffer& part = parts[random_.draw_index(parts.size())];
     flip_bit(part, random_.draw_bits());
+    supervisor_.postpone_disk_loss();
   }
 }
 
@@ -357,6 +358,7 @@ void FaultInjector::corrupt_task_value(size_t /*index*/) {
 void FaultInjector::handle_task_value(TaskValueObserver::Role role, const Buffer& value) {
   if (corrupted_roles_.erase(role) > 0 && !is_healed_ && is_effect_covered(ProcessEffect::kCrash)) {
     flip_bit(value, random_.draw_bits());
+    supervisor_.postpone_disk_loss();
   }
 }
 

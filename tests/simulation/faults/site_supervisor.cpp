@@ -203,6 +203,8 @@ void SiteSupervisor::update_damage() {
   }
 }
 
+void SiteSupervisor::postpone_disk_loss() { earliest_loss_time_ = simulator_.get_time() + kRepairMargin; }
+
 bool SiteSupervisor::is_loss_covered() {
   size_t running_count = 0;
   for (size_t index = 0; index < cluster_.get_site_count(); ++index) {
@@ -211,7 +213,7 @@ bool SiteSupervisor::is_loss_covered() {
     }
     running_count += cluster_.is_running(index) ? 1 : 0;
   }
-  return !damaged_index_ && running_count >= 3 && cluster_.is_stable();
+  return !damaged_index_ && running_count >= 3 && cluster_.is_stable() && simulator_.get_time() >= earliest_loss_time_;
 }
 
 void SiteSupervisor::destroy_disk(size_t index) {

@@ -38,6 +38,9 @@ class SiteSupervisor {
   /// Restarts the sites now, and from now on as soon as they exit. Some of those that the cluster has released stay
   /// away.
   void restart_all_sites();
+  /// To be called when a value is damaged in memory. Its site may exit a moment later, and a crash together with the
+  /// loss of the other replica's disk needs `neap recover`.
+  void postpone_disk_loss();
 
  private:
   struct SiteState {
@@ -81,6 +84,7 @@ class SiteSupervisor {
   std::optional<Duplicate> duplicate_;
   bool is_repairing_loss_ = false;
   TimePoint last_unstable_time_;
+  TimePoint earliest_loss_time_;
   Timer poll_timer_;
   Timer first_disk_timer_{simulator_};
 };

@@ -29,12 +29,6 @@ file(READ failed_seeds.txt failed_seeds)
 string(REGEX MATCHALL "[0-9]+" failed_seeds ${failed_seeds})
 add_test(NAME FaultSimulation.SeedsThatOnceFailed COMMAND simulate_faults --seed ${failed_seeds})
 
-# Expected failures: journal/bug-relocated-program-not-found.md and journal/bug-late-dispute-refuses-output.md.
-add_test(NAME KnownBug.RelocatedProgramIsFound COMMAND simulate_faults --seed 7330000638)
-set_tests_properties(KnownBug.RelocatedProgramIsFound PROPERTIES PASS_REGULAR_EXPRESSION "client_reply: .*no program has the id")
-add_test(NAME KnownBug.LateDisputeRefusesNoOutput COMMAND simulate_faults --seed 12330001672)
-set_tests_properties(KnownBug.LateDisputeRefusesNoOutput PROPERTIES PASS_REGULAR_EXPRESSION "may be wrong, so run it again: .*no third site")
-
 # The linker prefers these objects to the layers' archive members of the same sources.
 file(GLOB_RECURSE product_sources ${PROJECT_SOURCE_DIR}/src/*.cpp)
 add_executable(simulate_defects)

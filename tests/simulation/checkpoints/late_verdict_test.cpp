@@ -1,0 +1,36 @@
+// An audit of a rolled-back attempt can end after the program has.
+#include <gtest/gtest-spi.h>
+
+#include "checkpoint_fixture.h"
+
+namespace neap {
+namespace {
+
+// Expected to fail: journal/bug-late-dispute-refuses-output.md.
+TEST(KnownBug, LateDisputeRefusesNoOutputThatLacksTheDisputedResult) {
+  CheckpointFixture fixture(CheckpointFixture::make_options(4));
+  fixture.submit_chains({.chain_count = 2, .duration = 30s});
+  fixture.run_until_fault_point("checkpoint.committed");
+  fixture.run_for(2s);
+  fixture.interrupt_power(fixture.list_running_sites());
+  ASSERT_EQ(fixture.client.wait_for_program(fixture.program).attempt_number, 2);
+  // No result of this site is in the output.
+  const SiteId origin = fixture.cluster.get_site(fixture.cluster.add_site()).get_report().process.site;
+  const auto is_output_served_after = [&](catalog::AuditFinding finding) {
+    fixture.client.run_request<catalog::Done>(
+        catalog::ReportAudit{fixture.program, 1, 1, finding, "the late verdict", 0, origin});
+    try {
+      get_output(fixture.client, fixture.program);
+      return true;
+    } catch (const ClientError& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("the late verdict"));
+      return false;
+    }
+  };
+  ASSERT_TRUE(is_output_served_after(catalog::AuditFinding::kWrongResult));
+  const bool is_output_served = is_output_served_after(catalog::AuditFinding::kUndecided);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_output_served), "is_output_served");
+}
+
+}  // namespace
+}  // namespace neap
