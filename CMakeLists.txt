@@ -7,6 +7,7 @@ if(NOT PROJECT_IS_TOP_LEVEL)
   return()
 endif()
 
+enable_language(Fortran)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)

@@ -19,15 +19,22 @@ function(_neap_add_math_options target)
   # it finds constant depends on the vector width.
   neap_get_math_functions(builtin_options exact_functions)
   list(TRANSFORM builtin_options PREPEND -fno-builtin-)
-  target_compile_options(${target} PRIVATE ${builtin_options}
+  target_compile_options(${target} PRIVATE "$<$<COMPILE_LANGUAGE:C,CXX>:${builtin_options}>"
     "SHELL:-O3 -mfpmath=sse -fno-fast-math -fno-unsafe-math-optimizations -fno-associative-math -fno-reciprocal-math"
     "SHELL:-fno-finite-math-only -fsigned-zeros -ffp-contract=off -fno-math-errno -fno-trapping-math"
-    "SHELL:-include \"$<TARGET_PROPERTY:Neap::sdk,NEAP_MATH_DIRECTORY>/opaque_math.h\"")
+    "$<$<COMPILE_LANGUAGE:CXX>:SHELL:-include \"$<TARGET_PROPERTY:Neap::sdk,NEAP_MATH_DIRECTORY>/opaque_math.h\">")
+  # Without -nostdinc, gfortran reads a header of glibc that makes loops call its vector math library.
+  if(CMAKE_Fortran_COMPILER_LOADED)
+    execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=finclude OUTPUT_VARIABLE intrinsic_directory
+                    OUTPUT_STRIP_TRAILING_WHITESPACE)
+    target_compile_options(${target} PRIVATE
+      "$<$<COMPILE_LANGUAGE:Fortran>:-nostdinc;-fintrinsic-modules-path=${intrinsic_directory};-fprotect-parens>")
+  endif()
 endfunction()
 
 # neap_use_reproducible_math(<target>)
 #
-# Gives an ordinary C++ executable or library the arithmetic of a module, such as for a sequential reference program.
+# Gives an ordinary executable or library the arithmetic of a module, such as for a sequential reference program.
 function(neap_use_reproducible_math target)
   get_target_property(math_directory Neap::sdk NEAP_MATH_DIRECTORY)
   _neap_add_math_options(${target})

@@ -6,6 +6,9 @@
 #
 # The sources are compiled for x86-64, x86-64-v3 and x86-64-v4. Each variant is partially linked into one object whose
 # symbols are then made local, so the final link cannot merge an inline function of one variant into another.
+#
+# Fortran sources are compiled once, for x86-64, and join each variant. gfortran lets MAX and MIN return either operand
+# for zeros and NaN, and its choice depends on the instruction set.
 include(${CMAKE_CURRENT_LIST_DIR}/NeapMath.cmake)
 
 # Adds an object library for the microarchitecture `level`. The required options follow the user's, and override them.
@@ -27,6 +30,27 @@ function(_neap_add_objects target level)
   endif()
 endfunction()
 
+# CMake would ignore the sources of a language that is not enabled.
+function(_neap_require_language target language sources)
+  if(sources AND NOT CMAKE_${language}_COMPILER_LOADED)
+    message(FATAL_ERROR "neap_add_module(${target}): add ${language} to the LANGUAGES of project(), to compile ${sources}")
+  endif()
+endfunction()
+
+# Adds an object library of the calling neap_add_module, with its settings.
+function(_neap_add_module_objects target level sources)
+  _neap_add_objects(${target} ${level} SOURCES ${sources} OPTIONS ${module_OPTIONS})
+  if(module_DEBUG)
+    target_compile_options(${target} PRIVATE "SHELL:-g -O0")
+  endif()
+  if(module_SANITIZE)
+    target_compile_options(${target} PRIVATE
+      "SHELL:-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
+  endif()
+  target_include_directories(${target} PRIVATE ${module_INCLUDE_DIRECTORIES})
+  target_compile_definitions(${target} PRIVATE ${module_DEFINITIONS})
+endfunction()
+
 function(neap_add_module target)
   cmake_parse_arguments(PARSE_ARGV 1 module "DEBUG;SANITIZE" "OUTPUT_NAME"
                         "SOURCES;INCLUDE_DIRECTORIES;DEFINITIONS;OPTIONS")
@@ -39,6 +63,29 @@ function(neap_add_module target)
     _neap_add_objects(neap_sdk_dispatch v1 SOURCES ${support_directory}/dispatch.cpp)
   endif()
 
+  set(fortran_pattern "\\.([fF](77|90|95|03|08)?|for|FOR|ftn|fpp|FPP)$")
+  set(fortran_sources ${module_SOURCES})
+  list(FILTER fortran_sources INCLUDE REGEX ${fortran_pattern})
+  list(FILTER module_SOURCES EXCLUDE REGEX ${fortran_pattern})
+  set(c_sources ${module_SOURCES})
+  list(FILTER c_sources INCLUDE REGEX "\\.c$")
+  _neap_require_language(${target} C "${c_sources}")
+  _neap_require_language(${target} Fortran "${fortran_sources}")
+  set(common_objects neap_sdk_variant)
+  if(fortran_sources)
+    if(NOT CMAKE_Fortran_COMPILER_ID STREQUAL "GNU")
+      message(FATAL_ERROR "neap_add_module(${target}): ${CMAKE_Fortran_COMPILER} is not gfortran")
+    endif()
+    if(NOT TARGET neap_sdk_fortran_runtime)
+      _neap_add_objects(neap_sdk_fortran_runtime v1 SOURCES ${support_directory}/fortran_runtime.cpp)
+    endif()
+    _neap_add_module_objects(${target}_fortran v1 "${fortran_sources}")
+    # Otherwise large local arrays are static, and the parts of a parallel loop would share them.
+    target_compile_options(${target}_fortran PRIVATE -frecursive)
+    set_target_properties(${target}_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${target}_fortran_modules)
+    list(APPEND common_objects ${target}_fortran)
+  endif()
+
   # The objects of this library are the preprocessed sources.
   set(preprocessed ${target}_preprocessed)
   _neap_add_objects(${preprocessed} v4 SOURCES ${module_SOURCES} OPTIONS ${module_OPTIONS} -E)
@@ -48,22 +95,14 @@ function(neap_add_module target)
   add_library(${target} MODULE $<TARGET_OBJECTS:neap_sdk_dispatch>)
   foreach(level IN ITEMS v1 v3 v4)
     set(variant ${target}_${level})
-    _neap_add_objects(${variant} ${level} SOURCES ${module_SOURCES} OPTIONS ${module_OPTIONS})
-    if(module_DEBUG)
-      target_compile_options(${variant} PRIVATE "SHELL:-g -O0")
-    endif()
-    if(module_SANITIZE)
-      target_compile_options(${variant} PRIVATE
-        "SHELL:-g -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer")
-    endif()
-    target_include_directories(${variant} PRIVATE ${module_INCLUDE_DIRECTORIES})
-    target_compile_definitions(${variant} PRIVATE ${module_DEFINITIONS})
-    set(inputs $<TARGET_OBJECTS:${variant}> $<TARGET_OBJECTS:neap_sdk_variant>)
+    _neap_add_module_objects(${variant} ${level} "${module_SOURCES}")
+    set(inputs ${variant} ${common_objects})
+    list(TRANSFORM inputs REPLACE "(.+)" "$<TARGET_OBJECTS:\\1>")
     set(output ${CMAKE_CURRENT_BINARY_DIR}/${variant}.o)
     add_custom_command(OUTPUT ${output}
       COMMAND ${CMAKE_COMMAND} -DLEVEL=${level} "-DINPUTS=${inputs}" -DOUTPUT=${output}
               "-DPREPROCESSED_SOURCES=$<TARGET_OBJECTS:${preprocessed}>" -P ${support_directory}/link_variant.cmake
-      DEPENDS ${variant} neap_sdk_variant ${inputs} ${support_directory}/link_variant.cmake
+      DEPENDS ${variant} ${common_objects} ${inputs} ${support_directory}/link_variant.cmake
               ${support_directory}/check_instructions.cmake ${support_directory}/variant.ld
               ${preprocessed} $<TARGET_OBJECTS:${preprocessed}>
       VERBATIM)
@@ -77,10 +116,16 @@ function(neap_add_module target)
   if(module_SANITIZE)
     target_link_libraries(${target} PRIVATE -lasan -lubsan)
   endif()
+  if(fortran_sources)
+    execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=libgfortran.a OUTPUT_VARIABLE fortran_archive
+                    OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+    target_sources(${target} PRIVATE $<TARGET_OBJECTS:neap_sdk_fortran_runtime>)
+    target_link_libraries(${target} PRIVATE ${fortran_archive})
+  endif()
   target_link_libraries(${target} PRIVATE -lstdc++ -lc -lgcc_s -lgcc)
-  # Static libraries join only in the final link.
+  # Libraries join only in the final link.
   add_custom_command(TARGET ${target} POST_BUILD
-    COMMAND ${CMAKE_COMMAND} -DBINARY=$<TARGET_FILE:${target}> -P ${support_directory}/check_instructions.cmake VERBATIM)
+    COMMAND ${CMAKE_COMMAND} -DBINARY=$<TARGET_FILE:${target}> -P ${support_directory}/check_module.cmake VERBATIM)
   set_target_properties(${target} PROPERTIES PREFIX "" LINKER_LANGUAGE CXX INTERPROCEDURAL_OPTIMIZATION OFF)
   if(module_OUTPUT_NAME)
     set_target_properties(${target} PROPERTIES OUTPUT_NAME ${module_OUTPUT_NAME})

@@ -1,7 +1,7 @@
 install(TARGETS neap-worker)
 install(FILES ../CHANGELOG.md ../LICENSE ../README.md DESTINATION share/doc/neap)
 install(DIRECTORY ../docs DESTINATION share/doc/neap)
-foreach(example IN ITEMS cholesky fibonacci histogram kmeans pipeline river shuffle stencil wavefront)
+foreach(example IN ITEMS cholesky fibonacci histogram kmeans pipeline river runoff shuffle stencil wavefront)
   install(DIRECTORY ../examples/${example} DESTINATION share/neap/examples)
   install(TARGETS ${example} DESTINATION share/neap/modules)
 endforeach()

@@ -28,10 +28,11 @@ def write_compile_commands(output_directory: Path) -> None:
 
 def list_checks(sources: list[Path], database_directory: Path) -> list[Command]:
     python_files = [path for path in sources if path.suffix == ".py"]
+    formatted_files = [path for path in sources if path.suffix in (".c", ".cpp", ".h")]
     # A definition can collide with one in any other file.
     all_cpp_files = [path for path in find_sources() if path.suffix in (".cpp", ".h")]
     tools: list[tuple[Command, list[Path]]] = [
-        (["clang-format-16", "--dry-run", "--Werror"], [path for path in sources if path.suffix in (".cpp", ".h")]),
+        (["clang-format-16", "--dry-run", "--Werror"], formatted_files),
         ([sys.executable, ROOT / "scripts" / "check_definitions.py"], all_cpp_files),
         (["shellcheck"], [path for path in sources if path.suffix == ".sh" or path in SHELL_SCRIPTS]),
         ([sys.executable, "-m", "black", "--check", "--diff"], python_files),

@@ -14,6 +14,18 @@
 namespace neap {
 inline namespace sdk {
 
+namespace internal {
+
+/// Throws if a client has stored an array (neap/array.h), whose header would otherwise be read as elements.
+inline void check_raw_elements(const abi::ItemId& item, std::span<const std::byte> bytes) {
+  if ((item.kind == abi::ItemKind::kNamed || item.kind == abi::ItemKind::kInput) && bytes.size() >= 8 &&
+      std::memcmp(bytes.data(), "\x93NUMPY\x01", 8) == 0) {
+    throw_error<std::invalid_argument>("the item is a NumPy array; read it as Item<char> through neap::ArrayView");
+  }
+}
+
+}  // namespace internal
+
 /// The accessed elements of an item, as a contiguous range that converts to std::span. Index 0 is the first element of
 /// the accessed range. It is valid until the task ends, or replaces or frees the item through another object.
 template <class T, abi::AccessMode kAccessMode>
@@ -43,6 +55,11 @@ class ItemAccess {
     const size_t begin = std::min(access.begin / sizeof(T), end);
     elements_ = {static_cast<Element*>(view.data) + begin, end - begin};
     exists_ = view.exists;
+    if constexpr (sizeof(T) > 1) {
+      if (begin == 0) {
+        internal::check_raw_elements(access.item, std::as_bytes(elements_));
+      }
+    }
     if constexpr (kIsWrite) {
       host_.record_element_type<T>(access.item);
     }

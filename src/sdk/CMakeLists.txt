@@ -24,7 +24,8 @@ if(PROJECT_IS_TOP_LEVEL)
   install(FILES ${PROJECT_SOURCE_DIR}/cmake/NeapConfig.cmake ${PROJECT_SOURCE_DIR}/cmake/NeapMath.cmake
                 ${PROJECT_SOURCE_DIR}/cmake/NeapModule.cmake ${CMAKE_CURRENT_BINARY_DIR}/NeapConfigVersion.cmake
           DESTINATION ${package_directory})
-  install(FILES check_instructions.cmake dispatch.cpp exports.map link_variant.cmake variant.cpp variant.ld
+  install(FILES check_instructions.cmake check_module.cmake dispatch.cpp exports.map fortran_runtime.cpp
+                link_variant.cmake variant.cpp variant.ld
                 ${math_directory}/math.o ${math_directory}/opaque_math.h DESTINATION ${package_directory}/support)
   install(FILES /usr/share/doc/musl/copyright DESTINATION ${package_directory}/support RENAME math.copyright)
 endif()

@@ -1,7 +1,8 @@
 # cmake -DLEVEL=<v1|v3|v4> -DINPUTS=<objects> -DPREPROCESSED_SOURCES=<files> -DOUTPUT=<object> -P link_variant.cmake
 #
-# Links the objects of one variant into one, whose only global symbol is neap_get_variant_<LEVEL>.
-execute_process(COMMAND ld.bfd -r --force-group-allocation -T ${CMAKE_CURRENT_LIST_DIR}/variant.ld ${INPUTS}
+# Links the objects of one variant into one, whose only global symbol is neap_get_variant_<LEVEL>. -d allocates COMMON
+# blocks, so that they can be made local.
+execute_process(COMMAND ld.bfd -r -d --force-group-allocation -T ${CMAKE_CURRENT_LIST_DIR}/variant.ld ${INPUTS}
                         -o ${OUTPUT}.partial COMMAND_ERROR_IS_FATAL ANY)
 set(BINARY ${OUTPUT}.partial)
 include(${CMAKE_CURRENT_LIST_DIR}/check_instructions.cmake)
@@ -32,6 +33,14 @@ endif()
 execute_process(COMMAND nm --undefined-only ${OUTPUT}.partial OUTPUT_VARIABLE imports COMMAND_ERROR_IS_FATAL ANY)
 if(imports MATCHES " __cpu_(model|features2|indicator_init)\n")
   message(FATAL_ERROR "The module uses __builtin_cpu_supports or __builtin_cpu_is, whose result differs between machines.")
+endif()
+
+set(fortran_input_output "st_[a-z_]+|flush_i.|pause_[a-z]+")
+set(fortran_machine_state "a?random_[a-z0-9_]+|[is]?rand|system[a-z0-9_]*|cpu_time_.|date_and_time|[de]time[a-z_]*|second[a-z_]*")
+set(fortran_environment "get_command[a-z0-9_]*|get_environment[a-z0-9_]*|getenv|iargc|getarg_i.|execute_command[a-z0-9_]*")
+if(imports MATCHES " _gfortran_(${fortran_input_output}|${fortran_machine_state}|${fortran_environment})\n")
+  message(FATAL_ERROR "The module's Fortran code calls _gfortran_${CMAKE_MATCH_1}. A module has no I/O statements, random "
+                      "numbers, clock or environment: pass such values as arguments of the kernel.")
 endif()
 
 # objcopy makes GNU unique symbols (inline variables, for example) local only if an earlier pass has weakened them.

@@ -178,6 +178,13 @@ def test_module_refuses_a_wrong_array(pool, value, message):
         pool.submit(ARRAY_ACTIONS, ["scale", "bed"], inputs={"factor": np.float32(1)}).result()
 
 
+def test_module_does_not_read_the_header_of_an_array_as_elements(pool):
+    array = np.array([1.5])
+    assert pool.submit(ARRAY_ACTIONS, ["raw"], inputs={"values": array.tobytes()}).result().text == "1.5"
+    with pytest.raises(neap.ProgramFailedError, match="the item is a NumPy array"):
+        pool.submit(ARRAY_ACTIONS, ["raw"], inputs={"values": array}).result()
+
+
 def test_output_has_structured_keys(pool):
     output = pool.submit(ARRAY_ACTIONS, ["keys"]).result()
     assert list(output) == ["", ("depth", -1), ("depth", 2), ("depth", 10), "twice"]

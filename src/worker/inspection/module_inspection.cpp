@@ -5,6 +5,7 @@
 #include <cstring>
 #include <stdexcept>
 #include <string_view>
+#include <vector>
 
 namespace neap {
 namespace {
@@ -34,6 +35,9 @@ constexpr std::string_view kStatefulFunctions =
     " hcreate hsearch lcong48 pthread_setspecific putenv setenv tss_set _ZNSt6locale6globalERKS_"
     " _ZNSt3pmr20set_default_resourceEPNS_15memory_resource_E ";
 constexpr std::string_view kLookupFunctions = " dlsym dlvsym ";
+/// A worker has loaded these. The sanitizers' are for a module that runs in the client's process. check_module.cmake
+/// has the same list.
+constexpr std::string_view kLibraries = " ld-linux-x86-64 libc libm libgcc_s libstdc++ libasan libubsan ";
 
 bool contains_name(std::string_view list, std::string_view name) {
   return name.size() < list.size() && list.find(std::string(" ").append(name).append(" ")) != std::string_view::npos;
@@ -105,20 +109,40 @@ Elf64_Ehdr read_header(Bytes code) {
   return header;
 }
 
+void check_libraries(Bytes entries, Bytes strings) {
+  for (size_t index = 0; index < entries.size() / sizeof(Elf64_Dyn); ++index) {
+    if (const auto entry = read_entry<Elf64_Dyn>(entries, index); entry.d_tag == DT_NEEDED) {
+      const std::string_view name = read_name(strings, entry.d_un.d_val);
+      if (!contains_name(kLibraries, name.substr(0, name.find(".so")))) {
+        throw std::invalid_argument(
+            std::string("the module needs ")
+                .append(name)
+                .append(", but a site provides only libc, libstdc++ and libgcc_s; link it statically"));
+      }
+    }
+  }
+}
+
 void check_module(Bytes code) {
   const Elf64_Ehdr header = read_header(code);
   const Bytes sections = get_range(code, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
   bool exports_module = false;
+  std::vector<Elf64_Word> unread_types{SHT_DYNSYM, SHT_DYNAMIC};
   for (size_t section_index = 0; section_index < header.e_shnum; ++section_index) {
     const auto section = read_entry<Elf64_Shdr>(sections, section_index);
-    if (section.sh_type != SHT_DYNSYM) {
+    // Each type is read once, which bounds the time for a malformed file.
+    if (std::erase(unread_types, section.sh_type) == 0) {
       continue;
     }
     const auto string_section = read_entry<Elf64_Shdr>(sections, section.sh_link);
     const Bytes strings = get_range(code, string_section.sh_offset, string_section.sh_size);
-    const Bytes symbols = get_range(code, section.sh_offset, section.sh_size);
-    for (size_t symbol_index = 0; symbol_index < symbols.size() / sizeof(Elf64_Sym); ++symbol_index) {
-      const auto symbol = read_entry<Elf64_Sym>(symbols, symbol_index);
+    const Bytes entries = get_range(code, section.sh_offset, section.sh_size);
+    if (section.sh_type == SHT_DYNAMIC) {
+      check_libraries(entries, strings);
+      continue;
+    }
+    for (size_t symbol_index = 0; symbol_index < entries.size() / sizeof(Elf64_Sym); ++symbol_index) {
+      const auto symbol = read_entry<Elf64_Sym>(entries, symbol_index);
       const std::string_view name = read_name(strings, symbol.st_name);
       if (symbol.st_shndx == SHN_UNDEF) {
         check_import(name);
@@ -126,7 +150,6 @@ void check_module(Bytes code) {
         exports_module = true;
       }
     }
-    break;
   }
   if (!exports_module) {
     throw std::invalid_argument("the module does not export 'neap_get_module'; build it with the Neap SDK");

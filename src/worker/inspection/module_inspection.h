@@ -9,8 +9,8 @@
 namespace neap {
 
 /// Returns why `code` is not an acceptable module, or nothing if it is one: an x86-64 ELF shared object that exports
-/// neap_get_module and imports no function whose result depends on the machine, the time or earlier tasks. The error
-/// names the symbol. `code` may be arbitrary bytes.
+/// neap_get_module, needs only the libraries of a worker, and imports no function whose result depends on the machine,
+/// the time or earlier tasks. The error names the library or symbol. `code` may be arbitrary bytes.
 std::optional<std::string> inspect_module(std::span<const std::byte> code);
 
 }  // namespace neap

@@ -11,6 +11,8 @@ void neap_main(neap::Context& context, const neap::Arguments& arguments) {
     std::ranges::transform(bed, scaled.begin(), [&](double value) { return value * factor.at(); });
     context.emit_value("scaled", neap::encode_array(scaled, bed.get_shape()));
     context.emit_value("element", bed.at(arguments.get(2, 0), arguments.get(3, 0)));
+  } else if (action == "raw") {
+    context.print(context.read(context.get_input<double>("values")).at(0));
   } else if (action == "store") {
     context.assign(context.get_named_item(arguments.get(1)), neap::encode_array(std::array<int16_t, 3>{1, -2, 3}));
   } else if (action == "types") {

@@ -3,6 +3,8 @@ neap_add_module(sdk_features SOURCES features.cpp frame_cases.cpp item_cases.cpp
 neap_add_module(sdk_arithmetic SOURCES arithmetic.cpp OPTIONS ${warnings})
 neap_add_module(sdk_complex_product SOURCES complex_product.cpp OPTIONS ${warnings})
 neap_add_module(sdk_fused_products SOURCES fused_products.cpp OPTIONS ${warnings})
+neap_add_module(sdk_kernels SOURCES kernels.cpp c_kernel.c fortran_kernel.F90 fortran_state.f90 DEFINITIONS CALL_WEIGHT=10
+                OPTIONS -Wall $<$<COMPILE_LANGUAGE:Fortran>:-fcheck=bounds>)
 neap_add_module(sdk_nan_bits SOURCES nan_bits.cpp OPTIONS ${warnings})
 neap_add_module(sdk_openmp_sum SOURCES reordered_sum.cpp OPTIONS -fopenmp-simd)
 neap_add_module(sdk_fast_math_sum SOURCES reordered_sum.cpp DEFINITIONS USES_ATTRIBUTE OPTIONS ${warnings})

@@ -3,7 +3,7 @@ target_compile_definitions(sdk_test PRIVATE NEAP_MODULE_DIRECTORY="${NEAP_MODULE
                                             NEAP_VARIANT_DIRECTORY="${PROJECT_BINARY_DIR}/tests/modules/sdk")
 set_target_properties(sdk_test PROPERTIES ENABLE_EXPORTS ON)
 add_dependencies(sdk_test fibonacci histogram stencil sdk_arithmetic sdk_complex_product sdk_features
-                 sdk_fast_math_sum sdk_fused_products sdk_nan_bits sdk_openmp_sum sdk_unequal_variants sdk_variants)
+                 sdk_fast_math_sum sdk_fused_products sdk_kernels sdk_nan_bits sdk_openmp_sum sdk_unequal_variants sdk_variants)
 
 foreach(method IN ITEMS find_package add_subdirectory)
   add_test(NAME SdkExternalProject.${method}

@@ -63,6 +63,11 @@ TEST_P(SdkModuleLevel, ComplexProductsAreNotFused) {
   EXPECT_EQ(run_module("sdk_complex_product"), run_module("sdk_complex_product", 1));
 }
 
+TEST_P(SdkModuleLevel, CAndFortranKernelsGiveKnownBits) {
+  EXPECT_THAT(run_module("sdk_kernels"),
+              testing::StartsWith("11023004379683045573 1.2840254166877414\n1252408312375961234 1.2840254166877414\n"));
+}
+
 INSTANTIATE_TEST_SUITE_P(, SdkModuleLevel, testing::Values(1, 2, 3, 4), testing::PrintToStringParamName());
 
 using SdkArithmeticLevel = SdkModuleLevel;

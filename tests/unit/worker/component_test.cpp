@@ -19,6 +19,7 @@ TEST(ModuleInspectionTest, NamesTheForbiddenImport) {
   EXPECT_THAT(inspect("imports_getauxval"), HasSubstr("'getauxval', whose result differs between processes"));
   EXPECT_THAT(inspect("imports_setenv"), HasSubstr("'setenv', which leaves state for other tasks"));
   EXPECT_THAT(inspect("imports_dlsym"), HasSubstr("'dlsym', which can find a function that is refused"));
+  EXPECT_THAT(inspect("needs_library"), HasSubstr("needs libresolv.so.2, but a site provides only"));
 }
 
 TEST(ModuleInspectionTest, RefusesOtherFiles) {

@@ -1,0 +1,4 @@
+subroutine print_depth(depth)
+  real :: depth
+  write (*, *) depth
+end subroutine
