@@ -52,12 +52,14 @@ std::optional<size_t> SharedArena::allocate_block(size_t block_bytes) {
   if (!offset) {
     return std::nullopt;
   }
-  while (backing_ == Backing::kDisk &&
-         ::fallocate(file_.get_number(), 0, static_cast<off_t>(*offset), static_cast<off_t>(block_bytes)) != 0) {
-    if (const int error = errno; error != EINTR) {
-      released_extents_.add_extent({*offset, block_bytes});
-      throw std::system_error(error, std::generic_category(), "fallocate");
-    }
+  // Unlike fallocate(), this also works on a file system without that operation, where it writes to each block.
+  int error = backing_ == Backing::kDisk ? EINTR : 0;
+  while (error == EINTR) {
+    error = ::posix_fallocate(file_.get_number(), static_cast<off_t>(*offset), static_cast<off_t>(block_bytes));
+  }
+  if (error != 0) {
+    released_extents_.add_extent({*offset, block_bytes});
+    throw std::system_error(error, std::generic_category(), "posix_fallocate");
   }
   committed_bytes_ += block_bytes;
   if (retained_extents_.get_byte_count() > std::max(kMaxFragmentBytes, committed_bytes_ / 2)) {

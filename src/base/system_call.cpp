@@ -1,7 +1,9 @@
 #include "base/system_call.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 namespace neap {
@@ -28,6 +30,13 @@ FileDescriptor create_memory_file(const char* name, size_t size) {
 
 MemoryMapping::MemoryMapping(size_t size, int protection, int flags, int descriptor) {
   void* address = ::mmap(nullptr, size, protection, flags, descriptor, 0);
+  if (rlimit limit{}; address == MAP_FAILED && errno == ENOMEM && ::getrlimit(RLIMIT_AS, &limit) == 0 &&
+                      limit.rlim_cur != RLIM_INFINITY) {
+    throw std::system_error(ENOMEM, std::generic_category(),
+                            fmt::format("cannot reserve {} MiB of address space under its limit of {} MiB (RLIMIT_AS); "
+                                        "remove the limit with `ulimit -v unlimited`, and use --memory to limit memory",
+                                        size >> 20U, limit.rlim_cur >> 20U));
+  }
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap");
   bytes_ = {static_cast<std::byte*>(address), size};
   if ((flags & MAP_SHARED) != 0) {

@@ -89,3 +89,9 @@ def test_site_with_damaged_pages_exits_with_an_error(cluster):
     options = ["--data-dir", path.parent, "--key-file", cluster.key_file, "--listen", cluster.addresses[0]]
     assert "store.mdb is corrupt" in run_command(NEAP, "site", *options, expected_exit_code=1).stderr
     assert cluster.get_item("item") == b"value"
+
+
+def test_limit_on_the_address_space_is_named():
+    command = [NEAP, "run", "--local", get_module_path("fibonacci"), "--", 10]
+    result = run_command("prlimit", f"--as={32 << 30}", *command, expected_exit_code=1)
+    assert "limit of 32768 MiB (RLIMIT_AS)" in result.stderr

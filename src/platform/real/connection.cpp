@@ -12,6 +12,8 @@ constexpr size_t kReadBudgetBytes = size_t{256} << 10;
 constexpr int kMaxWriteCountPerStep = 4;
 constexpr size_t kWriteBytes = size_t{64} << 10;
 constexpr size_t kMaxPackedBytesPerWrite = size_t{1} << 20;
+/// A peer's window does not close after less, so a connection that carries only heartbeats seldom needs a check.
+constexpr size_t kMinWindowBytes = size_t{16} << 10;
 constexpr Duration kRetransmissionCheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kTransferLimitTime = std::chrono::milliseconds(50);
 /// A connection's buffers take about 200 KiB, and allocating them for each message would double its cost in user space.
@@ -296,6 +298,10 @@ void Connection::write_output() {
     }
     is_flushed = tls_->flush_output();
   }
+  if (state_ == State::kEstablished && !window_timer_.is_pending() &&
+      tls_->get_sent_byte_count() > checked_sent_bytes_ + kMinWindowBytes) {
+    schedule_step(window_timer_, context_.options.dead_peer_timeout / 4, &Connection::check_peer_window);
+  }
   const auto next_write_time = writer_.find_next_write_time();
   if (!is_flushed) {
     wait_for_socket(TcpSocket::wait_write, is_waiting_to_write_, &Connection::write_output);
@@ -307,6 +313,19 @@ void Connection::write_output() {
     const Duration delay = *next_write_time - context_.loop.get_time();
     schedule_step(pacing_timer_, delay > Duration::zero() ? delay + LinkShaper::kLookahead / 2 : delay,
                   &Connection::write_output);
+  }
+}
+
+void Connection::check_peer_window() {
+  const NetworkOptions& options = context_.options;
+  // A client that reads nothing must not hold a site's memory for long.
+  const bool is_closed = !is_client_name(peer_name_) && is_peer_window_closed(socket_);
+  if (std::exchange(is_peer_window_closed_, is_closed) != is_closed) {
+    set_send_timeout(socket_, is_closed ? options.busy_peer_timeout : options.dead_peer_timeout);
+  }
+  const uint64_t sent_bytes = tls_->get_sent_byte_count();
+  if (sent_bytes > std::exchange(checked_sent_bytes_, sent_bytes) + kMinWindowBytes || is_closed) {
+    schedule_step(window_timer_, options.dead_peer_timeout / 4, &Connection::check_peer_window);
   }
 }
 
@@ -357,7 +376,8 @@ void Connection::retain_buffers() {
 
 void Connection::release_resources() {
   state_ = State::kClosed;
-  for (Timer* timer : {&handshake_timer_, &read_timer_, &write_timer_, &pacing_timer_, &delivery_timer_}) {
+  for (Timer* timer :
+       {&handshake_timer_, &read_timer_, &write_timer_, &pacing_timer_, &delivery_timer_, &window_timer_}) {
     timer->cancel();
   }
   dialer_.reset();

@@ -102,6 +102,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void schedule_write();
   void write_output();
+  /// Selects the send timeout. It repeats itself while the peer's window is closed or the connection is in use.
+  void check_peer_window();
   void encrypt_frames();
   void write_close_frames();
   void retain_buffers();
@@ -128,6 +130,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Timer write_timer_{context_.loop};
   Timer pacing_timer_{context_.loop};
   Timer delivery_timer_{context_.loop};
+  Timer window_timer_{context_.loop};
+  uint64_t checked_sent_bytes_ = 0;  ///< As of the last check_peer_window().
+  bool is_peer_window_closed_ = false;
   bool is_waiting_to_read_ = false;
   bool is_waiting_to_write_ = false;
   bool is_in_handshake_step_ = false;  ///< Then `tls_` and `socket_` belong to a HandshakePool.

@@ -19,9 +19,11 @@ constexpr Duration kScrubStepInterval = std::chrono::milliseconds(250);
 /// Group commit: a writer thread puts the batches that arrived during one transaction into the next.
 class DiskStorage final : public Storage {
  public:
-  DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory, Duration scrub_pause)
+  DiskStorage(RealEventLoop& loop, const std::filesystem::path& data_directory, Duration scrub_pause,
+              Duration probe_interval)
       : loop_(loop),
         scrub_pause_(scrub_pause),
+        probe_interval_(probe_interval),
         store_(data_directory),
         files_(open_disk_file_store(loop, data_directory / "checkpoints")),
         writer_([this](const std::stop_token& stop) { run_writer(stop); }) {}
@@ -60,7 +62,9 @@ class DiskStorage final : public Storage {
     try {
       while (const auto group = take_group(stop)) {
         if (group->batch_count > 0) {
-          store_.commit_mutations(group->mutations);
+          if (store_.commit_mutations(group->mutations, Clock::now() - write_time_ >= probe_interval_)) {
+            write_time_ = Clock::now();
+          }
           post_completions(group->batch_count);
         }
         if (Clock::now() >= scrub_time_) {
@@ -106,6 +110,8 @@ class DiskStorage final : public Storage {
 
   RealEventLoop& loop_;
   const Duration scrub_pause_;
+  const Duration probe_interval_;
+  Clock::time_point write_time_ = Clock::now();
   Clock::time_point scrub_time_ = Clock::now() + scrub_pause_;
   LmdbStore store_;
   const uint64_t file_id_ = store_.read_file_id();
@@ -122,8 +128,8 @@ class DiskStorage final : public Storage {
 }  // namespace
 
 std::unique_ptr<Storage> open_disk_storage(RealEventLoop& loop, const std::filesystem::path& data_directory,
-                                           Duration scrub_pause) {
-  return std::make_unique<DiskStorage>(loop, data_directory, scrub_pause);
+                                           Duration scrub_pause, Duration probe_interval) {
+  return std::make_unique<DiskStorage>(loop, data_directory, scrub_pause, probe_interval);
 }
 
 }  // namespace neap

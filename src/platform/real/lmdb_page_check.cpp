@@ -15,7 +15,13 @@
 namespace neap {
 namespace {
 
+// LMDB 1.0 has data format 3, whose page header is longer. A build against it would call every store corrupt.
+static_assert(MDB_VERSION_MAJOR == 0 && MDB_VERSION_MINOR == 9 && MDB_VERSION_PATCH < 90,
+              "Neap needs a release of LMDB 0.9, whose data format is 1");
+
 constexpr size_t kPageBytes = 4096;
+/// Such a tree lists up to 128 MiB of free pages.
+constexpr uint64_t kMaxSmallFreeTreePageCount = 64;
 constexpr size_t kMaxTreeDepth = 31;
 constexpr size_t kMaxNodeKeyBytes = 511;
 constexpr uint64_t kNoPage = UINT64_MAX;
@@ -42,7 +48,10 @@ struct Tree {
   uint32_t page_bytes;
   uint16_t flags;
   uint16_t depth;
-  std::array<uint64_t, 4> statistics;
+  uint64_t branch_page_count;
+  uint64_t leaf_page_count;
+  uint64_t overflow_page_count;
+  uint64_t entry_count;
   uint64_t root;
 };
 
@@ -57,8 +66,13 @@ struct MetaPage {
 
 class PageChecker {
  public:
-  PageChecker(const std::filesystem::path& path, std::string_view start_key, size_t max_record_bytes)
-      : path_(path), file_(path, O_RDONLY), start_key_(start_key), max_record_bytes_(max_record_bytes) {}
+  PageChecker(const std::filesystem::path& path, std::string_view start_key, size_t max_record_bytes,
+              bool checks_large_free_trees)
+      : path_(path),
+        file_(path, O_RDONLY),
+        start_key_(start_key),
+        max_record_bytes_(max_record_bytes),
+        checks_large_free_trees_(checks_large_free_trees) {}
 
   std::string check_file() {
     if (!file_.is_open()) {
@@ -93,6 +107,10 @@ class PageChecker {
   void check_free_tree(const MetaPage& meta) {
     is_page_used_.assign(meta_.last_page + 1, false);
     claim_pages(0, kLmdbMetaPageCount);
+    if (!checks_large_free_trees_ &&
+        meta.free_tree.leaf_page_count + meta.free_tree.overflow_page_count > kMaxSmallFreeTreePageCount) {
+      return;
+    }
     last_free_key_ = std::min<uint64_t>(meta.transaction_id, 1);
     check_tree(meta.free_tree, true);
     require_valid(last_free_key_ == meta.transaction_id, "transaction id");
@@ -245,6 +263,7 @@ class PageChecker {
   FileDescriptor file_;
   std::string_view start_key_;
   size_t max_record_bytes_;
+  bool checks_large_free_trees_;
   size_t record_bytes_ = 0;
   std::string end_key_;
   MetaPage meta_{};
@@ -256,10 +275,11 @@ class PageChecker {
 
 }  // namespace
 
-void check_lmdb_pages(const std::filesystem::path& path) { check_lmdb_page_range(path, "", SIZE_MAX); }
+void check_lmdb_pages(const std::filesystem::path& path) { check_lmdb_page_range(path, "", SIZE_MAX, true); }
 
-std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count) {
-  return PageChecker(path, start_key, byte_count).check_file();
+std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count,
+                                  bool checks_large_free_trees) {
+  return PageChecker(path, start_key, byte_count, checks_large_free_trees).check_file();
 }
 
 std::string read_lmdb_meta_page(int descriptor, size_t index) {

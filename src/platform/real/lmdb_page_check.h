@@ -16,7 +16,9 @@ void check_lmdb_pages(const std::filesystem::path& path);
 
 /// Like check_lmdb_pages(), but of the record tree it checks only the pages of about `byte_count` bytes of records,
 /// from `start_key` on. Returns the key of the next record, whose leaf page is checked too, or "" if there is none.
-std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count);
+/// The lists of free pages grow with the file, so large ones are skipped unless `checks_large_free_trees`.
+std::string check_lmdb_page_range(const std::filesystem::path& path, const std::string& start_key, size_t byte_count,
+                                  bool checks_large_free_trees);
 
 /// Returns the used bytes of a meta page. Those that cannot be read are 0.
 std::string read_lmdb_meta_page(int descriptor, size_t index);

@@ -12,7 +12,6 @@
 #include "platform/real/disk_space.h"
 #include "platform/real/file_system.h"
 #include "platform/real/lmdb_page_check.h"
-#include "platform/real/mapped_read_guard.h"
 #include "platform/real/message_stream.h"
 
 namespace neap {
@@ -147,6 +146,8 @@ class LmdbStore::Transaction {
     std::ranges::copy(std::as_bytes(std::span(text)), reserve_value(key, text.size()).begin());
   }
 
+  bool has_changes() const { return has_changes_; }
+
   /// Also updates `digest`.
   void apply_mutation(const Mutation& mutation, uint64_t& digest) {
     const std::string key = make_data_key(mutation.key);
@@ -155,6 +156,7 @@ class LmdbStore::Transaction {
       while (mutation.kind == Mutation::Kind::kErasePrefix ? seek_prefix(key) : seek_key(key)) {
         digest -= read_checksum();
         store_.check_status(mdb_cursor_del(cursor_.get(), 0), action_);
+        has_changes_ = true;
       }
       return;
     }
@@ -172,6 +174,7 @@ class LmdbStore::Transaction {
     }
     std::memcpy(record.data() + stream_size, &checksum, sizeof(checksum));
     digest += checksum;
+    has_changes_ = true;
   }
 
   void commit_changes() {
@@ -200,18 +203,22 @@ class LmdbStore::Transaction {
 
   LmdbStore& store_;
   std::string_view action_;
-  MappedReadGuard guard_{&store_.fault_line_};
+  MappedReadGuard guard_{&store_.file_};
   std::unique_ptr<MDB_txn, void (*)(MDB_txn*)> transaction_{nullptr, mdb_txn_abort};
   std::unique_ptr<MDB_cursor, void (*)(MDB_cursor*)> cursor_{nullptr, mdb_cursor_close};
   MDB_val key_{};
   MDB_val value_{};
   MessageStreamWriter writer_;
+  bool has_changes_ = false;
 };
 
 LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
     : path_(create_data_directory(data_directory) / "store.mdb"),
-      fault_line_(
-          fmt::format("neap: {} is corrupt or unreadable: an access to its pages raised a signal\n", path_.string())),
+      file_{.fault_line = fmt::format("neap: {} is corrupt or unreadable: an access to its pages raised a signal\n",
+                                      path_.string()),
+            .crash_line =
+                fmt::format("neap: a signal occurred during a transaction on {}, but not at an address in that file\n",
+                            path_.string())},
       lock_file_(data_directory / "lock", O_RDWR | O_CREAT),
       environment_(nullptr, mdb_env_close) {
   if (!lock_file_.is_open() || ::flock(lock_file_.get_number(), LOCK_EX | LOCK_NB) != 0) {
@@ -231,7 +238,7 @@ LmdbStore::LmdbStore(const std::filesystem::path& data_directory)
   read_format_version();
   verify_records();
   if (format_version_ != kDiskFormatVersion) {
-    commit_mutations({});
+    commit_mutations({}, true);
   }
 }
 
@@ -240,7 +247,8 @@ void LmdbStore::create_file() {
   const std::filesystem::path temporary_path = path_.string() + ".new";
   ::unlink(temporary_path.c_str());
   open_environment(temporary_path);
-  commit_mutations({});
+  commit_mutations({}, true);
+  locate_map();
   if (::rename(temporary_path.c_str(), path_.c_str()) != 0 || !sync_directory_entry(path_)) {
     check_status(errno, "create");
   }
@@ -270,13 +278,14 @@ void LmdbStore::scan_records(std::string_view prefix, const RecordVisitor& visit
 
 bool LmdbStore::scrub_records() {
   const std::lock_guard lock(mutex_);
-  if (scrub_key_.empty()) {
+  const bool is_first_step = scrub_key_.empty();
+  if (is_first_step) {
     scrub_key_ = kDataKeyPrefix;
     // Cached pages would hide the device's damage.
-    ::madvise(map_.data(), map_.size(), MADV_DONTNEED);
+    ::madvise(file_.map.data(), file_.map.size(), MADV_DONTNEED);
     ::posix_fadvise(get_descriptor(), 0, 0, POSIX_FADV_DONTNEED);
   }
-  const std::string end_key = check_lmdb_page_range(path_, scrub_key_, kScrubStepBytes);
+  const std::string end_key = check_lmdb_page_range(path_, scrub_key_, kScrubStepBytes, is_first_step);
   Transaction transaction(*this, MDB_RDONLY);
   for (bool is_found = transaction.seek_from(scrub_key_);
        is_found && transaction.get_key().starts_with(kDataKeyPrefix) && transaction.get_key() != end_key;
@@ -295,13 +304,13 @@ bool LmdbStore::scrub_records() {
 void LmdbStore::count_touched_bytes(size_t byte_count) {
   if (touched_bytes_ += byte_count; touched_bytes_ > kMaxTouchedBytes) {
     touched_bytes_ = byte_count;
-    ::madvise(map_.data(), map_.size(), MADV_DONTNEED);
+    ::madvise(file_.map.data(), file_.map.size(), MADV_DONTNEED);
   }
 }
 
 // LMDB does not report the map's address. A committed key lies in the map, in a page that starts with its own number.
 void LmdbStore::locate_map() {
-  map_ = {};
+  file_.map = {};
   if (Transaction transaction(*this, MDB_RDONLY); transaction.move_cursor(MDB_FIRST)) {
     const size_t page_bytes = get_statistics().ms_psize;
     auto* page = static_cast<std::byte*>(make_value(transaction.get_key()).mv_data);
@@ -313,11 +322,11 @@ void LmdbStore::locate_map() {
     if (std::memcmp(first_page, kFirstPagePrefix.data(), sizeof kFirstPagePrefix) != 0) {
       fail_corrupt(fmt::format("the page number {} is wrong", page_number));
     }
-    map_ = {first_page, get_information().me_mapsize};
+    file_.map = {first_page, get_information().me_mapsize};
   }
 }
 
-void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
+bool LmdbStore::commit_mutations(const std::vector<Mutation>& mutations, bool is_write_required) {
   const std::lock_guard lock(mutex_);
   while (true) {
     try {
@@ -326,14 +335,15 @@ void LmdbStore::commit_mutations(const std::vector<Mutation>& mutations) {
       for (const Mutation& mutation : mutations) {
         transaction.apply_mutation(mutation, digest);
       }
-      if (digest != digest_ || format_version_ != kDiskFormatVersion) {
-        transaction.write_number(kDigestKey, digest);
-        transaction.write_number(kVersionKey, kDiskFormatVersion);
-        transaction.commit_changes();
-        digest_ = digest;
-        format_version_ = kDiskFormatVersion;
+      if (!transaction.has_changes() && !is_write_required) {
+        return false;
       }
-      return;
+      transaction.write_number(kDigestKey, digest);
+      transaction.write_number(kVersionKey, kDiskFormatVersion);
+      transaction.commit_changes();
+      digest_ = digest;
+      format_version_ = kDiskFormatVersion;
+      return true;
     } catch (const MapFullError&) {
       resize_map(2 * get_information().me_mapsize);
     }

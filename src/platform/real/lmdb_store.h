@@ -10,6 +10,7 @@
 
 #include "base/system_call.h"
 #include "platform/real/lmdb_page_check.h"
+#include "platform/real/mapped_read_guard.h"
 #include "platform/storage.h"
 
 namespace neap {
@@ -35,8 +36,9 @@ class LmdbStore {
   explicit LmdbStore(const std::filesystem::path& data_directory);
 
   void scan_prefix(std::string_view prefix, const Storage::Visitor& visitor);
-  /// Applies `mutations` atomically and syncs them.
-  void commit_mutations(const std::vector<Mutation>& mutations);
+  /// Applies `mutations` atomically and syncs them. If they change nothing, it writes to the device only if
+  /// `is_write_required`. Returns whether it has written.
+  bool commit_mutations(const std::vector<Mutation>& mutations, bool is_write_required = false);
   /// Reads the next few records from the device and verifies them and their index pages. Returns false at the end of a
   /// pass.
   bool scrub_records();
@@ -64,12 +66,11 @@ class LmdbStore {
   void verify_records();
 
   std::filesystem::path path_;
-  std::string fault_line_;  ///< For a MappedReadGuard.
+  GuardedFile file_;  ///< Its map is empty while the address is unknown.
   FileDescriptor lock_file_;
   /// Replaces LMDB's lock file, and keeps the map from moving during a scan. A visitor may start another scan.
   std::recursive_mutex mutex_;
   std::unique_ptr<MDB_env, void (*)(MDB_env*)> environment_;
-  std::span<std::byte> map_;  ///< Empty until a new store first grows.
   size_t touched_bytes_ = 0;  ///< An estimate of the map's resident pages.
   std::string scrub_key_;     ///< Where the pass continues.
   // The state after the last commit.

@@ -1,20 +1,30 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 namespace neap {
 
-/// While the innermost guard of a thread has an `error_line`, SIGBUS, SIGSEGV or SIGABRT in that thread prints it and
-/// ends the process with exit code 1. An unreadable or damaged page of a mapped file shows only as such a signal.
+/// An unreadable or damaged page of a mapped file shows only as SIGBUS, SIGSEGV or SIGABRT in the thread that reads it.
+struct GuardedFile {
+  std::span<std::byte> map;
+  /// Printed for a fault at an address in `map`. The process then exits with code 1.
+  std::string fault_line;
+  /// Printed for any other such signal, whose cause may be elsewhere. The signal then has its usual effect.
+  std::string crash_line;
+};
+
+/// The innermost guard of a thread selects the file that a signal in that thread is attributed to.
 class MappedReadGuard {
  public:
-  explicit MappedReadGuard(const std::string* error_line);
+  /// `file` is null for code that reads no mapped page.
+  explicit MappedReadGuard(const GuardedFile* file);
   MappedReadGuard(const MappedReadGuard&) = delete;
   MappedReadGuard& operator=(const MappedReadGuard&) = delete;
   ~MappedReadGuard();
 
  private:
-  const std::string* outer_error_line_;
+  const GuardedFile* outer_file_;
 };
 
 }  // namespace neap

@@ -91,9 +91,7 @@ std::optional<Buffer> MemoryCap::allocate_spilled_buffer(size_t size, BufferUse 
     // The caller may be in the middle of a protocol step, so it gets memory and the site stops after that step.
     loop_.post_callback(
         [message = fmt::format("cannot spill {} bytes to data directory {} under the memory cap of {} bytes: {}", size,
-                               data_directory_.string(), cap_bytes_, error.code().message())] {
-          throw StorageError(message);
-        });
+                               data_directory_.string(), cap_bytes_, error.what())] { throw StorageError(message); });
     return std::nullopt;
   }
 }

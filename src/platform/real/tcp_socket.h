@@ -33,6 +33,12 @@ std::error_code open_socket(Socket& socket, const asio::ip::tcp& protocol) {
 /// Sets the options for low latency and for dead-peer detection.
 void configure_socket(TcpSocket& socket, Duration dead_peer_timeout);
 
+/// Sets the time after which the connection breaks if the peer's machine accepts no data, even if its window is closed.
+void set_send_timeout(TcpSocket& socket, Duration timeout);
+
+/// Returns whether data waits for the peer's process to read, while its machine answers the window probes.
+bool is_peer_window_closed(TcpSocket& socket);
+
 /// Returns how often in a row the retransmission timer of `socket` has expired. A full receive window does not count.
 unsigned get_retransmission_count(TcpSocket& socket);
 

@@ -38,6 +38,9 @@ struct NetworkOptions {
   Duration handshake_timeout = std::chrono::seconds(10);
   /// A connection breaks when the peer's machine has accepted no data or keepalive probe for this long.
   Duration dead_peer_timeout = std::chrono::seconds(20);
+  /// Replaces `dead_peer_timeout` while a site's machine answers but its process reads nothing, as in a long step of
+  /// its event loop.
+  Duration busy_peer_timeout = std::chrono::minutes(10);
   /// A new message resets a connection that has had this many retransmission timeouts in a row, and opens another. TCP
   /// doubles its timeout from 0.2 s, so it would otherwise stay silent for up to 13 s after a partition has healed.
   unsigned max_retransmission_count = 5;

@@ -55,6 +55,15 @@ BIO* create_output_bio(std::string& output) {
   return bio;
 }
 
+/// A server finds that the client's binder does not verify. Its alert is decrypt_error, or illegal_parameter in the
+/// versions of OpenSSL that predate that correction. Any other failure may be transient, and is worth a retry.
+bool is_key_mismatch(unsigned long error_code) {
+  const int reason = ERR_GET_REASON(error_code);
+  return ERR_GET_LIB(error_code) == ERR_LIB_SSL &&
+         (reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR ||
+          reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER);
+}
+
 }  // namespace
 
 TlsContext::TlsContext(const ClusterKey& key) : key_(key), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -156,8 +165,7 @@ void TlsStream::throw_error(int ssl_error) {
   const unsigned long code = ssl_error == SSL_ERROR_SSL ? ERR_peek_last_error() : 0;
   ERR_clear_error();
   flush_output();  // The peer needs the alert to tell a wrong key from a network failure.
-  if (!is_authenticated_ && ERR_GET_LIB(code) == ERR_LIB_SSL &&
-      (ERR_GET_REASON(code) == SSL_R_BINDER_DOES_NOT_VERIFY || ERR_GET_REASON(code) >= SSL_AD_REASON_OFFSET)) {
+  if (!is_authenticated_ && is_key_mismatch(code)) {
     throw ConnectionError(DisconnectReason::kRejected,
                           "TLS authentication failed: the peer has a different cluster key");
   }

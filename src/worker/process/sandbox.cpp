@@ -83,7 +83,12 @@ void install_system_call_filter(std::span<const pid_t> own_threads) {
     allow_call(number, {});
   }
   allow_call(SCMP_SYS(mmap), {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS, MAP_ANONYMOUS}});
-  allow_call(SCMP_SYS(mmap), {{4, SCMP_CMP_GT, STDERR_FILENO}});
+  // The filter sees all 64 bits of the descriptor, but the kernel only the low 32. One of these masks is in each
+  // above 2.
+  for (unsigned bit = 1; bit < 31; ++bit) {
+    const scmp_datum_t mask = bit == 1 ? 3 : scmp_datum_t{1} << bit;
+    allow_call(SCMP_SYS(mmap), {{4, SCMP_CMP_MASKED_EQ, mask, mask}});
+  }
   allow_call(SCMP_SYS(madvise), {{2, SCMP_CMP_LT, MADV_HWPOISON}});
   // A wait with an absolute timeout would reveal the time, and a priority-inheriting lock the thread's id.
   const auto match_futex_command = [](scmp_datum_t command) {

@@ -45,6 +45,7 @@ enum class Operation : uint32_t {
   kExit,
   kOpenFile,
   kCreateSocket,
+  kMapFile,  ///< Maps the descriptor `value`, with all its 64 bits.
   kReadClock,
   kOverwriteMemory,  ///< Sets `size` bytes at the address `value` to `slot_count`.
   kLeakMemory,

@@ -167,6 +167,9 @@ class Interpreter {
       case Operation::kCreateSocket:
         ::socket(AF_INET, SOCK_STREAM, 0);
         break;
+      case Operation::kMapFile:
+        ::syscall(SYS_mmap, nullptr, sizeof(int), PROT_READ, MAP_PRIVATE, step.value, 0L);
+        break;
       case Operation::kReadClock:
         read_clock(static_cast<clockid_t>(step.value));
         break;

@@ -1,6 +1,8 @@
 // A store holds exactly the records of one commit, and never returns to an earlier one.
 #include "platform/real/lmdb_store.h"
 
+#include <sys/mman.h>
+
 #include <fstream>
 
 #include "platform/real/disk_storage.h"
@@ -148,6 +150,59 @@ TEST_F(LmdbStoreTest, UnreadablePageEndsTheProcessWithAnError) {
   std::filesystem::resize_file(path, kLmdbMetaPageCount * kPageBytes);
   EXPECT_EXIT(read_records(), testing::ExitedWithCode(1), "store.mdb is corrupt or unreadable");
   EXPECT_EXIT(put_record("key", "other"), testing::ExitedWithCode(1), "store.mdb is corrupt or unreadable");
+}
+
+TEST_F(LmdbStoreTest, UnreadableValueOfTheCallerIsNotBlamedOnTheStore) {
+  const auto put_unreadable_value = [this] {
+    const MemoryMapping mapping(kPageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+    const Buffer value({mapping.get_bytes().data(), [](std::byte* /*bytes*/) {}}, kPageBytes);
+    store->commit_mutations({{.key = "key", .value = {value, {}}}});
+  };
+  const auto has_failed = [](int status) { return status != 0; };  // A sanitizer turns the signal into an exit code.
+  EXPECT_EXIT(put_unreadable_value(), has_failed,
+              testing::AllOf(HasSubstr("not at an address in that file"), testing::Not(HasSubstr("is corrupt"))));
+}
+
+TEST_F(LmdbStoreTest, CommitsExactlyIfARecordIsPutOrErased) {
+  const std::vector<Mutation> put{{.key = "key", .value = make_text_message("value")}};
+  const std::vector<Mutation> erasure{{.kind = Mutation::Kind::kErase, .key = "key"}};
+  EXPECT_FALSE(store->commit_mutations(erasure));
+  EXPECT_TRUE(store->commit_mutations(put));
+  EXPECT_TRUE(store->commit_mutations(put));  // The sum of the checksums stays the same, as after a collision.
+  EXPECT_TRUE(store->commit_mutations(erasure));
+  EXPECT_FALSE(store->commit_mutations({}));
+}
+
+TEST_F(LmdbStoreTest, EmptyBatchWritesToTheDeviceOnlyAfterTheProbeInterval) {
+  store.reset();
+  for (const Duration probe_interval : {Duration(std::chrono::hours(1)), Duration()}) {
+    const auto storage = open_disk_storage(loop, directory.get_path(), std::chrono::hours(1), probe_interval);
+    const std::string previous_bytes = read_file();
+    sync_batch(*this, *storage, {});
+    EXPECT_EQ(read_file() != previous_bytes, probe_interval == Duration());
+  }
+}
+
+TEST_F(LmdbStoreTest, ScrubbingReadsLargeFreeListsOnlyInItsFirstStep) {
+  const Message large_value{Buffer::copy_from(std::string(size_t{80} << 20U, 'v')), {}};
+  store->commit_mutations({{.key = "freed1", .value = large_value}, {.key = "freed2", .value = large_value}});
+  put_record("key1", std::string(size_t{2} << 20U, 'v'));
+  put_record("key2", "value");
+  store->commit_mutations({{.kind = Mutation::Kind::kErasePrefix, .key = "freed"}});
+  const auto measure_step_bytes = [this] {
+    const auto count_read_bytes = [] {
+      std::string name;
+      size_t byte_count = 0;
+      std::ifstream("/proc/self/io") >> name >> byte_count;
+      return byte_count;
+    };
+    const size_t previous_count = count_read_bytes();
+    store->scrub_records();
+    return count_read_bytes() - previous_count;
+  };
+  const size_t free_list_bytes = 2 * large_value.get_byte_count() / kPageBytes * sizeof(uint64_t);
+  EXPECT_GT(measure_step_bytes(), free_list_bytes);
+  EXPECT_LT(measure_step_bytes(), free_list_bytes);
 }
 
 TEST_F(LmdbStoreTest, RepeatsAnInterruptedCreation) {

@@ -104,6 +104,45 @@ TEST_F(TlsNetworkTest, ANewMessageReplacesAConnectionInRetransmissionBackoff) {
   expect_disconnect(*this, sender, kReset, "retransmissions");
 }
 
+/// A sender whose receiver has a loop of its own, which stops reading after the first message.
+struct BusyReceiverTest : TlsNetworkTest {
+  void SetUp() override {
+    options.dead_peer_timeout = 2s;
+    receiver_environment.options = options;
+    sender = &start_site();
+    receiver = &receiver_environment.start_site();
+    sender->send_text(receiver->get_address(), "first");
+    run_both_loops_until([this] { return receiver->texts.size() == 1; });
+    sender->send_bulk(receiver->get_address(), make_pattern_buffer(size_t{64} << 20U));
+  }
+
+  void run_both_loops_until(const std::function<bool()>& predicate) {
+    const TimePoint deadline = loop.get_time() + kTestTimeout;
+    while (!loop.run_until(predicate, 1ms) && !receiver_environment.loop.run_until(predicate, 1ms)) {
+      ASSERT_LT(loop.get_time(), deadline);
+    }
+  }
+
+  bool has_disconnected_within(Duration timeout) {
+    return loop.run_until([this] { return !sender->reasons.empty(); }, timeout);
+  }
+
+  RealEnvironment receiver_environment;
+  NetworkRecorder* sender = nullptr;
+  NetworkRecorder* receiver = nullptr;
+};
+
+TEST_F(BusyReceiverTest, ConnectionOutlastsTheDeadPeerTimeout) {
+  ASSERT_FALSE(has_disconnected_within(4 * options.dead_peer_timeout));
+  run_both_loops_until([this] { return receiver->texts.size() == 2; });
+}
+
+TEST_F(BusyReceiverTest, ConnectionBreaksIfItsMachineStopsAnswering) {
+  ASSERT_FALSE(has_disconnected_within(options.dead_peer_timeout));
+  drop_incoming_packets(receiver->get_address());
+  EXPECT_TRUE(has_disconnected_within(kTestTimeout));
+}
+
 TEST_F(TlsNetworkTest, SendQueueOfAClientIsBounded) {
   options.max_send_queue_bytes = 1000;
   auto& site = start_site();

@@ -1,12 +1,14 @@
 #include "platform/real/tls_stream.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <thread>
 
 #include "base/system_call.h"
+#include "platform/real/connection_error.h"
 
 namespace neap {
 namespace {
@@ -33,6 +35,29 @@ TEST(TlsStreamTest, KeyIsReplacedWithoutLosingData) {
     ASSERT_TRUE(sender.flush_output() && receiver.read_bytes(received) == 1 && received == sent) << index;
   }
   EXPECT_EQ(key_update_count, 2);
+}
+
+/// Returns how a client's handshake fails if the server answers with the fatal alert `description`.
+DisconnectReason classify_alert(uint8_t description) {
+  std::array<int, 2> sockets{};
+  EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  const FileDescriptor client_socket(sockets[0]);
+  const FileDescriptor server_socket(sockets[1]);
+  const std::array<uint8_t, 7> record{SSL3_RT_ALERT, 3, 3, 0, 2, SSL3_AL_FATAL, description};
+  EXPECT_EQ(::write(sockets[1], record.data(), record.size()), record.size());
+  const TlsContext context(generate_cluster_key());
+  try {
+    TlsStream(context, sockets[0], true).continue_handshake();
+  } catch (const ConnectionError& error) {
+    return error.get_reason();
+  }
+  throw std::logic_error("the handshake ignored the alert");
+}
+
+TEST(TlsStreamTest, OnlyTheAlertsForAWrongBinderMeanAnotherKey) {
+  EXPECT_EQ(classify_alert(SSL_AD_DECRYPT_ERROR), DisconnectReason::kRejected);
+  EXPECT_EQ(classify_alert(SSL_AD_ILLEGAL_PARAMETER), DisconnectReason::kRejected);
+  EXPECT_EQ(classify_alert(SSL_AD_INTERNAL_ERROR), DisconnectReason::kReset);
 }
 
 TEST(ClusterKeyTest, IsReadFromAPipeInParts) {

@@ -63,6 +63,8 @@ TEST_F(WorkerPoolTest, FaultFailsOnlyTheTaskThatCausedIt) {
       {{kExit, {}, 0, 0}, "exited with status 0"},
       {{kOpenFile}, "made the forbidden system call 'openat'"},
       {{kCreateSocket}, "made the forbidden system call 'socket'"},
+      {{kMapFile, {}, 0, STDERR_FILENO}, "made the forbidden system call 'mmap'"},
+      {{kMapFile, {}, 0, (uint64_t{1} << 32U) + STDERR_FILENO}, "made the forbidden system call 'mmap'"},
 #ifndef __SANITIZE_ADDRESS__
       {{kReadClock, {}, 0, CLOCK_MONOTONIC}, "read the clock"},
       {{kReadClock, {}, 0, CLOCK_REALTIME_COARSE}, "read the clock"},
