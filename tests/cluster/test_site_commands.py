@@ -203,3 +203,17 @@ def test_site_that_inherits_an_ignored_sigchld_learns_how_a_worker_ended(start_c
     cluster.start_command("env", "--ignore-signal=CHLD", *command, stderr=subprocess.DEVNULL)
     result = cluster.run_neap("run", get_module_path("scripted_actions"), "--", "abort", expected_exit_code=1)
     assert "crashed with SIGABRT" in result.stderr
+
+
+def test_parameters_are_listed_and_checked():
+    rows = [line.split() for line in run_command(NEAP, "parameters").stdout.decode().splitlines()]
+    assert ["time_slice", "50ms", "1ms", "500ms"] in rows
+    for assignment, message in (("time_slice=9h", "from 1ms to 500ms"), ("slice=1ms", "unknown parameter 'slice'")):
+        assert message in run_command(NEAP, "site", "--set", assignment, expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize("audit_fraction", [0, 0.5])
+def test_parameter_reaches_the_sites_of_a_cluster(start_cluster, audit_fraction):
+    cluster = start_cluster(2, "--set", f"time_slice=20ms,audit_fraction={audit_fraction}")
+    cluster.run_neap("run", get_module_path("fibonacci"), "--", 20)
+    assert any(cluster.get_counters("audited_task_count").values()) == (audit_fraction > 0)
