@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/codec.h"
 #include "model/member.h"
 #include "module/submission_format.h"
 #include "night/module/tile_model.h"
@@ -51,7 +52,13 @@ std::string make_tile_input(const flood::Forecast& forecast, const flood::Box& c
 }
 
 /// No token or item of the module starts like a modelled body.
-bool is_modelled_body(const Buffer& body) { return body.as_string_view().starts_with("\1\1\1\1\1\1\1\1"); }
+bool is_modelled_body(const Buffer& body) { return body.as_string_view().starts_with(ModelledBodies::kPrefix); }
+
+uint64_t hash_fields(const auto&... fields) {
+  Encoder encoder;
+  encoder(fields...);
+  return hash_bytes(encoder.take_message().header.as_span()).low;
+}
 
 Buffer copy_visible_bytes(const Buffer& body) {
   const size_t byte_count = is_modelled_body(body) ? sizeof(flood::Placeholder) : flood::kVisibleInputBytes;
@@ -105,20 +112,22 @@ void PlaceholderExecutor::shrink_inputs(Task& task) {
 Duration PlaceholderExecutor::expand_result(TaskResult& result) {
   Duration duration = kBaseTaskDuration;
   for (KeyedToken& token : result.keyed_tokens) {
-    duration += kTokenDuration + expand_body(token.value, round_stride_);
+    duration += kTokenDuration + expand_body(token.value, hash_fields(token.anchor, token.key, token.slot_index),
+                                             model_.round_stride * model_.halo_size_factor);
   }
+  const uint64_t round = result.keyed_tokens.empty() ? 0 : result.keyed_tokens.back().key;
   for (ItemWrite& write : result.writes) {
-    duration += write.body ? expand_body(*write.body) : Duration();
+    duration += write.body ? expand_body(*write.body, hash_fields(write.item, round)) : Duration();
   }
   // The tasks at the end of a member stand for themselves alone.
-  duration *= result.keyed_tokens.empty() ? 1 : round_stride_;
+  duration *= result.keyed_tokens.empty() ? 1 : model_.round_stride;
   for (TaskOutput& output : result.outputs) {
-    duration += expand_body(output.value);
+    duration += expand_body(output.value, hash_text(output.key).low);
   }
   return duration;
 }
 
-Duration PlaceholderExecutor::expand_body(Buffer& body, size_t size_factor) {
+Duration PlaceholderExecutor::expand_body(Buffer& body, uint64_t seed, double size_factor) {
   flood::Placeholder placeholder{.marker = 0};
   if (body.size() >= sizeof placeholder) {
     std::memcpy(&placeholder, body.data(), sizeof placeholder);
@@ -126,7 +135,7 @@ Duration PlaceholderExecutor::expand_body(Buffer& body, size_t size_factor) {
   if (placeholder.marker != flood::Placeholder::kMarker) {
     return {};
   }
-  body = bodies_.make_body(placeholder.byte_count * size_factor);
+  body = bodies_.make_body(static_cast<size_t>(placeholder.byte_count * size_factor), seed);
   return std::chrono::microseconds(placeholder.duration_us);
 }
 

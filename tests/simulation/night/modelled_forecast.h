@@ -14,7 +14,8 @@ struct ForecastModel {
   /// simulation about 2.5 times as fast, but the runtime then sees longer tasks than a real night has, so confirm
   /// results with 1 (journal/night-simulation.md).
   int round_stride = 1;
-  bool is_verified = false;  ///< See Submission.
+  double halo_size_factor = 1;  ///< Multiplies the sizes that the module gives.
+  bool is_verified = false;     ///< See Submission.
 };
 
 /// Returns the submission of `scenario`, whose inputs have their real sizes. For `is_in_batch`, see
@@ -29,17 +30,17 @@ double get_useful_work_s(const ForecastModel& model, std::string_view key, std::
 class PlaceholderExecutor final : public ModelledExecutor {
  public:
   PlaceholderExecutor(Executor& executor, EventLoop& loop, const WorkerModel& model, ModelledBodies& bodies,
-                      int round_stride)
-      : ModelledExecutor(executor, loop, model), bodies_(bodies), round_stride_(round_stride) {}
+                      const ForecastModel& forecast_model)
+      : ModelledExecutor(executor, loop, model), bodies_(bodies), model_(forecast_model) {}
 
  private:
   void shrink_inputs(Task& task) override;
   Duration expand_result(TaskResult& result) override;
   /// Gives `body` `size_factor` times its modelled size, and returns the duration that it stands for.
-  Duration expand_body(Buffer& body, size_t size_factor = 1);
+  Duration expand_body(Buffer& body, uint64_t seed, double size_factor = 1);
 
   ModelledBodies& bodies_;
-  int round_stride_;
+  ForecastModel model_;
 };
 
 }  // namespace neap

@@ -154,7 +154,7 @@ class SimulatedNight {
         .get_system_cpu_time = get_system_cpu_time,
         .max_thread_count = machine.max_thread_count,
         .min_thread_time = WorkerModel().min_thread_time * round_stride};
-    auto modelled = std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, round_stride);
+    auto modelled = std::make_unique<PlaceholderExecutor>(executor, loop, model, bodies_, options_.forecast);
     process_models_[starting_host_index_] = {&dynamic_cast<SimulatedEventLoop&>(loop), modelled.get()};
     return stall_recorder_.wrap_executor(std::move(modelled), starting_host_index_);
   }
@@ -362,7 +362,7 @@ class SimulatedNight {
   const NightOptions& options_;
   bench::Schedule schedule_;
   std::vector<bench::ForecastScenario> scenarios_;
-  ModelledBodies bodies_{abi::kMaxItemBytes};
+  ModelledBodies bodies_{abi::kMaxItemBytes, options_.has_distinct_bodies};
   std::vector<uint32_t> sites_;                    ///< For each host of `cluster_`, its site in `schedule_`.
   std::map<size_t, ProcessModel> process_models_;  ///< Of each host's latest process.
   size_t starting_host_index_ = 0;

@@ -37,14 +37,16 @@ struct MachineModel {
 inline constexpr MachineModel kFullNightMachine{.link_mbit = 1000,
                                                 .link_rtt_ms = 3.5,
                                                 .speed_ratio = 1.4,
-                                                .sequential_slowdown = 1.42,
-                                                .task_slowdown = 1.36,
+                                                .sequential_slowdown = 1.47,
+                                                .task_slowdown = 1.39,
                                                 .kibibyte_cpu_us = 2.6,
                                                 .task_cpu_us = 500,
                                                 .kernel_message_cpu_us = 100,
-                                                .kernel_kibibyte_cpu_us = 6,
+                                                .kernel_kibibyte_cpu_us = 6.5,
                                                 .stolen_fraction = 0.035,
                                                 .max_thread_count = 4};
+
+inline constexpr double kFullNightHaloSizeFactor = 0.8;
 
 /// Befalls the site that runs most of the largest forecast. A killed or frozen site returns, as in bench::Schedule.
 struct Incident {
@@ -61,6 +63,8 @@ struct NightOptions {
   bool takes_checkpoints = true;
   /// Like neap-flood, the client uploads the next forecast while the last one gets its third copy.
   bool overlaps_uploads = false;
+  /// See ModelledBodies. Without cached_checksums.cpp, it makes the simulation several times as slow.
+  bool has_distinct_bodies = false;
   TradeOffs trade_offs;
   /// If set, only the largest forecast and this many of the smallest ones run.
   std::optional<size_t> backfill_count;

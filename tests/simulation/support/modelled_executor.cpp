@@ -11,13 +11,30 @@ namespace {
 
 /// A site replicates bodies that have the same address only once.
 constexpr size_t kOffsetCount = size_t{16} << 20U;
+constexpr size_t kDistinctOffsetCount = size_t{4} << 20U;
+
+Buffer make_distinct_storage(size_t max_size) {
+  std::vector<ModelledBodies::Element> elements(kDistinctOffsetCount + max_size / sizeof(ModelledBodies::Element) + 1);
+  for (size_t index = 0; index < elements.size(); ++index) {
+    elements[index].index = index;
+  }
+  return Buffer::copy_from(std::as_bytes(std::span(elements)));
+}
 
 }  // namespace
 
-ModelledBodies::ModelledBodies(size_t max_size)
-    : storage_(Buffer::copy_from(std::string(kOffsetCount + max_size, 1))), chunk_checksums_(kChecksumChunkBytes + 1) {}
+ModelledBodies::ModelledBodies(size_t max_size, bool are_distinct)
+    : are_distinct_(are_distinct),
+      storage_(are_distinct ? make_distinct_storage(max_size)
+                            : Buffer::copy_from(std::string(kOffsetCount + max_size, 1))),
+      chunk_checksums_(kChecksumChunkBytes + 1) {}
 
-Buffer ModelledBodies::make_body(size_t size) {
+Buffer ModelledBodies::make_body(size_t size, uint64_t seed) {
+  if (are_distinct_) {
+    Buffer body = storage_.get_slice(derive_uid({seed, size}, 0).low % kDistinctOffsetCount * sizeof(Element), size);
+    body.add_checksums();
+    return body;
+  }
   Buffer body = storage_.get_slice(body_count_++ % kOffsetCount, size);
   for (size_t offset = 0; uint64_t & checksum : body.allocate_checksums()) {
     checksum = get_chunk_checksum(std::min(size - offset, kChecksumChunkBytes));

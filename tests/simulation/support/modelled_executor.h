@@ -12,16 +12,27 @@
 
 namespace neap {
 
-/// Bodies filled with the byte 1. They overlap in one buffer, so that 40 GB of simulated state need little memory.
+/// Bodies that start with kPrefix. They overlap in one buffer, so that 40 GB of simulated state need little memory.
 class ModelledBodies {
  public:
-  explicit ModelledBodies(size_t max_size);
+  static constexpr std::string_view kPrefix = "\1\1\1\1\1\1\1\1";
+  /// A distinct body is a sequence of these, with consecutive indexes.
+  struct Element {
+    uint64_t prefix = 0x0101010101010101;
+    uint64_t index = 0;
+  };
 
-  Buffer make_body(size_t size);
+  /// Unless `are_distinct`, all bytes are 1. Checksums then cost nothing, but all blocks of a checkpoint are equal, and
+  /// so are stored only once.
+  explicit ModelledBodies(size_t max_size, bool are_distinct = false);
+
+  /// Equal arguments give equal contents, as a repetition of a task needs.
+  Buffer make_body(size_t size, uint64_t seed = 0);
 
  private:
   uint64_t get_chunk_checksum(size_t size);
 
+  bool are_distinct_;
   Buffer storage_;
   std::vector<std::optional<uint64_t>> chunk_checksums_;  ///< By size.
   size_t body_count_ = 0;

@@ -24,8 +24,10 @@ constexpr double kSitesPerMember = 420.0 / bench::kNightMemberCount;
 struct CommandOptions {
   NightOptions night{
       .benchmark = {.workload = "night", .variant = "mixed", .site_count = 52, .worker_count = 4, .time_scale = 1},
+      .forecast = {.halo_size_factor = kFullNightHaloSizeFactor},
       .machine = kFullNightMachine,
-      .overlaps_uploads = true};
+      .overlaps_uploads = true,
+      .has_distinct_bodies = true};
   std::optional<int> simulated_s;
   std::optional<uint32_t> member_count;
   double cell_fraction = 1;
