@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "driver/counter_totals.h"
+#include "driver/time_table.h"
+#include "night/host_usage.h"
 #include "night/stall_recorder.h"
 #include "simulation_support/simulated_cluster.h"
 #include "site/cluster_status.h"
@@ -30,8 +32,17 @@ constexpr uint32_t kSpeedStride = 3;
 
 Duration convert_seconds(double time_s) { return Duration(std::llround(time_s * 1e9)); }
 
-double get_relative_speed(const MachineModel& machine, uint32_t site) {
-  return std::pow(machine.speed_ratio, static_cast<double>(site * kSpeedStride % kSpeedCount) / (kSpeedCount - 1));
+/// Returns the speed of `site` against the mean of all sites.
+double compute_relative_speed(const NightOptions& options, uint32_t site) {
+  const auto get_speed = [&](uint32_t index) {
+    return std::pow(options.machine.speed_ratio,
+                    static_cast<double>(index * kSpeedStride % kSpeedCount) / (kSpeedCount - 1));
+  };
+  double mean_speed = 0;
+  for (uint32_t other = 0; other < options.benchmark.site_count; ++other) {
+    mean_speed += get_speed(other) / options.benchmark.site_count;
+  }
+  return get_speed(site) / mean_speed;
 }
 
 std::vector<bench::ForecastScenario> select_scenarios(const NightOptions& options) {
@@ -132,10 +143,6 @@ class SimulatedNight {
 
   std::unique_ptr<Executor> wrap_executor(Executor& executor, EventLoop& loop) {
     const MachineModel& machine = options_.machine;
-    double mean_speed = 0;
-    for (uint32_t site = 0; site < options_.benchmark.site_count; ++site) {
-      mean_speed += get_relative_speed(machine, site) / options_.benchmark.site_count;
-    }
     const int round_stride = options_.forecast.round_stride;
     const auto get_system_cpu_time = [this, &loop, host_index = starting_host_index_] {
       const double core_count = options_.machine.stolen_fraction * options_.benchmark.worker_count;
@@ -146,7 +153,7 @@ class SimulatedNight {
         machine.task_cpu_us * round_stride + 2 * count_skipped_messages(1) * machine.message_cpu_us;
     process_models_[starting_host_index_] = {};
     const WorkerModel model{
-        .slowdown = machine.task_slowdown * mean_speed / get_relative_speed(machine, sites_.at(starting_host_index_)),
+        .slowdown = machine.task_slowdown / compute_relative_speed(options_, sites_.at(starting_host_index_)),
         .max_interrupting_time = 2ms * round_stride,
         .task_cpu_time = convert_seconds(task_cpu_us / 1e6),
         .token_cpu_time = convert_seconds(machine.token_cpu_us * round_stride / 1e6),
@@ -197,6 +204,7 @@ class SimulatedNight {
   }
 
   void apply_event(const bench::Event& event) {
+    events_.push_back(event);
     const size_t host_index = std::ranges::find(sites_, event.site) - sites_.begin();
     if (!options_.trace_patterns.empty()) {
       constexpr std::array kActionNames = {"join", "leave", "kill", "restart", "freeze", "resume"};
@@ -349,14 +357,37 @@ class SimulatedNight {
                        {"online_core_s", online_core_s},
                        {"worker_busy_s", get_counter("run_time_ns") / 1e9},
                        {"daemon_cpu_s", get_counter("daemon_cpu_ns") / 1e9},
-                       {"worker_cpu_s", get_counter("worker_cpu_ns") / 1e9},
-                       {"kernel_cpu_s", get_counter("kernel_cpu_ns") / 1e9},
-                       {"stolen_cpu_s", online_core_s * options_.machine.stolen_fraction},
-                       {"runs_per_forecast", options_.forecast.is_verified ? 2 : 1},
                        {"sent_bytes", get_counter("network_sent_bytes")},
                        {"fault_points", simulator_.get_fault_point_counts()},
                        {"forecasts", forecasts_}});
+    report["time_table"] = build_time_table(report);
     return report;
+  }
+
+  Json build_time_table(const Json& report) const {
+    const double makespan_s = report.at("makespan_s");
+    const bench::UsageScale scale{makespan_s, static_cast<uint32_t>(std::ceil(makespan_s / (kSampleInterval / 1.0s))),
+                                  options_.benchmark.worker_count};
+    std::vector<SampledProcess> processes;
+    for (const SiteProcess& process : processes_) {
+      const uint32_t site = sites_.at(process.host_index);
+      processes.push_back(
+          {site, compute_relative_speed(options_, site), process.lifetime, {counter_names_, process.samples}});
+    }
+    std::vector<bench::Phase> phases;
+    for (const auto& [name, field] :
+         {std::pair("inputs_uploaded", "submit_s"), {"results_saved", "finish_s"}, {"files_written", "collect_s"}}) {
+      bench::Phase& phase = phases.emplace_back(bench::Phase{name});
+      for (const Json& forecast : forecasts_) {
+        if (forecast.contains(field)) {
+          phase.end_times_s.emplace_back(forecast.at(field), forecast.at("name"));
+        }
+      }
+    }
+    return bench::build_time_table(
+        {scale, list_host_usage(scale, processes, options_.machine.stolen_fraction), events_, phases,
+         report.at("sequential_cpu_s"), options_.forecast.is_verified ? 2U : 1U, options_.machine.link_mbit},
+        report.at("counters"));
   }
 
   const NightOptions& options_;
@@ -372,6 +403,7 @@ class SimulatedNight {
   SimulatedClient& client_;
   TimePoint start_time_;
   std::vector<SiteProcess> processes_;
+  std::vector<bench::Event> events_;  ///< That have occurred.
   std::vector<std::string> counter_names_;
   /// By ProgramInfo::id, each program that has not been collected, and its index in `scenarios_`.
   std::map<std::string, std::pair<ProgramUid, size_t>> pending_programs_;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
+#include "driver/time_table.h"
 #include "night/module/tile_model.h"
 #include "night/simulated_night.h"
 #include "parameters/batches.h"
@@ -196,31 +197,6 @@ void print_stalls(const Json& stalls) {
   fmt::print("; total {:.1f} s\n", total_s);
 }
 
-/// Prints the shares of all online core time, and the costs for each sequential second and execution.
-void print_costs(const Json& report) {
-  const auto get_figure = [&](const char* name) { return report.at(name).get<double>(); };
-  const auto get_counter = [&](const char* name) { return report.at("counters").value(name, 0.0); };
-  const double work_s = get_figure("sequential_cpu_s") * get_figure("runs_per_forecast");
-  const double percent_s = get_figure("online_core_s") / 100;
-  const double used_s =
-      get_figure("worker_cpu_s") + get_figure("daemon_cpu_s") + get_figure("kernel_cpu_s") + get_figure("stolen_cpu_s");
-  fmt::print(
-      "core time %: sequential {:.1f}, further workers {:.1f}, daemons {:.1f}, kernel {:.1f}, stolen {:.1f}, idle "
-      "{:.1f}; "
-      "awaiting tokens {:.1f}, no frame {:.1f}\n",
-      work_s / percent_s, (get_figure("worker_cpu_s") - work_s) / percent_s, get_figure("daemon_cpu_s") / percent_s,
-      get_figure("kernel_cpu_s") / percent_s, get_figure("stolen_cpu_s") / percent_s, 100 - used_s / percent_s,
-      get_counter("idle_awaiting_tokens_ns") / 1e9 / percent_s,
-      get_counter("idle_without_frames_ns") / 1e9 / percent_s);
-  fmt::print(
-      "for each sequential second and execution: workers {:.2f} s, daemons {:.3f} s, kernel {:.3f} s, {:.1f} MB before "
-      "packing, "
-      "{:.0f} messages; parallel loops {:.0f}% of task time\n",
-      get_figure("worker_cpu_s") / work_s, get_figure("daemon_cpu_s") / work_s, get_figure("kernel_cpu_s") / work_s,
-      get_figure("sent_bytes") / 1e6 / work_s, get_counter("network_sent_message_count") / work_s,
-      100 * get_counter("parallel_helper_time_ns") / get_counter("run_time_ns"));
-}
-
 void print_report(const Json& report, const std::vector<std::string>& timeline_patterns) {
   const auto get_figure = [&](const char* name) { return report.at(name).get<double>(); };
   const double work_s = get_figure("sequential_cpu_s");
@@ -235,7 +211,7 @@ void print_report(const Json& report, const std::vector<std::string>& timeline_p
   for (const Json& error : report.at("errors")) {
     fmt::print("error: {}\n", error.get<std::string>());
   }
-  print_costs(report);
+  fmt::print("{}", bench::format_time_table(report.at("time_table")));
   print_figures("counters", report.at("counters"));
   print_figures("gauge peaks", report.at("gauges"));
   print_timeline(report.at("coarse_timeline"), timeline_patterns);

@@ -43,6 +43,35 @@ TEST(SimulatedNight, TilesMoveToNewcomersAfterTheirInputsAndNoAttemptRestarts) {
   EXPECT_EQ(fault_points.value("attempt.restarted", 0), 0);
 }
 
+TEST(SimulatedNight, AVerifiedEnsembleRunsEachTaskTwice) {
+  NightOptions options = make_small_night();
+  options.size = {.cell_count = 4e6, .simulated_s = 2000, .member_count = 3, .forecast_count = 2};
+  const cli::Json unverified = simulate_night(options);
+  options.forecast.is_verified = true;
+  const cli::Json verified = simulate_night(options);
+  EXPECT_EQ(get_figure(verified, "sequential_cpu_s"), get_figure(unverified, "sequential_cpu_s"));
+  const auto get_worker_cpu_ns = [](const cli::Json& report) {
+    return report.at("counters").value("worker_cpu_ns", 0.0);
+  };
+  EXPECT_NEAR(get_worker_cpu_ns(verified) / get_worker_cpu_ns(unverified), 2, 0.2);
+  for (const cli::Json& forecast : verified.at("forecasts")) {
+    EXPECT_EQ(forecast.at("is_verified"), true);
+  }
+}
+
+TEST(SimulatedNight, BusyWorkersLoseTheKernelsTime) {
+  NightOptions options = make_small_night();
+  options.machine.speed_ratio = 1;
+  const cli::Json free_kernel = simulate_night(options);
+  options.machine.kernel_kibibyte_cpu_us = 10;
+  const cli::Json charged = simulate_night(options);
+  const double kernel_s = charged.at("counters").value("kernel_cpu_ns", 0.0) / 1e9;
+  EXPECT_NEAR(kernel_s / (2 * get_figure(charged, "sent_bytes") / 1024 * 10e-6), 1, 0.2);
+  const double added_s = get_figure(charged, "worker_busy_s") - get_figure(free_kernel, "worker_busy_s");
+  EXPECT_GT(added_s, kernel_s / 10);
+  EXPECT_LT(added_s, kernel_s);
+}
+
 TEST(SimulatedNight, ADaemonWithNoSpareCoreLengthensTasks) {
   NightOptions options = make_small_night();
   options.machine.speed_ratio = 1;
