@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kShortTaskTime = std::chrono::microseconds(100);
 
+double compute_remaining_fraction(const AnchorLoads::Sum& loads) {
+  return loads.run_time > Duration() ? convert_to_seconds(loads.remaining_time) / convert_to_seconds(loads.run_time)
+                                     : 1;
+}
+
 }  // namespace
 
 ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records,
@@ -172,7 +177,8 @@ Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
   lineage.collect_changes(
       mutations, first_index,
       {context_.shard.get_crash_rate(), graph.is_coupled() ? link_.get_peak_core_share() : 0,
-       context_.dispatcher.get_executor().get_worker_count(), context_.services.membership.get_view().sites.size()});
+       context_.dispatcher.get_executor().get_worker_count(), context_.services.membership.get_view().sites.size(),
+       link_.get_peak_core_share(), compute_remaining_fraction(graph.get_placement().get_loads().get_total())});
   const auto batch = std::span(mutations).subspan(first_index);
   batch_pacer.record_batch(batch);
   if (!execution_->has_short_task_backlog()) {

@@ -18,6 +18,7 @@ class BodyTable {
   /// Looks `body` up by its tag, and then by its address.
   std::optional<BodyId> find_body(const Buffer& body) const;
   const Buffer& get_body(BodyId id) const { return entries_.at(id).body; }
+  State get_state(BodyId id) const { return entries_.at(id).state; }
   /// Adds a reference to body `id`, which is inserted in `initial_state` if it is new.
   void retain_body(BodyId id, const Buffer& body, State initial_state);
   void release_bodies(std::span<const BodyId> ids);

@@ -139,6 +139,11 @@ void LineageLog::start_age_timer() {
   });
 }
 
+std::optional<BodyId> LineageLog::find_unborrowed_body(const Buffer& body) const {
+  const std::optional<BodyId> id = bodies_.find_body(body);
+  return id && !shard_.is_borrowed(make_record_key(bodies_.get_key_prefix(), *id), body) ? id : std::nullopt;
+}
+
 std::optional<BodyId> LineageLog::retain_known_body(const Buffer& attachment) {
   const std::optional<BodyId> id = is_derivable(attachment) ? attachment.get_tag() : bodies_.find_body(attachment);
   if (id) {
@@ -238,7 +243,8 @@ void LineageLog::collect_changes(std::vector<Mutation>& mutations, size_t first_
 bool LineageLog::should_flush(const CrashExposure& exposure) {
   generation_.work.age = platform_.loop.get_time() - generation_.start_time;
   return generation_.is_overdue ||
-         (mode_ == Mode::kLogging && is_flush_due(platform_, generation_.work, bodies_.get_derived_bytes(), exposure));
+         (mode_ == Mode::kLogging &&
+          flush_policy_.is_flush_due(generation_.work, bodies_.get_derived_bytes(), exposure));
 }
 
 LineageLog::Flush LineageLog::close_generation() {

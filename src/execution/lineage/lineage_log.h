@@ -48,8 +48,10 @@ class LineageLog {
   Message resolve_references(Message message) const;
   void release_references(const Message& message);
 
-  /// Starts a flush with the next batch, or after the current flush. Returns the argument for is_flushed().
+  /// Starts a checkpoint's flush with the next batch, or after the current flush. Returns the argument for
+  /// is_flushed().
   uint64_t request_flush() {
+    flush_policy_.record_checkpoint();
     generation_.is_overdue = true;
     return generation_.number;
   }
@@ -63,6 +65,8 @@ class LineageLog {
   uint64_t get_derived_bytes() const { return bodies_.get_derived_bytes(); }
   bool has_unfinished_flush() const { return flush_.has_value(); }
   const BodyTable& get_bodies() const { return bodies_; }
+  /// Returns the id of `body`, unless that is unknown, or the backup lacks it because a lender holds it.
+  std::optional<BodyId> find_unborrowed_body(const Buffer& body) const;
   /// Returns whether `body` is an output of a task in the open generation.
   bool is_derivable(const Buffer& body) const {
     return first_output_id_ <= body.get_tag() && body.get_tag() < next_id_;
@@ -118,6 +122,7 @@ class LineageLog {
   /// The bytes that new inputs may still cost: a share of the bytes that logging could have saved.
   uint64_t input_budget_ = 0;
   uint64_t sent_bytes_ = 0;
+  FlushPolicy flush_policy_{platform_};
   Generation generation_;
   uint64_t oldest_generation_number_ = 0;
   std::vector<Mutation> uncollected_tasks_;
