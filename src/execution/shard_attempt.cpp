@@ -20,7 +20,7 @@ ShardAttempt::Execution::Execution(ShardAttempt& owner, const RecordMap& records
     : graph(owner.context_.services, owner.link_, owner.key_prefix_, records,
             [&owner] { owner.context_.dispatcher.request_dispatch(); }),
       lineage(owner.link_.get_platform(), owner.context_.shard, owner.key_prefix_, records, sent_messages),
-      required_audits(owner.context_.dispatcher.get_audit_sender(), owner.link_, owner.key_prefix_, records,
+      required_audits(owner.context_.dispatcher.get_audit_sender(), owner.link_, lineage, owner.key_prefix_, records,
                       [&owner] { owner.handle_audit_change(); }),
       runner(owner.context_.dispatcher, owner.link_, graph, lineage, required_audits, owner.context_.shared_items,
              [this] { schedule_report(); }),

@@ -90,9 +90,7 @@ bool AuditSampler::insert_references(Message& inputs) const {
         return false;
       }
       input = make_body_reference(input.get_tag());
-    } else if (const std::optional<BodyId> id = lineage_.get_bodies().find_body(input);
-               id &&
-               !link_.get_shard().is_borrowed(make_record_key(lineage_.get_bodies().get_key_prefix(), *id), input)) {
+    } else if (const std::optional<BodyId> id = lineage_.find_unborrowed_body(input)) {
       input = make_body_reference(*id);
     }
   }

@@ -5,6 +5,7 @@
 #include "execution/damage_handler.h"
 #include "memory/record_key.h"
 #include "parameters/repetition.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -24,6 +25,8 @@ constexpr Duration kMinUrgencyAge = 30s;
 constexpr Duration kEmptyShardDelay = 5s;
 constexpr int kUrgencyAgeFactor = 100;
 constexpr Duration kMinRetryDelay = 200ms;
+/// The batch of an attempt on which no other shard depends may be deferred for seconds.
+constexpr Duration kMaxBatchWait = 2 * kBatchAgeLimit;
 /// An audit's inputs have the lowest priority on the link.
 constexpr int kTransferTimeFactor = 10;
 constexpr uint32_t kMaxBackoffShift = 6;
@@ -45,6 +48,11 @@ uint32_t compute_effect_bits(const TaskResult& result) {
 
 bool is_cheap(const RepeatableTask& task) { return task.inputs.get_byte_count() <= kMaxCheapInputBytes; }
 
+/// Returns whether the audit follows the batch with its record, which gives the backup most of its inputs.
+bool awaits_batch(const RepeatableTask& task) {
+  return !is_cheap(task) && !is_long(task) && task.inputs.get_byte_count() <= kMaxPromptInputBytes;
+}
+
 /// Returns how long an auditor of the origin's speed needs, with a margin.
 Duration compute_reply_time(const Platform& platform, const RepeatableTask& task) {
   return kMinRetryDelay + Duration(task.run_time_ns) +
@@ -53,9 +61,13 @@ Duration compute_reply_time(const Platform& platform, const RepeatableTask& task
 
 }  // namespace
 
-RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const std::string& key_prefix,
-                               const RecordMap& records, std::function<void()> on_change)
-    : sender_(sender), link_(link), key_prefix_(key_prefix + kKeyByte), on_change_(std::move(on_change)) {
+RequiredAudits::RequiredAudits(AuditSender& sender, AttemptLink& link, const LineageLog& lineage,
+                               const std::string& key_prefix, const RecordMap& records, std::function<void()> on_change)
+    : sender_(sender),
+      link_(link),
+      lineage_(lineage),
+      key_prefix_(key_prefix + kKeyByte),
+      on_change_(std::move(on_change)) {
   sender_.add_listener(*this);
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
     const auto id = read_key_part<uint64_t>(key, key_prefix_.size());
@@ -80,6 +92,15 @@ bool RequiredAudits::is_enabled() const {
 
 bool RequiredAudits::is_audit_required(SiteId origin, uint32_t microthread, const TaskResult& result) const {
   if (!is_enabled()) {
+    return false;
+  }
+  // The entry task's audit is in another shard if the site is the primary of several.
+  const auto is_entry_site = [&] {
+    return microthread == abi::kEntryMicrothread || audited_effects_.contains({origin, abi::kEntryMicrothread}) ||
+           (origin == sender_.get_local_site() &&
+            sender_.find_run_time(link_.get_id(), abi::kEntryMicrothread) > Duration());
+  };
+  if (is_verified_run(link_.get_id()) && !is_entry_site()) {
     return false;
   }
   const auto audited = audited_effects_.find({origin, microthread});
@@ -141,7 +162,7 @@ RequiredAudits::Audit& RequiredAudits::insert_audit(uint64_t id, Record&& record
   } else {
     // Large inputs burden every flush, move and checkpoint for as long as they are kept.
     schedule_urgent_request(id, task.inputs.get_byte_count() <= kMaxPromptInputBytes
-                                    ? Duration()
+                                    ? kMaxBatchWait
                                     : 2 * compute_reply_time(link_.get_platform(), task));
   }
   return audit;
@@ -190,6 +211,15 @@ SiteId RequiredAudits::select_auditor(const Audit& audit) const {
              : sender_.find_next_working_site(audit.record.origin, excluded_sites);
 }
 
+void RequiredAudits::insert_references(Message& inputs) const {
+  for (Buffer& input : inputs.attachments) {
+    if (const std::optional<BodyId> id = lineage_.find_unborrowed_body(input);
+        id && lineage_.get_bodies().get_state(*id) == BodyTable::State::kCollected) {
+      input = make_body_reference(*id);
+    }
+  }
+}
+
 void RequiredAudits::send_request(uint64_t id, bool is_urgent) {
   Audit& audit = audits_.at(id);
   const Record& record = audit.record;
@@ -197,18 +227,24 @@ void RequiredAudits::send_request(uint64_t id, bool is_urgent) {
   if (auditor == kNoSite || (!is_urgent && audit.requests.contains(auditor))) {
     return;
   }
-  audit.last_auditor = auditor;
   const auto offer_index = static_cast<uint32_t>(is_urgent || !is_long(record.task) ? 0 : audit.requests.size());
-  audit.requests[auditor] =
-      sender_.queue_request(auditor, {.task = record.task,
-                                      .attempt = link_.get_id(),
-                                      .microthread_name = link_.get_microthread_name(record.microthread),
-                                      .offer_index = offer_index,
-                                      .input_digest = record.input_digest,
-                                      .result_digest = record.result_digest,
-                                      .origin = record.origin,
-                                      .required_id = id,
-                                      .is_urgent = is_urgent});
+  AuditRequest request{.task = record.task,
+                       .attempt = link_.get_id(),
+                       .microthread_name = link_.get_microthread_name(record.microthread),
+                       .offer_index = offer_index,
+                       .input_digest = record.input_digest,
+                       .result_digest = record.result_digest,
+                       .origin = record.origin,
+                       .required_id = id,
+                       .is_urgent = is_urgent};
+  const ShardId shard = link_.get_shard().get_id();
+  if (std::exchange(audit.last_auditor, auditor) == kNoSite && !is_cheap(record.task) &&
+      auditor == sender_.find_working_backup(shard)) {
+    request.shard = shard;
+    request.body_key_prefix = lineage_.get_bodies().get_key_prefix();
+    insert_references(request.task.inputs);
+  }
+  audit.requests[auditor] = sender_.queue_request(auditor, std::move(request));
 }
 
 void RequiredAudits::schedule_offers(uint64_t id, size_t site_count) {
@@ -353,6 +389,9 @@ void RequiredAudits::collect_changes(std::vector<Mutation>& mutations) {
   for (auto& [id, audit] : audits_) {
     if (!std::exchange(audit.is_collected, true)) {
       mutations.push_back({Mutation::Kind::kPut, make_record_key(key_prefix_, id), encode(audit.record)});
+      if (!audit.is_expedited && awaits_batch(audit.record.task)) {
+        schedule_urgent_request(id, {});
+      }
     }
   }
 }

@@ -5,6 +5,10 @@
 // the attempt until an auditor has answered, so they outlast a failover, a move and a rollback together with the task's
 // effects. So are the undeclared accesses and the refused commit of a task that fails the program.
 //
+// A run that another one verifies requires audits only of the site that runs its entry task, since its output is
+// published unconfirmed only if that site has computed all of it.
+//
+// The first request goes to the shard's backup, and names the large inputs that it holds. Later ones carry all inputs.
 // At first an audit may use only idle workers. It becomes urgent when it is a hundred times as old as its task was
 // long, and much sooner if its inputs are large or the shard has run out of frames. A shard without frames is not
 // passive during an urgent audit, or once it has been probed for termination. An urgent audit is repeated on further
@@ -17,6 +21,7 @@
 #pragma once
 
 #include "execution/attempt_link.h"
+#include "execution/lineage/lineage_log.h"
 #include "execution/sampling/audit_sender.h"
 #include "program/record_journal.h"
 
@@ -34,8 +39,8 @@ class RequiredAudits final : private AuditListener {
   };
 
   /// `key_prefix` is that of the attempt. `on_change` is called when is_pending() may have become false.
-  RequiredAudits(AuditSender& sender, AttemptLink& link, const std::string& key_prefix, const RecordMap& records,
-                 std::function<void()> on_change);
+  RequiredAudits(AuditSender& sender, AttemptLink& link, const LineageLog& lineage, const std::string& key_prefix,
+                 const RecordMap& records, std::function<void()> on_change);
   RequiredAudits(const RequiredAudits&) = delete;
   RequiredAudits& operator=(const RequiredAudits&) = delete;
   ~RequiredAudits() override;
@@ -86,6 +91,8 @@ class RequiredAudits final : private AuditListener {
   void mark_audited(const Record& record);
   Audit& insert_audit(uint64_t id, Record&& record);
   SiteId select_auditor(const Audit& audit) const;
+  /// Replaces the attachments of `inputs` that the backup holds, or gets with a batch that has been cut, by references.
+  void insert_references(Message& inputs) const;
   void send_request(uint64_t id, bool is_urgent);
   /// Offers the audit to one site after another, until one accepts it or `site_count` have not.
   void schedule_offers(uint64_t id, size_t site_count);
@@ -95,6 +102,7 @@ class RequiredAudits final : private AuditListener {
 
   AuditSender& sender_;
   AttemptLink& link_;
+  const LineageLog& lineage_;
   std::string key_prefix_;
   std::function<void()> on_change_;
   /// The bits of the kinds of effects that have had an audit, by origin and microthread.

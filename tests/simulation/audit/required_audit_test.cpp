@@ -28,6 +28,17 @@ TEST(RequiredAudit, ShortProgramsAreRightAlthoughOneSiteFalsifiesEveryResult) {
   }
 }
 
+TEST(RequiredAudit, SendsNoInputThatTheBackupHolds) {
+  constexpr size_t kHaloBytes = 32'768 * sizeof(int64_t);
+  AuditFixture fixture(4, /*audit_fraction=*/1e-9, /*seed=*/1, /*task_duration=*/60ms);
+  // Each task reads two halos and a table, and is too long to be logged.
+  fixture.run_program({NEAP_MODULE_DIRECTORY "/hashed_ring.so", {"24", "32768", "32768", "4"}});
+  const uint64_t required_count = fixture.cluster.get_simulator().get_fault_point_count("audit.required");
+  EXPECT_GE(fixture.sum_counter(&EngineCounters::audited_task_count), required_count);
+  EXPECT_GE(required_count, 8);
+  EXPECT_LT(fixture.sum_counter(&EngineCounters::audit_sent_bytes), required_count * kHaloBytes);
+}
+
 TEST(RequiredAudit, ALongTaskWithoutValuesDoesNotVouchForOneWithValues) {
   const Submission fibonacci{NEAP_MODULE_DIRECTORY "/fibonacci.so", {"8"}};
   const std::string expected_output = AuditFixture::compute_expected_output(fibonacci);
