@@ -14,8 +14,9 @@ constexpr double kUpdatesPerMs = 650e3;
 constexpr double kActiveFraction = 0.7;
 /// A state of any shape with this many cells fits in one item with its halos.
 constexpr int kMaxTileCellCount = 2'600'000;
-/// A forecast that is not in a batch has this many tiles in all, unless their halos would cost over 12%.
-constexpr double kLoneTileCount = 128;
+/// A forecast that is not in a batch gets smaller tiles to occupy its pool, but only up to this many in all, and
+/// unless their halos would cost over 12%.
+constexpr double kMaxLoneTileCount = 128;
 constexpr double kMinLoneTileCellCount = 400 * 400;
 /// A terrain that fits in one tile is still split, so that it can use more cores than it has members.
 constexpr int kSmallTerrainTileCount = 3;
@@ -96,8 +97,14 @@ Tiling make_tiling(const Forecast& forecast, const TilingOptions& options) {
   double tile_cell_count =
       std::min<double>(update_count / kActiveFraction / forecast.steps_per_round, kMaxTileCellCount);
   if (!options.is_in_batch) {
-    const double share = static_cast<double>(model_box.get_cell_count()) * forecast.member_count / kLoneTileCount;
-    tile_cell_count = std::min(tile_cell_count, std::max(share, kMinLoneTileCellCount));
+    const double total_cell_count = static_cast<double>(model_box.get_cell_count()) * forecast.member_count;
+    const auto limit_cell_count = [&](double tile_count) {
+      return std::min(tile_cell_count, std::max(total_cell_count / tile_count, kMinLoneTileCellCount));
+    };
+    const bool depends_on_pool = options.count_pool_tiles && options.tile_size == 0 &&
+                                 limit_cell_count(kMaxLoneTileCount) < std::min(tile_cell_count, total_cell_count);
+    tile_cell_count = limit_cell_count(depends_on_pool ? std::clamp(options.count_pool_tiles(), 1.0, kMaxLoneTileCount)
+                                                       : kMaxLoneTileCount);
   }
   const auto divide_evenly = [&](int length, double ideal_size, int max_size) {
     const int tile_count = options.tile_size != 0 ? divide_up(length, options.tile_size)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "model/forecast.h"
 
@@ -45,6 +46,9 @@ struct TilingOptions {
   int tile_size = 0;
   /// Whether other forecasts supply the parallelism, so that the tiles need not be smaller than `task_ms` asks for.
   bool is_in_batch = false;
+  /// Returns how many tiles, over all members, occupy the forecast's share of the pool. It may send a request, so it is
+  /// called only if the tiling depends on it. If it is empty, the pool counts as large.
+  std::function<double()> count_pool_tiles;
 };
 
 /// Makes tiles of nearly equal size. Throws if there would be more than kMaxTileCount.

@@ -5,6 +5,7 @@
 #include "model/halo_packing.h"
 #include "model/results.h"
 #include "model/tiling.h"
+#include "tool/pool_size.h"
 
 namespace flood {
 namespace {
@@ -99,6 +100,26 @@ TEST(TilingTest, TilesOfTheDefaultSizeHaveOneStrip) {
     const Tiling tiling = make_tiling({.grid = {side, side}}, {.is_in_batch = true});
     EXPECT_EQ(get_strip_count(tiling.get_cells(0)), 1) << side;
   }
+}
+
+TEST(TilingTest, TilesAreSmallOnlyIfThePoolWouldHaveTooFew) {
+  const Forecast forecast{.grid = {4800, 4800}, .member_count = 1};
+  const auto count_tiles = [&](size_t site_count, uint32_t worker_count) {
+    const std::vector<neap::SiteStatus> sites(site_count, {.worker_count = worker_count});
+    return make_tiling(forecast, {.count_pool_tiles = [&] { return count_pool_tiles(sites); }}).get_tile_count();
+  };
+  const TileIndex large_pool_count = make_tiling(forecast, {}).get_tile_count();
+  EXPECT_EQ(count_tiles(3, 4), make_tiling(forecast, {.is_in_batch = true}).get_tile_count());
+  EXPECT_NEAR(count_tiles(16, 1), 64, 8);
+  EXPECT_EQ(count_tiles(420, 4), large_pool_count);
+  EXPECT_EQ(count_tiles(5, 0), large_pool_count) << "the workers have yet to join";
+}
+
+TEST(TilingTest, DoesNotAskForThePoolIfTheTilingIsIndependentOfIt) {
+  const auto fail = []() -> double { throw std::logic_error("count_pool_tiles was called"); };
+  EXPECT_NO_THROW(make_tiling({.grid = {76, 55}, .member_count = 8}, {.count_pool_tiles = fail}));
+  EXPECT_NO_THROW(make_tiling({.grid = {4800, 4800}, .member_count = 8}, {.count_pool_tiles = fail}));
+  EXPECT_NO_THROW(make_tiling({.grid = {4800, 4800}, .member_count = 1}, {.tile_size = 500, .count_pool_tiles = fail}));
 }
 
 TEST(TilingTest, IndexRangesAreCompact) {
