@@ -92,7 +92,7 @@ TEST_F(WorkerPoolTest, ConfinesTheLoadingOfAModule) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"initializer_opens_file", "its initialization made the forbidden system call 'openat'"},
       {"initializer_crashes", "its initialization crashed with SIGILL"},
-      {"needs_library", "libresolv.so.2"},
+      {"needs_library", "the module needs libresolv.so.2"},
   };
   for (const auto& [name, expected_error] : cases) {
     open_program(read_module(name));
