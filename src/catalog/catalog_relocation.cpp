@@ -1,7 +1,6 @@
 // The part of CatalogShard that gains and loses programs by relocation, and tells sites which stored objects to keep.
 #include "catalog/catalog_shard.h"
 #include "membership/program_homes.h"
-#include "memory/record_key.h"
 
 namespace neap {
 namespace {
@@ -33,9 +32,7 @@ void CatalogShard::adopt_program(const ProgramUid& program, const ProgramManifes
       items.seal_item(item);
     }
   }
-  const RecordMap records{{make_record_key(ProgramCheckpointer::kKeyPrefix, program), encode(manifest.state)}};
-  auto record = decode<ProgramCoordinator::Record>(manifest.record);
-  programs_.try_emplace(program, context_, std::move(record), records)
+  programs_.try_emplace(program, context_, manifest.record, manifest.state, RecordMap())
       .first->second.resume_relocated_program(manifest.outputs);
 }
 

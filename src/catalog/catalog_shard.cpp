@@ -2,12 +2,13 @@
 
 #include <fmt/core.h>
 
+#include "base/assert.h"
 #include "base/codec.h"
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
+#include "catalog/program_migration.h"
 #include "catalog/request_routing.h"
 #include "membership/program_homes.h"
-#include "memory/record_key.h"
 #include "replication/shard_reset.h"
 
 namespace neap {
@@ -42,8 +43,7 @@ catalog::Relocations list_relocations(const View& view) {
 }
 
 template <class T>
-concept CheckpointReport = std::same_as<T, CutReport> || std::same_as<T, PartReport> || std::same_as<T, InputsReport> ||
-                           std::same_as<T, PartLoadReport>;
+concept CheckpointReport = std::same_as<T, CutReport> || std::same_as<T, PartReport> || std::same_as<T, InputsReport>;
 
 }  // namespace
 
@@ -59,9 +59,9 @@ CatalogShard::CatalogShard(MemoryServices& services, Membership& membership, Che
       names_(shared_items_.get_space(), uploads_, parts_, journal_, records),
       salvage_barrier_(journal_, shared_items_.get_space(), records),
       restorer_(context_.get_checkpoint_services(), *this, records, [this] { adopter_.handle_view_change(); }) {
-  for (const auto& [key, value] : select_records(records, ProgramCoordinator::kKeyPrefix)) {
-    programs_.try_emplace(read_key_part<ProgramUid>(key, 1), context_, decode<ProgramCoordinator::Record>(value),
-                          records);
+  for (auto& [record, checkpoint_state] : load_programs(journal_, records)) {
+    const ProgramUid program = record.id;
+    programs_.try_emplace(program, context_, std::move(record), std::move(checkpoint_state), records);
   }
   if (records.contains(kResetMarkerKey)) {
     begin_salvage(records);
@@ -134,9 +134,9 @@ void CatalogShard::handle_view_change() {
   check_result_copies();
 }
 
-ProgramCoordinator* CatalogShard::find_coordinator(const AttemptId& attempt) {
+RunCoordinator* CatalogShard::find_run(const AttemptId& attempt) {
   const auto found = programs_.find(attempt.program);
-  return found != programs_.end() && found->second.is_current(attempt) ? &found->second : nullptr;
+  return found == programs_.end() ? nullptr : found->second.find_run(attempt);
 }
 
 bool CatalogShard::is_delaying_move() const {
@@ -150,24 +150,24 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
       Overloaded{[&](ItemMessage& content) { handle_item_message(sender, content); },
                  [&](AttemptReport& report) { handle_report(sender, report); },
                  [&](AttemptOutput& output) {
-                   if (ProgramCoordinator* coordinator = find_coordinator(output.attempt)) {
-                     coordinator->handle_output(std::move(output));
+                   if (RunCoordinator* run = find_run(output.attempt)) {
+                     run->get_output().add_entry(std::move(output));
                    }
                  },
                  [&](AttemptFailure& failure) {
-                   if (ProgramCoordinator* coordinator = find_coordinator(failure.attempt)) {
-                     coordinator->handle_log(failure.log);
-                     coordinator->handle_failure(std::move(failure.error));
+                   if (RunCoordinator* run = find_run(failure.attempt)) {
+                     run->handle_log(failure.log);
+                     run->handle_failure(std::move(failure.error));
                    }
                  },
                  [&](AttemptLoss& loss) {
-                   if (ProgramCoordinator* coordinator = find_coordinator(loss.attempt)) {
-                     coordinator->restart_program("could not recompute its items after a failover");
+                   if (RunCoordinator* run = find_run(loss.attempt)) {
+                     run->handle_shard_loss("could not recompute its items after a failover");
                    }
                  },
                  [&](AttemptStopped& stopped) {
-                   if (ProgramCoordinator* coordinator = find_coordinator(stopped.attempt)) {
-                     coordinator->handle_stopped(sender, stopped);
+                   if (RunCoordinator* run = find_run(stopped.attempt)) {
+                     run->handle_stopped(sender, stopped);
                    }
                  },
                  [&](NameRegistration& registration) {
@@ -179,8 +179,13 @@ void CatalogShard::handle_message(ShardId sender, const Message& message) {
                    context_.shard.send_message(sender, encode_shard_message(answer));
                  },
                  [&](CheckpointReport auto& report) {
-                   if (ProgramCoordinator* coordinator = find_coordinator(report.attempt)) {
-                     coordinator->get_checkpointer().handle_report(sender, report);
+                   if (const auto found = programs_.find(report.attempt.program); found != programs_.end()) {
+                     found->second.get_checkpointer().handle_report(sender, report);
+                   }
+                 },
+                 [&](PartLoadReport& report) {
+                   if (RunCoordinator* run = find_run(report.attempt)) {
+                     run->get_checkpointer().handle_report(sender, report);
                    }
                  },
                  [&](InputsRequest& request) { archiver_.handle_request(sender, request); },
@@ -223,8 +228,9 @@ void CatalogShard::handle_item_message(ShardId sender, ItemMessage& message) {
 }
 
 void CatalogShard::handle_report(ShardId sender, AttemptReport& report) {
-  if (ProgramCoordinator* coordinator = find_coordinator(report.attempt)) {
-    coordinator->handle_report(sender, std::move(report));
+  if (RunCoordinator* run = find_run(report.attempt)) {
+    ProgramCoordinator& coordinator = programs_.at(report.attempt.program);
+    coordinator.handle_report(*run, sender, std::move(report));
   } else {
     // The sender was not yet known as a participant when the attempt ended.
     context_.shard.send_message(sender, encode_shard_message(AttemptEnd{report.attempt}));

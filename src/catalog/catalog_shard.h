@@ -35,7 +35,7 @@ class CatalogShard : public StateMachine, private AdoptionHost {
  private:
   bool has_program_ended(const ProgramUid& program) const { return ended_programs_.contains({program}); }
   void begin_salvage(const RecordMap& records);
-  ProgramCoordinator* find_coordinator(const AttemptId& attempt);
+  RunCoordinator* find_run(const AttemptId& attempt);
   void handle_item_message(ShardId sender, ItemMessage& message);
   void handle_report(ShardId sender, AttemptReport& report);
   catalog::Reply create_program(const catalog::CreateProgram& request);

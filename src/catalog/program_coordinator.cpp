@@ -1,92 +1,98 @@
 #include "catalog/program_coordinator.h"
 
-#include <fmt/format.h>
-
 #include "base/codec.h"
-#include "base/injected_defect.h"
-#include "catalog/explanation.h"
-#include "membership/working_sites.h"
 #include "memory/record_key.h"
 
 namespace neap {
 namespace {
 
-using namespace std::chrono_literals;
 using catalog::ProgramPhase;
 
-constexpr const char* kProgressKeyPrefix = "g";
-constexpr FrameId kEntryFrameId{1, 1};
-constexpr uint32_t kMaxAttemptCount = 100;
-static_assert(kMaxAttemptCount <= 1U << kTagAttemptBitCount);
-constexpr float kShareTolerance = 0.1F;
-constexpr Duration kExplanationTimeout = 1s;
-constexpr size_t kMaxDeadlockDetailCount = 4;
-
-ElementDirectory choose_directory(Platform& platform, const View& view, ShardKind kind, const SiteFilter& filter) {
-  std::vector<ShardId> shards = list_working_shards(view, kind, filter);
-  // The oldest shards remain.
-  shards.resize(std::min(shards.size(), ElementDirectory::kMaxShardCount));
-  return {platform.limits->directory_block_size, std::move(shards)};
+ProgramRecord make_record(EventLoop& loop, const catalog::CreateProgram& request) {
+  ProgramRecord record{.id = request.program,
+                       .spec = request.spec,
+                       .submit_unix_ms = loop.get_unix_time_ms(),
+                       .runs = make_run_records(request.is_verified, 0)};
+  if (request.is_verified) {
+    record.verification = {request.is_verification_optional, {loop.generate_random()}};
+  }
+  return record;
 }
 
 }  // namespace
 
 ProgramCoordinator::ProgramCoordinator(const Context& context, const catalog::CreateProgram& request)
-    : ProgramCoordinator(
-          context,
-          {request.spec, StoredProgramStatus({.program = request.program,
-                                              .name = request.spec.name,
-                                              .deadline_unix_ms = request.spec.deadline_unix_ms,
-                                              .submit_unix_ms = context.platform.loop.get_unix_time_ms()})},
-          {}) {
-  *record_.disk_format_version = kDiskFormatVersion;
-  if (request.is_verified) {
-    *record_.verification->emplace().is_optional = request.is_verification_optional;
-  }
+    : ProgramCoordinator(context, make_record(context.platform.loop, request), {}, {}) {
   save_record();
 }
 
-ProgramCoordinator::ProgramCoordinator(const Context& context, Record record, const RecordMap& records)
+ProgramCoordinator::ProgramCoordinator(const Context& context, ProgramRecord record, CheckpointState checkpoint_state,
+                                       const RecordMap& records)
     : context_(context),
       record_(std::move(record)),
-      output_(context.journal, record_.status.program, records),
-      checkpointer_(context.get_checkpoint_services(), *this, record_.status, record_.spec.is_durable, records) {
-  if (const auto saved = records.find(make_record_key(kProgressKeyPrefix, record_.status.program));
-      saved != records.end()) {
-    progress_ = decode<AttemptTotals>(saved->second);
+      checkpointer_(context.get_checkpoint_services(), *this, record_, std::move(checkpoint_state)) {
+  RunHost& host = *this;
+  for (size_t index = 0; index < record_.runs.size(); ++index) {
+    runs_.emplace_back(context.get_checkpoint_services(), host, record_, index, checkpointer_, records);
   }
-  reset_detector();
-  schedule_dispute_timeout();
-  probe_participants();  // The reports were soft state.
-  if (record_.pending_outcome && !NEAP_HAS_DEFECT("forgotten_outcome")) {
-    confirm_outcome();
+  if (record_.verification) {
+    verifier_.emplace(context.get_checkpoint_services(), host, record_, runs_);
   }
 }
 
 catalog::ProgramStatus ProgramCoordinator::get_status() const {
-  catalog::ProgramStatus status = get_attempt_status();
-  add_other_runs(status);
-  return status;
+  const ProgramCounts counts = record_.state < ProgramState::kClosing ? compute_counts() : record_.final_counts;
+  const ProgramPhase phase = has_ended()                                 ? record_.outcome.phase
+                             : record_.state == ProgramState::kUploading ? ProgramPhase::kUploading
+                                                                         : ProgramPhase::kRunning;
+  return {.program = record_.id,
+          .name = record_.spec.name,
+          .phase = phase,
+          .error = has_ended() ? record_.outcome.error : "",
+          .attempt_number = std::max(record_.runs.front().attempt_count, record_.runs.back().attempt_count),
+          .deadline_unix_ms = record_.spec.deadline_unix_ms,
+          .submit_unix_ms = record_.submit_unix_ms,
+          .end_unix_ms = has_ended() ? record_.end_unix_ms : 0,
+          .task_count = counts.totals.task_count,
+          .run_time_ns = counts.totals.run_time_ns,
+          .completed_units = counts.totals.completed_units,
+          .total_units = counts.totals.total_units,
+          .shard_count = counts.shard_count,
+          .checkpoint = AppendedField(checkpointer_.get_status()),
+          .verification = AppendedField(catalog::VerificationStatus{
+              counts.verification_run_count, phase == ProgramPhase::kSucceeded && record_.is_confirmed})};
 }
 
-catalog::ProgramStatus ProgramCoordinator::get_attempt_status() const {
-  catalog::ProgramStatus status = record_.status;
-  *status.checkpoint = checkpointer_.get_state().status;
-  if (!has_ended() && !record_.pending_outcome && !record_.stop) {
-    status.task_count = progress_.task_count;
-    status.run_time_ns = progress_.run_time_ns;
+ProgramCounts ProgramCoordinator::compute_counts(bool omits_unfinished_runs) const {
+  ProgramCounts counts;
+  for (const RunCoordinator& run : runs_) {
+    if (omits_unfinished_runs && !run.has_finished()) {
+      continue;
+    }
+    const AttemptTotals& totals = run.get_totals();
+    const RunRecord& record = run.get_record();
+    counts.totals.task_count = std::max(counts.totals.task_count, totals.task_count);
+    counts.totals.run_time_ns += totals.run_time_ns;
     // The shard that added units to the total may report later than those that completed them.
-    status.completed_units = std::min(progress_.completed_units, progress_.total_units);
-    status.total_units = progress_.total_units;
-    status.shard_count = record_.participants.size();
+    counts.totals.completed_units += std::min(totals.completed_units, totals.total_units);
+    counts.totals.total_units = std::max(counts.totals.total_units, totals.total_units);
+    counts.shard_count += record.state < RunState::kConfirming ? record.participants.size() : record.shard_count;
+    counts.verification_run_count += verifier_ ? 1 : 0;
   }
-  return status;
+  if (verifier_) {
+    verifier_->add_counts(counts);
+  }
+  return counts;
 }
 
-catalog::ProgramStatus ProgramCoordinator::get_status_with_log() const {
-  catalog::ProgramStatus status = get_status();
-  status.log = record_.log;
-  return status;
+RunCoordinator* ProgramCoordinator::find_run(const AttemptId& attempt) {
+  const auto run = std::ranges::find(runs_, attempt, &RunCoordinator::get_attempt);
+  return run == runs_.end() || run->has_finished() ? nullptr : &*run;
+}
+
+void ProgramCoordinator::save_record() {
+  NEAP_ASSERT(record_.state < ProgramState::kClosing || std::ranges::all_of(runs_, &RunCoordinator::has_finished));
+  context_.journal.put_record(make_record_key(ProgramRecord::kKeyPrefix, record_.id), encode(record_));
 }
 
 Duration ProgramCoordinator::advance_age(Duration elapsed) {
@@ -96,13 +102,15 @@ Duration ProgramCoordinator::advance_age(Duration elapsed) {
 }
 
 void ProgramCoordinator::start_program(const catalog::StartProgram& request, Responder responder) {
-  if (record_.status.phase == ProgramPhase::kUploading) {
-    record_.status.phase = ProgramPhase::kRunning;
-    record_.status.attempt_number = 1;
+  if (record_.state == ProgramState::kUploading) {
+    record_.state = ProgramState::kRunning;
+    for (RunRecord& run : record_.runs) {
+      run.attempt_count = 1;
+    }
     context_.history.record_submit_time(request.program, request.client_unix_ms);
     context_.history.declare_units(request, record_.spec.module_digest);
     save_record();
-    send_entry_frame();
+    handle_view_change();
     checkpointer_.start_program(request.input_shards);
   }
   if (request.max_wait_ms > 0 && !has_ended() && checkpointer_.awaits_archive()) {
@@ -112,320 +120,134 @@ void ProgramCoordinator::start_program(const catalog::StartProgram& request, Res
   }
 }
 
-void ProgramCoordinator::send_entry_frame() {
-  if (load_checkpoint() || wait_for_third_site()) {
-    return;
-  }
-  const catalog::ProgramSpec& spec = record_.spec;
-  const View& view = context_.membership.get_view();
-  const ShardKind kind = spec.is_durable ? ShardKind::kDurable : ShardKind::kRecomputable;
-  const std::optional<Verification>& verification = *record_.verification;
-  if (verification && !update_site_filter()) {
-    return;
-  }
-  const SiteFilter filter = get_site_filter();
-  const ShardId shard = choose_working_shard(view, kind, context_.platform.loop.generate_random(), filter);
-  if (shard == kNoShard) {
-    return;
-  }
-  std::string arguments;
-  for (const std::string& argument : spec.arguments) {
-    arguments.append(argument).push_back('\0');
-  }
-  const ReadyFrame entry{{kEntryFrameId, {abi::kEntryMicrothread, 0, Buffer::copy_from(arguments)}, 1}};
-  const AttemptInfo info{spec.module_digest, spec.deadline_unix_ms, spec.is_durable,
-                         choose_directory(context_.platform, view, kind, filter)};
-  AttemptEnvelope envelope{get_attempt(), info, std::vector{entry}};
-  if (filter.excludes_sites()) {
-    *envelope.site_filter = filter;
-  }
-  context_.shard.send_message(shard, encode_shard_message(envelope));
-  record_.participants.insert(shard);
-  detector_.add_participant(shard);
-  save_record();
-  checkpointer_.begin_attempt(info.directory);
-  context_.platform.reach_fault_point("attempt.started");
-}
-
-void ProgramCoordinator::end_attempt() {
-  checkpointer_.end_attempt();
-  for (const ShardId shard : std::exchange(record_.participants, {})) {
-    context_.shard.send_message(shard, encode_shard_message(AttemptEnd{get_attempt()}));
-  }
-  reset_detector();
-  progress_ = {};
-  context_.journal.erase_record(make_record_key(kProgressKeyPrefix, record_.status.program));
-  record_.pending_outcome.reset();
-  record_.stop.reset();
-  *record_.is_restart_pending = false;
-  record_.task_sites->clear();
-  audited_shards_.clear();
-  record_.dispute_timeouts_ns->clear();
-  dispute_timer_.cancel();
-  third_site_timer_.cancel();
-  site_wait_timer_.cancel();
-  site_wait_end_time_.reset();
-  confirmation_token_.reset();
-}
-
 void ProgramCoordinator::handle_view_change() {
   checkpointer_.handle_view_change();
-  restart_after_upgrade();
-  if (record_.stop && is_closing()) {
-    publish_outcome(record_.stop->phase, record_.stop->error);
-  } else if (retire_lost_participants()) {
-    restart_program("is lost");
-  } else if (record_.status.phase == ProgramPhase::kRunning && record_.participants.empty()) {
-    send_entry_frame();
-  } else {
-    check_task_sites();
+  if (record_.state == ProgramState::kClosing) {
+    return publish_outcome();
   }
-}
-
-void ProgramCoordinator::restart_program(std::string_view shard_state) {
-  roll_back_program(fmt::format("attempt {} used a shard that {}", record_.status.attempt_number, shard_state));
-}
-
-void ProgramCoordinator::recompute_program(const std::string& reason) {
-  if (record_.spec.is_durable) {
-    // A durable program may have written named items, so running it again could apply its effects twice.
-    publish_outcome(ProgramPhase::kFailed, reason);
-  } else {
-    restart_from_entry(reason);
+  for (RunCoordinator& run : runs_) {
+    run.handle_view_change();
   }
-}
-
-void ProgramCoordinator::restart_from_entry(const std::string& reason) {
-  if (record_.status.attempt_number - checkpointer_.get_state().resumed_attempt_count >= kMaxAttemptCount) {
-    publish_outcome(ProgramPhase::kFailed, reason);
+  if (record_.state != ProgramState::kRunning) {
     return;
   }
-  context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.status.program), reason);
-  checkpointer_.count_rollback();
-  context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), reason);
-  checkpointer_.revoke_checkpoints();
-  start_next_attempt();
+  verifier_ ? verifier_->advance() : runs_.front().update_site_filter();
 }
 
-bool ProgramCoordinator::restart_after_upgrade() {
-  const bool is_outdated = std::exchange(*record_.disk_format_version, kDiskFormatVersion) != kDiskFormatVersion &&
-                           record_.status.phase == ProgramPhase::kRunning && !record_.spec.is_durable && !record_.stop;
-  if (is_outdated) {
-    restart_from_entry("the cluster was upgraded");
+SiteFilter ProgramCoordinator::get_site_filter(size_t run_index) const {
+  if (verifier_) {
+    return verifier_->get_site_filter(run_index);
   }
-  return is_outdated;
+  const SiteFilter filter{.exceptions = record_.blamed_sites};
+  return filter.excludes_sites() && !list_working_sites(context_.membership.get_view(), filter).empty() ? filter
+                                                                                                        : SiteFilter();
 }
 
-void ProgramCoordinator::start_next_attempt() {
-  end_attempt();
-  if (!NEAP_HAS_DEFECT("mixed_attempts")) {
-    output_.clear();
+void ProgramCoordinator::handle_report(RunCoordinator& run, ShardId sender, AttemptReport report) {
+  const AttemptReport answer{.probe_id = report.probe_id, .details = report.details};
+  run.handle_report(sender, std::move(report));
+  record_probe_answer(sender, answer);
+}
+
+void ProgramCoordinator::record_progress() {
+  const AttemptTotals totals = compute_counts().totals;
+  context_.history.record_progress(record_.id, totals.run_time_ns, totals.completed_units);
+}
+
+void ProgramCoordinator::record_restart(const std::string& detail) {
+  if (!detail.empty()) {
+    context_.platform.logger.warn("program {} restarts: {}", format_uid(record_.id), detail);
+    context_.history.add_program_event(catalog::EventKind::kProgramRestarted, get_status(), detail);
   }
-  ++record_.status.attempt_number;
-  checkpointer_.discard_checkpoint();
-  save_record();
-  context_.platform.reach_fault_point("attempt.restarted");
-  send_entry_frame();
 }
 
-void ProgramCoordinator::handle_log(const LogTail& log) {
-  // Later lines would displace those of the task that failed.
-  if (!log.lines.empty() && !record_.pending_outcome && !record_.stop) {
-    record_.log.add_tail(log);
+void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
+  const auto run = std::ranges::find_if(runs_, [&](const RunCoordinator& each) { return each.is_subject_of(report); });
+  if (run == runs_.end()) {
+    return;
+  }
+  if (record_.state == ProgramState::kRunning) {
+    run->handle_audit(report);
+    handle_view_change();  // A run may have to avoid a site now.
+  } else if (run == runs_.begin() && record_.state > ProgramState::kRunning) {
+    handle_late_verdict(report);
+  }
+}
+
+void ProgramCoordinator::handle_late_verdict(const catalog::ReportAudit& report) {
+  using catalog::AuditFinding;
+  const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;
+  const bool is_origin_unused = report.finding == AuditFinding::kWrongResult && report.origin != kNoSite &&
+                                report.attempt_number < runs_.front().get_attempt().number &&
+                                !record_.output_sites.contains(report.origin);
+  if (is_suspect && !is_origin_unused && record_.outcome.phase == ProgramPhase::kSucceeded && !record_.is_confirmed) {
+    context_.platform.logger.error("the published output of program {} may be wrong: {}", format_uid(record_.id),
+                                   report.description);
+    record_.log.add_line("an audit after the program's end shows that its output may be wrong: " + report.description);
+    record_.late_verdict = report.description;
     save_record();
+    checkpointer_.invalidate_result_copy();
   }
 }
 
-void ProgramCoordinator::handle_report(ShardId sender, AttemptReport report) {
-  handle_log(std::exchange(report.log, {}));
-  if (record_.stop) {
-    return;
-  }
-  checkpointer_.handle_attempt_report(sender, report);
-  correct_site_filter(sender, report);
-  const size_t participant_count = record_.participants.size();
-  const size_t task_site_count = record_.task_sites->size();
-  add_task_sites(*report.task_sites);
-  report.new_peers.push_back(sender);
-  for (const ShardId shard : std::exchange(report.new_peers, {})) {
-    if (record_.participants.insert(shard).second && shard != sender) {
-      handle_halt_state(shard, HaltState::kRunning);
-    }
-    detector_.add_participant(shard);
-  }
-  const auto request = std::ranges::find(pending_requests_, report.probe_id, &PendingRequest::probe_id);
-  if (report.probe_id != 0 && request != pending_requests_.end()) {
-    request->details[sender] = report.details;
-    if (request->details.size() == record_.participants.size()) {
-      answer_request(request);
-    }
-  }
-  const float estimated_share = report.frame_count == 0 ? 0 : report.core_share;
-  handle_halt_state(sender, *report.halt_state);
-  detector_.add_report(sender, std::move(report));
-  advance_progress();
-  const auto core_share = static_cast<float>(std::max(detector_.get_core_share(), 1.0));
-  if (estimated_share > 0 && std::abs(core_share - estimated_share) > kShareTolerance * core_share) {
-    context_.shard.send_message(sender, encode_shard_message(AttemptShare{get_attempt(), core_share}));
-  }
-  if (record_.participants.size() > participant_count || record_.task_sites->size() > task_site_count) {
-    save_record();
-    handle_view_change();
-  }
-  if (detector_.is_terminated()) {
-    progress_ = detector_.get_totals();  // Earlier totals may count tasks that a failover has undone.
-    propose_outcome(describe_deadlock());
-  } else if (detector_.is_probe_due()) {
-    detector_.start_probe(probe_participants());
-    context_.platform.reach_fault_point("attempt.probed");
-  }
-}
-
-void ProgramCoordinator::advance_progress() {
-  for (const auto count : kAttemptCounts) {
-    progress_.*count = std::max(progress_.*count, detector_.get_totals().*count);
-  }
-  context_.journal.put_record(make_record_key(kProgressKeyPrefix, record_.status.program), encode(progress_));
-  const auto earlier = *record_.verification ? *(*record_.verification)->totals : Verification::Totals();
-  context_.history.record_progress(
-      record_.status.program, earlier.run_time_ns + progress_.run_time_ns,
-      earlier.run_count * earlier.units_per_run + std::min(progress_.completed_units, progress_.total_units));
-}
-
-uint64_t ProgramCoordinator::probe_participants() {
-  const uint64_t probe_id = context_.platform.loop.generate_random() | 1U;
-  const AttemptProbe probe{get_attempt(), probe_id, AppendedField(has_pending_failure())};
-  for (const ShardId shard : record_.participants) {
-    context_.shard.send_message(shard, encode_shard_message(probe));
-  }
-  return probe_id;
-}
-
-/// Returns an empty string if the terminated attempt left no frames.
-std::string ProgramCoordinator::describe_deadlock() const {
-  uint64_t frame_count = 0;
-  std::vector<std::string> details;
-  for (const auto& [shard, report] : detector_.get_reports()) {
-    frame_count += report.frame_count;
-    details.insert(details.end(), report.details.begin(), report.details.end());
-  }
-  details.resize(std::min(details.size(), kMaxDeadlockDetailCount));
-  return frame_count == 0
-             ? ""
-             : fmt::format("deadlock: {} frames can never fire: {}", frame_count, fmt::join(details, "; "));
-}
-
-void ProgramCoordinator::propose_outcome(std::string error) {
-  if (record_.pending_outcome || record_.stop) {
-    return;
-  }
-  if (error.empty() && !detector_.get_totals().has_read_named_item && record_.dispute_timeouts_ns->empty()) {
-    decide_outcome(ProgramPhase::kSucceeded, "");
-    return;
-  }
-  record_.status = get_attempt_status();
-  record_.pending_outcome = std::move(error);
-  save_record();
-  if (has_pending_failure()) {
-    probe_participants();
-  }
-  confirm_outcome();
-}
-
-void ProgramCoordinator::confirm_outcome() {
-  if (awaits_audits()) {
-    return;
-  }
-  confirmation_token_ = std::make_shared<bool>();
-  context_.membership.synchronize_view([this, token = std::weak_ptr(confirmation_token_)] {
-    if (token.expired()) {
-      return;
-    }
-    handle_view_change();
-    if (const auto error = record_.pending_outcome; error && !awaits_audits()) {
-      decide_outcome(error->empty() ? ProgramPhase::kSucceeded : ProgramPhase::kFailed, *error);
-    }
-  });
+void ProgramCoordinator::handle_run_result() {
+  verifier_ ? verifier_->advance() : close_program(record_.runs.front().outcome, false);
 }
 
 void ProgramCoordinator::cancel_program() {
-  if (std::exchange(*record_.is_restart_pending, false)) {
-    save_record();  // The program fails, so that the error still warns of its named items.
-  } else if (!has_ended() && !record_.stop) {
-    decide_outcome(ProgramPhase::kCancelled, "");
+  if (record_.state < ProgramState::kClosing) {
+    runs_.front().cancel_run();
   }
 }
 
-void ProgramCoordinator::decide_outcome(ProgramPhase phase, std::string error) {
-  if ((phase == ProgramPhase::kSucceeded || (phase == ProgramPhase::kFailed && record_.pending_outcome == error)) &&
-      !verify_output()) {
-    return;
+void ProgramCoordinator::close_program(Outcome outcome, bool is_confirmed) {
+  NEAP_ASSERT(record_.state < ProgramState::kClosing);
+  const bool has_succeeded = outcome.phase == ProgramPhase::kSucceeded;
+  NEAP_ASSERT(!has_succeeded || runs_.front().has_finished());
+  NEAP_ASSERT(!has_succeeded || is_confirmed || !verifier_ || record_.verification->is_optional);
+  record_.final_counts = compute_counts(has_succeeded);
+  if (has_succeeded && !is_confirmed) {
+    record_.output_sites = record_.runs.front().task_sites.sites;
   }
-  if (phase == ProgramPhase::kSucceeded || !record_.spec.is_durable || record_.participants.empty()) {
-    publish_outcome(phase, std::move(error));
-    return;
+  for (RunCoordinator& run : runs_) {
+    run.end_run();
   }
-  record_.status = get_attempt_status();
-  record_.stop = {phase, std::move(error)};
-  record_.dispute_timeouts_ns->clear();
-  dispute_timer_.cancel();
-  record_.pending_outcome.reset();
-  save_record();
-  for (const ShardId shard : record_.participants) {
-    context_.shard.send_message(shard, encode_shard_message(AttemptStop{get_attempt()}));
-  }
-}
-
-void ProgramCoordinator::handle_stopped(ShardId sender, const AttemptStopped& stopped) {
-  NEAP_ASSERT(record_.stop.has_value());
-  ProgramStop& stop = *record_.stop;
-  stop.stopped_shards.insert(sender);
-  record_.participants.erase(sender);
-  *record_.is_restart_pending &= *stopped.is_restartable;
-  for (const ShardId peer : stopped.peers) {
-    if (!stop.stopped_shards.contains(peer) && record_.participants.insert(peer).second) {
-      context_.shard.send_message(peer, encode_shard_message(AttemptStop{get_attempt()}));
-    }
-  }
-  if (record_.participants.empty() && *record_.is_restart_pending) {
-    restart_from_entry(stop.error.substr(0, stop.error.rfind(kDurableFailureSuffix)));
-  } else if (record_.participants.empty()) {
-    publish_outcome(stop.phase, stop.error);
-  } else {
+  record_.state = ProgramState::kClosing;
+  record_.outcome = std::move(outcome);
+  record_.is_confirmed = is_confirmed;
+  publish_outcome();
+  if (!has_ended()) {
     save_record();
-    handle_view_change();  // A new participant may be lost.
+    context_.platform.reach_fault_point("program.closing");
   }
 }
 
-void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) {
-  record_.status = get_attempt_status();
-  if (phase == ProgramPhase::kSucceeded && !is_output_verified()) {
-    record_.output_sites->insert(record_.task_sites->begin(), record_.task_sites->end());
-  }
+void ProgramCoordinator::publish_outcome() {
   if (!checkpointer_.close_program()) {
-    if (!is_closing()) {
-      end_attempt();
-      record_.stop = {phase, std::move(error)};
-      context_.platform.reach_fault_point("program.closing");
-    }
-    save_record();
     return;
   }
-  record_.status.phase = phase;
+  record_.state = ProgramState::kEnded;
   record_.age_ns = 0;
-  record_.status.error = std::move(error);
-  record_.status.end_unix_ms = *checkpointer_.get_state().end_unix_ms;
+  record_.end_unix_ms = checkpointer_.get_state().end_unix_ms;
   if (has_started()) {
     context_.history.add_program_event(catalog::EventKind::kProgramEnded, get_status());
   }
-  end_attempt();
   checkpointer_.end_program();
-  if (phase != ProgramPhase::kSucceeded) {
-    output_.clear();
+  for (RunCoordinator& run : runs_) {
+    if (record_.outcome.phase != ProgramPhase::kSucceeded || &run != &runs_.front()) {
+      run.get_output().clear();
+    }
+  }
+  // A result may be kept for days, and needs no sets of sites but `output_sites`.
+  for (RunRecord& run : record_.runs) {
+    run = {.role = run.role, .state = run.state, .attempt_count = run.attempt_count};
+  }
+  if (record_.verification) {
+    *record_.verification = {.is_optional = record_.verification->is_optional};
   }
   save_record();
   for (ShardId shard = 1; shard <= kCatalogShardCount; ++shard) {
-    context_.shard.send_message(shard, encode_shard_message(ProgramEnd{record_.status.program}));
+    context_.shard.send_message(shard, encode_shard_message(ProgramEnd{record_.id}));
   }
   while (!pending_requests_.empty()) {
     answer_request(pending_requests_.begin());
@@ -434,76 +256,12 @@ void ProgramCoordinator::publish_outcome(ProgramPhase phase, std::string error) 
 }
 
 void ProgramCoordinator::erase_records() {
-  end_attempt();
-  context_.journal.erase_record(make_record_key(ProgramCheckpointer::kKeyPrefix, record_.status.program));
-  output_.clear();
-  context_.journal.erase_record(make_record_key(kKeyPrefix, record_.status.program));
-}
-
-catalog::Reply ProgramCoordinator::read_output(const std::string& cursor) {
-  if (record_.status.phase != ProgramPhase::kSucceeded) {
-    return catalog::Failure{catalog::Failure::Code::kInvalidRequest,
-                            fmt::format("program {} has no output because it has not {}",
-                                        format_uid(record_.status.program), has_ended() ? "succeeded" : "ended")};
+  for (RunCoordinator& run : runs_) {
+    run.end_run();
+    run.get_output().clear();
   }
-  if (const std::string reason = describe_suspect_output(); !reason.empty()) {
-    return catalog::Failure{catalog::Failure::Code::kLost,
-                            fmt::format("the output of program {} may be wrong, so run it again: {}",
-                                        format_uid(record_.status.program), reason)};
-  }
-  return output_.read_page(cursor);
-}
-
-void ProgramCoordinator::wait_for_end(std::optional<Duration> timeout, Responder responder) {
-  if (has_ended()) {
-    responder(get_status_with_log());
-  } else {
-    add_pending_request(timeout, std::move(responder));
-  }
-}
-
-void ProgramCoordinator::explain_program(Responder responder) {
-  const Duration timeout = record_.participants.empty() ? Duration() : kExplanationTimeout;
-  add_pending_request(timeout, std::move(responder))->probe_id = probe_participants();
-}
-
-ProgramCoordinator::PendingIterator ProgramCoordinator::add_pending_request(std::optional<Duration> timeout,
-                                                                            Responder responder) {
-  const auto request = pending_requests_.emplace(pending_requests_.end(), context_.platform.loop);
-  request->responder = std::move(responder);
-  if (timeout) {
-    request->timer.start(*timeout, [this, request] { answer_request(request); });
-  }
-  return request;
-}
-
-void ProgramCoordinator::answer_request(PendingIterator request) {
-  if (request->probe_id == 0) {
-    request->responder(get_status_with_log());
-  } else {
-    catalog::Explanation explanation =
-        build_explanation(context_.membership.get_view(), get_status(), record_.participants,
-                          checkpointer_.list_empty_shards(), request->details, record_.pending_outcome || is_closing());
-    if (const std::string rollback = checkpointer_.describe_rollback(); !rollback.empty()) {
-      explanation.lines.front() = rollback;
-    } else if (*record_.is_restart_pending) {
-      explanation.lines.front() = "the program may have used a wrong result, and waits for its shards to stop";
-    } else if (third_site_timer_.is_pending()) {
-      explanation.lines.front() = "the program waits for a third site with workers: " + *record_.undecided_verdict;
-    } else if (record_.stop && !is_closing()) {
-      explanation.lines.front() = "the program has failed or is cancelled, and waits for its shards to stop";
-    } else if (record_.pending_outcome && awaits_audits()) {
-      explanation.lines.front() = "the program has ended, and its outcome waits for the verdict of an audit";
-    } else if (const std::string wait = describe_site_wait(); !wait.empty()) {
-      explanation.lines.front() = wait;
-    }
-    request->responder(std::move(explanation));
-  }
-  pending_requests_.erase(request);
-}
-
-void ProgramCoordinator::save_record() {
-  context_.journal.put_record(make_record_key(kKeyPrefix, record_.status.program), encode(record_));
+  context_.journal.erase_record(make_record_key(CheckpointState::kKeyPrefix, record_.id));
+  context_.journal.erase_record(make_record_key(ProgramRecord::kKeyPrefix, record_.id));
 }
 
 }  // namespace neap

@@ -12,8 +12,10 @@ constexpr size_t kPageBytes = size_t{8} << 20U;
 
 }  // namespace
 
-ProgramOutput::ProgramOutput(RecordJournal& journal, const ProgramUid& program, const RecordMap& records)
-    : journal_(journal), key_prefix_(make_key_prefix(program)) {
+ProgramOutput::ProgramOutput(RecordJournal& journal, const ProgramUid& program, RunRole role, const RecordMap& records)
+    : journal_(journal),
+      has_hashed_values_(role == RunRole::kDigest),
+      key_prefix_(has_hashed_values_ ? make_record_key("O", program) : make_key_prefix(program)) {
   for (const auto& [key, value] : select_records(records, key_prefix_)) {
     entries_.push_back(decode<AttemptOutput>(value));
   }
@@ -60,7 +62,8 @@ Uid ProgramOutput::compute_digest() {
   sort_entries();
   Uid digest;
   for (const AttemptOutput& entry : entries_) {
-    const std::array parts{digest, hash_text(entry.output.key), hash_bytes(entry.output.value.as_span())};
+    const Buffer value_hash = has_hashed_values_ ? entry.output.value : hash_output_value(entry.output.value);
+    const std::array parts{digest, hash_text(entry.output.key), hash_bytes(value_hash.as_span())};
     digest = hash_bytes(std::as_bytes(std::span(parts)));
   }
   return digest;

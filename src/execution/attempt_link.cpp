@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "membership/program_homes.h"
 #include "parameters/execution.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -140,6 +141,9 @@ void AttemptLink::record_result(const Frame& frame, TaskResult& result, bool has
     is_state_changed_ = true;
   }
   for (size_t index = 0; index < result.outputs.size(); ++index) {
+    if (get_run_role(id_.number) == RunRole::kDigest) {
+      result.outputs[index].value = hash_output_value(result.outputs[index].value);
+    }
     send_to_catalog(AttemptOutput{id_, frame.header.id, frame.depth, index, std::move(result.outputs[index]),
                                   AppendedField(get_last_cut().number)});
   }

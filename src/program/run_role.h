@@ -1,4 +1,4 @@
-// A verified program has two runs at a time (see catalog/verification.h). Two bits of an attempt's number tell which.
+// A verified program has two runs at a time (see catalog/run_verifier.h). Two bits of an attempt's number tell which.
 #pragma once
 
 #include "membership/program_homes.h"
@@ -21,6 +21,12 @@ inline uint64_t make_attempt_number(uint64_t relocation_count, RunRole role, uin
 
 inline RunRole get_run_role(uint64_t attempt_number) {
   return static_cast<RunRole>(attempt_number >> kRunRoleShift & 3U);
+}
+
+/// Returns what a digest run sends in place of `value`.
+inline Buffer hash_output_value(const Buffer& value) {
+  const Uid hash = hash_bytes(value.as_span());
+  return Buffer::copy_from(std::as_bytes(std::span(&hash, 1)));
 }
 
 /// Returns whether `attempt` is the first of its run, and so needs few required audits. Unless a run on other sites

@@ -35,7 +35,8 @@ def test_forecast_runs_twice_unless_verification_is_off(cluster, scenario, tmp_p
     assert_same_files(tmp_path / "actual", tmp_path / "expected")
     assert report["is_verified"] == (run_count == 2) and not has_verification_warning(report)
     program = cluster.get_program(program_id)
-    assert (program["attempt_number"], program["is_verified"]) == (run_count, run_count == 2)
+    assert (program["attempt_number"], program["is_verified"]) == (1, run_count == 2)
+    assert program["verification_run_count"] == (2 if run_count == 2 else 0)
     assert program["completed_units"] == program["total_units"] > 0
     assert "restarted" not in cluster.run_neap("history").stdout.decode()
 
@@ -76,7 +77,7 @@ def test_progress_counts_both_runs(start_cluster, scenario):
     start_cluster(2, join=cluster)
     for program_id in program_ids:
         cluster.run_neap("wait", program_id)
-    run_count = cluster.get_program(program_ids[1])["attempt_number"]
+    run_count = cluster.get_program(program_ids[1])["verification_run_count"]
     assert read_total_units() == [unit_count, run_count * unit_count]
 
 
@@ -85,31 +86,11 @@ def test_verify_excludes_no_verify(scenario, tmp_path):
     assert "excludes" in run_command(NEAP_FLOOD, *arguments, expected_exit_code=2).stderr
 
 
-def submit_to_both_halves(cluster, *arguments):
-    """Returns two --verify programs that start in different halves of the pool, which one bit of the id selects."""
-    program_ids = {}
-    while len(program_ids) < 2:
-        program_id = cluster.submit_program("--verify", *arguments)
-        if program_ids.setdefault(int(program_id[:16], 16) % 2, program_id) != program_id:
-            cluster.run_neap("cancel", program_id)
-    return list(program_ids.values())
-
-
-def test_verified_programs_start_in_different_halves(start_cluster, tmp_path):
-    cluster = start_cluster(2, "--workers", 0)
-    paths = [write_scenario(tmp_path, f"river{index}", terrain=format_generated_terrain(90, 70)) for index in range(8)]
-    for _ in range(3):
-        cluster.run_command(NEAP_FLOOD, "run", *paths, "--detach")
-        for _ in range(2):
-            cluster.submit_program("--verify", get_module_path("fibonacci"), "--", 5)
-        programs = [program for program in cluster.run_json("programs")["programs"] if program["state"] == "running"]
-        assert 2 * sum(int(program["id"][:16], 16) % 2 for program in programs) == len(programs) >= 10
-
-
 def test_one_crash_does_not_restart_a_verified_program(start_cluster):
     cluster = start_cluster(3)
     cluster.wait_until_replicated()
-    program_ids = submit_to_both_halves(cluster, get_module_path("scripted_actions"), "--", "await", "absent")
+    arguments = ("--verify", get_module_path("scripted_actions"), "--", "await", "absent")
+    program_ids = [cluster.submit_program(*arguments) for _ in range(2)]
     for program_id in program_ids:
         wait_until(lambda: cluster.get_program(program_id)["task_count"], "the program has run a task")
     for index in range(3):

@@ -11,8 +11,10 @@ std::vector<StoredObject*> list_objects(CheckpointState& state) {
   std::vector<StoredObject*> objects;
   const auto get_object = [](auto& entry) { return &entry.second; };
   std::ranges::transform(state.inputs, std::back_inserter(objects), get_object);
-  if (auto& checkpoint = *state.unstored_restart ? (*state.unstored_restart)->checkpoint : state.checkpoint) {
-    std::ranges::transform(checkpoint->parts, std::back_inserter(objects), get_object);
+  for (RunCheckpointState& run : state.runs) {
+    if (run.checkpoint) {
+      std::ranges::transform(run.checkpoint->parts, std::back_inserter(objects), get_object);
+    }
   }
   if (state.manifest) {
     objects.push_back(&*state.manifest);
@@ -38,25 +40,28 @@ uint64_t ProgramCheckpointer::get_min_open_number() const {
 // A live holder deletes a replaced manifest within seconds, so most checkpoints need no new view.
 void ProgramCheckpointer::revoke_replaced_manifests() {
   const View& view = services_.get_view();
-  if (state_.checkpoint && !std::ranges::all_of(replaced_manifest_holders_,
-                                                [&view](SiteId holder) { return is_site_active(view, holder); })) {
+  const uint64_t number = state_.get_last_checkpoint_number();
+  if (number > 0 && !std::ranges::all_of(replaced_manifest_holders_,
+                                         [&view](SiteId holder) { return is_site_active(view, holder); })) {
     replaced_manifest_holders_.clear();
-    state_.min_checkpoint_number = state_.checkpoint->number;
+    state_.min_checkpoint_number = std::max(state_.min_checkpoint_number, number);
     save_state();
   }
 }
 
 checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, const std::set<BlockId>& roots) {
   const View& view = services_.get_view();
+  const bool has_other_checkpoint = std::ranges::any_of(
+      runs_, [this](const RunCheckpointer* run) { return run != round_run_ && run->get_state().checkpoint; });
   checkpoint::RetentionReply reply{.min_open_number = get_min_open_number(),
                                    .queried_roots = roots,
-                                   .is_being_replaced = round_ && round_->get_cut().is_stored};
+                                   .is_being_replaced = round_ && round_->get_cut().is_stored && !has_other_checkpoint};
   for (StoredObject* object : list_objects(state_)) {
     if (!roots.contains(object->root)) {
       continue;
     }
     const bool is_manifest = state_.manifest && object == &*state_.manifest;
-    const bool is_result = is_manifest && *state_.has_result;
+    const bool is_result = is_manifest && state_.has_result;
     const bool is_listed = std::ranges::count(object->holders, holder) > 0;
     const bool is_needed = is_listed || (is_result ? lacks_result_copy() : checkpoint::lacks_copies(view, *object));
     has_unknown_manifest_holders_ |= is_manifest && !is_listed;
@@ -69,7 +74,7 @@ checkpoint::RetentionReply ProgramCheckpointer::retain_objects(SiteId holder, co
       reply.retained_objects[object->root] = object->holders;
     }
   }
-  reply.is_result = *state_.has_result && state_.inputs.empty() && !reply.retained_objects.empty();
+  reply.is_result = state_.has_result && state_.inputs.empty() && !reply.retained_objects.empty();
   return reply;
 }
 

@@ -28,8 +28,9 @@ bool is_large_shard_under_repair(const View& view) {
 
 }  // namespace
 
-CheckpointSchedule::CheckpointSchedule(const CheckpointServices& services, CheckpointState& state)
-    : services_(services), state_(state), origin_time_(services.get_time()) {
+CheckpointSchedule::CheckpointSchedule(const CheckpointServices& services, const CheckpointState& program_state,
+                                       RunCheckpointState& state)
+    : services_(services), program_state_(program_state), state_(state), origin_time_(services.get_time()) {
   if (state.attempt.origin_unix_ms != 0) {
     // After a failover, only wall clocks tell the age of the origin. In case they are wrong, a checkpoint follows soon.
     const milliseconds age(services.platform.loop.get_unix_time_ms() - state.attempt.origin_unix_ms);
@@ -65,13 +66,14 @@ size_t CheckpointSchedule::count_lost_copies() const {
     const size_t missing_count = checkpoint::lacks_copies(view, object) ? weight : 0;
     max_count = std::max({max_count, missing_count, object.holders.size() - object.count_live_holders(view)});
   };
-  std::ranges::for_each(std::views::values(state_.inputs), add_object);
-  if (state_.manifest && state_.checkpoint) {
-    add_object(*state_.manifest);
+  std::ranges::for_each(std::views::values(program_state_.inputs), add_object);
+  if (program_state_.manifest && state_.checkpoint) {
+    add_object(*program_state_.manifest);
     std::ranges::for_each(std::views::values(state_.checkpoint->parts), add_object);
     // A round omits the inputs of an unavailable shard.
-    for (ShardId shard = 1; shard <= kCatalogShardCount && state_.relocation_count == 0; ++shard) {
-      if (!state_.archived_shards.contains(shard) && !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
+    for (ShardId shard = 1; shard <= kCatalogShardCount && program_state_.relocation_count == 0; ++shard) {
+      if (!program_state_.archived_shards.contains(shard) &&
+          !get_shard_health(view, view.shards.at(shard)).is_unavailable) {
         return StoredObject::kCopyCount;
       }
     }

@@ -4,13 +4,14 @@
 
 namespace neap {
 
-/// Decides when a program takes a checkpoint, and how long it waits for absent machines.
+/// Decides when a run of a program takes a checkpoint, and how long it waits for absent machines.
 ///
 /// A crash loses the time since the *origin*: the cut of the last checkpoint, or the start of the attempt. The next
 /// checkpoint must be on disk before that time reaches CheckpointIntervals::compute_loss_bound().
 class CheckpointSchedule {
  public:
-  CheckpointSchedule(const CheckpointServices& services, CheckpointState& state);
+  CheckpointSchedule(const CheckpointServices& services, const CheckpointState& program_state,
+                     RunCheckpointState& state);
 
   /// Returns the program's run time at `time`, without the time that was rolled back.
   Duration get_elapsed_time(TimePoint time) const;
@@ -35,7 +36,8 @@ class CheckpointSchedule {
   size_t count_lost_copies() const;
 
   CheckpointServices services_;
-  CheckpointState& state_;
+  const CheckpointState& program_state_;
+  RunCheckpointState& state_;
   TimePoint origin_time_;
   TimePoint attempt_start_time_ = services_.get_time();
   TimePoint latest_due_time_ = TimePoint::max();

@@ -1,7 +1,7 @@
 // What a catalog shard stores about a program's checkpoints.
 #pragma once
 
-#include "catalog/catalog_protocol.h"
+#include "catalog/program_record.h"
 #include "checkpoint/checkpoint_store.h"
 #include "checkpoint/intervals.h"
 #include "program/record_journal.h"
@@ -16,19 +16,9 @@ struct Checkpoint {
   std::map<ShardId, StoredObject> parts;  ///< Not empty.
 };
 
-struct CheckpointState {
+struct RunCheckpointState {
   catalog::CheckpointStatus status;
   std::optional<Checkpoint> checkpoint;
-  std::optional<StoredObject> manifest;
-  /// Each holds the StoredInputs of one catalog shard.
-  std::map<ShardId, StoredObject> inputs;
-  std::set<ShardId> archived_shards;  ///< The catalog shards that are in `inputs`, or have no input.
-
-  uint64_t last_cut_number = 0;
-  /// As in ProgramHome.
-  uint64_t min_checkpoint_number = 0;
-  uint64_t relocation_count = 0;
-  bool is_relocation_due = false;
 
   // Since the entry frame was last sent.
   uint64_t first_attempt_number = 0;
@@ -46,18 +36,38 @@ struct CheckpointState {
   uint32_t resumed_attempt_count = 0;
   /// If not 0, it shortens the interval after a rollback. It doubles with each checkpoint.
   int64_t max_interval_ns = 0;
+};
 
-  AppendedField<bool> has_result;      ///< `manifest` has the outcome and the whole output.
-  AppendedField<int64_t> end_unix_ms;  ///< When the outcome was decided, or 0.
+struct CheckpointState {
+  static constexpr const char* kKeyPrefix = "K";
+
+  /// Returns 0 if no run has a checkpoint.
+  uint64_t get_last_checkpoint_number() const {
+    uint64_t number = 0;
+    for (const RunCheckpointState& run : runs) {
+      number = std::max(number, run.checkpoint ? run.checkpoint->number : 0);
+    }
+    return number;
+  }
+
+  std::vector<RunCheckpointState> runs;  ///< As in ProgramRecord.
+  std::optional<StoredObject> manifest;
+  /// Each holds the StoredInputs of one catalog shard.
+  std::map<ShardId, StoredObject> inputs;
+  std::set<ShardId> archived_shards;  ///< The catalog shards that are in `inputs`, or have no input.
+
+  uint64_t last_cut_number = 0;  ///< All runs and manifests take their numbers from this one sequence.
+  /// As in ProgramHome. A manifest with a smaller number is obsolete, and so are its checkpoints.
+  uint64_t min_checkpoint_number = 0;
+  uint64_t relocation_count = 0;
+  bool is_relocation_due = false;
+  /// A run has started from its entry frame again since `manifest` was stored.
+  bool has_unstored_restart = false;
+
+  bool has_result = false;  ///< `manifest` has the outcome and the whole output.
+  int64_t end_unix_ms = 0;  ///< When the outcome was decided, or 0.
   /// If not 0, the record has changed since the copy of the result with this number was begun.
-  AppendedField<uint64_t> outdated_result_number;
-
-  struct Restart {
-    /// That of a verified program's finished run, which `manifest` names instead of the run's digest.
-    std::optional<Checkpoint> checkpoint;
-  };
-  /// Set if the program has started from its entry frame again since `manifest` was stored.
-  AppendedField<std::optional<Restart>> unstored_restart;
+  uint64_t outdated_result_number = 0;
 };
 
 struct StoredInput {
@@ -68,7 +78,8 @@ struct StoredInput {
 /// With the objects that it names, enough to resume a program whose catalog shard is gone: from its start, from a
 /// checkpoint, or from its result.
 struct ProgramManifest {
-  Message record;  ///< An encoded ProgramCoordinator::Record.
+  uint32_t format_marker = 0;  ///< Up to disk format 7, a manifest starts with a size that is not 0.
+  ProgramRecord record;
   std::vector<AttemptOutput> outputs;
   CheckpointState state;
 };

@@ -1,6 +1,7 @@
 #include "catalog/checkpoints/program_adopter.h"
 
-#include "catalog/program_coordinator.h"
+#include "catalog/checkpoints/program_checkpointer.h"
+#include "catalog/program_migration.h"
 #include "membership/program_homes.h"
 
 namespace neap {
@@ -110,16 +111,16 @@ void ProgramAdopter::load_manifest(const ProgramUid& program, Adoption& adoption
         if (!contents) {
           return fail_adoption(program, adoption);
         }
-        adoption.manifest = decode<ProgramManifest>(*contents);
+        adoption.manifest = decode_manifest(*contents);
         if (awaits_newer_manifest(adoption)) {
           return fail_adoption(program, adoption);
         }
         CheckpointState& state = adoption.manifest.state;
         state.manifest = manifest;
-        if (*state.has_result && state.last_cut_number < adoption.home.min_checkpoint_number) {
+        if (state.has_result && state.last_cut_number < adoption.home.min_checkpoint_number) {
           // A former home stored it behind a partition, and a later one may have learned of a wrong result.
-          *state.has_result = false;
-          *state.end_unix_ms = 0;
+          state.has_result = false;
+          state.end_unix_ms = 0;
           state.manifest.reset();
         }
         load_inputs(program, adoption, kNoShard);
@@ -133,8 +134,7 @@ bool ProgramAdopter::awaits_newer_manifest(Adoption& adoption) const {
   }
   if (!adoption.manifest_deadline) {
     // The wait costs about as much as the restart that it may avoid.
-    const int64_t age_ms = services_.platform.loop.get_unix_time_ms() -
-                           decode<ProgramCoordinator::Record>(adoption.manifest.record).status.submit_unix_ms;
+    const int64_t age_ms = services_.platform.loop.get_unix_time_ms() - adoption.manifest.record.submit_unix_ms;
     const int64_t min_wait_ms = services_.get_intervals().base_loss / std::chrono::milliseconds(1);
     adoption.manifest_deadline = services_.get_time() + std::chrono::milliseconds(std::clamp(
                                                             age_ms, min_wait_ms, kMaxManifestWaitFactor * min_wait_ms));
@@ -144,11 +144,11 @@ bool ProgramAdopter::awaits_newer_manifest(Adoption& adoption) const {
 
 void ProgramAdopter::load_inputs(const ProgramUid& program, Adoption& adoption, ShardId previous_shard) {
   const CheckpointState& state = adoption.manifest.state;
-  if (!*state.has_result && state.archived_shards.size() < kCatalogShardCount) {
+  if (!state.has_result && state.archived_shards.size() < kCatalogShardCount) {
     return fail_adoption(program, adoption);
   }
   const auto next = state.inputs.upper_bound(previous_shard);
-  if (*state.has_result || next == state.inputs.end()) {
+  if (state.has_result || next == state.inputs.end()) {
     adoption.is_proposed = true;
     services_.propose_home(program, adoption.home, make_next_home(adoption.home));
     return services_.platform.reach_fault_point("relocation.proposed");
@@ -186,13 +186,16 @@ void ProgramAdopter::finish_adoption(const ProgramUid& program, Adoption& adopti
     adoption.manifest = host_.make_manifest(program);  // It may have taken a checkpoint meanwhile.
   }
   CheckpointState& state = adoption.manifest.state;
+  if (presence == Presence::kUnknown && state.last_cut_number < adoption.home.min_checkpoint_number) {
+    for (RunCheckpointState& run : state.runs) {
+      run.checkpoint.reset();
+    }
+    state.has_unstored_restart = true;
+  }
   state.relocation_count = adoption.home.relocation_count + 1;
   state.last_cut_number = state.relocation_count << kRelocationShift;
   state.min_checkpoint_number = std::max(state.min_checkpoint_number, adoption.home.min_checkpoint_number);
   state.is_relocation_due = false;
-  if (state.checkpoint && state.checkpoint->number < state.min_checkpoint_number) {
-    state.checkpoint.reset();
-  }
   host_.adopt_program(program, adoption.manifest, adoption.inputs);
   services_.platform.reach_fault_point("relocation.finished");
 }

@@ -18,11 +18,17 @@ bool has_third_site(const View& view) {
 
 bool ProgramCheckpointer::is_archive_due() const {
   const View& view = services_.get_view();
-  if (!is_enabled_ || state_.checkpoint || state_.is_relocation_due || services_.get_time() < archive_retry_time_) {
+  if (!is_enabled_ || state_.is_relocation_due || services_.get_time() < archive_retry_time_) {
     return false;
   }
-  if (*state_.unstored_restart) {
+  if (state_.has_unstored_restart) {
     return true;
+  }
+  if (state_.get_last_checkpoint_number() > 0) {
+    // The next checkpoint stores a manifest, unless the only one is that of a finished run, and the other is stalled.
+    return std::ranges::none_of(runs_, [](const RunCheckpointer* run) {
+      return run->is_attempt_running() || (run->get_state().checkpoint && !run->has_finished());
+    });
   }
   if (state_.manifest && !checkpoint::lacks_copies(view, *state_.manifest) && list_due_input_shards().empty()) {
     return false;
@@ -39,7 +45,8 @@ bool ProgramCheckpointer::awaits_archive() const {
 }
 
 void ProgramCheckpointer::start_archive_round() {
-  round_ = std::make_shared<CheckpointRound>(services_, host_.get_attempt(), ++state_.last_cut_number);
+  round_ =
+      std::make_shared<CheckpointRound>(services_, runs_.front()->get_host().get_attempt(), ++state_.last_cut_number);
   save_state();
   for (const ShardId shard : list_due_input_shards()) {
     round_->add_input_shard(shard);
@@ -61,14 +68,14 @@ checkpoint::ExtraCopy ProgramCheckpointer::describe_result_copy() const {
 }
 
 bool ProgramCheckpointer::lacks_result_copy() const {
-  const bool has_current_copy = *state_.has_result && *state_.outdated_result_number == 0;
-  return services_.store != nullptr && host_.get_attempt().number > 0 &&
+  const bool has_current_copy = state_.has_result && state_.outdated_result_number == 0;
+  return services_.store != nullptr && host_.has_started() &&
          checkpoint::lacks_extra_copy(services_.get_view(), describe_result_copy(),
                                       has_current_copy ? state_.manifest->holders : std::vector<SiteId>());
 }
 
 void ProgramCheckpointer::invalidate_result_copy() {
-  *state_.outdated_result_number = state_.last_cut_number;
+  state_.outdated_result_number = state_.last_cut_number;
   save_state();
 }
 
@@ -82,7 +89,7 @@ void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
       return;
     }
     CheckpointState state = state_;
-    *state.has_result = true;
+    state.has_result = true;
     result_upload_ = services_.store->store_object(
         program_, encode(host_.make_manifest(state)), {state_.last_cut_number, true}, {},
         {may_pause ? std::function<bool()>(std::false_type()) : nullptr, describe_result_copy()},
@@ -90,9 +97,9 @@ void ProgramCheckpointer::store_result(bool may_pause, Callback on_end) {
           has_result_upload_failed_ = !manifest;
           if (manifest) {
             state_.manifest = std::move(manifest);
-            *state_.has_result = true;
-            if (*state_.outdated_result_number < state_.last_cut_number) {
-              *state_.outdated_result_number = 0;
+            state_.has_result = true;
+            if (state_.outdated_result_number < state_.last_cut_number) {
+              state_.outdated_result_number = 0;
             }
             save_state();
             services_.platform.reach_fault_point("result.stored");
@@ -109,10 +116,10 @@ bool ProgramCheckpointer::close_program() {
     input_repair_.reset();
     former_holders_ = list_holders();
     end_round();
-    if (*state_.end_unix_ms == 0) {
-      *state_.end_unix_ms = services_.platform.loop.get_unix_time_ms();
+    if (state_.end_unix_ms == 0) {
+      state_.end_unix_ms = services_.platform.loop.get_unix_time_ms();
     }
-    is_closing_ = *state_.has_result || !lacks_result_copy();
+    is_closing_ = state_.has_result || !lacks_result_copy();
     if (!is_closing_) {
       const auto end_wait = [this] {
         tick_timer_.cancel();
@@ -127,15 +134,15 @@ bool ProgramCheckpointer::close_program() {
 }
 
 void ProgramCheckpointer::end_program() {
-  state_ = {.status = state_.status,
-            .manifest = *state_.has_result ? state_.manifest : std::nullopt,
-            .last_cut_number = state_.last_cut_number,
-            .min_checkpoint_number = state_.min_checkpoint_number,
-            .relocation_count = state_.relocation_count,
-            .first_attempt_number = state_.first_attempt_number,
-            .has_result = state_.has_result,
-            .end_unix_ms = state_.end_unix_ms,
-            .outdated_result_number = state_.outdated_result_number};
+  for (RunCheckpointState& run : state_.runs) {
+    run = {.status = run.status, .first_attempt_number = run.first_attempt_number};
+  }
+  if (!state_.has_result) {
+    state_.manifest.reset();
+  }
+  state_.inputs.clear();
+  state_.archived_shards.clear();
+  state_.is_relocation_due = state_.has_unstored_restart = false;
   save_state();
   // A later result has a greater number, and so outlasts a late message.
   checkpoint::RetentionReply retention{.min_open_number = get_min_open_number()};

@@ -9,65 +9,132 @@
 #include "replication/shard_health.h"
 
 namespace neap {
-namespace {
 
-CheckpointState load_state(const catalog::ProgramStatus& status, const RecordMap& records) {
-  const auto record = records.find(make_record_key(ProgramCheckpointer::kKeyPrefix, status.program));
-  return record == records.end() ? CheckpointState{.first_attempt_number = status.attempt_number}
-                                 : decode<CheckpointState>(record->second);
+bool is_catalog_shard_absent(const View& view, ShardId shard) {
+  const ShardHealth health = get_shard_health(view, view.shards.at(shard));
+  return health.is_unavailable && !health.awaited_sites.empty() &&
+         std::ranges::none_of(health.awaited_sites, [&view](SiteId site) {
+           return view.sites.contains(site) && view.sites.at(site).state == SiteState::kOffline;
+         });
 }
 
-}  // namespace
-
-ProgramCheckpointer::ProgramCheckpointer(const CheckpointServices& services, CheckpointHost& host,
-                                         const catalog::ProgramStatus& status, bool is_durable,
-                                         const RecordMap& records)
+ProgramCheckpointer::ProgramCheckpointer(const CheckpointServices& services, ManifestHost& host,
+                                         const ProgramRecord& record, CheckpointState state)
     : services_(services),
       host_(host),
-      program_(status.program),
-      is_enabled_(services.store != nullptr && !is_durable),
-      is_ending_(status.phase > catalog::ProgramPhase::kRunning),
+      program_(record.id),
+      is_enabled_(services.store != nullptr && !record.spec.is_durable),
+      is_ending_(record.state == ProgramState::kEnded),
       is_closing_(is_ending_),
-      state_(load_state(status, records)) {
-  if (status.phase == catalog::ProgramPhase::kRunning) {
+      state_(std::move(state)) {
+  state_.runs.resize(record.runs.size());
+  if (record.state == ProgramState::kRunning || record.state == ProgramState::kClosing) {
     schedule_tick();
   }
+}
+
+RunCheckpointState& ProgramCheckpointer::add_run(RunCheckpointer& run, size_t index) {
+  NEAP_ASSERT(index == runs_.size());
+  runs_.push_back(&run);
+  return state_.runs.at(index);
 }
 
 void ProgramCheckpointer::save_state() {
-  services_.journal.put_record(make_record_key(kKeyPrefix, program_), encode(state_));
+  services_.journal.put_record(make_record_key(CheckpointState::kKeyPrefix, program_), encode(state_));
+}
+
+catalog::CheckpointStatus ProgramCheckpointer::get_status() const {
+  catalog::CheckpointStatus status;
+  for (const RunCheckpointState& run : state_.runs) {
+    if (run.status.unix_ms != 0 && run.status.task_count >= status.task_count) {
+      status.unix_ms = run.status.unix_ms;
+      status.task_count = run.status.task_count;
+    }
+    status.rollback_count += run.status.rollback_count;
+  }
+  return status;
+}
+
+std::string ProgramCheckpointer::describe_wait() const {
+  if (is_ending_) {
+    return is_closing_ ? "" : "the program has ended, and its outcome waits for a third site to store it";
+  }
+  return state_.is_relocation_due ? "the program loads its inputs from its checkpoint" : "";
+}
+
+bool ProgramCheckpointer::has_open_attempt() const {
+  return std::ranges::any_of(runs_, [](RunCheckpointer* run) { return run->get_host().is_attempt_open(); });
 }
 
 void ProgramCheckpointer::schedule_tick() {
-  if (!is_enabled_) {
+  if (is_enabled_) {
+    tick_timer_.start(services_.get_intervals().tick_interval, [this] { handle_tick(); });
+  }
+}
+
+void ProgramCheckpointer::handle_tick() {
+  schedule_tick();
+  check_absent_inputs();
+  for (RunCheckpointer* run : runs_) {
+    run->handle_tick();
+  }
+  if (is_ending_) {
     return;
   }
-  tick_timer_.start(services_.get_intervals().tick_interval, [this] {
-    schedule_tick();
-    if (std::exchange(last_task_count_, host_.get_task_count()) != host_.get_task_count()) {
-      progress_time_ = services_.get_time();
+  revoke_replaced_manifests();
+  // Another run may be waiting for its turn.
+  if (round_ && std::ranges::any_of(runs_, [this](RunCheckpointer* run) {
+        return (run == round_run_ || run->is_checkpoint_due()) && run->get_schedule().is_urgent();
+      })) {
+    round_->make_urgent();
+  }
+  recheck_delayed_move();
+  repair_inputs();
+  if (!round_ && !input_repair_) {
+    start_due_round();
+  }
+  if (!round_ && !input_repair_ && has_open_attempt() && is_archive_due()) {
+    start_archive_round();
+  }
+  // A program that waits for workers can then be relocated too.
+  if (state_.manifest && has_open_attempt() &&
+      services_.get_time() - start_time_ >= services_.get_intervals().first_checkpoint_delay) {
+    update_home(true);
+  }
+  host_.handle_archive_progress();
+}
+
+void ProgramCheckpointer::check_absent_inputs() {
+  for (const ShardId shard : std::views::keys(state_.inputs)) {
+    if (state_.relocation_count == 0 && is_catalog_shard_absent(services_.get_view(), shard)) {
+      input_absence_times_.try_emplace(shard, services_.get_time());
+    } else {
+      input_absence_times_.erase(shard);
     }
-    check_absent_shards();
-    check_absent_holders();
-    revoke_replaced_manifests();
-    if (round_ && schedule_.is_urgent()) {
-      round_->make_urgent();
-    }
-    recheck_delayed_move();
-    repair_inputs();
-    if (!round_ && !input_repair_ && is_attempt_running() && host_.is_attempt_open()) {
-      start_due_round();
-    }
-    if (!round_ && !input_repair_ && host_.is_attempt_open() && is_archive_due()) {
-      start_archive_round();
-    }
-    // A program that waits for workers can then be relocated too.
-    if (state_.manifest && host_.is_attempt_open() &&
-        services_.get_time() - start_time_ >= services_.get_intervals().first_checkpoint_delay) {
-      update_home(true);
-    }
-    host_.handle_archive_progress();
-  });
+  }
+}
+
+void ProgramCheckpointer::demand_relocation() {
+  state_.is_relocation_due = true;
+  save_state();
+}
+
+bool ProgramCheckpointer::needs_relocation() const {
+  const TimePoint limit = services_.get_time() - services_.get_intervals().relocation_delay;
+  const auto is_stalled = [limit](RunCheckpointer* run) {
+    return !run->has_finished() && run->get_progress_time() <= limit;
+  };
+  const auto is_long_absent = [limit](const auto& entry) { return entry.second <= limit; };
+  return !is_ending_ && (state_.is_relocation_due || (std::ranges::any_of(runs_, is_stalled) &&
+                                                      std::ranges::any_of(input_absence_times_, is_long_absent)));
+}
+
+void ProgramCheckpointer::revoke_manifests() {
+  end_round();
+  state_.min_checkpoint_number = state_.last_cut_number + 1;
+  state_.has_unstored_restart |= state_.manifest.has_value();
+  save_state();
+  update_home(false);
 }
 
 void ProgramCheckpointer::start_program(const std::set<ShardId>& input_shards) {
@@ -87,21 +154,13 @@ void ProgramCheckpointer::start_program(const std::set<ShardId>& input_shards) {
   }
 }
 
-void ProgramCheckpointer::begin_attempt(const ElementDirectory& directory) {
-  if (is_enabled_) {
-    state_.directory_shards = directory.shards;
-    schedule_.record_attempt_start();
-    save_state();
-    schedule_tick();
-  }
-}
-
 bool ProgramCheckpointer::update_home(bool is_needed) {
   const std::optional<ProgramHome> current = find_program_home(services_.get_view(), program_);
   std::optional<ProgramHome> home;
   // An entry that has been proposed must appear before it can be closed.
   is_registering_ =
-      !current && (is_registering_ || (!is_ending_ && (is_needed || state_.checkpoint || state_.is_relocation_due)));
+      !current && (is_registering_ ||
+                   (!is_ending_ && (is_needed || state_.get_last_checkpoint_number() > 0 || state_.is_relocation_due)));
   if (state_.relocation_count > 0 || is_registering_ || (current && !is_closing_)) {
     home = {services_.shard.get_id(), state_.relocation_count, state_.min_checkpoint_number, !is_closing_};
   }
@@ -135,44 +194,28 @@ void ProgramCheckpointer::handle_view_change() {
   }
 }
 
-void ProgramCheckpointer::handle_attempt_report(ShardId sender, const AttemptReport& report) {
-  if (report.frame_count > 0) {
-    idle_times_.erase(sender);
-  } else if (!empty_shards_.contains(sender) &&
-             std::exchange(activities_[sender], report.activity) != report.activity) {
-    idle_times_[sender] = services_.get_time();
-  }
-  for (const ShardId peer : report.new_peers) {
-    empty_shards_.erase(peer);
-    if (round_) {
-      round_->add_receiver(peer);
-    }
-  }
-  if (round_) {
-    round_->add_participant(sender);
-  }
-}
-
 void ProgramCheckpointer::start_due_round() {
-  const TimePoint idle_limit = services_.get_time() - services_.get_intervals().min_wait;
-  if (schedule_.is_checkpoint_due(host_.get_task_count() > state_.status.task_count)) {
-    if (update_home(true)) {
-      start_round(true);
+  for (const bool is_stored : {true, false}) {
+    for (size_t offset = 0; offset < runs_.size(); ++offset) {
+      const size_t index = (next_run_index_ + offset) % runs_.size();
+      if (RunCheckpointer& run = *runs_[index]; is_stored ? run.is_checkpoint_due() : run.has_idle_shards()) {
+        if (!is_stored || update_home(true)) {
+          next_run_index_ = index + 1;
+          start_round(run, is_stored);
+        }
+        return;
+      }
     }
-  } else if (host_.get_participants().size() > 1 &&
-             std::ranges::any_of(idle_times_, [idle_limit](const auto& entry) { return entry.second <= idle_limit; })) {
-    start_round(false);
   }
 }
 
-void ProgramCheckpointer::start_round(bool is_stored) {
-  round_ = std::make_shared<CheckpointRound>(services_, host_.get_attempt(), CutId{++state_.last_cut_number, is_stored},
-                                             state_.attempt.base_counts, is_stored && schedule_.is_urgent());
+void ProgramCheckpointer::start_round(RunCheckpointer& run, bool is_stored) {
+  round_ = std::make_shared<CheckpointRound>(
+      services_, run.get_host().get_attempt(), CutId{++state_.last_cut_number, is_stored},
+      run.get_state().attempt.base_counts, is_stored && run.get_schedule().is_urgent());
+  round_run_ = &run;
   save_state();
-  idle_times_.clear();
-  for (const ShardId shard : host_.get_participants()) {
-    round_->add_participant(shard);
-  }
+  run.begin_round(*round_);
   for (const ShardId shard : is_stored ? list_due_input_shards() : std::vector<ShardId>()) {
     round_->add_input_shard(shard);
   }
@@ -206,7 +249,7 @@ void ProgramCheckpointer::advance_round() {
     }
     services_.membership.synchronize_view([this, round = std::weak_ptr(round_)] {
       if (!round.expired()) {
-        host_.handle_view_change();
+        round_run_->get_host().handle_view_change();
       }
       if (!round.expired()) {
         confirm_round();
@@ -216,9 +259,9 @@ void ProgramCheckpointer::advance_round() {
 }
 
 void ProgramCheckpointer::confirm_round() {
-  empty_shards_ = round_->list_empty_shards();
+  round_run_->record_empty_shards(*round_);
   // The state of a shard that has failed the program may lack the token or frame that caused the failure.
-  if (round_->get_parts().empty() || !host_.is_attempt_open()) {
+  if (round_->get_parts().empty() || !round_run_->get_host().is_attempt_open()) {
     end_round();
   } else if (std::ranges::any_of(round_->get_parts(), [this](const auto& part) {
                return part.second.count_live_holders(services_.get_view()) == 0;
@@ -229,8 +272,8 @@ void ProgramCheckpointer::confirm_round() {
   }
 }
 
-void ProgramCheckpointer::apply_round(CheckpointState& state) const {
-  if (std::exchange(*state.unstored_restart, std::nullopt) || has_unknown_manifest_holders_) {
+void ProgramCheckpointer::apply_round(const std::vector<size_t>& finished_indexes, CheckpointState& state) const {
+  if (std::exchange(state.has_unstored_restart, false) || has_unknown_manifest_holders_) {
     state.min_checkpoint_number = round_->get_cut().number;
   }
   for (const auto& [shard, inputs] : round_->get_inputs()) {
@@ -242,39 +285,42 @@ void ProgramCheckpointer::apply_round(CheckpointState& state) const {
       state.inputs[shard] = *inputs;
     }
   }
-  if (!round_->has_cut()) {
-    return;
+  for (const size_t index : finished_indexes) {
+    state.runs[index].checkpoint.reset();
   }
-  const TimePoint cut_time = round_->get_start_time();
-  state.checkpoint = {round_->get_cut().number, schedule_.get_elapsed_time(cut_time).count(), round_->get_totals(),
-                      round_->get_parts()};
-  state.used_shards.insert(host_.get_participants().begin(), host_.get_participants().end());
-  state.status.unix_ms =
-      services_.platform.loop.get_unix_time_ms() - (services_.get_time() - cut_time) / std::chrono::milliseconds(1);
-  state.status.task_count = round_->get_totals().task_count;
+  if (round_run_ != nullptr) {
+    round_run_->apply_round(*round_, state.runs[std::ranges::find(runs_, round_run_) - runs_.begin()]);
+  }
 }
 
 void ProgramCheckpointer::store_manifest() {
+  std::vector<size_t> finished_indexes;
+  for (size_t index = 0; index < runs_.size(); ++index) {
+    if (runs_[index]->has_finished()) {
+      finished_indexes.push_back(index);
+    }
+  }
   CheckpointState next_state = state_;
-  apply_round(next_state);
+  apply_round(finished_indexes, next_state);
   manifest_upload_ = services_.store->store_object(
       program_, encode(host_.make_manifest(next_state)), {round_->get_cut().number, true},
       {services_.shard.get_id(), ProgramOutput::make_key_prefix(program_)}, {},
-      [this](std::optional<StoredObject> manifest) {
+      [this, finished_indexes](std::optional<StoredObject> manifest) {
         if (!manifest) {
           return fail_round();
         }
-        apply_round(state_);
+        apply_round(finished_indexes, state_);
         has_unknown_manifest_holders_ = false;
         if (state_.manifest) {
           replaced_manifest_holders_.insert(state_.manifest->holders.begin(), state_.manifest->holders.end());
         }
         state_.manifest = std::move(manifest);
         if (round_->has_cut()) {
-          schedule_.record_checkpoint(round_->get_start_time());
+          const RunCheckpointState& run = round_run_->get_state();
+          round_run_->get_schedule().record_checkpoint(round_->get_start_time());
           services_.platform.logger.debug(
               "program {} has a checkpoint of {} tasks and {} ms, which took {} ms", format_uid(program_),
-              state_.status.task_count, Duration(state_.checkpoint->elapsed_ns) / std::chrono::milliseconds(1),
+              run.status.task_count, Duration(run.checkpoint->elapsed_ns) / std::chrono::milliseconds(1),
               (services_.get_time() - round_->get_start_time()) / std::chrono::milliseconds(1));
           services_.platform.reach_fault_point("checkpoint.committed");
         } else {
@@ -291,7 +337,7 @@ void ProgramCheckpointer::store_manifest() {
 
 void ProgramCheckpointer::fail_round() {
   if (round_->has_cut()) {
-    schedule_.record_failure();
+    round_run_->get_schedule().record_failure();
   } else {
     archive_retry_time_ = services_.get_time() + services_.get_intervals().min_wait;
   }
@@ -304,9 +350,17 @@ void ProgramCheckpointer::recheck_delayed_move() {
   }
 }
 
+void ProgramCheckpointer::cancel_round(const RunCheckpointer& run) {
+  // A manifest that is being stored may have the result of `run` in place of its checkpoint.
+  if (round_run_ == &run || round_run_ == nullptr || run.has_finished()) {
+    end_round();
+  }
+}
+
 void ProgramCheckpointer::end_round() {
   recheck_delayed_move();
   round_.reset();
+  round_run_ = nullptr;
   is_round_finished_ = false;
   manifest_upload_.reset();
 }

@@ -1,10 +1,9 @@
 // The checkpoints of one program that is not durable, on behalf of its ProgramCoordinator.
 //
-// Taking one: a CheckpointRound stores the parts. A current view then shows that no participant was lost, and so none
-// has read a stale named item. The manifest is stored last, and the state that names it releases the older objects.
-//
-// Resuming from one: lost shards get successors, every shard with a part loads it (PartLoadRequest -> PartLoadReport),
-// and then all of them resume. That is a new attempt, so no message of the previous one reaches it.
+// Taking one: a CheckpointRound stores the parts of one run. A current view then shows that no participant was lost,
+// and so none has read a stale named item. The manifest is stored last. It names the latest checkpoint of every run,
+// and the state that names it releases the older objects. The runs take turns, since a program has one round at a time.
+// run_checkpointer.h describes how a run resumes.
 //
 // Before its first checkpoint, a program has an *archive*: its inputs and a manifest with no parts. Before its outcome
 // is published, a manifest with that outcome and the output goes to one site besides the shard's replicas. A durable
@@ -12,64 +11,47 @@
 #pragma once
 
 #include "catalog/checkpoints/checkpoint_round.h"
-#include "catalog/checkpoints/checkpoint_schedule.h"
+#include "catalog/checkpoints/run_checkpointer.h"
 
 namespace neap {
 
 /// The coordinator, as its checkpointer sees it.
-class CheckpointHost {
+class ManifestHost {
  public:
-  virtual ~CheckpointHost() = default;
+  virtual ~ManifestHost() = default;
 
-  virtual AttemptId get_attempt() const = 0;
-  virtual const std::set<ShardId>& get_participants() const = 0;
-  virtual uint64_t get_task_count() const = 0;
-  /// Returns false once the attempt has terminated or failed.
-  virtual bool is_attempt_open() const = 0;
-  /// Returns the record, and the outputs that the checkpoint or the result of `state` includes.
+  virtual bool has_started() const = 0;
+  /// Returns the record, and the outputs that the checkpoints or the result of `state` include.
   virtual ProgramManifest make_manifest(const CheckpointState& state) const = 0;
   virtual void handle_view_change() = 0;
   /// ProgramCheckpointer::awaits_archive() may have become false.
   virtual void handle_archive_progress() = 0;
-  /// Starts a new attempt from the checkpoint, or from the entry frame if there is none. `shard_state` completes the
-  /// message "attempt N used a shard that ...".
-  virtual void restart_program(std::string_view shard_state) = 0;
-  /// Discards the attempt and the checkpoint, and computes the program again, or fails it with `reason` if that is
-  /// impossible. Every wrong result leads here.
-  virtual void recompute_program(const std::string& reason) = 0;
 };
 
 class ProgramCheckpointer {
  public:
-  static constexpr const char* kKeyPrefix = "k";
-
   /// It does not call `host` during construction.
-  ProgramCheckpointer(const CheckpointServices& services, CheckpointHost& host, const catalog::ProgramStatus& status,
-                      bool is_durable, const RecordMap& records);
+  ProgramCheckpointer(const CheckpointServices& services, ManifestHost& host, const ProgramRecord& record,
+                      CheckpointState state);
 
   const CheckpointState& get_state() const { return state_; }
+  void save_state();
+  /// Returns the rollbacks of all runs, and the checkpoint that has the most tasks.
+  catalog::CheckpointStatus get_status() const;
   /// Returns whether the program cannot go on until its catalog shard has loaded its stored inputs.
   bool needs_relocation() const;
   /// The next primary of the catalog shard would have to start the round again.
   bool is_delaying_move() const {
     return has_urgent_round() && services_.store->may_delay_move(services_.shard.get_id());
   }
-  /// Returns what a rollback waits for, or an empty string.
-  std::string describe_rollback() const;
-  std::set<ShardId> list_empty_shards() const {
-    const auto shards = std::views::keys(empty_shards_);
-    return {shards.begin(), shards.end()};
-  }
+  /// Returns what a relocation or an outcome waits for, or an empty string.
+  std::string describe_wait() const;
 
   // The life cycle, in order.
   /// See StartProgram::input_shards.
   void start_program(const std::set<ShardId>& input_shards);
   /// Returns whether the program is on two sites only, and is about to get a third copy.
   bool awaits_archive() const;
-  /// The entry frame was sent.
-  void begin_attempt(const ElementDirectory& directory);
-  void handle_attempt_report(ShardId sender, const AttemptReport& report);
-  void handle_report(ShardId sender, const PartLoadReport& report);
   void handle_report(ShardId sender, const auto& report) {
     if (round_ && report.number == round_->get_cut().number) {
       round_->handle_report(sender, report);
@@ -77,20 +59,6 @@ class ProgramCheckpointer {
     }
   }
   void handle_view_change();
-  /// If the lost `shard` had no state, adds it to the attempt's base counts and returns true.
-  bool retire_shard(ShardId shard);
-  /// To be called before end_attempt() if another attempt repeats its work. Returns false if it had yet to start.
-  bool count_rollback();
-  /// To be called while the host still has the attempt's participants.
-  void end_attempt();
-  /// The host's new attempt starts from the entry frame.
-  void discard_checkpoint();
-  /// No catalog shard may resume from a checkpoint so far. To be called before discard_checkpoint().
-  void revoke_checkpoints();
-  /// The host's new attempt starts from the checkpoint.
-  void count_resumed_attempt();
-  /// Asks shards to load the checkpoint, and returns them. Returns none if the view does not permit that yet.
-  std::set<ShardId> start_loading();
   /// No attempt starts until the program has been relocated.
   void demand_relocation();
   /// Returns whether the outcome may be published: it has its third copy, and no other shard can take the program over
@@ -115,11 +83,23 @@ class ProgramCheckpointer {
   /// Returns whether the program's entry is proposed, so that a newer view may have it.
   bool is_registering() const { return is_registering_; }
 
+  // For the RunCheckpointers.
+  /// Returns the state of `run`. To be called for each index in ascending order.
+  RunCheckpointState& add_run(RunCheckpointer& run, size_t index);
+  bool is_enabled() const { return is_enabled_; }
+  /// Returns null unless a round is cutting `run`.
+  CheckpointRound* find_round(const RunCheckpointer& run) { return round_run_ == &run ? round_.get() : nullptr; }
+  /// Ends the round, unless it is that of another run.
+  void cancel_round(const RunCheckpointer& run);
+  /// Makes the manifests so far obsolete, because a run has discarded its checkpoint.
+  void revoke_manifests();
+
  private:
-  bool is_attempt_running() const { return !host_.get_participants().empty() && !state_.attempt.is_loading; }
   bool has_urgent_round() const { return round_ && round_->is_urgent(); }
+  bool has_open_attempt() const;
   void schedule_tick();
-  void save_state();
+  void handle_tick();
+  void check_absent_inputs();
   /// Proposes the entry that the view should have, and returns whether it has it.
   bool update_home(bool is_needed);
   /// Returns whether the record with the outcome is saved, and otherwise calls update_home() once it is. No shard
@@ -127,13 +107,14 @@ class ProgramCheckpointer {
   bool request_saved_outcome();
 
   void start_due_round();
-  void start_round(bool is_stored);
+  void start_round(RunCheckpointer& run, bool is_stored);
   /// Returns the available catalog shards whose inputs have not been stored, or lack copies.
   std::vector<ShardId> list_due_input_shards() const;
   void advance_round();
   void confirm_round();
   void store_manifest();
-  void apply_round(CheckpointState& state) const;
+  /// The manifest has the results of the runs with `finished_indexes`, which thus need no checkpoint.
+  void apply_round(const std::vector<size_t>& finished_indexes, CheckpointState& state) const;
   void fail_round();
   void end_round();
   void recheck_delayed_move();
@@ -150,16 +131,8 @@ class ProgramCheckpointer {
   /// Copies the inputs of unavailable shards that lack copies, since no round can store them again.
   void repair_inputs();
 
-  // program_rollback.cpp
-  /// Returns the shards whose absence stalls the program.
-  std::set<ShardId> list_required_shards() const;
-  /// Returns the holders of a part of which no copy is on a live site, or none.
-  std::vector<SiteId> find_absent_holders() const;
-  void check_absent_shards();
-  void check_absent_holders();
-
   CheckpointServices services_;
-  CheckpointHost& host_;
+  ManifestHost& host_;
   ProgramUid program_;
   bool is_enabled_;
   bool is_ending_;   ///< The outcome is decided.
@@ -168,9 +141,11 @@ class ProgramCheckpointer {
   bool has_result_upload_failed_ = false;
   std::shared_ptr<bool> is_outcome_saved_;  ///< Null until request_saved_outcome() is called.
   CheckpointState state_;
-  CheckpointSchedule schedule_{services_, state_};
+  std::vector<RunCheckpointer*> runs_;
 
   std::shared_ptr<CheckpointRound> round_;
+  RunCheckpointer* round_run_ = nullptr;  ///< Null unless `round_` has a cut.
+  size_t next_run_index_ = 0;             ///< Of the run that has the next turn.
   bool is_round_finished_ = false;
   CheckpointStore::Handle manifest_upload_;
   CheckpointStore::Handle input_repair_;
@@ -185,16 +160,7 @@ class ProgramCheckpointer {
   std::set<SiteId> replaced_manifest_holders_;
   /// The current manifest may be on a site that it does not list, such as a leaver that has handed it over.
   bool has_unknown_manifest_holders_ = state_.manifest.has_value();
-  /// The participants that are known to have no state, and their counts. Their loss needs no rollback.
-  std::map<ShardId, ShardCounts> empty_shards_;
-  /// When other participants ran out of frames, if that was after the last cut.
-  std::map<ShardId, TimePoint> idle_times_;
-  std::map<ShardId, Activity> activities_;  ///< From the last report with no frames.
-  std::set<ShardId> loading_shards_;
-  std::map<ShardId, TimePoint> absence_times_;
-  std::optional<TimePoint> holder_absence_time_;
-  uint64_t last_task_count_ = 0;
-  TimePoint progress_time_ = services_.get_time();
+  std::map<ShardId, TimePoint> input_absence_times_;  ///< By catalog shard.
   Timer tick_timer_{services_.platform.loop};
 };
 

@@ -1,5 +1,6 @@
 #include "catalog/checkpoints/program_restorer.h"
 
+#include "catalog/program_migration.h"
 #include "membership/program_homes.h"
 
 namespace neap {
@@ -46,7 +47,7 @@ void ProgramRestorer::load_next_manifest() {
           entry.key(), entry.mapped(),
           [this, program = entry.key(), object = entry.mapped()](const std::optional<Message>& contents) {
             if (contents) {
-              restore_program(program, decode<ProgramManifest>(*contents), object);
+              restore_program(program, decode_manifest(*contents), object);
             } else {
               services_.platform.logger.error("program {} is lost: no site has an intact copy", format_uid(program));
             }
@@ -65,13 +66,13 @@ void ProgramRestorer::restore_program(const ProgramUid& program, ProgramManifest
   if (host_.get_presence(program) != AdoptionHost::Presence::kUnknown || (!home && state.relocation_count > 0)) {
     return;
   }
-  if (*state.has_result) {
+  if (state.has_result) {
     state.manifest = object;
     state.relocation_count = home ? home->relocation_count : 0;
     state.min_checkpoint_number = home ? home->min_checkpoint_number : state.min_checkpoint_number;
     host_.adopt_program(program, manifest, {});
     services_.platform.reach_fault_point("result.restored");
-  } else if (!home && !state.checkpoint) {
+  } else if (!home && state.get_last_checkpoint_number() == 0) {
     unregistered_programs_.insert(program);
   }
 }

@@ -4,7 +4,7 @@
 
 namespace neap {
 
-size_t assign_successors(const View& view, const Checkpoint& checkpoint, CheckpointState& state) {
+size_t assign_successors(const View& view, const Checkpoint& checkpoint, RunCheckpointState& state) {
   // Each lost shard, with the holders of its part if it has one.
   std::map<ShardId, std::vector<SiteId>> lost_shards;
   std::vector<ShardId> referenced_shards = state.directory_shards;

@@ -1,10 +1,8 @@
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_split.h>
 #include <neap/client.h>
 
 #include <random>
 
-#include "client/half_selector.h"
 #include "client/history_operations.h"
 #include "client/item_operations.h"
 #include "client/library/item_streams.h"
@@ -92,7 +90,6 @@ class Client::Implementation {
   SessionThread::NetworkFactory create_network;
   bool is_local;
   SessionThread channel;
-  HalfSelector half_selector;
 };
 
 Client Client::connect(const ConnectOptions& options) try {
@@ -148,10 +145,7 @@ std::string Client::submit_program(const Submission& submission, const std::func
   if (submission.is_verified && implementation_->is_local) {
     throw ClientError(Code::kInvalid, "a verified program needs two sites, and the local runtime is one");
   }
-  HalfSelector& selector = implementation_->half_selector;
-  const ProgramUid program =
-      submission.is_verified ? selector.reserve_id(implementation_->channel, generate_uid()) : generate_uid();
-  const absl::Cleanup release_id = [&] { selector.release_id(program); };
+  const ProgramUid program = generate_uid();
   neap::submit_program(implementation_->channel, program, read_module_file(submission.module_path), submission,
                        declare_work);
   return format_uid(program);

@@ -1,4 +1,7 @@
 // Audits are off, so that only verification can find the errors.
+#include <bit>
+#include <ranges>
+
 #include "audit_fixture.h"
 
 namespace neap {
@@ -15,16 +18,26 @@ Submission make_verified_ring() {
 
 TEST(Verification, RunsEachTaskOnceInEachOfTwoDisjointSets) {
   AuditFixture fixture(6, 0);
-  std::vector<std::set<size_t>> site_sets;
+  std::map<FrameId, std::set<size_t>> sites_by_frame;
+  std::vector<bool> is_entry;
   fixture.select_error = [&](size_t index, const Task& task) {
-    site_sets.resize(site_sets.size() + (task.microthread == abi::kEntryMicrothread ? 1 : 0));
-    site_sets.back().insert(index);
+    sites_by_frame[task.frame].insert(index);
+    is_entry.push_back(task.microthread == abi::kEntryMicrothread);
     return 0;
   };
   EXPECT_EQ(fixture.run_program(make_verified_ring()), AuditFixture::compute_expected_output(make_verified_ring()));
-  ASSERT_THAT(site_sets, testing::ElementsAre(testing::SizeIs(3), testing::SizeIs(3)));
-  site_sets[0].merge(site_sets[1]);
-  EXPECT_EQ(site_sets[0].size(), 6);
+  // Some set of three sites has run one of the two executions of every frame.
+  size_t half_count = 0;
+  for (unsigned mask = 0; mask < 1U << 6U; ++mask) {
+    const auto is_divided = [mask](const std::set<size_t>& sites) {
+      return sites.size() == 2 && (mask >> *sites.begin() & 1U) != (mask >> *sites.rbegin() & 1U);
+    };
+    half_count += std::popcount(mask) == 3 && std::ranges::all_of(std::views::values(sites_by_frame), is_divided);
+  }
+  EXPECT_GE(half_count, 2);
+  EXPECT_EQ(std::count(is_entry.begin(), is_entry.begin() + std::ssize(is_entry) / 10, true), 2)
+      << "they overlap in time";
+  EXPECT_THAT(fixture.read_counter(&EngineCounters::committed_frame_count), testing::Each(testing::Gt(0)));
   EXPECT_EQ(fixture.sum_counter(&EngineCounters::committed_frame_count), 2 * (1 + 24 * 41));
 }
 
@@ -36,7 +49,7 @@ TEST(Verification, OutvotesAnyOneFaultySite) {
       fixture.break_site(faulty_index);
       EXPECT_EQ(fixture.run_program(make_verified_ring()), expected_output);
       const bool has_taken_part = fixture.read_counter(&EngineCounters::committed_frame_count)[faulty_index] > 0;
-      EXPECT_EQ(fixture.count_attempts() > 2, has_taken_part);
+      EXPECT_EQ(fixture.count_attempts() > 1, has_taken_part);
     }
   }
 }
@@ -67,7 +80,7 @@ TEST(Verification, PublishesNoDisputedOutputEvenIfItIsOptional) {
   Submission ring = make_verified_ring();
   ring.is_verification_optional = true;
   const ProgramUid program = fixture.client.submit_program(ring);
-  while (get_program(fixture.client, program).attempt_number < 3) {
+  while (get_program(fixture.client, program).attempt_number < 2) {
     fixture.cluster.get_simulator().run_for(50ms);
   }
   fixture.cluster.stop_site(1);
@@ -101,15 +114,13 @@ TEST(Verification, NeedsNoThirdRunAfterAllDesktopsHaveLeft) {
   for (uint64_t seed = 0; seed < 16; ++seed) {
     DataflowFixture fixture(make_options(8, 8, seed));
     const ProgramUid program = fixture.client.submit_program(make_verified_ring());
-    while (get_program(fixture.client, program).attempt_number < 1 + seed % 2) {
-      fixture.cluster.get_simulator().run_for(100ms);
-    }
+    fixture.cluster.get_simulator().run_for(seed % 2 * 1s);
     for (size_t index = 3; index < 8; ++index) {
       fixture.cluster.stop_site(index);
     }
     const ProgramInfo info = fixture.client.wait_for_program(program);
     EXPECT_TRUE(info.is_verified) << seed;
-    EXPECT_EQ(info.attempt_number, 2) << seed;
+    EXPECT_EQ(info.verification_run_count, 2) << seed;
   }
 }
 

@@ -56,17 +56,38 @@ TEST_P(ObsoleteManifest, RestartsTheProgramIfTheCurrentOneNeverReturns) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ObsoleteManifest, testing::Range<uint64_t>(1, 4));
 
-TEST(FinishedRun, OutlivesTheCatalogShardBeforeTheNextRunHasACheckpoint) {
-  for (const Duration delay : {0ms, 300ms, 1500ms, 7000ms}) {
+TEST(VerifiedRuns, KeepTheLossBoundInARelocation) {
+  for (const Duration time : {150s, 290s}) {
     CheckpointFixture fixture(CheckpointFixture::make_options(12));
     fixture.submit_chains({.chain_count = 4, .duration = 300s, .is_verified = true});
-    fixture.run_until_fault_point("attempt.restarted");
+    fixture.run_for(time);
+    const Duration run_time(fixture.get_info().run_time_ns);
+    fixture.cut_power(fixture.find_replicas(get_catalog_shard(fixture.program)));
+    fixture.run_until_fault_point("relocation.finished");
+    // Each chain of each run loses at most 60 s.
+    EXPECT_GE(Duration(fixture.get_info().run_time_ns) / 1s, run_time / 1s - 2 * 4 * 60);
+    const ProgramInfo info = fixture.client.wait_for_program(fixture.program, 1h);
+    EXPECT_EQ(info.task_count, fixture.shape.count_tasks());
+    EXPECT_TRUE(info.is_verified);
+    EXPECT_EQ(fixture.count_fault_point("attempt.restarted"), 0);
+  }
+}
+
+TEST(FinishedRun, OutlivesTheCatalogShard) {
+  for (const Duration delay : {0ms, 300ms, 1500ms, 7000ms, 70'000ms}) {
+    // One run has four sites for its twelve chains, and the other has three.
+    CheckpointFixture fixture(CheckpointFixture::make_options(7));
+    fixture.submit_chains({.chain_count = 12, .duration = 150s, .is_verified = true});
+    fixture.run_until_fault_point("run.finished");
+    const Duration run_time(fixture.get_info().run_time_ns);
     fixture.run_for(delay);
     fixture.cut_power(fixture.find_replicas(get_catalog_shard(fixture.program)));
     fixture.run_until_fault_point("relocation.finished");
-    // Each chain loses at most 60 s.
-    EXPECT_GE(Duration(fixture.get_info().run_time_ns) / 1s, 4 * (300 - 60)) << delay / 1ms;
-    EXPECT_EQ(fixture.client.wait_for_program(fixture.program, 1h).task_count, fixture.shape.count_tasks());
+    // Each site loses at most 60 s.
+    EXPECT_GE(Duration(fixture.get_info().run_time_ns) / 1s, run_time / 1s - 7 * 60) << delay / 1ms;
+    const ProgramInfo info = fixture.client.wait_for_program(fixture.program, 2h);
+    EXPECT_EQ(info.task_count, fixture.shape.count_tasks());
+    EXPECT_TRUE(info.is_verified);
   }
 }
 

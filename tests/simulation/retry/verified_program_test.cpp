@@ -1,6 +1,7 @@
 // Verified programs in pools whose sites come, go, or cannot run every task.
-#include "catalog/verification.h"
-#include "client/half_selector.h"
+#include "base/codec.h"
+#include "catalog/program_record.h"
+#include "memory/record_key.h"
 #include "retry_fixture.h"
 
 namespace neap {
@@ -21,17 +22,25 @@ class VerifiedFixture : public RetryFixture {
 
   ProgramInfo get_info() { return get_program(client, last_program); }
 
-  /// Returns the sites that commit tasks in the first 3 s of attempt `number`.
-  std::vector<size_t> observe_attempt(uint32_t number) {
-    while (get_info().attempt_number < number) {
-      cluster.get_simulator().run_for(200ms);
-    }
-    const std::vector<uint64_t> before = read_counter(&EngineCounters::committed_frame_count);
+  /// Lets 3 s pass, and returns the running sites that have committed tasks of the run with `run_index`.
+  std::vector<size_t> observe_run(size_t run_index) {
     cluster.get_simulator().run_for(3s);
-    const std::vector<uint64_t> after = read_counter(&EngineCounters::committed_frame_count);
+    std::map<SiteId, size_t> site_indexes;
+    std::set<SiteId> task_sites;
+    for (size_t index = 0; index < cluster.get_site_count(); ++index) {
+      if (cluster.is_running(index)) {
+        Site& site = cluster.get_site(index);
+        site_indexes[site.get_report().process.site] = index;
+        site.get_replica_manager().scan_records(
+            get_catalog_shard(last_program), make_record_key(ProgramRecord::kKeyPrefix, last_program),
+            [&](std::string_view /*key*/, const Message& value) {
+              task_sites.merge(decode<ProgramRecord>(value).runs.at(run_index).task_sites.sites);
+            });
+      }
+    }
     std::vector<size_t> indexes;
-    for (size_t index = 0; index < after.size(); ++index) {
-      if (after[index] > before[index]) {
+    for (const auto& [site, index] : site_indexes) {
+      if (task_sites.contains(site)) {
         indexes.push_back(index);
       }
     }
@@ -48,8 +57,9 @@ class VerifiedFixture : public RetryFixture {
     EXPECT_EQ(finish_program(), compute_expected_output(submission));
     const ProgramInfo info = get_info();
     EXPECT_EQ(info.rollback_count, 0);
-    EXPECT_EQ(info.attempt_number, run_count);
+    EXPECT_EQ(info.attempt_number, std::max(run_count, 2U) - 1);
     EXPECT_EQ(info.verification_run_count, run_count);
+    EXPECT_EQ(info.completed_units, info.total_units);
     EXPECT_EQ(info.is_verified, is_verified);
   }
 
@@ -59,10 +69,14 @@ class VerifiedFixture : public RetryFixture {
 class VerifiedProgram : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, VerifiedProgram, testing::Range<uint64_t>(1, 5));
 
-TEST_P(VerifiedProgram, KeepsItsFirstRunIfItsOnlySiteCrashes) {
+/// Returns the index of the run that has only one of three sites.
+size_t find_smaller_run(VerifiedFixture& fixture) { return fixture.observe_run(0).size() == 1 ? 0 : 1; }
+
+TEST_P(VerifiedProgram, KeepsBothRunsIfTheOnlySiteOfOneRestarts) {
   for (const size_t site_count : {2, 3}) {
     VerifiedFixture fixture(site_count, GetParam());
-    const std::vector<size_t> indexes = fixture.observe_attempt(1);
+    const std::vector<size_t> indexes =
+        fixture.observe_run(site_count == 2 ? GetParam() % 2 : find_smaller_run(fixture));
     ASSERT_EQ(indexes.size(), 1);
     fixture.cluster.kill_site(indexes[0]);
     fixture.cluster.get_simulator().run_for(3s);
@@ -71,15 +85,22 @@ TEST_P(VerifiedProgram, KeepsItsFirstRunIfItsOnlySiteCrashes) {
   }
 }
 
-TEST_P(VerifiedProgram, KeepsItsFirstRunIfAllItsSitesLeave) {
+TEST_P(VerifiedProgram, KeepsBothRunsIfAllSitesOfOneLeaveAndTheOtherHasUnusedSites) {
   VerifiedFixture fixture(6, GetParam());
-  fixture.leave_sites(fixture.observe_attempt(1));
+  cancel_program(fixture.client, fixture.last_program);
+  fixture.submission.arguments = {"chains", "1", "300"};
+  fixture.last_program = fixture.client.submit_program(fixture.submission);
+  for (int count = 0; count < 3; ++count) {
+    fixture.leave_sites(fixture.observe_run(GetParam() % 2));
+  }
   fixture.expect_success(2);
+  EXPECT_GT(fixture.count_fault_point("verification.sites_taken"), 0);
 }
 
-TEST_P(VerifiedProgram, WaitsForTheSitesOfItsSecondRunToRestart) {
-  VerifiedFixture fixture(4, GetParam());
-  const std::vector<size_t> indexes = fixture.observe_attempt(2);
+TEST_P(VerifiedProgram, WaitsForTheSitesOfARunToRestart) {
+  VerifiedFixture fixture(4, GetParam(), false, 200);
+  fixture.cluster.get_simulator().run_for(15s);
+  const std::vector<size_t> indexes = fixture.observe_run(GetParam() % 2);
   fixture.leave_sites(indexes);
   fixture.cluster.get_simulator().run_for(10s);
   for (const size_t index : indexes) {
@@ -89,33 +110,33 @@ TEST_P(VerifiedProgram, WaitsForTheSitesOfItsSecondRunToRestart) {
   fixture.expect_success(2);
 }
 
-TEST_P(VerifiedProgram, KeepsItsSecondRunIfOnlyTheSitesOfTheFirstRemain) {
+TEST_P(VerifiedProgram, KeepsARunIfOnlyTheSitesOfTheOtherRemain) {
   VerifiedFixture fixture(6, GetParam());
-  fixture.leave_sites(fixture.observe_attempt(2));
+  fixture.leave_sites(fixture.observe_run(GetParam() % 2));
   fixture.expect_success(3);
 }
 
-TEST_P(VerifiedProgram, KeepsItsRunIfItsOnlySiteIsSlow) {
+TEST_P(VerifiedProgram, KeepsARunIfItsOnlySiteIsSlow) {
   VerifiedFixture fixture(3, GetParam());
-  fixture.break_site(fixture.observe_attempt(1).at(0), {.slowdown = 10});
-  fixture.expect_success(2);
+  fixture.break_site(fixture.observe_run(find_smaller_run(fixture)).at(0), {.slowdown = 10});
+  fixture.expect_success(3);  // The other run gives up one of its two sites.
 }
 
 TEST_P(VerifiedProgram, LeavesAThrottledSite) {
   VerifiedFixture fixture(3, GetParam(), true, 400);
-  const size_t throttled_index = fixture.observe_attempt(1).at(0);
+  const size_t throttled_index = fixture.observe_run(find_smaller_run(fixture)).at(0);
   // The mean slowdown is 11, but most tasks run at full speed.
   fixture.select_fault = [throttled_index](size_t index, const Task& task) {
     return WorkerFault{.slowdown = index == throttled_index && task.frame.low % 10 == 0 ? 100.0 : 1.0};
   };
-  fixture.cluster.get_simulator().run_for(10min);  // Two healthy sites need 320 s.
+  fixture.cluster.get_simulator().run_for(10min);  // Two healthy sites need 160 s.
   ASSERT_TRUE(fixture.get_info().has_ended());
-  fixture.expect_success(2);
+  fixture.expect_success(3);
 }
 
 TEST_P(VerifiedProgram, FinishesWithoutASecondSiteThatStallsEachFirstRunIfVerificationIsOptional) {
   VerifiedFixture fixture(2, GetParam(), true);
-  const size_t stalled_index = fixture.observe_attempt(2).at(0);
+  const size_t stalled_index = fixture.observe_run(GetParam() % 2).at(0);
   fixture.select_fault = [=, frames = std::set<FrameId>()](size_t index, const Task& task) mutable {
     return WorkerFault{index == stalled_index && frames.insert(task.frame).second ? WorkerFault::Kind::kStall
                                                                                   : WorkerFault::Kind::kNone};
@@ -130,16 +151,17 @@ TEST_P(VerifiedProgram, OutvotesASiteWhoseResultsMakeALaterTaskFail) {
     size_t failed_run_count = 0;
     for (size_t faulty_index = 0; faulty_index < site_count; ++faulty_index) {
       VerifiedFixture fixture(site_count, GetParam(), GetParam() % 2 == 0, 20);
-      // The site's tenth task in a run has a wrong input, and so fails on any site.
-      fixture.select_fault = [&, count = 0, failing_frame = FrameId()](size_t index, const Task& task) mutable {
+      // The site's tenth task of an attempt has a wrong input, and so fails on any site.
+      fixture.select_fault = [&, count = 0, failing_task = Task()](size_t index, const Task& task) mutable {
         if (task.microthread == abi::kEntryMicrothread && !task.is_audit) {
           count = 0;
-          failing_frame = {};
+          failing_task = {};
         } else if (index == faulty_index && !task.is_audit && ++count == 10) {
-          failing_frame = task.frame;
+          failing_task = task;
           ++failed_run_count;
         }
-        return WorkerFault{task.frame == failing_frame ? WorkerFault::Kind::kCrash : WorkerFault::Kind::kNone};
+        const bool is_failing = task.frame == failing_task.frame && task.shard == failing_task.shard;
+        return WorkerFault{is_failing ? WorkerFault::Kind::kCrash : WorkerFault::Kind::kNone};
       };
       EXPECT_EQ(fixture.finish_program(), RetryFixture::compute_expected_output(fixture.submission));
       EXPECT_TRUE(fixture.get_info().is_verified);
@@ -156,23 +178,8 @@ TEST_P(VerifiedProgram, FailsWithTheErrorThatTwoRunsHaveHad) {
                                                                     : WorkerFault::Kind::kCrash};
     };
     EXPECT_EQ(fixture.finish_program(), "error: its worker crashed");
-    EXPECT_EQ(fixture.get_info().attempt_number, std::min<size_t>(site_count, 2));
-  }
-}
-
-TEST(VerifiedRun, GetsAboutHalfOfTheWorkers) {
-  for (std::vector<uint32_t> worker_counts : {std::vector<uint32_t>{1, 16, 16}, {1, 1, 16, 16}}) {
-    do {
-      View view;
-      for (const uint32_t worker_count : worker_counts) {
-        view.sites.emplace(10 * (view.sites.size() + 1), SiteInfo{.worker_count = worker_count});
-      }
-      for (const bool prefers_high_ids : {false, true}) {
-        const SiteFilter filter = Verification().select_filter(view, {}, {}, prefers_high_ids).value().filter;
-        EXPECT_EQ(count_workers(view, list_working_sites(view, filter)) / 16, 1)
-            << testing::PrintToString(worker_counts);
-      }
-    } while (std::ranges::next_permutation(worker_counts).found);
+    EXPECT_EQ(fixture.get_info().attempt_number, 1);
+    EXPECT_EQ(fixture.count_fault_point("run.finished"), std::min<size_t>(site_count, 2));
   }
 }
 
@@ -193,7 +200,7 @@ TEST_P(VerifiedProgram, EndsIfOneOfTwoSitesCannotRunATask) {
       } else {
         EXPECT_THAT(fixture.finish_program(), HasSubstr("runs had sites in common"));
       }
-      EXPECT_LE(fixture.get_info().attempt_number, Verification::kMaxUnpairedCount);
+      EXPECT_LE(fixture.get_info().attempt_number, Verification::kMaxOverlapCount);
     }
   }
 }
@@ -212,70 +219,46 @@ TEST_P(VerifiedProgram, RunsOnceOnASingleSiteIfVerificationIsOptional) {
 TEST_P(VerifiedProgram, WaitsOnASingleSiteIfVerificationIsRequired) {
   VerifiedFixture fixture(1, GetParam());
   fixture.cluster.get_simulator().run_for(10min);
-  EXPECT_EQ(fixture.get_info().task_count, 0);
+  EXPECT_FALSE(fixture.get_info().has_ended());
   fixture.cluster.add_site();
   fixture.expect_success(2);
 }
 
 TEST_P(VerifiedProgram, UsesSitesThatJoinASingleOne) {
   VerifiedFixture fixture(1, GetParam(), true, 200);
-  fixture.observe_attempt(1);
+  fixture.observe_run(0);
   for (int count = 0; count < 9; ++count) {
     fixture.cluster.add_site();
   }
   ASSERT_TRUE(fixture.cluster.wait_until_stable());
-  EXPECT_GT(fixture.observe_attempt(1).size(), 1);
+  EXPECT_GT(fixture.observe_run(0).size(), 1);
+  EXPECT_GT(fixture.observe_run(1).size(), 1);
   fixture.expect_success(2);
 }
 
-TEST(VerifiedRun, StartsInTheHalfWithFewerRuns) {
-  VerifiedFixture fixture(4, 1);
-  HalfSelector selector;
-  for (const uint32_t attempt_number : {1, 2}) {
-    fixture.observe_attempt(attempt_number);
-    for (const ProgramUid random_id : {ProgramUid{2, 1}, ProgramUid{3, 1}}) {
-      const ProgramUid program = selector.reserve_id(fixture.client, random_id);
-      EXPECT_EQ(starts_on_high_ids(program) == starts_on_high_ids(fixture.last_program), attempt_number == 2);
-      selector.release_id(program);
-    }
-  }
-  fixture.finish_program();
-  const ProgramUid uploading_program = selector.reserve_id(fixture.client, {2, 1});
-  EXPECT_NE(starts_on_high_ids(selector.reserve_id(fixture.client, {2, 2})), starts_on_high_ids(uploading_program));
-}
-
-TEST(VerifiedRun, FillsThePoolWithAnotherIfSitesJoinOneByOne) {
+TEST(VerifiedRun, GetsHalfOfTheSitesThatJoinOneByOne) {
   constexpr size_t kSiteCount = 8;
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     VerifiedFixture fixture(0, seed, true);
-    fixture.submission.arguments = {"phases", "32", "60"};
     cancel_program(fixture.client, fixture.last_program);
-    std::map<bool, ProgramUid> programs;
-    while (programs.size() < 2) {
-      if (const ProgramUid program = fixture.client.submit_program(fixture.submission);
-          !programs.emplace(starts_on_high_ids(program), program).second) {
-        cancel_program(fixture.client, program);
-      }
-    }
+    fixture.submission.arguments = {"phases", "32", "60"};
+    fixture.last_program = fixture.client.submit_program(fixture.submission);
     for (size_t count = 0; count < kSiteCount; ++count) {
       fixture.cluster.add_site();
       fixture.cluster.get_simulator().run_for(1s);
     }
-    fixture.last_program = programs.at(true);
-    EXPECT_EQ(fixture.observe_attempt(1).size(), kSiteCount) << seed;
-    for (const ProgramUid& program : std::views::values(programs)) {
-      const ProgramInfo info = fixture.client.wait_for_program(program, 1h);
-      EXPECT_TRUE(info.is_verified);
-      EXPECT_EQ(info.attempt_number, 2);
-    }
+    EXPECT_EQ(fixture.observe_run(0).size(), kSiteCount / 2) << seed;
+    EXPECT_EQ(fixture.observe_run(1).size(), kSiteCount / 2) << seed;
+    fixture.expect_success(2);
   }
 }
 
 TEST_P(VerifiedProgram, FinishesOnTheLastSiteIfVerificationIsOptional) {
-  for (const uint32_t attempt_number : {1, 2}) {
+  for (const size_t run_index : {0, 1}) {
     VerifiedFixture fixture(2, GetParam(), true);
-    fixture.leave_sites(fixture.observe_attempt(attempt_number));
-    fixture.expect_success(attempt_number, false);
+    fixture.leave_sites(fixture.observe_run(run_index));
+    // The output run continues on the last site, which the digest run has used too.
+    fixture.expect_success(run_index == 0 ? 2 : 1, false);
   }
 }
 

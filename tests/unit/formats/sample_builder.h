@@ -8,7 +8,6 @@
 
 #include "base/appended_field.h"
 #include "base/codec.h"
-#include "catalog/stored_program_status.h"
 #include "enumerators.h"
 #include "golden_file.h"
 #include "memory/delta_set.h"
@@ -78,10 +77,6 @@ class SampleBuilder {
   template <class T>
   void fill_value(AppendedField<T>& field, size_t sample_index) {
     fill_value(*field, sample_index);
-  }
-
-  void fill_value(StoredProgramStatus& status, size_t sample_index) {
-    fill_value(static_cast<catalog::ProgramStatus&>(status), sample_index);
   }
 
   void fill_value(Buffer& buffer, size_t /*sample_index*/) {

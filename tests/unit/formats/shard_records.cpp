@@ -1,8 +1,9 @@
 #include "shard_records.h"
 
 #include "catalog/chunk_manifest.h"
+#include "catalog/event_history.h"
 #include "catalog/name_table.h"
-#include "catalog/program_coordinator.h"
+#include "catalog/program_migration.h"
 #include "catalog/write_history.h"
 #include "execution/attempt_link.h"
 #include "execution/checkpoints/checkpoint_part.h"
@@ -46,10 +47,12 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<AttemptTotals>("AttemptTotals");
   types.add_decoded_type<Buffer>("Buffer");
   types.add_decoded_type<CheckpointPart>("CheckpointPart");
-  types.add_decoded_type<CheckpointState>("CheckpointState");
+  types.add_decoded_type<format7::State>("CheckpointState");
+  types.add_decoded_type<CheckpointState>("CheckpointState8");
   types.add_decoded_type<checkpoint::ObjectIndex>("ObjectIndex");
   types.add_decoded_type<PartLoadRequest>("PartLoadRequest");
-  types.add_decoded_type<ProgramManifest>("ProgramManifest");
+  types.add_decoded_type<format7::Manifest>("ProgramManifest");
+  types.add_decoded_type<ProgramManifest>("ProgramManifest8");
   types.add_decoded_type<StoredInput>("StoredInput");
   types.add_decoded_type<ChunkManifest>("ChunkManifest");
   types.add_decoded_type<DeltaSet>("DeltaSet");
@@ -70,7 +73,8 @@ TypeSamples build_shard_record_samples() {
   types.add_decoded_type<OwnerMessage>("OwnerMessage");
   types.add_decoded_type<replication::PacketContents>("PacketContents");
   types.add_decoded_type<PartedValue>("PartedValue");
-  types.add_decoded_type<ProgramCoordinator::Record>("ProgramRecord");
+  types.add_decoded_type<format7::Record>("ProgramRecord");
+  types.add_decoded_type<ProgramRecord>("ProgramRecord8");
   types.add_decoded_type<RequiredAudits::Record>("RequiredAudit");
   types.add_decoded_type<TaskInputs>("RequiredAuditInputs");
   types.add_decoded_type<ShardMessage>("ShardMessage");

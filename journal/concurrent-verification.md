@@ -1,0 +1,61 @@
+# Running the two verification runs at the same time
+
+## The problem
+
+The full night took 463 s by default, where two executions need 195 s. The two runs of a forecast were successive attempts of one
+coordinator, each confined to one of two fixed halves of the pool. The largest forecast took about 125 s to go from 47 to 53%, and ran alone
+on half of the pool for its last 30 s. A lone forecast that could fill the pool took four times its unverified time. Twelve bugs came from
+one coordinator playing both runs.
+
+## Two programs, or two runs under one record
+
+| Option | Verdict |
+|---|---|
+| Two child programs with their own ids | Inputs, modules, homes and manifests are all keyed by the program's id. A child would need copies of the inputs, or would read them from a parent that relocates independently. The comparison would become a protocol between catalog shards. |
+| One attempt with two entry frames | Termination, checkpoints and rollback would stay unchanged. But a shard must then never hold frames of both runs, and a failover moves a shard to any site. A loss in one run would also roll back the other. |
+| **Two run coordinators under one record** | Chosen. Two bits of the attempt's number name the run, so work shards needed three lines. Inputs, the archive, the home and the result stay single. |
+
+The price was to split the checkpointer. Each run has its own schedule, checkpoint and rollback, and one manifest names both checkpoints. The runs
+take turns, since manifests need one order. `min_checkpoint_number` used to void older *checkpoints*; it now voids older *manifests*,
+because a valid manifest can name an old checkpoint of the other run.
+
+## Dividing the sites
+
+A site that has computed for one run is lost to the other, and the coordinator learns of that a report later. So a site cannot change sides
+once it is admitted, and balance must be decided before use.
+
+| Option | Why not |
+|---|---|
+| One split of the ids for all programs | The halves are two separate pools, and the night ends with the smaller. With 220 random sites after the drain, that has about 5% less than half (calculated). |
+| A list of sites for each run | Every join costs a message to each shard of each program, and each list has 210 ids. |
+| Ids alone, in any pool | Four sites that join would fall on one side once in eight times. |
+
+Chosen: each program cuts the ring of ids at its own random point, so every site serves one run of every program. Single sites are then moved
+until the workers are even, the always-on ones first. In a pool of up to 64 sites, a newcomer is admitted only by the coordinator. Above that, its id decides.
+
+A spare site in a pool of three would save a restart when a run loses its only site. It was rejected, since two programs would then always share one site
+and leave a third of the pool idle.
+
+## What got worse
+
+- **Three equal sites give a lone forecast three times its unverified time.** No two disjoint sets can do better.
+- A run that loses all its sites used to move to the other half for free if it was the first. Now the other run has usually used that half, and starts again.
+- A slow site that is the only one of its run is found after 11 s, as before. That is now a fifth of a 50 s program, which used to take 100 s.
+- An overlap, from a retry on the other half, repeats both runs instead of one.
+
+## Measurements
+
+**Simulated**, one run each, at the commits before and after this change: `simulate_night --seed 41 --round-stride 4 --verify`, which has 52 sites and the night's churn.
+
+| | In sequence | At the same time |
+|---|---|---|
+| Makespan | 448 s | **376 s** |
+| Idle cores; awaiting tokens; with no frame | 16.3; 4.2; 10.5% | 3.3; 0.2; 2.2% |
+| Task time in parallel loops | 23% | 7% |
+| Workers; daemons, for each sequential second and execution | 1.33; 0.136 | 1.32; 0.138 |
+| Bytes sent; of which flushes | 290; 126 GB | 301; 170 GB |
+| Peak bytes held | 12.3 GB | 26.4 GB |
+| Median time of a forecast's result | 270 s | 368 s |
+
+The idle time is gone, and what remains is the cost of each task. Two figures got worse. All runs of all forecasts now hold their state at once, which doubles it. And
+forecasts with one deadline share the cores evenly, so they all end late. Starting no more members than fill the pool addresses both.
