@@ -5,4 +5,5 @@ foreach(example IN ITEMS cholesky fibonacci histogram kmeans pipeline river runo
   install(DIRECTORY ../examples/${example} DESTINATION share/neap/examples)
   install(TARGETS ${example} DESTINATION share/neap/modules)
 endforeach()
+install(DIRECTORY ../examples/calibration DESTINATION share/neap/examples PATTERN __pycache__ EXCLUDE)
 install(FILES ../scripts/demo.py neap.service site.toml DESTINATION share/neap)

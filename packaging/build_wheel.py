@@ -15,6 +15,7 @@ Name: neap
 Version: {version}
 Summary: The client of Neap, a parallel computer made of the machines that are online
 Requires-Python: >=3.10
+Requires-Dist: cloudpickle>=2.2
 Requires-Dist: numpy>=1.24
 Classifier: Typing :: Typed
 Description-Content-Type: text/markdown

@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS native/*.cpp)
 add_library(neap_python MODULE ${sources})
-target_link_libraries(neap_python PRIVATE neap_monitor neap_warnings)
+target_link_libraries(neap_python PRIVATE neap_command_client neap_monitor neap_warnings)
 target_link_options(neap_python PRIVATE LINKER:--as-needed,--no-undefined
                                         LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/native/exports.map)
 target_compile_definitions(neap_python PRIVATE NEAP_VERSION="${PROJECT_VERSION}")

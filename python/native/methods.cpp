@@ -2,6 +2,7 @@
 
 #include <istream>
 
+#include "job_methods.h"
 #include "monitor/status_report.h"
 
 namespace neap::python {
@@ -175,6 +176,9 @@ Results run_method(Client& client, std::string_view method, ArgumentReader argum
       {"list_programs", list_programs},
       {"explain_program", explain_program},
       {"get_status", get_status},
+      {"pack_command", pack_command},
+      {"submit_job", submit_job},
+      {"get_job_output", get_job_output},
   };
   return kMethods.at(method)(client, arguments);
 }

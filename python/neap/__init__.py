@@ -7,6 +7,7 @@ output = pool.submit("model.so", ["8"]).result()
 
 from . import _native
 from ._errors import (
+    CallAbortedError,
     ClosedError,
     InvalidError,
     LostError,
@@ -29,6 +30,7 @@ from ._values import Value
 __version__ = _native.VERSION
 
 __all__ = [
+    "CallAbortedError",
     "ClosedError",
     "ClusterStatus",
     "InvalidError",

@@ -60,3 +60,11 @@ class ProgramFailedError(ProgramError):
 
 class ProgramCancelledError(ProgramError):
     """A program was cancelled."""
+
+
+class CallAbortedError(NeapError):
+    """A call of an executor crashed or ended its interpreter, or exceeded a limit of the sites."""
+
+
+class RemoteTraceback(Exception):
+    """The cause of an exception that a call of an executor has raised. Its text is the traceback on the site."""

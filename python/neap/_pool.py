@@ -1,5 +1,6 @@
 """A connection to a cluster, or a runtime in this process."""
 
+import concurrent.futures
 import os
 from collections.abc import Iterable, Iterator, Mapping, MutableMapping
 from datetime import datetime, timezone
@@ -9,6 +10,7 @@ from typing import Any
 from numpy.typing import DTypeLike, NDArray
 
 from ._errors import InvalidError, NotFoundError
+from ._executor import Executor
 from ._native import Argument, Bytes, Connection, decode_text
 from ._program import Program, convert_timeout
 from ._records import ClusterStatus, ProgramInfo, parse_cluster_status, parse_program_info
@@ -57,8 +59,9 @@ class Pool(MutableMapping[str, Value]):
     and counts once. Ctrl-C ends a call; an interrupted write may still take effect.
     """
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection, is_local: bool = False) -> None:
         self._connection = connection
+        self._is_local = is_local
 
     def __enter__(self) -> "Pool":
         return self
@@ -132,6 +135,13 @@ class Pool(MutableMapping[str, Value]):
             fields += [_check_string("an input key", key), *encode_value(f"input {key!r}", value)]
         return Program(self._connection, decode_text(self._connection.call_method("submit_program", *fields)[0]))
 
+    def executor(self, *, verify: bool = True) -> concurrent.futures.Executor:
+        """Returns an executor that ships each function, this interpreter and its imported packages to the sites.
+
+        With `verify`, a result counts once two disjoint sets of sites agree on it, if the pool has two sites.
+        """
+        return Executor(self._connection, bool(verify) and not self._is_local)
+
     def get_program(self, program_id: str) -> Program:
         """Returns a program that any client has submitted. Raises NotFoundError if there is none."""
         program = Program(self._connection, _check_string("program_id", program_id))
@@ -166,4 +176,5 @@ def start_local(worker_count: int | None = None, *, check: bool = False, trace_f
     """
     if worker_count is not None and not 1 <= worker_count <= _MAX_WORKER_COUNT:
         raise InvalidError(f"worker_count is {worker_count}, expected 1 to {_MAX_WORKER_COUNT}")
-    return Pool(Connection("start_local", int(worker_count or 0), bool(check), _encode_path("trace_file", trace_file)))
+    connection = Connection("start_local", int(worker_count or 0), bool(check), _encode_path("trace_file", trace_file))
+    return Pool(connection, is_local=True)

@@ -30,9 +30,7 @@ class Program:
 
     def result(self, timeout: float | None = None) -> Output:
         """Waits as wait() does, and returns the output. Raises ProgramFailedError or ProgramCancelledError."""
-        info = self.wait(timeout)
-        if info.state != "succeeded":
-            raise ProgramCancelledError(info) if info.state == "cancelled" else ProgramFailedError(info)
+        wait_for_success(self, timeout)
         results = self._connection.call_method("get_output", self.id)
         return Output(zip(map(decode_text, results[::2]), results[1::2]))
 
@@ -68,3 +66,9 @@ class Program:
 
     def _request_info(self, method: str, *arguments: int) -> ProgramInfo:
         return parse_program_info(bytes(self._connection.call_method(method, self.id, *arguments)[0]))
+
+
+def wait_for_success(program: Program, timeout: float | None = None) -> None:
+    info = program.wait(timeout)
+    if info.state != "succeeded":
+        raise ProgramCancelledError(info) if info.state == "cancelled" else ProgramFailedError(info)

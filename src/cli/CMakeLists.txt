@@ -3,7 +3,7 @@ find_package(tomlplusplus REQUIRED)
 
 neap_add_layer(cli
   USES neap_monitor neap_platform_real absl::time
-  PRIVATE_USES neap_supervisor absl::strings CLI11::CLI11 tomlplusplus::tomlplusplus)
+  PRIVATE_USES neap_command_client neap_supervisor absl::strings CLI11::CLI11 tomlplusplus::tomlplusplus)
 
 target_compile_definitions(neap_cli PRIVATE NEAP_VERSION="${PROJECT_VERSION}")
 

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "cli/cluster_commands.h"
+#include "cli/exec_command.h"
 #include "cli/item_commands.h"
 #include "cli/program_commands.h"
 #include "cli/recover_command.h"
@@ -37,6 +38,7 @@ struct Invocation {
   ClusterOptions cluster;
   ClientOptions client;
   Submission submission;
+  ExecOptions exec;
   bool is_local = false;
   bool shows_all_sites = false;
   bool accepts_stale_data = false;
@@ -362,6 +364,9 @@ void add_program_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& submit = add_client_command(app, client, "submit", "Start a program and print its id",
                                         [&] { submit_program(client, invocation.submission); });
   add_submission_options(submit, invocation.submission);
+  add_exec_options(add_client_command(app, client, "exec", "Run an executable once, or for each row of a table",
+                                      [&] { exit_code = execute_commands(client, invocation.exec); }),
+                   invocation.exec);
 
   std::string& id = invocation.operand;
   const auto add_command = [&](const char* name, const char* description, const std::function<void()>& callback) {
@@ -446,9 +451,10 @@ ExitCode dispatch_command_line(std::vector<std::string> arguments) {
   app.add_subcommand("bench", "Run a benchmark on a cluster of its own");
 
   const auto separator = std::ranges::find(arguments, "--");
-  if (separator != arguments.end() && (arguments[0] == "run" || arguments[0] == "submit")) {
+  if (separator != arguments.end() && (arguments[0] == "run" || arguments[0] == "submit" || arguments[0] == "exec")) {
     // These bypass CLI11, which would split an argument such as "[1,2]".
-    invocation.submission.arguments.assign(separator + 1, arguments.end());
+    (arguments[0] == "exec" ? invocation.exec.command : invocation.submission.arguments)
+        .assign(separator + 1, arguments.end());
     arguments.erase(separator, arguments.end());
   }
   escape_subcommand_terminators(app, arguments);

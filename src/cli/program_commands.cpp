@@ -225,4 +225,12 @@ void list_programs(const ClientOptions& options) {
   std::cout << format_table(std::move(rows));
 }
 
+std::string submit_interruptibly(Client& client, const Submission& submission) {
+  return submit_unless_interrupted(client, submission);
+}
+
+ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id) {
+  return wait_until_ended(client, options, program_id);
+}
+
 }  // namespace neap::cli

@@ -21,4 +21,9 @@ void remove_program(const ClientOptions& options, const std::string& program_id)
 void explain_program(const ClientOptions& options, const std::string& program_id);
 void list_programs(const ClientOptions& options);
 
+/// Returns the id. Throws instead of starting the program once is_interrupted().
+std::string submit_interruptibly(Client& client, const Submission& submission);
+/// Shows progress and the log until the program ends, and cancels it once is_interrupted().
+ProgramInfo watch_program(Client& client, const ClientOptions& options, const std::string& program_id);
+
 }  // namespace neap::cli

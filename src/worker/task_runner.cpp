@@ -143,6 +143,10 @@ RunOutcome TaskRunner::run_execution(std::unique_ptr<Execution> execution) {
   running_call.perturbation = execution->task.perturbation;
   execution->fiber->resume();
   if (execution->fiber->is_finished()) {
+    std::vector<ItemSnapshot> checked_items;
+    if (module_checks_items_ && execution->task.microthread != 0 && execution->result->error.empty()) {
+      checked_items.swap(execution->task.items);
+    }
     if (!verify_large_inputs(execution->task, execution->answers, execution->hashes) ||
         !are_fused_reads_intact(execution->task.fusion, execution->result->fusion.reads)) {
       return make_damaged_result(module_, execution->task);

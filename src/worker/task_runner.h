@@ -45,6 +45,10 @@ class TaskRunner {
   /// Cancels the suspended tasks.
   ~TaskRunner();
 
+  /// For a module whose tasks, except the entry, check the digests of the large items that they use. These are then
+  /// verified only after a failure, since a command's image is large and mostly unused.
+  void leave_item_checks_to_module() { module_checks_items_ = true; }
+
   /// `answers` are those to the requests of an earlier, lost run of `task`, in order. They are not requested again.
   RunOutcome start_task(Task task, std::vector<AccessAnswer> answers = {});
   /// `task` must be suspended.
@@ -66,6 +70,7 @@ class TaskRunner {
   SuspensionWrapper wrap_suspension_;
   absl::btree_map<TaskId, std::unique_ptr<Execution>> suspended_executions_;
   size_t suspended_fiber_count_ = 0;
+  bool module_checks_items_ = false;
 };
 
 }  // namespace neap

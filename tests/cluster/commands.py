@@ -19,6 +19,7 @@ def start_command(*arguments, environment=None, **popen_options):
     # A site of a test must not keep the machine from suspending.
     inherited["DBUS_SYSTEM_BUS_ADDRESS"] = f"unix:path={BUILD_DIRECTORY}/absent-bus"
     inherited["XDG_STATE_HOME"] = str(BUILD_DIRECTORY / "test-state")
+    inherited["XDG_CACHE_HOME"] = str(BUILD_DIRECTORY / "test-cache")
     streams = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     return subprocess.Popen(
         [argument if isinstance(argument, bytes) else str(argument) for argument in arguments],

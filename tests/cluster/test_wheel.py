@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, get_module_path, run_command
+from commands import BUILD_DIRECTORY, SOURCE_DIRECTORY, finish_command, get_module_path, run_command, wait_until
 
 # One process runs these tests, so that the wheel is built once.
 pytestmark = pytest.mark.xdist_group("wheel")
@@ -37,7 +37,22 @@ def test_first_example_of_the_manual_runs_locally_and_on_a_cluster(site_packages
     assert run_script(source.replace("neap.connect()", "neap.start_local()"), site_packages, tmp_path) == expected
 
 
-@pytest.mark.parametrize("binary", ["bin/neap-worker", "lib/libneap_python.so"])
+def test_calibration_equals_its_local_run_while_sites_crash_and_leave(site_packages, start_cluster, tmp_path):
+    script = shutil.copy(SOURCE_DIRECTORY / "examples" / "calibration" / "calibrate.py", tmp_path)
+    environment = {"PYTHONPATH": str(site_packages)}
+    cluster = start_cluster(5)
+    cluster.wait_until_replicated()
+    process = cluster.start_command(sys.executable, script, environment=environment)
+    wait_until(lambda: any(cluster.get_counters("committed_frame_count").values()), "the program runs")
+    cluster.kill_site(1)
+    cluster.wait_until_replicated()
+    cluster.terminate_sites(2)
+    output = finish_command(process).stdout
+    assert re.fullmatch(rb"\(0.5, -1\) failed: storage_days .*\n999 sets, .* best: \(0.4, 12.0\)\n", output)
+    assert run_command(sys.executable, script, "--local", environment=environment).stdout == output
+
+
+@pytest.mark.parametrize("binary", ["bin/neap-runner", "bin/neap-worker", "lib/libneap_python.so"])
 def test_binary_needs_only_glibc_and_the_cxx_runtime(site_packages, binary):
     listing = run_command("ldd", site_packages / "neap" / "_runtime" / binary).stdout.decode()
     assert "not found" not in listing

@@ -135,7 +135,8 @@ SiteExit run_site(const DaemonOptions& options) {
              .memory_cap_bytes =
                  options.worker_memory_cap_bytes.value_or(get_default_worker_memory_cap(read_memory_limit_bytes())),
              .stall_timeout = kWorkerStallTimeout,
-             .on_preemption_ratio = std::ref(handle_preemption_ratio)});
+             .on_preemption_ratio = std::ref(handle_preemption_ratio),
+             .command_directory = std::filesystem::path(options.data_directory) / "commands"});
   MemoryCap memory_cap(loop, *get_process_arena(), options.data_directory,
                        options.memory_cap_bytes.value_or(get_default_memory_cap(read_memory_limit_bytes())));
   // Before the network, since a second process with the same configuration could not listen either.

@@ -123,10 +123,12 @@ void check_libraries(Bytes entries, Bytes strings) {
   }
 }
 
-void check_module(Bytes code) {
+/// Returns whether the module runs commands.
+bool check_module(Bytes code) {
   const Elf64_Ehdr header = read_header(code);
   const Bytes sections = get_range(code, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr));
   bool exports_module = false;
+  bool runs_commands = false;
   std::vector<Elf64_Word> unread_types{SHT_DYNSYM, SHT_DYNAMIC};
   for (size_t section_index = 0; section_index < header.e_shnum; ++section_index) {
     const auto section = read_entry<Elf64_Shdr>(sections, section_index);
@@ -146,6 +148,7 @@ void check_module(Bytes code) {
       const std::string_view name = read_name(strings, symbol.st_name);
       if (symbol.st_shndx == SHN_UNDEF) {
         check_import(name);
+        runs_commands = runs_commands || name == "neap_has_command_runner";
       } else if (name == "neap_get_module") {
         exports_module = true;
       }
@@ -154,6 +157,7 @@ void check_module(Bytes code) {
   if (!exports_module) {
     throw std::invalid_argument("the module does not export 'neap_get_module'; build it with the Neap SDK");
   }
+  return runs_commands;
 }
 
 }  // namespace
@@ -166,5 +170,7 @@ std::optional<std::string> inspect_module(std::span<const std::byte> code) {
     return error.what();
   }
 }
+
+bool needs_command_runner(std::span<const std::byte> code) { return check_module(code); }
 
 }  // namespace neap

@@ -13,4 +13,7 @@ namespace neap {
 /// the time or earlier tasks. The error names the library or symbol. `code` may be arbitrary bytes.
 std::optional<std::string> inspect_module(std::span<const std::byte> code);
 
+/// Returns whether `code`, which inspect_module() accepts, imports neap_has_command_runner (src/command/protocol.h).
+bool needs_command_runner(std::span<const std::byte> code);
+
 }  // namespace neap

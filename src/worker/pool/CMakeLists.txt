@@ -1,3 +1,3 @@
 pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET GLOBAL libseccomp)
-neap_add_layer(worker_pool USES neap_worker neap_platform_real PRIVATE_USES neap_worker_ring PkgConfig::seccomp)
+neap_add_layer(worker_pool USES neap_worker neap_platform_real PRIVATE_USES neap_module_inspection neap_worker_ring PkgConfig::seccomp)
 add_dependencies(neap_worker_pool neap-worker)

@@ -101,8 +101,8 @@ void ChildProcess::set_preempting(bool is_preempting) {
   }
 }
 
-uint64_t ChildProcess::measure_memory_bytes() const {
-  std::ifstream status("/proc/" + std::to_string(pid_) + "/status");
+uint64_t measure_process_memory(pid_t process) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
   uint64_t size_kib = 0;
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("RssAnon:") || line.starts_with("VmSwap:")) {

@@ -10,6 +10,9 @@
 
 namespace neap {
 
+/// Returns the anonymous memory of `process`, resident or swapped, or 0 if it has ended.
+uint64_t measure_process_memory(pid_t process);
+
 /// A process with no variable but TZ, and default signal handling. It starts in its parent's process group, with all
 /// signals blocked except SIGSYS, which the sandbox needs.
 class ChildProcess {
@@ -27,8 +30,7 @@ class ChildProcess {
   /// Sets whether the main thread, which has the lowest priority, takes a core from another such thread when it wakes.
   void set_preempting(bool is_preempting);
   pid_t get_id() const { return pid_; }
-  /// Returns the anonymous memory, resident or swapped, or 0 if the process has ended.
-  uint64_t measure_memory_bytes() const;
+  uint64_t measure_memory_bytes() const { return measure_process_memory(pid_); }
   /// Returns the sum over all threads, or nullopt if the kernel does not tell.
   std::optional<std::chrono::nanoseconds> measure_cpu_time() const;
   void kill_process() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "worker/inspection/module_inspection.h"
 #include "worker/module_loader.h"
 
 namespace neap {
@@ -9,6 +10,7 @@ namespace neap {
 CachedModule::CachedModule(const Sha256Digest& digest, const Buffer& code) : digest_(digest), byte_count_(code.size()) {
   try {
     check_module_code(digest, code);
+    runs_commands_ = needs_command_runner(code.as_span());
     code_ = code;
   } catch (const ModuleError& error) {
     error_ = error.what();

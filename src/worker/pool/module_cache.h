@@ -14,6 +14,7 @@ class CachedModule {
 
   const Sha256Digest& get_digest() const { return digest_; }
   size_t get_byte_count() const { return byte_count_; }
+  bool runs_commands() const { return runs_commands_; }
   /// Returns why the code was refused, or an empty string.
   const std::string& get_error() const { return error_; }
   /// Moves the code into a file on first use. Throws std::system_error, and may then be called again.
@@ -22,6 +23,7 @@ class CachedModule {
  private:
   Sha256Digest digest_;
   size_t byte_count_;
+  bool runs_commands_ = false;
   std::string error_;
   Buffer code_;
   FileDescriptor file_;

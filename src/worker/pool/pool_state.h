@@ -72,7 +72,7 @@ struct Worker : std::enable_shared_from_this<Worker> {
          uint32_t table_index)
       : program(owner),
         body_arena(owner.open_body_arena()),
-        connection(options, owner.module->open_file(), *body_arena, pool_state_file, table_index),
+        connection(options, *owner.module, *body_arena, pool_state_file, table_index),
         gate(gate_index),
         core_table_index(table_index) {}
 

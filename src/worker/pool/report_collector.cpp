@@ -111,6 +111,10 @@ bool ReportCollector::collect_reports(Worker& worker, size_t max_count) {
 }
 
 Duration ReportCollector::measure_steady_time(Worker& worker, Duration run_time) {
+  // The worker's CPU time does not include a command's.
+  if (worker.program.module->runs_commands()) {
+    return {};
+  }
   // A measurement takes two system calls.
   constexpr Duration kMinMeasuredTime = std::chrono::milliseconds(2);
   worker.unmeasured_run_time += run_time;
@@ -183,7 +187,7 @@ void ReportCollector::collect_exit(Worker& worker) {
 void ReportCollector::verify_long_run(Worker& worker) {
   TaskState& task = *worker.runs.front().task;
   if (++task.observation_count > 1 && std::has_single_bit(task.observation_count) && worker.has_loaded_module &&
-      !are_large_inputs_intact(task.start.task, task.start.answers)) {
+      !worker.program.module->runs_commands() && !are_large_inputs_intact(task.start.task, task.start.answers)) {
     fail_worker(worker, {.description = "has a damaged input"});
   }
 }

@@ -50,17 +50,15 @@ SharedArena& get_site_arena() {
   return *arena;
 }
 
-WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
-                                   const BodyArena& body_arena, const FileDescriptor& pool_state_file,
-                                   uint32_t core_table_index)
-    : WorkerConnection(options, module_file.reopen_read_only(), body_arena, pool_state_file, core_table_index,
+WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, CachedModule& module, const BodyArena& body_arena,
+                                   const FileDescriptor& pool_state_file, uint32_t core_table_index)
+    : WorkerConnection(options, module, body_arena, pool_state_file, core_table_index,
                        create_memory_file("neap-worker-state", sizeof(SharedWorkerState)),
                        create_memory_file("neap-worker-arena", kWorkerArenaBytes)) {}
 
-WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file,
-                                   const BodyArena& body_arena, const FileDescriptor& pool_state_file,
-                                   uint32_t core_table_index, const FileDescriptor& state_file,
-                                   FileDescriptor arena_file)
+WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, CachedModule& module, const BodyArena& body_arena,
+                                   const FileDescriptor& pool_state_file, uint32_t core_table_index,
+                                   const FileDescriptor& state_file, FileDescriptor arena_file)
     : state_mapping_(sizeof(SharedWorkerState), PROT_READ | PROT_WRITE, MAP_SHARED, state_file.get_number()),
       arena_mapping_(kWorkerArenaBytes, PROT_READ, MAP_SHARED, arena_file.get_number()),
       shared_state_(*reinterpret_cast<SharedWorkerState*>(state_mapping_.get_bytes().data())),
@@ -72,6 +70,7 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
   shared_state_.core_table_index = core_table_index;
 
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
+  const FileDescriptor module_file = module.open_file().reopen_read_only();
   const FileDescriptor site_arena_file = get_site_arena().get_file().reopen_read_only();
   std::array<int, kModuleDescriptor + 1> descriptors{};
   descriptors[STDIN_FILENO] = null_device.get_number();
@@ -84,16 +83,20 @@ WorkerConnection::WorkerConnection(const WorkerPoolOptions& options, const FileD
   descriptors[kPoolStateDescriptor] = pool_state_file.get_number();
   descriptors[kReportEventDescriptor] = report_event_.get_number();
   descriptors[kModuleDescriptor] = module_file.get_number();
-  process_ = std::make_unique<ChildProcess>(
-      std::vector{options.worker_executable.string(), std::string(kWorkerProtocolArgument), std::to_string(::getpid())},
-      descriptors);
+  std::vector arguments{options.worker_executable.string(), std::string(kWorkerProtocolArgument),
+                        std::to_string(::getpid())};
+  if (module.runs_commands()) {
+    // The runner stops a command a little below the cap, so that its run is missing and its program does not fail.
+    arguments.insert(arguments.end(), {options.command_directory, std::to_string(options.memory_cap_bytes / 8 * 7)});
+  }
+  process_ = std::make_unique<ChildProcess>(std::move(arguments), descriptors);
   arena_file_ = std::move(arena_file);
 }
 
 uint64_t WorkerConnection::measure_memory_bytes() const {
   struct stat status {};
   ::fstat(arena_file_.get_number(), &status);
-  return process_->measure_memory_bytes() + status.st_blocks * S_BLKSIZE;
+  return process_->measure_memory_bytes() + status.st_blocks * S_BLKSIZE + shared_state_.command_memory_bytes;
 }
 
 void WorkerConnection::watch_events(RealEventLoop& loop, std::function<void()> on_report,

@@ -4,6 +4,7 @@
 #include "platform/real/real_event_loop.h"
 #include "worker/pool/body_arena.h"
 #include "worker/pool/child_process.h"
+#include "worker/pool/module_cache.h"
 #include "worker/pool/worker_exit.h"
 #include "worker/pool/worker_pool.h"
 
@@ -16,7 +17,7 @@ SharedArena& get_site_arena();
 class WorkerConnection {
  public:
   /// Starts the process. Throws std::system_error.
-  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
+  WorkerConnection(const WorkerPoolOptions& options, CachedModule& module, const BodyArena& body_arena,
                    const FileDescriptor& pool_state_file, uint32_t core_table_index);
 
   /// The handlers may destroy the connection.
@@ -45,7 +46,7 @@ class WorkerConnection {
     return shared_state_.claimed_command_count.compare_exchange_strong(begun_count, command_count_);
   }
 
-  /// Returns the memory that ends with the worker: its own, and its arena.
+  /// Returns the memory that ends with the worker: its own, its arena and its command's.
   uint64_t measure_memory_bytes() const;
   std::optional<Duration> measure_cpu_time() const { return process_->measure_cpu_time(); }
 
@@ -55,7 +56,7 @@ class WorkerConnection {
   std::unique_ptr<ChildProcess> release_process();
 
  private:
-  WorkerConnection(const WorkerPoolOptions& options, const FileDescriptor& module_file, const BodyArena& body_arena,
+  WorkerConnection(const WorkerPoolOptions& options, CachedModule& module, const BodyArena& body_arena,
                    const FileDescriptor& pool_state_file, uint32_t core_table_index, const FileDescriptor& state_file,
                    FileDescriptor arena_file);
 

@@ -72,7 +72,9 @@ class WorkerPool final : public Executor {
   }
 
   bool is_auditable(const ProgramUid& program) const override {
-    return programs_.at(program).abi_version >= abi::kFirstVersionWithZeroPadding;
+    // A command may be irreproducible, which must not count against a site.
+    const pool::Program& state = programs_.at(program);
+    return state.abi_version >= abi::kFirstVersionWithZeroPadding && !state.module->runs_commands();
   }
 
   bool is_loading_module(const ProgramUid& program) const override {
@@ -274,6 +276,14 @@ void check_worker_executable(const std::string& path) {
   }
 }
 
+std::filesystem::path get_user_cache_directory() {
+  if (const char* directory = std::getenv("XDG_CACHE_HOME"); directory != nullptr && *directory == '/') {
+    return directory;
+  }
+  const char* home = std::getenv("HOME");
+  return std::filesystem::path(home != nullptr ? home : "/nonexistent") / ".cache";
+}
+
 }  // namespace
 
 std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPoolOptions& options) {
@@ -281,6 +291,9 @@ std::unique_ptr<Executor> create_worker_pool(RealEventLoop& loop, const WorkerPo
   std::filesystem::path& executable = resolved_options.worker_executable;
   if (executable.empty()) {
     executable = std::filesystem::read_symlink("/proc/self/exe").replace_filename("neap-worker");
+  }
+  if (options.command_directory.empty()) {
+    resolved_options.command_directory = get_user_cache_directory() / "neap" / "commands";
   }
   if (options.worker_count > 0) {
     check_worker_executable(executable);

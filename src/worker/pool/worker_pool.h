@@ -38,6 +38,8 @@ struct WorkerPoolOptions {
   uint64_t max_replay_time_ns = 2'000'000;
   /// Learns after each long task by what factor other processes steadily stretch the run times. See PreemptionFilter.
   std::function<void(double ratio)> on_preemption_ratio = [](double /*ratio*/) {};
+  /// For the images and working directories of commands. If empty, it is neap/commands in the user's cache directory.
+  std::filesystem::path command_directory;
 };
 
 /// Enables the process's shared arena (base/shared_arena.h), so create the pool before allocating item bodies. Throws

@@ -9,6 +9,7 @@
 #include <x86gprintrin.h>
 
 #include "base/codec.h"
+#include "worker/process/command_runner.h"
 #include "worker/process/fault_handler.h"
 #include "worker/process/module_state.h"
 
@@ -107,6 +108,9 @@ void CommandLoop::run_commands(const abi::Module& module, ThreadTeam& team) {
     return convert_to_ns(begin_ticks, call_begin_ticks_);
   };
   TaskRunner runner(module, measure_call, [](auto suspend) { ModuleState::get_instance()->suspend_call(suspend); });
+  if (neap_has_command_runner()) {
+    runner.leave_item_checks_to_module();
+  }
   while (true) {
     if (ModuleState::get_instance()->has_exceeded_leak_limit()) {
       exit_with_fault(FaultKind::kLeakedMemory);

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "worker/process/arithmetic_check.h"
 #include "worker/process/command_loop.h"
+#include "worker/process/command_runner.h"
 #include "worker/process/fault_handler.h"
 #include "worker/process/module_state.h"
 #include "worker/process/sandbox.h"
@@ -32,8 +33,11 @@ void leave_process_group() {
   ::sigprocmask(SIG_UNBLOCK, &signals, nullptr);
 }
 
-[[noreturn]] void run_worker() {
+[[noreturn]] void run_worker(std::span<char*> runner_arguments) {
   leave_process_group();
+  if (!runner_arguments.empty()) {
+    start_command_runner(runner_arguments[0], runner_arguments[1]);
+  }
   const MemoryMapping state = map_and_close(kSharedStateDescriptor, sizeof(SharedWorkerState), PROT_READ | PROT_WRITE);
   const MemoryMapping pool_mapping =
       map_and_close(kPoolStateDescriptor, sizeof(SharedPoolState), PROT_READ | PROT_WRITE);
@@ -90,10 +94,10 @@ int main(int argument_count, char** arguments) {
   }
   // The parent is checked afterwards, in case it has died already.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (argument_count != 3 || arguments[1] != neap::kWorkerProtocolArgument ||
+  if ((argument_count != 3 && argument_count != 5) || arguments[1] != neap::kWorkerProtocolArgument ||
       arguments[2] != std::to_string(::getppid())) {
     fmt::print(stderr, "neap-worker is an internal program: only a site of the same Neap version can start it\n");
     return 2;
   }
-  neap::run_worker();
+  neap::run_worker(std::span(arguments, argument_count).subspan(3));
 }

@@ -14,6 +14,7 @@
 #include <cwchar>
 #include <fstream>
 
+#include "worker/process/command_runner.h"
 #include "worker/process/fault_handler.h"
 
 namespace neap {
@@ -109,6 +110,10 @@ void install_system_call_filter(std::span<const pid_t> own_threads) {
   }
   for (const pid_t thread : own_threads) {
     allow_call(SCMP_SYS(sched_setaffinity), {match_argument(0, thread)});
+  }
+  if (neap_has_command_runner()) {
+    allow_call(SCMP_SYS(read), {match_argument(0, kCommandRunnerDescriptor)});
+    allow_call(SCMP_SYS(write), {match_argument(0, kCommandRunnerDescriptor)});
   }
   // The dynamic loader.
   for (const int number : {SCMP_SYS(read), SCMP_SYS(pread64), SCMP_SYS(fstat), SCMP_SYS(close)}) {

@@ -26,7 +26,8 @@
 namespace neap {
 
 /// The first argument of neap-worker. The second is the site's process id; without it, the worker only checks that it
-/// can enter its sandbox.
+/// can enter its sandbox. For a module that runs commands, two more follow, which the worker passes to neap-runner: its
+/// directory and its memory cap.
 inline constexpr std::string_view kWorkerProtocolArgument = "--protocol=1";
 
 /// The descriptors that a worker inherits besides the standard streams.
@@ -38,6 +39,7 @@ enum WorkerDescriptor : int {
   kPoolStateDescriptor,
   kReportEventDescriptor,
   kModuleDescriptor,
+  kCommandRunnerDescriptor,  ///< The worker opens it, and only if it runs commands.
 };
 
 /// Address space, not memory. Beyond it, buffers come from the heap and are copied through the ring.
@@ -120,6 +122,7 @@ struct SharedWorkerState {
   double timestamp_tick_ns;
   uint32_t core_table_index;  ///< Set by the site.
   FaultReport fault;
+  std::atomic<uint64_t> command_memory_bytes;  ///< Set by neap-runner.
   /// Set by the site: the gate to wait for before the next command, and the one to open after the last.
   std::atomic<GateIndex> own_gate;
   std::atomic<GateIndex> successor_gate;

@@ -1,0 +1,15 @@
+// The methods behind the Python executor, which runs its calls as a job of commands.
+#pragma once
+
+#include "methods.h"
+
+namespace neap::python {
+
+/// Returns the encoded Command, then the digest and the bytes of each part. submit_job() takes them back.
+Results pack_command(Client& client, ArgumentReader& arguments);
+/// Each run has the same arguments, and one file of its own. Returns the program's id.
+Results submit_job(Client& client, ArgumentReader& arguments);
+/// Returns the run's index, the path and the bytes of each part of a file. A run ends with exit_code or missing_reason.
+Results get_job_output(Client& client, ArgumentReader& arguments);
+
+}  // namespace neap::python

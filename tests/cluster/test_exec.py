@@ -1,0 +1,283 @@
+"""`neap exec`: its files and tables, its sandbox, and its results while sites fail."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from commands import NEAP, finish_command, run_command, wait_until
+
+
+@pytest.fixture(scope="module")
+def probe(tmp_path_factory):
+    path = tmp_path_factory.mktemp("probe") / "probe"
+    run_command("gcc", "-O1", "-w", Path(__file__).with_name("command_probe.c"), "-o", path, "-lm")
+    return path
+
+
+@pytest.fixture(autouse=True)
+def enter_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def run_locally(*arguments, output_directory="out", **options):
+    return run_command(NEAP, "exec", "--local", "--workers", 2, "--output-dir", output_directory, *arguments, **options)
+
+
+def write_files(directory, contents):
+    for name, content in contents.items():
+        (path := Path(directory, name)).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(content)
+        path.chmod(0o755 if content.startswith("#!") else 0o644)
+
+
+def write_table(values):
+    Path("rows.csv").write_text("value\n" + "".join(f"{value}\n" for value in values))
+    return "--each", "rows.csv"
+
+
+def read_files(directory):
+    paths = (path for path in Path(directory).rglob("*") if path.is_file() and path.name != ".job")
+    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+
+
+def list_processes(argument):
+    return run_command("pgrep", "--full", f"/.neap/bin/probe sleep {argument}$", expected_exit_code=None).stdout.split()
+
+
+def test_each_run_has_its_own_inputs_and_a_failure_spares_the_others():
+    script = "#!/bin/sh\nread base < data/base\necho $1 >> data/base\necho $((base / $1)) > result.out\necho done\n"
+    write_files("case", {"run.sh": script, "data/base": "12\n"})
+    write_files("more", {"data/extra": ""})
+    options = ["--input", "case", "--input", "more", "--output", "*.out", "--output", "./data/", "--json"]
+    result = run_locally(*options, *write_table([3, 0, 4]), "--", "./run.sh", "{value}", expected_exit_code=1)
+    assert json.loads(result.stdout).items() >= {"failed_runs": [1], "missing_runs": [], "run_count": 3}.items()
+    assert "run 1 exited with code 2; see out/1/stderr" in result.stderr
+    assert b"division by zero" in Path("out/1/stderr").read_bytes()
+    assert read_files("out/2") == {
+        "stdout": b"done\n",
+        "stderr": b"",
+        "exit_code": b"0\n",
+        "result.out": b"3\n",
+        "data/base": b"12\n4\n",
+        "data/extra": b"",
+    }
+
+
+def test_executable_travels_with_its_libraries_and_large_files():
+    content = os.urandom(20 << 20)
+    Path("case").mkdir()
+    Path("case/large").write_bytes(content)
+    run_locally("--input", "case", "--output", "copy", "--", "cp", "-p", "large", "copy")  # It links libacl.
+    assert Path("out/0/copy").read_bytes() == content
+
+
+def test_image_provides_programs_links_and_variables():
+    write_files(
+        "image", {"bin/model": '#!/usr/bin/env sh\nread line < "$DATA/table"; tool "$line"\n', "share/table": "7\n"}
+    )
+    Path("image/bin/tool").symlink_to("../libexec/echo")
+    Path("image/libexec").mkdir()
+    Path("image/libexec/echo").symlink_to("/bin/echo")
+    run_locally("--image", "image", "--env", "DATA={image}/share", "--", "model")
+    assert Path("out/0/stdout").read_text() == "7\n"
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        'name,depth m\n"a, ""b""",$(id) *\n{name},"1\n2"\n',
+        '\ufeffname;depth m\r\n"a, ""b""";$(id) *\r\n;\r\n{name};"1\r\n2"',
+        'name\t depth m \ra, "b"\t$(id) *\r\r{name}\t"1\r2"\r',
+    ],
+    ids=["comma", "excel", "tab"],
+)
+def test_csv_value_stays_text(table):
+    Path("rows.csv").write_bytes(table.encode())
+    run_locally("--each", "rows.csv", "--", "printf", "[%s]", "{name}", "x{depth m}", "{{name}}{print $1}{}")
+    assert Path("out/0/stdout").read_text() == '[a, "b"][x$(id) *][{name}{print $1}{}]'
+    assert Path("out/1/stdout").read_text() == "[{name}][x1\n2][{name}{print $1}{}]"
+
+
+@pytest.mark.parametrize(
+    "table, arguments, message",
+    [
+        (b"a,b\n1\n", ["--", "true"], "line 2 has 1 fields, and the header has 2"),
+        (b'a\n"1\n', ["--", "true"], "a quote in line 2 does not end"),
+        (b"a\n", ["--", "true"], "at least one row"),
+        ("a\n1\n".encode("utf-16"), ["--", "true"], "UTF-16"),
+        (b"a\n1\n", ["--", "echo", "{b}"], "0 columns are named 'b'"),
+        (b"a,a\n1,2\n", ["--", "echo", "{a}"], "2 columns are named 'a'"),
+        (b"a\n1\n", ["--", "absent-model"], "cannot find the executable 'absent-model'"),
+        (b"a\n1\n", ["--output", "../*", "--", "true"], "outside the working directory"),
+        (b"a\n1\n", ["--task-timeout", "soon", "--", "true"], "expected a duration"),
+        (b"a\n1\n", ["--input", "rows.csv", "--input", ".", "--", "true"], "two files have the path 'rows.csv'"),
+        (b"a\n1\n", [], "expected a command"),
+    ],
+)
+def test_bad_input_gets_a_clear_error_and_writes_nothing(table, arguments, message):
+    Path("rows.csv").write_bytes(table)
+    result = run_locally("--each", "rows.csv", *arguments, expected_exit_code=None)
+    assert result.returncode in (1, 2) and message in result.stderr
+    assert not Path("out").exists()
+
+
+def test_image_is_reused_within_a_boot_and_evicted_beyond_the_limit(tmp_path):
+    def read_data(output_directory="out", image="image"):
+        arguments = [
+            "--image",
+            image,
+            "--env",
+            "DATA={image}/data",
+            "--",
+            "sh",
+            "-c",
+            'read line < "$DATA"; echo $line',
+        ]
+        run_locally(*arguments, output_directory=output_directory, environment={"XDG_CACHE_HOME": str(tmp_path)})
+        return Path(output_directory, "0/stdout").read_text()
+
+    write_files(".", {"image/data": "original\n", "other/data": "other\n"})
+    assert read_data() == "original\n"
+    [image] = Path("neap/commands/images").iterdir()
+    (image / "tree/data").write_text("cached\n")
+    assert read_data() == "cached\n"
+    boot_id, byte_count = (image / "stamp").read_text().split()
+    (image / "stamp").write_text(f"earlier-boot {byte_count}")
+    assert read_data() == "original\n"
+    wait_until(
+        lambda: run_command("flock", "-n", image, "true", expected_exit_code=None).returncode == 0, "it is unused"
+    )
+    (image / "stamp").write_text(f"{boot_id} {9 << 30}")
+    assert read_data("second", "other") == "other\n"
+    assert not image.exists()
+
+
+def test_output_directory_never_mixes_jobs():
+    for _ in range(2):
+        run_locally("--input", ".", "--", "echo", "first")
+    assert "is not empty" in run_locally("--input", ".", "--", "echo", "second", expected_exit_code=2).stderr
+    assert Path("out/0/stdout").read_text() == "first\n"
+
+
+def test_outputs_replace_no_stream_and_follow_no_link():
+    Path("secret").write_text("secret")
+    write_files("image", {"bin/.keep": ""})
+    Path("image/bin/ln").symlink_to("/bin/ln")
+    script = f"ln -s {Path.cwd()}/secret file; ln -s {Path.cwd()} directory; echo 9 > exit_code; echo real"
+    run_locally("--image", "image", "--output", "*", "--", "sh", "-ec", script)
+    assert read_files("out/0") == {
+        "stdout": b"real\n",
+        "stderr": b"",
+        "exit_code": b"0\n",
+        ".renamed/exit_code": b"9\n",
+    }
+
+
+def test_sandbox_refuses_what_the_same_program_can_do_outside(probe, tmp_path):
+    write_files("outside", {"file": "content"})
+    write_files("image", {"file": "content"})
+    file_status = os.stat("outside/file")
+    with (
+        socket.socket(socket.AF_UNIX) as stream,
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as datagram,
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
+    ):
+        stream.bind("outside/stream")
+        stream.listen()
+        datagram.bind("outside/datagram")
+        Path("image/bin").mkdir()
+        Path("image/bin/probe").symlink_to(probe)
+        arguments = f"sandbox {tmp_path}/outside {process.pid}"
+        script = f'probe {arguments} "$FILE"'
+        run_locally("--image", "image", "--env", "FILE={image}/file", "--", "sh", "-c", script + '; test -s "$FILE"')
+        assert os.stat("outside/file") == file_status
+        unconfined = run_command(probe, *arguments.split(), tmp_path / "image/file").stdout.decode()
+    assert unconfined.count("allowed") == 20 and "refused" not in unconfined
+    assert Path("out/0/stdout").read_text() == unconfined.replace("allowed", "refused")
+
+
+def test_command_can_signal_its_own_processes():
+    script = "(while :; do :; done) & kill $!; wait $!; echo $?; kill -ABRT $$"
+    run_locally("--", "sh", "-c", script, expected_exit_code=1)
+    assert (Path("out/0/stdout").read_text(), Path("out/0/exit_code").read_text()) == ("143\n", "134\n")
+
+
+def test_clock_randomness_and_math_are_pinned_and_differ_between_runs(probe):
+    for directory in ("first", "second"):
+        run_locally(*write_table("ab"), "--", probe, "state", output_directory=directory)
+    assert read_files("first") == read_files("second")
+    states = [Path(f"first/{index}/stdout").read_text().splitlines() for index in range(2)]
+    assert len({line for state in states for line in state if line.startswith("random")}) == 4
+    assert {"time 946684801", "cores 1", "wait 0"} <= set(states[1])
+    old_cpu = {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX,-AVX2,-AVX512F,-FMA,-FMA4"}
+    assert states[0][-1] == run_command(probe, "state", environment=old_cpu).stdout.decode().splitlines()[-1]
+
+
+def test_irreproducible_command_is_not_published_and_blames_no_site(cluster, probe):
+    arguments = ["--output", "*", *write_table(range(8)), "--", probe, "irreproducible"]
+    result = cluster.run_neap("exec", "--output-dir", "out", *arguments, expected_exit_code=1)
+    assert "--local --check" in result.stderr and read_files("out") == {}
+    assert "its file 'noise.bin' differs" in run_locally("--check", *arguments, expected_exit_code=1).stderr
+    result = cluster.run_neap("exec", "--no-verify", "--output-dir", "out", *arguments)
+    assert "not verified" in result.stderr and len(read_files("out")) == 8 * 4
+    assert [site["wrong_result_count"] for site in cluster.get_status()["sites"]] == [0] * 4
+
+
+def test_results_equal_a_local_run_while_sites_crash_and_leave(start_cluster, probe):
+    cluster = start_cluster(5)
+    cluster.wait_until_replicated()
+    arguments = [*write_table(0.1 + index / 1000 for index in range(60)), "--", probe, "sleep", "{value}"]
+    process = cluster.start_command(NEAP, "exec", "--json", "--output-dir", "pool", *arguments)
+    cluster.wait_until_site_commits(1)
+    cluster.kill_site(1)
+    cluster.wait_until_replicated()
+    cluster.terminate_sites(2)
+    assert json.loads(finish_command(process).stdout)["is_verified"]
+    run_locally(*arguments)
+    assert read_files("pool") == read_files("out") and len(read_files("out")) == 60 * 3
+
+
+def test_timeout_leaves_a_run_missing_and_resume_runs_only_that(cluster, probe):
+    options = ["--no-verify", "--output-dir", "out", *write_table([0, 4, 0.01])]
+    command = ["--", probe, "sleep", "{value}"]
+    program_id = cluster.run_neap("exec", "--detach", "--task-timeout", 2, *options, *command).stdout.strip()
+    result = cluster.run_neap("exec", "--resume", program_id, "--output-dir", "out", expected_exit_code=1)
+    assert "run 1 is missing: it exceeded its timeout" in result.stderr
+    assert sorted(os.listdir("out")) == [".job", "0", "2"]
+    cluster.run_neap("exec", "--resume", program_id, *options, *command, "changed", expected_exit_code=2)
+    result = json.loads(cluster.run_neap("exec", "--json", "--resume", program_id, *options, *command).stdout)
+    assert cluster.get_program(result["id"])["total_units"] == 1
+    assert [Path(f"out/{index}/stdout").read_text() for index in range(3)] == ["0\n", "4\n", "0.01\n"]
+
+
+def test_run_over_the_memory_cap_is_missing(start_cluster, probe):
+    cluster = start_cluster(3, "--worker-memory", "200M")
+    arguments = [*write_table([0, 300]), "--", probe, "allocate", "{value}"]
+    result = cluster.run_neap("exec", "--output-dir", "out", *arguments, expected_exit_code=1)
+    assert "run 1 is missing: it exceeded the memory cap" in result.stderr and "1 of 2 runs succeeded" in result.stderr
+
+
+def test_command_outlasts_the_stall_timeout_of_its_worker(cluster, probe):
+    cluster.run_neap("exec", "--no-verify", "--output-dir", "out", "--", probe, "sleep", 12)
+    assert Path("out/0/stdout").read_text() == "12\n"
+
+
+@pytest.mark.parametrize("event, duration_s", [("interrupt", 1001), ("leave", 1002), ("crash", 1003)])
+def test_all_processes_of_a_command_end_with_its_task(start_cluster, probe, event, duration_s):
+    cluster = start_cluster(1, "--workers", 1, join=start_cluster(3, "--workers", 0))
+    process = cluster.start_command(NEAP, "exec", "--output-dir", "out", "--", probe, "sleep", duration_s)
+    wait_until(lambda: len(list_processes(duration_s)) == 2, "the command and its child run")
+    if event == "interrupt":
+        process.send_signal(signal.SIGINT)
+        finish_command(process, 130)
+    else:
+        cluster.terminate_sites(0) if event == "leave" else cluster.kill_site(0)
+        process.kill()
+        process.communicate()
+    wait_until(lambda: not list_processes(duration_s), "the processes have ended")
+    wait_until(lambda: not list(cluster.directory.glob("*/commands/runs/*/run")), "the working directory is removed")
