@@ -6,8 +6,8 @@
 
 **Cause.** The program had rolled back to a checkpoint without the falsifying site, and finished. An audit of the earlier attempt ended 22 s later. A late verdict is ignored only if it blames a site whose results the output lacks. An undecided one blames no site.
 
-**Attempt.** None. The refusal is safe.
+**Fix.** Every verdict names the site whose result the program had used. A late undecided one is now ignored too if the output has no result of that site.
 
-**Test.** `KnownBug.LateDisputeRefusesNoOutputThatLacksTheDisputedResult`, expected to fail. It sends both kinds of verdict itself, so it depends on no seed.
+**Test.** `LateVerdict.RefusesNoOutputThatLacksTheDisputedResult`. It sends the verdicts itself, so it depends on no seed.
 
-**Status.** Open.
+**Status.** Fixed.

@@ -177,7 +177,7 @@ void ProgramCoordinator::handle_audit(const catalog::ReportAudit& report) {
 void ProgramCoordinator::handle_late_verdict(const catalog::ReportAudit& report) {
   using catalog::AuditFinding;
   const bool is_suspect = report.finding != AuditFinding::kDisputed && report.finding != AuditFinding::kConfirmed;
-  const bool is_origin_unused = report.finding == AuditFinding::kWrongResult && report.origin != kNoSite &&
+  const bool is_origin_unused = report.finding != AuditFinding::kImpureModule && report.origin != kNoSite &&
                                 report.attempt_number < runs_.front().get_attempt().number &&
                                 !record_.output_sites.contains(report.origin);
   if (is_suspect && !is_origin_unused && record_.outcome.phase == ProgramPhase::kSucceeded && !record_.is_confirmed) {

@@ -1,13 +1,10 @@
 // An audit of a rolled-back attempt can end after the program has.
-#include <gtest/gtest-spi.h>
-
 #include "checkpoint_fixture.h"
 
 namespace neap {
 namespace {
 
-// Expected to fail: journal/bug-late-dispute-refuses-output.md.
-TEST(KnownBug, LateDisputeRefusesNoOutputThatLacksTheDisputedResult) {
+TEST(LateVerdict, RefusesNoOutputThatLacksTheDisputedResult) {
   CheckpointFixture fixture(CheckpointFixture::make_options(4));
   fixture.submit_chains({.chain_count = 2, .duration = 30s});
   fixture.run_until_fault_point("checkpoint.committed");
@@ -27,9 +24,9 @@ TEST(KnownBug, LateDisputeRefusesNoOutputThatLacksTheDisputedResult) {
       return false;
     }
   };
-  ASSERT_TRUE(is_output_served_after(catalog::AuditFinding::kWrongResult));
-  const bool is_output_served = is_output_served_after(catalog::AuditFinding::kUndecided);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_output_served), "is_output_served");
+  EXPECT_TRUE(is_output_served_after(catalog::AuditFinding::kWrongResult));
+  EXPECT_TRUE(is_output_served_after(catalog::AuditFinding::kUndecided));
+  EXPECT_FALSE(is_output_served_after(catalog::AuditFinding::kImpureModule));
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ TEST(ProgramMigration, RestartsBothRunsOfAnUnfinishedVerifiedProgramWithItsInput
 
 TEST(ProgramMigration, KeepsTheThirdCopyOfAVerifiedResult) {
   format7::Record record = make_verified_record();
-  record.stop = {{ProgramPhase::kSucceeded}};
+  record.stop.emplace().outcome.phase = ProgramPhase::kSucceeded;
   const ProgramManifest manifest =
       migrate_manifest(record, {.has_result = AppendedField(true), .end_unix_ms = AppendedField<int64_t>(7000)});
   EXPECT_EQ(manifest.record.state, ProgramState::kClosing);
@@ -62,11 +62,13 @@ TEST(ProgramMigration, KeepsTheThirdCopyOfAVerifiedResult) {
 }
 
 TEST(ProgramMigration, ContinuesTheStopOfADurableProgram) {
-  format7::Record record{
-      .spec = {.is_durable = true},
-      .status = {.phase = ProgramPhase::kRunning, .attempt_number = 1},
-      .participants = {40},
-      .stop = format7::Stop{{ProgramPhase::kFailed, std::string("wrong") + kDurableFailureSuffix}, {41}}};
+  format7::Record record{.spec = {.is_durable = true},
+                         .status = {.phase = ProgramPhase::kRunning, .attempt_number = 1},
+                         .participants = {40}};
+  format7::Stop& stop = record.stop.emplace();
+  stop.outcome.phase = ProgramPhase::kFailed;
+  stop.outcome.error = std::string("wrong") + kDurableFailureSuffix;
+  stop.stopped_shards = {41};
   *record.is_restart_pending = true;
   const RunRecord run = migrate_manifest(record, {}).record.runs.at(0);
   EXPECT_EQ(run.state, RunState::kStopping);
