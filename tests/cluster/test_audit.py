@@ -62,8 +62,9 @@ def test_verify_corrects_programs_that_are_too_short_for_audits(cluster, faulty_
     expected_output = run_command(NEAP, "run", "--local", *SHORT_RING).stdout
     for _ in range(60):
         assert cluster.run_neap("run", "--verify", *SHORT_RING).stdout == expected_output
-    attempt_counts = [program["attempt_number"] for program in cluster.run_json("programs")["programs"]]
-    assert min(attempt_counts) >= 2 and max(attempt_counts) > 2
+    programs = cluster.run_json("programs")["programs"]
+    assert all(program["is_verified"] and program["verification_run_count"] >= 2 for program in programs)
+    assert max(program["attempt_number"] for program in programs) > 1
 
 
 @pytest.mark.parametrize("option", ["--local", "--durable"])
