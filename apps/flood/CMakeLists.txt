@@ -49,7 +49,7 @@ flood_add_kernel_variant(v4 kAvx512Kernels)
 add_executable(neap-flood main.cpp invalid_command.cpp)
 target_compile_definitions(neap-flood PRIVATE FLOOD_MODULE_PATH="${module_directory}/flood.so"
                                               FLOOD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(neap-flood PRIVATE flood_tool CLI11::CLI11)
+target_link_libraries(neap-flood PRIVATE flood_tool CLI11::CLI11 nlohmann_json::nlohmann_json)
 add_dependencies(neap-flood flood_module)
 set_target_properties(neap-flood PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 

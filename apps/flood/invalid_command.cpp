@@ -61,6 +61,7 @@ InvalidCommand parse_invalid_command(int argc, char** argv, const CLI::App& subc
   };
   const auto get_value = [&](const char* name) { return list_values(name).empty() ? "" : list_values(name).back(); };
   InvalidCommand command{.output_directory = get_value("--output-dir"),
+                         .project = get_value("--project"),
                          .connection = {list_values("--connect"), get_value("--key-file")},
                          .is_detached = !list_values("--detach").empty(),
                          .uses_cluster = list_values("--local").empty() && list_values("--sequential").empty()};

@@ -15,6 +15,7 @@ struct InvalidCommand {
   std::vector<std::string> arguments;
   size_t certain_argument_count = 0;
   std::string output_directory;
+  std::string project;
   neap::ConnectOptions connection;
   std::optional<double> timeout_s;
   bool is_detached = false;

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "invalid_command.h"
+#include "tool/batch.h"
 #include "tool/commands.h"
 #include "tool/standard_streams.h"
 
@@ -42,6 +43,13 @@ void add_connection_options(CLI::App& command, BackendOptions& options) {
   command.add_option("--timeout", options.timeout_s, "Seconds to retry each request; it does not limit the forecast")
       ->check(CLI::Range(0.001, 1e9))
       ->capture_default_str();
+}
+
+CLI::Option* add_project_option(CLI::App& command) {
+  return command.add_option("--project", command_options.project, "The namespace of the names of detached forecasts")
+      ->check([](const std::string& text) {
+        return flood::is_scenario_name(text) ? "" : "a project must be a name that is not empty and has no slash";
+      });
 }
 
 void add_common_options(CLI::App& command, BackendOptions& options) {
@@ -105,6 +113,7 @@ void report_command_failure(const BackendOptions& backend, const CLI::App& subco
 void record_usage_error(int argc, char** argv, const CLI::App& subcommand, const std::string& usage_error) try {
   const flood::InvalidCommand command = flood::parse_invalid_command(argc, argv, subcommand);
   command_options.output_directory = command.output_directory;
+  command_options.project = command.project;
   // The directories depend on the number of arguments, so each possible number applies.
   for (size_t count = command.certain_argument_count; count <= command.arguments.size(); ++count) {
     command_options.arguments.assign(command.arguments.begin(),
@@ -113,8 +122,8 @@ void record_usage_error(int argc, char** argv, const CLI::App& subcommand, const
   }
   BackendOptions backend{.connection = command.connection};
   backend.timeout_s = command.timeout_s.value_or(backend.timeout_s);
-  if (command.is_detached) {
-    const flood::PendingAttempts pending(backend.connection);
+  if (command.is_detached && (command.project.empty() || flood::is_scenario_name(command.project))) {
+    const flood::PendingAttempts pending(backend.connection, command_options.project);
     flood::AttemptRecord attempt = flood::start_attempts(command_options, pending);
     attempt.error = usage_error;
     neap::Client client = connect_client(backend);
@@ -149,10 +158,13 @@ int run_command(int argc, char** argv) {
   const CLI::Option* no_verify = run.add_flag("--no-verify")
                                      ->description("Run once; a machine that miscomputes can then change the result")
                                      ->excludes("--verify");
-  const CLI::Option* detach = run.add_flag("--detach")
-                                  ->description("Submit and exit; `collect` writes the results later")
-                                  ->excludes(output)
-                                  ->excludes("--local", "--sequential");
+  CLI::Option* detach = run.add_flag("--detach")
+                            ->description("Submit and exit; `collect` writes the results later")
+                            ->excludes(output)
+                            ->excludes("--local", "--sequential");
+  add_project_option(run)->needs(detach);
+  run.add_flag("--replace", command_options.replaces_catchment, "Take a name that a forecast of another terrain has")
+      ->needs(detach);
 
   CLI::App& collect = *app.add_subcommand("collect", "Wait for detached forecasts and write their results");
   collect.add_option("forecasts", command_options.arguments,
@@ -168,10 +180,12 @@ int run_command(int argc, char** argv) {
                   "Refuse a name whose latest submission is older than this")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  add_project_option(collect);
   add_common_options(collect, backend);
 
   CLI::App& remove = *app.add_subcommand("remove", "Cancel and delete all detached forecasts of a name");
   remove.add_option("names", command_options.arguments, "Scenario names")->required();
+  add_project_option(remove);
   add_connection_options(remove, backend);
   run.callback([&] {
     if (output->empty() && detach->empty()) {
@@ -195,7 +209,7 @@ int run_command(int argc, char** argv) {
   install_signal_handlers();
   try {
     flood::withdraw_forecasts(command_options, collect.parsed(), false);
-    const flood::PendingAttempts pending(backend.connection);
+    const flood::PendingAttempts pending(backend.connection, command_options.project);
     if (remove) {
       return flood::remove_forecasts(command_options, connect_client(backend), pending);
     }

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import resource
+import shutil
 import signal
 from pathlib import Path
 
@@ -143,14 +144,33 @@ def test_each_flooded_area_is_stated_with_the_members_that_flood_it(tmp_path):
     assert f"In all members In at least half In at least one 0.1 m {areas}" in text
 
 
-def test_forecast_that_the_first_release_stored_is_collected(tmp_path, cluster):
-    outputs = list(json.loads((FORMAT_3_DIRECTORY / "output.json").read_text()).values())[-1]
+def store_program_output(cluster, tmp_path, output_path):
+    """Submits a detached forecast whose output is that of `neap result --json` in `output_path`."""
+    outputs = list(json.loads(output_path.read_text()).values())[-1]
     options = []
     for index, output in enumerate(outputs):
         (tmp_path / str(index)).write_bytes(base64.b64decode(output["value_base64"]))
         options += ["--input", f"{output['key']}={tmp_path / str(index)}"]
     keys = [output["key"] for output in outputs]
     cluster.submit_program(*options, "--name", "flood/river", get_module_path("copy_inputs"), "--", *keys)
+
+
+def test_forecast_that_release_0_7_stored_is_collected(tmp_path, cluster):
+    """The results lack only the fields that the release did not compute."""
+    store_program_output(cluster, tmp_path, Path(__file__).parent / "flood_format_6.json")
+    collect_forecasts(cluster, tmp_path / "output", "river")
+    scenario = shutil.copytree(FORMAT_3_DIRECTORY, tmp_path / "inputs") / "river.toml"
+    scenario.write_text(scenario.read_text() + "closed_edges = ['north']")
+    run_forecasts([scenario], tmp_path / "expected", *SEQUENTIAL)
+    summary = json.loads((tmp_path / "expected/summary.json").read_text())
+    del summary["input_hashes"], summary["outflow_shares"]
+    assert json.loads((tmp_path / "output/summary.json").read_text()) == summary
+    for name in [*summary["rasters"], "outflow.csv", "gauges.csv"]:
+        assert (tmp_path / "output" / name).read_bytes() == (tmp_path / "expected" / name).read_bytes()
+
+
+def test_forecast_that_the_first_release_stored_is_collected(tmp_path, cluster):
+    store_program_output(cluster, tmp_path, FORMAT_3_DIRECTORY / "output.json")
     assert "an earlier version" in collect_forecasts(cluster, tmp_path / "output", "river").stderr
 
     expected_paths = list((FORMAT_3_DIRECTORY / "expected").iterdir())

@@ -11,6 +11,14 @@ namespace flood {
 
 enum class Axis : uint32_t { kX, kY };
 
+/// The directions in which water crosses the outline: towards lower columns, higher columns, lower rows and higher
+/// rows.
+inline constexpr size_t kEdgeCount = 4;
+
+constexpr size_t get_edge_index(Axis axis, bool is_increasing) {
+  return 2 * static_cast<size_t>(axis) + (is_increasing ? 1 : 0);
+}
+
 /// Stages have consecutive boundary indexes, and there are at most 64.
 constexpr uint64_t get_stage_flag(size_t boundary_index) { return uint64_t{1} << boundary_index % 64; }
 

@@ -106,6 +106,7 @@ void RoundResult::add_result(const RoundResult& other) {
   report.wet_box = enclose(report.wet_box, wet_box);
   update_counts.add_counts(other.update_counts);
   add_terms(step_outflows, other.step_outflows);
+  std::ranges::transform(edge_outflows, other.edge_outflows, edge_outflows.begin(), std::plus());
   for (const auto& [series_index, terms] : other.probe_sums) {
     add_terms(probe_sums[series_index], terms);
   }

@@ -65,7 +65,8 @@ struct UpdateCounts {
 struct RoundResult {
   RoundReport report;
   UpdateCounts update_counts;
-  std::vector<int64_t> step_outflows;  ///< The volume that left through own faces and stage cells.
+  std::vector<int64_t> step_outflows;                  ///< The volume that left through own faces and stage cells.
+  std::array<int64_t, kEdgeCount> edge_outflows = {};  ///< The round's part of that through faces, by get_edge_index.
   /// By get_series_index, the sum of the own probes before the round and after each step.
   std::map<size_t, std::vector<int64_t>> probe_sums;
 

@@ -164,13 +164,16 @@ OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> 
 }
 
 size_t get_series_size(const Forecast& forecast) {
-  return (1 + forecast.gauge_count * kGaugeQuantityCount) * forecast.get_outflow_interval_count();
+  return (1 + forecast.gauge_count * kGaugeQuantityCount) * forecast.get_outflow_interval_count() + kEdgeCount;
 }
 
 void accumulate_series(const RoundPlan& plan, size_t interval_count, const RoundResult& result,
                        const SeriesAccumulator& accumulate) {
   const OutflowSlice outflow = distribute_outflow(plan, result.step_outflows);
   accumulate(outflow.first_interval, outflow.volumes);
+  if (!outflow.volumes.empty()) {
+    accumulate(interval_count, result.edge_outflows);
+  }
 
   // Times are in intervals here.
   const double start = plan.window.start_s / plan.outflow_interval_s;
@@ -186,13 +189,15 @@ void accumulate_series(const RoundPlan& plan, size_t interval_count, const Round
       const bool has_sample = interval_end <= end || plan.is_last;
       terms[index] = is_rise ? sum - std::exchange(previous_sum, sum) : has_sample ? sum : 0;
     }
-    accumulate((1 + series_index) * interval_count + first_interval, terms);
+    accumulate(kEdgeCount + (1 + series_index) * interval_count + first_interval, terms);
   }
 }
 
 void assign_series(std::span<const int64_t> series, size_t interval_count, MemberTotals& totals) {
   totals.outflow_volumes.assign(series.begin(), series.begin() + interval_count);
-  totals.gauge_samples.assign(series.begin() + interval_count, series.end());
+  series = series.subspan(interval_count);
+  totals.edge_outflow_volumes.assign(series.begin(), series.begin() + kEdgeCount);
+  totals.gauge_samples.assign(series.begin() + kEdgeCount, series.end());
 }
 
 }  // namespace flood

@@ -29,8 +29,9 @@ struct MemberTotals {
   uint64_t stored_volume = 0;  ///< At the end.
   uint64_t step_count = 0;
   uint64_t restart_count = 0;
-  std::vector<int64_t> outflow_volumes;  ///< For each interval of `outflow_interval_s`, times kOutflowShareCount.
-  std::vector<int64_t> gauge_samples;    ///< For each get_series_index in turn, a sample for each interval.
+  std::vector<int64_t> outflow_volumes;       ///< For each interval of `outflow_interval_s`, times kOutflowShareCount.
+  std::vector<int64_t> gauge_samples;         ///< For each get_series_index in turn, a sample for each interval.
+  std::vector<int64_t> edge_outflow_volumes;  ///< By get_edge_index. Releases before 0.8.0 have none.
 
   /// Adds a result of summarize_final_state.
   void add_final_state(const MemberTotals& patch);
@@ -89,7 +90,8 @@ struct OutflowSlice {
 /// Distributes the outflow of a round's steps over intervals of `plan.outflow_interval_s`, keeping its sum.
 OutflowSlice distribute_outflow(const RoundPlan& plan, std::span<const int64_t> step_outflows);
 
-/// While a member runs, its `outflow_volumes` and `gauge_samples` are one array of this size, to which each patch adds.
+/// While a member runs, its `outflow_volumes`, `edge_outflow_volumes` and `gauge_samples` are one array of this size,
+/// to which each patch adds.
 size_t get_series_size(const Forecast& forecast);
 
 using SeriesAccumulator = std::function<void(size_t offset, std::span<const int64_t> terms)>;

@@ -282,7 +282,9 @@ void StripPass::sum_outflow(int step, const Row& row) {
       const float volume = outlet.axis == Axis::kX
                                ? row.buffer->discharge_x[index] * coefficients_[step].x.partial_transfer
                                : row.buffer->discharge_y[index] * coefficients_[step].y.partial_transfer;
-      result_.step_outflows[step] += std::abs(static_cast<int64_t>(volume));
+      const int64_t outflow = std::abs(static_cast<int64_t>(volume));
+      result_.step_outflows[step] += outflow;
+      result_.edge_outflows[get_edge_index(outlet.axis, volume > 0)] += outflow;
     }
   }
 }

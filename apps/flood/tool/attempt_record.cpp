@@ -11,12 +11,17 @@ namespace {
 
 constexpr std::string_view kItemPrefix = "flood/attempt/";
 constexpr std::string_view kOutcomePrefix = "flood/outcome/";
+constexpr std::string_view kProvisionalPrefix = "flood/pending/";
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AttemptRecord, start_time, program_id, error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AttemptRecord, start_time, program_id, error, terrain_hash, source)
 
 namespace {
+
+absl::Time parse_start_time(const AttemptRecord& record) {
+  return parse_timestamp(record.start_time).value_or(Timestamp{}).time;
+}
 
 void write_record(neap::Client& client, const std::string& item_name, const AttemptRecord& record) {
   client.put_item(item_name, nlohmann::json(record).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -33,6 +38,16 @@ std::optional<AttemptRecord> read_record(neap::Client& client, const std::string
   } catch (const nlohmann::json::exception& error) {
     throw_error("the item {} is not the record of a submission: {}", item_name, error.what());
   }
+}
+
+/// After a recovery, every item of a lost shard counts as lost, whether or not it existed.
+std::optional<AttemptRecord> read_surviving_record(neap::Client& client, const std::string& item_name) try {
+  return read_record(client, item_name);
+} catch (const neap::ClientError& error) {
+  if (error.get_code() != neap::ClientError::Code::kLost) {
+    throw;
+  }
+  return std::nullopt;
 }
 
 /// Programs have more copies than items, so a program that is later than `attempt` replaces a lost outcome.
@@ -54,10 +69,42 @@ std::optional<AttemptRecord> read_outcome(neap::Client& client, const std::strin
 
 }  // namespace
 
+std::string qualify_name(const std::string& project, const std::string& scenario_name) {
+  return project.empty() ? scenario_name : project + "/" + scenario_name;
+}
+
+std::optional<std::string> strip_project(const std::string& project, const std::string& qualified_name) {
+  std::string scenario_name = qualified_name.substr(qualified_name.rfind('/') + 1);
+  return qualify_name(project, scenario_name) == qualified_name ? std::optional(scenario_name) : std::nullopt;
+}
+
 AttemptRecord make_attempt_record() { return {.start_time = absl::FormatTime(absl::Now(), absl::UTCTimeZone())}; }
 
 void write_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
   write_record(client, std::string(kItemPrefix) + name, record);
+  client.delete_item(std::string(kProvisionalPrefix) + name);  // Its submitter may have been killed.
+}
+
+std::string write_provisional_attempt(neap::Client& client, const std::string& name, const AttemptRecord& record) {
+  write_record(client, std::string(kProvisionalPrefix) + name, record);
+  return read_surviving_record(client, std::string(kItemPrefix) + name).value_or(AttemptRecord{}).start_time;
+}
+
+void confirm_provisional_attempt(neap::Client& client, const std::string& name, const AttemptRecord& record,
+                                 const std::string& previous_start_time) {
+  // The submitters' clocks decide only between attempts that overlap.
+  if (const auto stored = read_surviving_record(client, std::string(kItemPrefix) + name);
+      !stored || stored->start_time == previous_start_time || parse_start_time(*stored) < parse_start_time(record)) {
+    write_record(client, std::string(kItemPrefix) + name, record);
+  }
+  withdraw_provisional_attempt(client, name, record);
+}
+
+void withdraw_provisional_attempt(neap::Client& client, const std::string& name, const AttemptRecord& record) {
+  const std::string item_name = std::string(kProvisionalPrefix) + name;
+  if (const auto stored = read_surviving_record(client, item_name); stored && stored->start_time == record.start_time) {
+    client.delete_item(item_name);
+  }
 }
 
 void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
@@ -75,6 +122,9 @@ std::optional<neap::ProgramInfo> find_latest_program(neap::Client& client, const
 }
 
 std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name) try {
+  if (auto provisional = read_surviving_record(client, std::string(kProvisionalPrefix) + name)) {
+    return provisional;
+  }
   std::optional<AttemptRecord> attempt = read_record(client, std::string(kItemPrefix) + name);
   // Releases up to 0.4.0 store the outcome in the attempt's item.
   if (!attempt || !attempt->program_id.empty() || !attempt->error.empty()) {
@@ -94,20 +144,19 @@ std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std
       format_timestamp({absl::FromUnixSeconds(program->submit_unix_ms / 1000), true}), program->id);
 }
 
-void validate_attempt_name(neap::Client& client, const std::string& name) {
-  read_record(client, std::string(kItemPrefix) + name);
-}
-
 bool delete_attempt_record(neap::Client& client, const std::string& name) {
   client.delete_item(std::string(kOutcomePrefix) + name);
-  return client.delete_item(std::string(kItemPrefix) + name);
+  const bool was_provisional = client.delete_item(std::string(kProvisionalPrefix) + name);
+  return client.delete_item(std::string(kItemPrefix) + name) || was_provisional;
 }
 
 std::vector<std::string> list_attempted_names(neap::Client& client) {
   std::vector<std::string> names;
   for (const neap::NamedItemInfo& item : client.list_items()) {
-    if (item.name.starts_with(kItemPrefix)) {
-      names.push_back(item.name.substr(kItemPrefix.size()));
+    for (const std::string_view prefix : {kItemPrefix, kProvisionalPrefix}) {
+      if (item.name.starts_with(prefix)) {
+        names.push_back(item.name.substr(prefix.size()));
+      }
     }
   }
   return names;

@@ -12,6 +12,9 @@
 #include "tool/error.h"
 #include "tool/forecast_program.h"
 #include "tool/forecast_selection.h"
+#include "tool/hydrographs.h"
+#include "tool/input_hashes.h"
+#include "tool/name_owner.h"
 #include "tool/output_directory.h"
 #include "tool/result_files.h"
 #include "tool/standard_streams.h"
@@ -27,6 +30,18 @@ constexpr size_t kMinBatchScenarioCount = 16;
 
 fs::path get_output_path(const CommandOptions& options, const std::string& name) {
   return options.arguments.size() == 1 ? options.output_directory : options.output_directory / name;
+}
+
+std::string get_program_name(const CommandOptions& options, const std::string& name) {
+  return std::string(kDetachedPrefix) + qualify_name(options.project, name);
+}
+
+Json convert_to_object(const auto& pairs) {
+  Json object = Json::object();
+  for (const auto& [key, value] : pairs) {
+    object[key] = value;
+  }
+  return object;
 }
 
 int64_t get_unix_time_ms(Deadline time = Deadline::clock::now()) { return absl::ToUnixMillis(absl::FromChrono(time)); }
@@ -61,6 +76,9 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
   batch.print_result(stderr, scenario.name,
                      fmt::format("{} {} in {:.2f} {} seconds", work_count, is_sequential ? "cell updates" : "tasks",
                                  run.cpu_s, is_sequential ? "CPU" : "worker"));
+  if (const std::string shares = format_outflow_shares(scenario, run.result); !shares.empty()) {
+    batch.print_result(stderr, scenario.name, "outflow: " + shares);
+  }
   batch.print_result(stdout, scenario.name,
                      fmt::format("max depth {:.3f} m, volume error {:.2g}, results in {}", max_depth_m, volume_error,
                                  output_path.string()));
@@ -68,6 +86,8 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
                  {"max_depth_m", max_depth_m},
                  {"volume_error", volume_error},
                  {"warnings", warnings},
+                 {"outflow_shares", convert_to_object(list_outflow_shares(scenario, run.result))},
+                 {"input_hashes", convert_to_object(scenario.input_hashes)},
                  {"is_verified", run.is_verified},
                  {"cpu_s", run.cpu_s},
                  {is_sequential ? "cell_update_count" : "task_count", work_count}};
@@ -120,6 +140,97 @@ std::set<std::string> list_scenario_names(const CommandOptions& options) {
   return names;
 }
 
+/// Calls `write_record(name)` for each of the command's scenarios, several at once, and ends their pending attempts.
+void write_for_each_name(const CommandOptions& options, const PendingAttempts& pending, const auto& write_record) {
+  constexpr size_t kConcurrentWriteCount = 32;
+  const auto write_name = [&](const std::string& name) {
+    try {
+      write_record(name);
+    } catch (const neap::ClientError& error) {
+      // A name that no item can have fails only its own scenario.
+      if (error.get_code() != neap::ClientError::Code::kInvalid) {
+        throw;
+      }
+    }
+    pending.remove_attempt(name);
+  };
+  std::deque<std::future<void>> writes;
+  for (const std::string& name : list_scenario_names(options)) {
+    writes.push_back(std::async(std::launch::async, write_name, name));
+    if (writes.size() == kConcurrentWriteCount) {
+      writes.front().get();
+      writes.pop_front();
+    }
+  }
+  std::ranges::for_each(writes, [](std::future<void>& write) { write.get(); });
+}
+
+/// The records of one scenario of a `run --detach`.
+class DetachedAttempt {
+ public:
+  DetachedAttempt(const CommandOptions& options, neap::Client& client, const PendingAttempts& pending,
+                  const fs::path& path, AttemptRecord record)
+      : client_(client),
+        pending_(pending),
+        replaces_catchment_(options.replaces_catchment),
+        scenario_name_(path.stem()),
+        name_(qualify_name(options.project, scenario_name_)),
+        source_(describe_scenario_source(path)),
+        record_(std::move(record)) {}
+
+  void record_start() {
+    if (replaces_catchment_ || find_name_owner(client_, name_).value_or(NameOwner{}).source == source_) {
+      write_attempt_record(client_, name_, record_);
+    } else {
+      previous_start_time_ = write_provisional_attempt(client_, name_, record_);
+    }
+  }
+
+  /// Throws if the name belongs to another terrain.
+  void acquire_name_for(const Scenario& scenario) {
+    terrain_hash_ = std::ranges::find(scenario.input_hashes, kTerrainHashName, &InputHashes::value_type::first)->second;
+    try {
+      acquire_name(client_, name_, {terrain_hash_, source_}, replaces_catchment_);
+    } catch (const NameConflict& conflict) {
+      // A user who has also submitted the owner's terrain may still collect that.
+      if (const auto own = pending_.find_terrain(scenario_name_);
+          !own || own->terrain_hash != conflict.owner_terrain_hash) {
+        pending_.record_terrain(scenario_name_, {record_.start_time, terrain_hash_});
+      }
+      if (std::exchange(previous_start_time_, std::nullopt)) {
+        withdraw_provisional_attempt(client_, name_, record_);
+      }
+      throw;
+    }
+    pending_.record_terrain(scenario_name_, {record_.start_time, terrain_hash_});
+    confirm_attempt();
+  }
+
+  /// It has no effect after a provisional attempt was withdrawn.
+  void record_outcome(const std::string& program_id, const std::string& error) {
+    confirm_attempt();
+    update_attempt_record(client_, name_, {record_.start_time, program_id, error, terrain_hash_, source_});
+  }
+
+ private:
+  void confirm_attempt() {
+    if (previous_start_time_) {
+      confirm_provisional_attempt(client_, name_, record_, *previous_start_time_);
+      previous_start_time_.reset();
+    }
+  }
+
+  neap::Client& client_;
+  const PendingAttempts& pending_;
+  bool replaces_catchment_;
+  std::string scenario_name_;
+  std::string name_;
+  std::string source_;
+  AttemptRecord record_;
+  std::string terrain_hash_;
+  std::optional<std::string> previous_start_time_;  ///< Set while the attempt is provisional.
+};
+
 Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch& batch,
                       const SelectedForecast& selected) {
   const fs::path output_path = get_output_path(options, selected.name);
@@ -153,8 +264,13 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
   }
   const std::string submit_time =
       format_whole_seconds(selected.submit_time.value_or(absl::FromUnixMillis(program.submit_unix_ms)));
-  batch.print_result(stderr, scenario.name, fmt::format("program {}, submitted at {}", program.id, submit_time));
+  batch.print_result(stderr, scenario.name,
+                     fmt::format("program {}, submitted at {}{}", program.id, submit_time,
+                                 selected.source.empty() ? "" : " from " + selected.source));
   Json report = {{"program_id", program.id}, {"submit_time", submit_time}};
+  if (!selected.source.empty()) {
+    report["scenario_source"] = selected.source;
+  }
   report.update(
       report_run(batch, scenario, run, output_path, Deadline(std::chrono::milliseconds(program.end_unix_ms))));
   return report;
@@ -280,45 +396,33 @@ AttemptRecord start_attempts(const CommandOptions& options, const PendingAttempt
 
 void write_attempt_records(const CommandOptions& options, neap::Client& client, const PendingAttempts& pending,
                            const AttemptRecord& attempt) {
-  constexpr size_t kConcurrentWriteCount = 32;
-  const auto write_record = [&](const std::string& name) {
-    try {
-      write_attempt_record(client, name, attempt);
-    } catch (const neap::ClientError& error) {
-      // A name that no item can have fails only its own scenario.
-      if (error.get_code() != neap::ClientError::Code::kInvalid) {
-        throw;
-      }
-    }
-    pending.remove_attempt(name);
-  };
-  std::deque<std::future<void>> writes;
-  for (const std::string& name : list_scenario_names(options)) {
-    writes.push_back(std::async(std::launch::async, write_record, name));
-    if (writes.size() == kConcurrentWriteCount) {
-      writes.front().get();
-      writes.pop_front();
-    }
-  }
-  std::ranges::for_each(writes, [](std::future<void>& write) { write.get(); });
+  write_for_each_name(options, pending, [&](const std::string& name) {
+    write_attempt_record(client, qualify_name(options.project, name), attempt);
+  });
 }
 
 int detach_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending,
                      AttemptRecord attempt, const fs::path& module_path) {
-  write_attempt_records(options, client, pending, attempt);
+  std::map<std::string, DetachedAttempt> attempts;
+  for (const fs::path path : options.arguments) {
+    attempts.try_emplace(path.stem(), options, client, pending, path, attempt);
+  }
+  write_for_each_name(options, pending, [&](const std::string& name) { attempts.at(name).record_start(); });
   const auto submit_scenario = [&](Batch& batch, const Scenario& scenario, const auto& on_submitted) {
+    attempts.at(scenario.name).acquire_name_for(scenario);
     const std::string program_id =
-        make_submission(module_path, std::string(kDetachedPrefix) + scenario.name, scenario).submit_program(client);
+        make_submission(module_path, get_program_name(options, scenario.name), scenario).submit_program(client);
     on_submitted();
     batch.print_result(stdout, scenario.name, "submitted as program " + program_id);
-    update_attempt_record(client, scenario.name, {attempt.start_time, program_id});
-    return Json{{"program_id", program_id}, {"warnings", scenario.warnings}};
+    attempts.at(scenario.name).record_outcome(program_id, "");
+    return Json{{"program_id", program_id},
+                {"warnings", scenario.warnings},
+                {"input_hashes", convert_to_object(scenario.input_hashes)}};
   };
   const auto record_failure = [&](BatchJob& job) {
-    job.prepare = [&, name = job.name] { validate_attempt_name(client, name); };
     job.on_failure = [&, name = job.name](const std::string& error) {
-      update_attempt_record(client, name, {.start_time = attempt.start_time, .error = error});
-      client.report_failure(std::string(kDetachedPrefix) + name, error);
+      attempts.at(name).record_outcome("", error);
+      client.report_failure(get_program_name(options, name), error);
     };
   };
   try {
@@ -335,7 +439,7 @@ void report_command_failure(const CommandOptions& options, neap::Client client, 
   const std::set<std::string> names =
       subcommand == "run" ? list_scenario_names(options) : std::set(options.arguments.begin(), options.arguments.end());
   for (const std::string& name : names) {
-    client.report_failure(std::string(kDetachedPrefix) + name, error);
+    client.report_failure(get_program_name(options, name), error);
   }
   if (names.empty()) {
     client.report_failure("neap-flood " + subcommand, error);
@@ -343,7 +447,8 @@ void report_command_failure(const CommandOptions& options, neap::Client client, 
 }
 
 int collect_forecasts(const CommandOptions& options, neap::Client client, const PendingAttempts& pending) {
-  std::vector<SelectedForecast> forecasts = select_forecasts(client, pending, options.arguments, options.max_age_hours);
+  std::vector<SelectedForecast> forecasts =
+      select_forecasts(client, pending, options.project, options.arguments, options.max_age_hours);
   std::set<std::string> current_names;
   // A repeated `collect --remove` keeps the forecasts that it has already written, even if a failure withdrew them.
   for (const SelectedForecast& forecast : forecasts) {
@@ -356,10 +461,11 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
                                  [&](const fs::path& path) { return !current_names.contains(path.filename()); });
   }
   if (forecasts.empty()) {
-    constexpr std::string_view kMessage =
-        "the cluster has no detached forecast; submit some with `neap-flood run --detach`";
-    print_text(stderr, fmt::format("neap-flood: {}\n", kMessage));
-    client.report_failure("neap-flood collect", kMessage);
+    const std::string message =
+        fmt::format("the cluster has no detached forecast {}; submit some with `neap-flood run --detach`",
+                    options.project.empty() ? "without a --project" : "in the project " + options.project);
+    print_text(stderr, fmt::format("neap-flood: {}\n", message));
+    client.report_failure("neap-flood collect", message);
     return EXIT_FAILURE;
   }
   Batch batch(forecasts.size() - current_names.size(), options.prints_json, options.is_interrupted);
@@ -374,7 +480,7 @@ int collect_forecasts(const CommandOptions& options, neap::Client client, const 
     };
     const auto report_failure = [&](const std::string& error) {
       if (!options.is_interrupted) {
-        client.report_failure(std::string(kDetachedPrefix) + forecast.name, "not collected: " + error);
+        client.report_failure(get_program_name(options, forecast.name), "not collected: " + error);
       }
     };
     jobs.push_back({.name = forecast.name, .execute = execute, .on_failure = report_failure});
@@ -396,14 +502,19 @@ int remove_forecasts(const CommandOptions& options, neap::Client client, const P
   for (const std::string& name : options.arguments) {
     size_t program_count = 0;
     for (const neap::ProgramInfo& program : programs) {
-      if (program.name == std::string(kDetachedPrefix) + name) {
+      if (program.name == get_program_name(options, name)) {
         client.cancel_program(program.id);
         client.remove_program(program.id);
         ++program_count;
       }
     }
-    const bool is_pending = is_scenario_name(name) && pending.remove_attempt(name);
-    if (delete_attempt_record(client, name) || is_pending || program_count > 0) {
+    bool is_pending = false;
+    if (is_scenario_name(name)) {
+      is_pending = pending.remove_attempt(name);
+      pending.remove_terrain(name);
+    }
+    release_name(client, qualify_name(options.project, name));
+    if (delete_attempt_record(client, qualify_name(options.project, name)) || is_pending || program_count > 0) {
       print_text(stdout,
                  fmt::format("{}: removed, with {} program{}\n", name, program_count, program_count == 1 ? "" : "s"));
     } else {

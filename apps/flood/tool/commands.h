@@ -16,6 +16,8 @@ struct CommandOptions {
   std::vector<std::string> arguments;
   /// Unless there is exactly one argument, each forecast gets the subdirectory that is named after its scenario.
   std::filesystem::path output_directory;
+  std::string project;              ///< The namespace of the names of detached forecasts. It may be empty.
+  bool replaces_catchment = false;  ///< See acquire_name.
   bool prints_json = false;
   std::optional<Deadline> deadline;  ///< For scenarios that have none.
   bool is_verified = false;          ///< This and the next are as in neap::Submission.
@@ -33,10 +35,10 @@ void withdraw_forecasts(const CommandOptions& options, bool is_collect, bool has
 /// An interrupt cancels the unfinished forecasts.
 int run_forecasts(const CommandOptions& options, Backend& backend);
 
-/// Starts a `run --detach`. Its names are pending until write_attempt_records has reached the cluster.
+/// Starts a `run --detach`. Its names are pending until the cluster has recorded the attempt.
 AttemptRecord start_attempts(const CommandOptions& options, const PendingAttempts& pending);
 
-/// Records `attempt` for each of the command's scenarios, also if the command as a whole is invalid.
+/// Records `attempt` for each of the scenarios of a command that has failed as a whole.
 void write_attempt_records(const CommandOptions& options, neap::Client& client, const PendingAttempts& pending,
                            const AttemptRecord& attempt);
 

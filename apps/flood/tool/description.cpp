@@ -10,8 +10,9 @@ namespace flood {
 namespace {
 
 /// Format 5 adds the outputs with kPartCountKey and kHistoryOutputPrefix, and format 6 those with
-/// kBankFactorOutputPrefix.
-constexpr int kFormatVersion = 6;
+/// kBankFactorOutputPrefix. Format 7 appends InputHashes to the description, and MemberTotals::edge_outflow_volumes.
+constexpr int kFormatVersion = 7;
+constexpr int kFirstHashedFormatVersion = 7;
 constexpr int kOldestFormatVersion = 3;
 constexpr size_t kWordBits = 32;
 
@@ -54,7 +55,7 @@ std::string encode_description(const Scenario& scenario) {
                           scenario.shading,
                           scenario.warnings};
   description.forecast.boundaries.clear();
-  return make_format_tag(kFormatVersion) + neap::encode_value(description);
+  return make_format_tag(kFormatVersion) + neap::encode_value(std::pair(std::move(description), scenario.input_hashes));
 }
 
 int get_format_version(std::string_view description) {
@@ -68,13 +69,28 @@ int get_format_version(std::string_view description) {
 }
 
 MemberTotals decode_member_totals(int format_version, std::string_view bytes) {
-  return format_version == 3 ? format_3::decode_member_totals(bytes) : neap::decode_value<MemberTotals>(bytes);
+  if (format_version == 3) {
+    return format_3::decode_member_totals(bytes);
+  }
+  if (format_version >= kFirstHashedFormatVersion) {
+    return neap::decode_value<MemberTotals>(bytes);
+  }
+  using Volumes = std::vector<int64_t>;
+  return std::apply([](auto... fields) { return MemberTotals{std::move(fields)...}; },
+                    neap::decode_value<std::tuple<Depth, Depth, uint64_t, uint64_t, uint64_t, uint64_t, uint64_t,
+                                                  uint64_t, uint64_t, uint64_t, Volumes, Volumes>>(bytes));
 }
 
 Scenario decode_description(std::string_view bytes) {
   const int version = get_format_version(bytes);
   bytes.remove_prefix(make_format_tag(version).size());
-  const auto description = version == 3 ? format_3::decode_description(bytes) : neap::decode_value<Description>(bytes);
+  Description description;
+  InputHashes input_hashes;
+  if (version >= kFirstHashedFormatVersion) {
+    std::tie(description, input_hashes) = neap::decode_value<std::pair<Description, InputHashes>>(bytes);
+  } else {
+    description = version == 3 ? format_3::decode_description(bytes) : neap::decode_value<Description>(bytes);
+  }
   const Grid& grid = description.forecast.grid;
   return {.name = description.name,
           .forecast = description.forecast,
@@ -85,7 +101,8 @@ Scenario decode_description(std::string_view bytes) {
           .start_time = parse_timestamp(description.start_time),
           .shading = description.shading,
           .tiling = description.tiling,
-          .warnings = description.warnings};
+          .warnings = description.warnings,
+          .input_hashes = input_hashes};
 }
 
 }  // namespace flood

@@ -55,7 +55,7 @@ GribProduct read_grib1_product(const GribField& field) {
       read_date(section, 100 * (section.read_unsigned(25) - 1) + section.read_unsigned(13), 14, 0);
   const absl::Duration unit = read_time_unit(field, 18);
   const int64_t indicator = section.read_unsigned(21);
-  GribProduct product;
+  GribProduct product{.reference_time = reference_time};
   product.start_time = product.end_time = reference_time + unit * section.read_unsigned(19, indicator == 10 ? 2 : 1);
   if (indicator == 3 || indicator == 4) {
     product.statistic = indicator == 3 ? GribStatistic::kMean : GribStatistic::kTotal;
@@ -132,7 +132,7 @@ GribProduct read_grib2_product(const GribField& field) {
   const GribSection& section = field.product;
   const auto [kind, interval_octet] = find_product_template(section);
   const absl::Time reference_time = read_grib2_date(field.identification, 13);
-  GribProduct product;
+  GribProduct product{.reference_time = reference_time};
   product.start_time = product.end_time = reference_time + read_time_unit(field, 18) * section.read_signed(19, 4);
   constexpr int kVerifyingTime = 2;
   if (interval_octet != 0) {

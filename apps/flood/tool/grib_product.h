@@ -12,6 +12,7 @@ enum class GribStatistic : uint8_t { kInstantaneous, kMean, kTotal, kOther };
 
 struct GribProduct {
   GribStatistic statistic = GribStatistic::kInstantaneous;
+  absl::Time reference_time;
   absl::Time start_time;
   absl::Time end_time;
   MemberLabel member;

@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tool/location.h"
+
 namespace flood {
 namespace {
 
@@ -136,6 +138,42 @@ std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const Fo
   }
   std::erase_if(warnings, [](const FloodWarning& warning) { return warning.probability == 0; });
   return warnings;
+}
+
+std::vector<std::pair<std::string, double>> list_outflow_shares(const Scenario& scenario,
+                                                                const ForecastResult& result) {
+  __int128_t total = 0;
+  std::array<__int128_t, kEdgeCount> edge_totals = {};
+  for (const MemberTotals& member : result.members) {
+    if (member.edge_outflow_volumes.size() != kEdgeCount) {
+      return {};
+    }
+    total += std::accumulate(member.outflow_volumes.begin(), member.outflow_volumes.end(), __int128_t{0}) /
+             kOutflowShareCount;
+    std::ranges::transform(edge_totals, member.edge_outflow_volumes, edge_totals.begin(), std::plus());
+  }
+  const auto get_share = [&](__int128_t volume) {
+    return total == 0 ? 0 : static_cast<double>(volume) / static_cast<double>(total);
+  };
+  std::vector<std::pair<std::string, double>> shares;
+  for (const std::string_view name : kEdgeNames) {
+    const auto [column, row] = get_edge_normal(scenario.terrain, name);
+    shares.emplace_back(name,
+                        get_share(edge_totals[get_edge_index(column != 0 ? Axis::kX : Axis::kY, column + row > 0)]));
+  }
+  shares.emplace_back("stages",
+                      get_share(std::accumulate(edge_totals.begin(), edge_totals.end(), total, std::minus())));
+  return shares;
+}
+
+std::string format_outflow_shares(const Scenario& scenario, const ForecastResult& result) {
+  std::vector<std::string> parts;
+  for (const auto& [name, share] : list_outflow_shares(scenario, result)) {
+    if (share > 0) {
+      parts.push_back(fmt::format("{} {:.1f}%", name, 100 * share));
+    }
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
 }
 
 std::string format_outflow_csv(const Forecast& forecast, const ForecastResult& result) {

@@ -44,6 +44,12 @@ struct FloodWarning {
 /// Lists the gauges in order and then the terrain, each from its highest warning depth down.
 std::vector<FloodWarning> list_flood_warnings(const Scenario& scenario, const ForecastResult& result);
 
+/// Returns the fraction of all members' outflow that crosses the outline towards "west", "east", "north" and "south",
+/// and that leaves through "stages". All are 0 if there is no outflow, and a result of an earlier release has none.
+std::vector<std::pair<std::string, double>> list_outflow_shares(const Scenario& scenario, const ForecastResult& result);
+/// Returns the shares above 0 as text such as "south 97.5%, stages 2.5%".
+std::string format_outflow_shares(const Scenario& scenario, const ForecastResult& result);
+
 std::string format_outflow_csv(const Forecast& forecast, const ForecastResult& result);
 std::string format_gauges_csv(const Scenario& scenario, const ForecastResult& result);
 std::string format_warnings_csv(const Scenario& scenario, std::span<const FloodWarning> warnings);

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cfloat>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -174,8 +175,74 @@ std::string find_time_method(const NetcdfVariable& variable, const std::vector<T
   return method;
 }
 
-/// Returns the bounds in the units of `term`. xarray gives them a unit and an epoch of their own.
-std::vector<double> read_time_bounds(const NetcdfVariable& variable, const TimeCoordinate& term) {
+/// Returns the spacing, in seconds, of the times that the type of `coordinate` can hold around `values`, or 0 if they
+/// are exact.
+double measure_resolution_s(const NetcdfVariable& coordinate, std::span<const double> values, double unit_s) {
+  const GDALDataType type = coordinate.get_array().GetDataType().GetNumericDataType();
+  if (GDALDataTypeIsInteger(type) != 0) {
+    const std::vector<double> scales = coordinate.get_numbers("scale_factor");
+    const double step_s = scales.empty() ? 0 : std::abs(scales[0]) * unit_s;
+    return step_s == std::round(step_s) ? 0 : step_s;
+  }
+  // A conversion to float64 keeps the rounding of float32, which shows in uneven steps.
+  std::set<double> steps;
+  for (size_t index = 1; index < values.size(); ++index) {
+    steps.insert(values[index] - values[index - 1]);
+  }
+  steps.erase(0);  // Between the bounds of consecutive intervals.
+  const auto is_float32 = [](double value) { return std::abs(value) < FLT_MAX && static_cast<float>(value) == value; };
+  if (type != GDT_Float32 && (steps.size() < 2 || !std::ranges::all_of(values, is_float32))) {
+    return 0;
+  }
+  const double magnitude = std::max({-std::ranges::min(values), std::ranges::max(values), double{FLT_MIN}});
+  return unit_s * std::ldexp(FLT_EPSILON, std::ilogb(magnitude));
+}
+
+/// Returns the values of `coordinate` in whole seconds, plus `origin_s`. Times that its type has rounded are restored
+/// to the multiples of a round period. Throws if no period is both consistent with them and clearly above the rounding.
+std::vector<double> read_times_s(const NetcdfVariable& coordinate, double unit_s, double origin_s) {
+  constexpr std::array kPeriodsS = {86400, 21600, 10800, 3600, 1800, 900, 600, 300, 60, 10};
+  std::vector<double> times_s = coordinate.read_coordinates();
+  const double resolution_s = measure_resolution_s(coordinate, times_s, unit_s);
+  std::ranges::for_each(times_s, [&](double& time_s) { time_s = std::round(time_s * unit_s) + origin_s; });
+  if (resolution_s < 1) {
+    return times_s;
+  }
+  for (const double period_s : kPeriodsS) {
+    const auto is_multiple = [&](double time_s) {
+      return std::abs(std::remainder(time_s, period_s)) <= (resolution_s + 1) / 2;
+    };
+    if (period_s >= 2 * resolution_s && std::ranges::all_of(times_s, is_multiple)) {
+      std::ranges::for_each(times_s, [&](double& time_s) { time_s -= std::remainder(time_s, period_s); });
+      return times_s;
+    }
+  }
+  const auto is_affected = [&](double first_s, double second_s) {
+    return first_s != second_s && resolution_s > 0.005 * std::abs(second_s - first_s);
+  };
+  if (resolution_s > kPeriodsS.back() || std::ranges::adjacent_find(times_s, is_affected) != times_s.end()) {
+    throw_error(
+        "the coordinate {} holds its times only to {:.3g} s, because it is or was stored as float32 or packed, so the "
+        "lengths of the intervals are unknown; write the times again as float64, or from a recent epoch",
+        coordinate.get_name(), resolution_s);
+  }
+  return times_s;
+}
+
+/// Returns the epoch of `term` in Unix time, or 0 for a lead time.
+double get_origin_s(const TimeCoordinate& term) {
+  return term.epoch_text.empty()
+             ? 0
+             : static_cast<double>(absl::ToUnixSeconds(parse_epoch(term.variable, term.epoch_text)));
+}
+
+/// Returns Unix times, or lead times.
+std::vector<double> read_times_s(const TimeCoordinate& term) {
+  return read_times_s(term.variable, term.unit_s, get_origin_s(term));
+}
+
+/// Returns the bounds as read_times_s does. xarray gives them a unit and an epoch of their own.
+std::vector<double> read_time_bounds_s(const NetcdfVariable& variable, const TimeCoordinate& term) {
   const std::optional<NetcdfVariable> bounds = term.variable.find_bounds();
   if (!bounds) {
     return {};
@@ -187,20 +254,33 @@ std::vector<double> read_time_bounds(const NetcdfVariable& variable, const TimeC
     throw_error("the units \"{}\" of the bounds {} do not match those of {}; correct them with ncatted",
                 bounds->get_text("units"), bounds->get_name(), term.variable.get_name());
   }
-  const double shift_s = encoding->epoch_text.empty()
-                             ? 0
-                             : absl::ToDoubleSeconds(parse_epoch(term.variable, encoding->epoch_text) -
-                                                     parse_epoch(term.variable, term.epoch_text));
-  std::vector<double> values = bounds->read_coordinates();
-  std::ranges::transform(values, values.begin(), [&, unit_s = encoding->unit_s](double value) {
-    return (value * unit_s + shift_s) / term.unit_s;
-  });
-  return values;
+  TimeCoordinate origin = term;  // The bounds have its calendar.
+  origin.epoch_text = encoding->epoch_text.empty() ? term.epoch_text : encoding->epoch_text;
+  return read_times_s(*bounds, encoding->unit_s, get_origin_s(origin));
+}
+
+/// Sets the reference time of each of `times.intervals`. `terms` is from select_time_terms.
+void assign_reference_times(const NetcdfVariable& variable, const std::vector<TimeCoordinate>& terms,
+                            NetcdfTimes& times) {
+  std::optional<TimeCoordinate> source = terms[0];
+  if (terms.size() == 1) {
+    source = find_time_coordinate(variable, TimeRole::kReference);
+    source = source ? source : find_time_coordinate(variable, TimeRole::kLead);
+  }
+  // A single reference time has no restart, and one that varies between members belongs to a time-lagged ensemble.
+  const bool is_along_time = source && times.dimension && source->dimensions == std::set{*times.dimension};
+  const std::vector<double> values_s = is_along_time ? read_times_s(*source) : std::vector<double>();
+  for (size_t index = 0; index < times.intervals.size(); ++index) {
+    NetcdfTimes::Interval& interval = times.intervals[index];
+    interval.reference_time = !is_along_time               ? interval.end
+                              : source->epoch_text.empty() ? interval.end - absl::Seconds(values_s[index])
+                                                           : absl::UnixEpoch() + absl::Seconds(values_s[index]);
+  }
 }
 
 }  // namespace
 
-NetcdfTimes read_netcdf_times(const NetcdfVariable& variable) {
+NetcdfTimes read_netcdf_times(const NetcdfVariable& variable, bool reads_reference_times) {
   const std::vector<TimeCoordinate> terms = select_time_terms(variable);
   std::map<size_t, std::string> dimension_names;
   for (const TimeCoordinate& term : terms) {
@@ -215,29 +295,31 @@ NetcdfTimes read_netcdf_times(const NetcdfVariable& variable) {
         dimension_names.begin()->second, dimension_names.rbegin()->second);
   }
   NetcdfTimes times;
-  const absl::Time epoch = parse_epoch(terms[0].variable, terms[0].epoch_text);
-  times.intervals = {{epoch, epoch}};
+  times.intervals = {{absl::UnixEpoch(), absl::UnixEpoch()}};
   if (!dimension_names.empty()) {
     times.dimension = dimension_names.begin()->first;
   }
   const std::string method = find_time_method(variable, terms);
   times.is_statistic = method.empty() ? !terms.back().variable.get_text("bounds").empty() : method != "point";
   for (const TimeCoordinate& term : terms) {
-    const std::vector<double> values = term.variable.read_coordinates();
+    const std::vector<double> values = read_times_s(term);
     const std::vector<double> bounds =
-        times.is_statistic && &term == &terms.back() ? read_time_bounds(variable, term) : std::vector<double>();
+        times.is_statistic && &term == &terms.back() ? read_time_bounds_s(variable, term) : std::vector<double>();
     times.intervals.resize(std::max(values.size(), times.intervals.size()), NetcdfTimes::Interval(times.intervals[0]));
     for (size_t index = 0; index < times.intervals.size(); ++index) {
       const size_t offset = index % values.size();
       const auto [start, end] =
           bounds.empty() ? std::minmax({values[offset]}) : std::minmax({bounds[2 * offset], bounds[2 * offset + 1]});
-      if (std::max(start - values[offset], values[offset] - end) * term.unit_s > 1) {
+      if (std::max(start - values[offset], values[offset] - end) > 1) {
         throw_error("the bounds of the coordinate {} at index {} do not contain its value", term.variable.get_name(),
                     offset);
       }
-      times.intervals[index].start += absl::Seconds(std::round(start * term.unit_s));
-      times.intervals[index].end += absl::Seconds(std::round(end * term.unit_s));
+      times.intervals[index].start += absl::Seconds(start);
+      times.intervals[index].end += absl::Seconds(end);
     }
+  }
+  if (reads_reference_times) {
+    assign_reference_times(variable, terms, times);
   }
   return times;
 }

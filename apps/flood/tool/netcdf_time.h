@@ -10,7 +10,8 @@ namespace flood {
 struct NetcdfTimes {
   struct Interval {
     absl::Time start;
-    absl::Time end;  ///< Equals `start` unless the file has bounds.
+    absl::Time end;             ///< Equals `start` unless the file has bounds.
+    absl::Time reference_time;  ///< Equals `end` unless the file has reference times or lead times.
   };
 
   std::optional<size_t> dimension;  ///< The variable's dimension that indexes `intervals`, if there are several.
@@ -19,6 +20,7 @@ struct NetcdfTimes {
 };
 
 /// Throws if the times are absent or ambiguous, or if the values are statistics other than means and sums.
-NetcdfTimes read_netcdf_times(const NetcdfVariable& variable);
+/// Only running totals need reference times.
+NetcdfTimes read_netcdf_times(const NetcdfVariable& variable, bool reads_reference_times);
 
 }  // namespace flood

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 
 namespace flood {
 namespace {
@@ -28,9 +29,11 @@ std::optional<std::string> read_regular_file(const fs::path& path) {
   return file ? std::optional(std::string(std::istreambuf_iterator<char>(file), {})) : std::nullopt;
 }
 
+fs::path get_terrain_directory(fs::path directory) { return directory += ".terrains"; }
+
 }  // namespace
 
-PendingAttempts::PendingAttempts(const neap::ConnectOptions& connection) {
+PendingAttempts::PendingAttempts(const neap::ConnectOptions& connection, const std::string& project) {
   fs::path state_directory = get_path_variable("XDG_STATE_HOME");
   if (!state_directory.is_absolute()) {
     state_directory = get_path_variable("HOME") / ".local/state";
@@ -40,8 +43,9 @@ PendingAttempts::PendingAttempts(const neap::ConnectOptions& connection) {
   for (const std::string& identity :
        {read_regular_file(key_path).value_or(""), fs::absolute(key_path, ignored_error).lexically_normal().string()}) {
     if (!identity.empty() && state_directory.is_absolute()) {
+      const std::string text = project.empty() ? identity : identity + '\0' + project;
       directories_.push_back(state_directory / "neap-flood" /
-                             fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size())));
+                             fmt::format("{:016x}", XXH3_64bits(text.data(), text.size())));
     }
   }
 }
@@ -77,6 +81,33 @@ std::vector<std::string> PendingAttempts::list_names() const {
     }
   }
   return names;
+}
+
+void PendingAttempts::record_terrain(const std::string& name, const SubmittedTerrain& terrain) const {
+  for (const fs::path& directory : directories_) {
+    std::error_code ignored_error;
+    fs::create_directories(get_terrain_directory(directory), ignored_error);
+    std::ofstream(get_terrain_directory(directory) / name) << terrain.start_time << ' ' << terrain.terrain_hash;
+  }
+}
+
+void PendingAttempts::remove_terrain(const std::string& name) const {
+  for (const fs::path& directory : directories_) {
+    std::error_code ignored_error;
+    fs::remove(get_terrain_directory(directory) / name, ignored_error);
+  }
+}
+
+std::optional<SubmittedTerrain> PendingAttempts::find_terrain(const std::string& name) const {
+  std::optional<SubmittedTerrain> latest;
+  for (const fs::path& directory : directories_) {
+    SubmittedTerrain terrain;
+    std::istringstream text(read_regular_file(get_terrain_directory(directory) / name).value_or(""));
+    if (text >> terrain.start_time >> terrain.terrain_hash && (!latest || terrain.start_time > latest->start_time)) {
+      latest = terrain;
+    }
+  }
+  return latest;
 }
 
 }  // namespace flood

@@ -19,6 +19,7 @@ struct RainfallBand {
   absl::Time time;
   absl::Time start_time =
       time;  ///< Earlier if the file declares that the value is for an interval that ends at `time`.
+  absl::Time reference_time = time;  ///< The start of its weather forecast, if the file declares that.
 };
 
 struct MemberBands {

@@ -69,7 +69,7 @@ void select_bands(GDALDataset& dataset, const std::vector<GribField>& fields, co
     }
     MemberBands& member = members[product.member.number];
     member.label = product.member;
-    member.bands.push_back({number, product.end_time, product.start_time});
+    member.bands.push_back({number, product.end_time, product.start_time, product.reference_time});
     file.declared_member_count = std::max(file.declared_member_count, product.member_count);
     statistics.insert(product.statistic);
     file.unit = get_metadata(*dataset.GetRasterBand(number), "GRIB_UNIT");

@@ -21,6 +21,32 @@ RainInterval find_interval(std::span<const RainfallBand> previous, std::span<con
               format_timestamp({start_time, true}));
 }
 
+/// Removes the baseline of each of `intervals` at which the running total restarts with a new weather forecast.
+void restart_running_totals(std::span<const RainfallBand> bands, std::span<RainInterval> intervals) {
+  if (std::ranges::all_of(bands, [](const RainfallBand& band) { return band.reference_time == band.time; })) {
+    return;  // The file has no lead times.
+  }
+  if (bands.size() > 2 && std::ranges::adjacent_find(bands, {}, &RainfallBand::reference_time) == bands.end()) {
+    throw_error(
+        "each time has a reference time of its own, so the start of its running total is unknown; set accumulation = "
+        "\"interval\" if a value is the rain since the previous time, or else give all one reference time");
+  }
+  for (RainInterval& interval : intervals) {
+    if (interval.band->reference_time == interval.baseline->reference_time) {
+      continue;
+    }
+    if (interval.band->reference_time != interval.start_time) {
+      throw_error(
+          "the running total of {} restarts at its reference time {}, but the previous total, of the reference time "
+          "{}, ends at {}; end each weather forecast at the reference time of the next, and omit the next one's lead "
+          "time 0",
+          describe_band(*interval.band), format_timestamp({interval.band->reference_time, true}),
+          format_timestamp({interval.baseline->reference_time, true}), format_timestamp({interval.start_time, true}));
+    }
+    interval.baseline = nullptr;
+  }
+}
+
 /// Returns whether the step that ends at `index` is a forecast's change to longer steps, so that no later one is
 /// shorter. A last step that is longer than all others may be a missing time, which is harmless only in a running
 /// total.
@@ -78,6 +104,9 @@ std::vector<RainInterval> list_implied_intervals(std::span<const RainfallBand> b
   for (size_t index = 0; index + 1 < bands.size(); ++index) {
     intervals.push_back({bands[index].time, bands[index + 1].time, &bands[is_forward ? index : index + 1],
                          accumulation == Accumulation::kRunning ? &bands[index] : nullptr});
+  }
+  if (accumulation == Accumulation::kRunning) {
+    restart_running_totals(bands, intervals);
   }
   if (is_forward) {
     const RainInterval last = intervals.back();

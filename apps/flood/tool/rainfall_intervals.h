@@ -20,7 +20,8 @@ struct RainInterval {
 /// Returns the band's number and time, for an error message.
 std::string describe_band(const RainfallBand& band);
 
-/// For two or more bands that have only a time each.
+/// For two or more bands that have only a time each. Throws if running totals of several reference times leave a
+/// gap or overlap.
 std::vector<RainInterval> list_implied_intervals(std::span<const RainfallBand> bands, Accumulation accumulation);
 
 /// For bands that declare their intervals, which may overlap. Throws if they leave a gap or contradict `accumulation`.

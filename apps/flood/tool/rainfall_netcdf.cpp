@@ -65,7 +65,7 @@ void read_member_numbers(const NetcdfVariable& variable, const std::string& memb
 RainfallBands list_netcdf_bands(const std::filesystem::path& path, const RainfallGridOptions& options) {
   const NetcdfVariable variable = select_variable(path, options.variable);
   const NetcdfGrid grid(variable);
-  const NetcdfTimes times = read_netcdf_times(variable);
+  const NetcdfTimes times = read_netcdf_times(variable, options.accumulation == Accumulation::kRunning);
   RainfallBands file{grid.get_geometry(),
                      [grid](int number, const Box& box) { return grid.read_field(number - 1, box); },
                      variable.get_text("units")};
@@ -106,9 +106,9 @@ RainfallBands list_netcdf_bands(const std::filesystem::path& path, const Rainfal
     for (const size_t dimension : member_dimensions) {
       member_index = member_index * dimensions[dimension]->GetSize() + indexes[dimension];
     }
-    const auto [start, end] = times.intervals[times.dimension ? indexes[*times.dimension] : 0];
+    const auto [start, end, reference_time] = times.intervals[times.dimension ? indexes[*times.dimension] : 0];
     if (!file.has_intervals || start < end) {
-      file.members[member_index].bands.push_back({static_cast<int>(band_index) + 1, end, start});
+      file.members[member_index].bands.push_back({static_cast<int>(band_index) + 1, end, start, reference_time});
     }
   }
   return file;

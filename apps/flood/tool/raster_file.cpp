@@ -9,19 +9,29 @@
 #include "tool/input_sandbox.h"
 #include "tool/projection_file.h"
 #include "tool/rain_unit.h"
+#include "tool/terrain_fill.h"
 
 namespace flood {
 namespace {
 
 /// Returns NaN for NODATA.
-std::vector<double> read_elevations_m(const InputRaster& raster, double metres_per_unit) {
+std::vector<double> read_elevations_m(const InputRaster& raster, double metres_per_unit,
+                                      const std::optional<std::vector<double>>& nodata_values) {
   std::vector<double> elevations = raster.read_values();
+  if (!nodata_values) {
+    check_undeclared_fill({raster.column_count, raster.row_count}, elevations, metres_per_unit);
+  }
+  for (const double nodata : nodata_values.value_or(std::vector<double>())) {
+    // The file may hold the value as float32.
+    std::ranges::replace_if(
+        elevations, [&](double value) { return static_cast<float>(value) == static_cast<float>(nodata); }, NAN);
+  }
   for (size_t index = 0; index < elevations.size(); ++index) {
     const double elevation_m = elevations[index] * metres_per_unit;
     if (elevation_m < kMinElevationM || elevation_m > kMaxElevationM) {
       throw_error(
           "the elevation {} at row {}, column {} is not between {} and {} m; declare it as NODATA "
-          "(gdal_translate -a_nodata), or set vertical_unit",
+          "(terrain_nodata, or gdal_translate -a_nodata), or set vertical_unit",
           elevations[index], index / raster.column_count + 1, index % raster.column_count + 1, kMinElevationM,
           kMaxElevationM);
     }
@@ -112,7 +122,8 @@ std::vector<float> read_manning_values(const InputRaster& raster, const Terrain&
 
 }  // namespace
 
-Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units, std::vector<std::string>& warnings) {
+Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units,
+                     const std::optional<std::vector<double>>& nodata_values, std::vector<std::string>& warnings) {
   Terrain terrain;
   run_input_reader("terrain " + path.string(), warnings, [&] {
     const InputRaster raster = open_input_raster(path);
@@ -122,7 +133,7 @@ Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& unit
         measure_grid(raster.column_count, raster.row_count, raster.georeference.transform, reference_system, units);
     check_grid_limits(terrain.grid);
     const double metres_per_unit = get_metres_per_vertical_unit(raster.unit, reference_system, units);
-    terrain.set_elevations(read_elevations_m(raster, metres_per_unit));
+    terrain.set_elevations(read_elevations_m(raster, metres_per_unit, nodata_values));
   });
   return terrain;
 }

@@ -10,8 +10,10 @@
 
 namespace flood {
 
-/// Reads band 1 as elevations. `units` override what the file declares.
-Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units, std::vector<std::string>& warnings);
+/// Reads band 1 as elevations. `units` override what the file declares. `nodata_values` are NODATA besides the file's
+/// own; if they are absent, a fill value that the file does not declare is an error.
+Terrain read_terrain(const std::filesystem::path& path, const TerrainUnits& units,
+                     const std::optional<std::vector<double>>& nodata_values, std::vector<std::string>& warnings);
 
 size_t count_raster_cells(const std::filesystem::path& path);
 

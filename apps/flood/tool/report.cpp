@@ -203,7 +203,8 @@ std::string format_plots(const Scenario& scenario, const ForecastResult& result)
                list_gauge_values(forecast, result, index, GaugeQuantity::kDischarge));
     }
   }
-  add_plot("Outflow from the terrain (m³/s)", list_outflows(forecast, result));
+  const std::string shares = format_outflow_shares(scenario, result);
+  add_plot("Outflow from the terrain (m³/s)" + (shares.empty() ? "" : ": " + shares), list_outflows(forecast, result));
   return html;
 }
 

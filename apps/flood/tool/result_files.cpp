@@ -61,6 +61,12 @@ std::string format_summary(const Scenario& scenario, const ForecastResult& resul
   summary["permanent_water_area_m2"] = get_permanent_water_area_m2(forecast);
   summary["froude_limited_area_m2"] = get_froude_limited_area_m2(grid, result);
   summary["warnings"] = list_quality_warnings(scenario, result);
+  for (const auto& [name, share] : list_outflow_shares(scenario, result)) {
+    summary["outflow_shares"][name] = share;
+  }
+  for (const auto& [name, hash] : scenario.input_hashes) {
+    summary["input_hashes"][name] = hash;
+  }
   if (scenario.start_time) {
     summary["start_time"] = format_timestamp(*scenario.start_time);
     if (forecast.cycle.save_time_s > 0) {

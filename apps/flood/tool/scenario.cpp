@@ -5,6 +5,7 @@
 
 #include "tool/boundary_tables.h"
 #include "tool/cycle_settings.h"
+#include "tool/input_hashes.h"
 #include "tool/map_image.h"
 #include "tool/raster_file.h"
 #include "tool/scenario_tables.h"
@@ -87,9 +88,15 @@ Terrain read_generated_terrain(const toml::table& table, uint64_t seed) {
 
 void read_rasters(const TomlReader& reader, Scenario& scenario) {
   const TerrainUnits units{read_unit(reader, "horizontal_unit", true), read_unit(reader, "vertical_unit", false)};
+  std::optional<std::vector<double>> nodata_values;
+  if (reader.get_table().contains("terrain_nodata")) {
+    constexpr double kMaxValue = std::numeric_limits<float>::max();
+    reader.read_numbers("terrain_nodata", -kMaxValue, kMaxValue, kMaxListLength, nodata_values.emplace());
+  }
   const toml::table* generated = reader.get_table().get_as<toml::table>("terrain");
-  scenario.terrain = generated != nullptr ? read_generated_terrain(*generated, scenario.forecast.seed)
-                                          : read_terrain(reader.get_path("terrain"), units, scenario.warnings);
+  scenario.terrain = generated != nullptr
+                         ? read_generated_terrain(*generated, scenario.forecast.seed)
+                         : read_terrain(reader.get_path("terrain"), units, nodata_values, scenario.warnings);
   scenario.forecast.grid = scenario.terrain.grid;
   scenario.shading = shade_terrain(scenario.terrain);
   scenario.has_roughness_raster = reader.get_table()["manning_n"].is_string();
@@ -167,7 +174,7 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
       "deadline", "members", "seed", "manning_n", "rainfall_spread", "roughness_spread", "inflow_spread", "percentiles",
       "warning_depths_m", "arrival_depth_m", "outflow_interval_s", "horizontal_unit", "vertical_unit",
       "accept_voids", "steps_per_round", "task_ms", "tile_size", "initial_state", "initial_water_level",
-      "save_state_at", "infiltration_mm_per_h", "drainage_mm_per_h"});
+      "save_state_at", "infiltration_mm_per_h", "drainage_mm_per_h", "terrain_nodata", "river_outlets"});
   // clang-format on
   Scenario scenario{.name = path.stem(),
                     .forecast = read_settings(reader),
@@ -189,6 +196,7 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
   read_cycle_settings(reader, scenario);
   read_ensemble_settings(reader, scenario.forecast);
   read_gauges(reader, scenario);
+  scenario.input_hashes = compute_input_hashes(scenario);
   scenario.tiling = make_tiling(scenario.forecast, tiling_options);
   return scenario;
 }

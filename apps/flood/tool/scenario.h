@@ -26,6 +26,9 @@ struct Gauge {
   std::vector<double> warning_depths_m;
 };
 
+/// Pairs of a name and a hash. See input_hashes.h.
+using InputHashes = std::vector<std::pair<std::string, std::string>>;
+
 struct Scenario {
   std::string name;
   Forecast forecast;
@@ -47,6 +50,7 @@ struct Scenario {
   std::vector<PackedFlow> initial_flows;                         ///< One for each of `forecast.cycle.initial_states`.
   std::vector<StepHistory> initial_histories = {StepHistory{}};  ///< One for each of those, and at least one.
   std::vector<PackedFlow> initial_bank_factors;                  ///< See SavedMembers.
+  InputHashes input_hashes;  ///< Empty if a release before 0.8.0 submitted the forecast.
 
   [[nodiscard]] const StepHistory& get_initial_history(size_t member_index) const {
     return initial_histories[member_index % initial_histories.size()];
