@@ -59,6 +59,7 @@ def write_scenario(path: Path, kind: str, rank: int, generator: random.Random, o
         speed = side * cell_m / duration_s * generator.uniform(0.3, 4)
         settings.append(f"[storms]\ncount = {generator.randint(2, 6)}\nradius_m = {radius_m}\nspeed_m_per_s = {speed}")
     if kind == "river":
+        settings.append("river_outlets = []")  # Closes the ends of its channel that would be ambiguous.
         settings.append(f"[[inflow]]\nedge = 'north'\nfile = '{path.stem}.csv'")
         if generator.random() < 0.5:
             settings.append(f"[[stage]]\nedge = 'south'\nfile = '{path.stem}.csv'")

@@ -82,8 +82,7 @@ def encode_message(edition, keys=None, grid=REGULAR, values=None):
     handle = eccodes.codes_grib_new_from_samples(f"regular_{'ll' if grid else 'gg'}_sfc_grib{edition}")
     common = {"deleteLocalDefinition": 1, "centre": 7, "dataDate": 20270113, "dataTime": 0, "bitsPerValue": 16}
     for key, value in (common | grid | make_total_keys(edition) | (keys or {})).items():
-        if value is not None:
-            eccodes.codes_set(handle, key, value)
+        eccodes.codes_set(handle, key, value)
     count = eccodes.codes_get(handle, "Ni") * eccodes.codes_get(handle, "Nj")
     values = numpy.random.default_rng(1).uniform(1, 100, count) if values is None else numpy.resize(values, count)
     eccodes.codes_set_values(handle, values.astype(float))

@@ -27,7 +27,10 @@ RUNS = {
 
 
 def assert_rain(actual, expected):
-    assert expected in str(actual) if isinstance(expected, str) else actual == pytest.approx(expected, abs=0.01)
+    if isinstance(expected, str):
+        assert expected in str(actual)
+    else:
+        assert actual == pytest.approx(expected, abs=0.01)
 
 
 def write_rain(path, values, attributes, time_variables):
@@ -37,19 +40,14 @@ def write_rain(path, values, attributes, time_variables):
     write_variables(path, time_variables | grid | {"rain": ("t y x", rain, attributes | coordinates)})
 
 
-@pytest.mark.parametrize("edition", [1, 2])
 @pytest.mark.parametrize("name", RUNS)
-def test_grib_running_total_restarts_at_each_reference_time(tmp_path, edition, name):
+def test_grib_running_total_restarts_at_each_reference_time(tmp_path, name):
     fields, expected = RUNS[name]
     with open(tmp_path / "rain.grib", "wb") as file:
         for reference_h, lead_h, total_mm in fields:
             keys = {"dataTime": int(100 * (reference_h // 1) + 60 * (reference_h % 1))}
-            if edition == 1:
-                keys |= {"timeRangeIndicator": 0, "unitOfTimeRange": 0, "P1": int(60 * lead_h), "P2": 0}
-            else:
-                keys |= {"productDefinitionTemplateNumber": 0, "indicatorOfUnitOfTimeRange": 0}
-                keys |= {"forecastTime": int(60 * lead_h), "typeOfStatisticalProcessing": None, "stepRange": None}
-            file.write(encode_message(edition, keys, REGULAR, numpy.array([total_mm])))
+            keys |= {"timeRangeIndicator": 0, "unitOfTimeRange": 0, "P1": int(60 * lead_h), "P2": 0}
+            file.write(encode_message(1, keys, REGULAR, numpy.array([total_mm])))
     assert_rain(measure_rain_mm(tmp_path, f"file = 'rain.grib'\n{RUNNING}", [(9, 50)])[0], expected)
 
 

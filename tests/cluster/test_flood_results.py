@@ -149,7 +149,8 @@ def store_program_output(cluster, tmp_path, output_path):
     outputs = list(json.loads(output_path.read_text()).values())[-1]
     options = []
     for index, output in enumerate(outputs):
-        (tmp_path / str(index)).write_bytes(base64.b64decode(output["value_base64"]))
+        value = output["value"].encode() if "value" in output else base64.b64decode(output["value_base64"])
+        (tmp_path / str(index)).write_bytes(value)
         options += ["--input", f"{output['key']}={tmp_path / str(index)}"]
     keys = [output["key"] for output in outputs]
     cluster.submit_program(*options, "--name", "flood/river", get_module_path("copy_inputs"), "--", *keys)

@@ -7,9 +7,11 @@ import numpy
 import pytest
 
 from commands import run_command
+from random_rivers import GENERATORS, judge_river, select_outlets
 from test_flood import SEQUENTIAL, list_run_arguments
 
 DISCHARGE = pytest.approx(20, rel=0.02)
+UNDETERMINED = "does not determine whether water enters or leaves"
 CHANNEL = slice(20, 24)
 
 
@@ -39,8 +41,18 @@ def run_terrain(directory, elevations, settings):
     return json.loads(result.stdout)["forecasts"][0].get("error")
 
 
+def run_with_outlets(run, elevations, outlet_edges=("south",)):
+    """Returns `run(settings)`. After a refusal, the settings are its line with the ends on `outlet_edges`."""
+    result = run("")
+    return run(select_outlets(elevations.shape, set(outlet_edges), result)) if UNDETERMINED in str(result) else result
+
+
 def read_last_row(path):
     return list(csv.DictReader(path.read_text(encoding="utf-8-sig").splitlines()))[-1]
+
+
+def read_outflow_shares(directory):
+    return json.loads((directory / "output/summary.json").read_text())["outflow_shares"]
 
 
 def run_river(directory, elevations, inflow_row=None, settings=""):
@@ -52,6 +64,16 @@ def run_river(directory, elevations, inflow_row=None, settings=""):
     return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"])
 
 
+def run_river_with_outlets(directory, elevations, inflow_row):
+    return run_with_outlets(lambda line: run_river(directory, elevations, inflow_row, line), elevations)
+
+
+@pytest.mark.parametrize("generator", GENERATORS)
+@pytest.mark.parametrize("seed", range(16))
+def test_random_river_is_right_or_is_refused_with_the_line_that_resolves_it(tmp_path, generator, seed):
+    assert judge_river(tmp_path, GENERATORS[generator](seed)) in ("right", "refused, resolved")
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
     random = numpy.random.RandomState(seed)
@@ -59,37 +81,76 @@ def test_inflow_on_an_undulating_bed_arrives_downstream(tmp_path, seed):
     undulations = numpy.convolve(random.normal(size=97), numpy.ones(8), "valid")
     elevations[:, CHANNEL] += 0.2 * undulations[:, None] / undulations.std()
     elevations += random.normal(0, 0.02, elevations.shape)
-    assert run_river(tmp_path, elevations, random.randint(1, 70)) == DISCHARGE
+    assert run_river_with_outlets(tmp_path, elevations, random.randint(1, 70)) == DISCHARGE
 
 
 @pytest.mark.parametrize("cell_count, rise_m", [(20, 0.02), (20, 0.003), (10, 0.02)])
 def test_side_channel_that_rises_to_a_near_edge_drains_nothing(tmp_path, cell_count, rise_m):
     elevations = make_plain(0.0005)[:, : 24 + cell_count]
     elevations[30:33, 24:] = elevations[30:33, 22:23] + rise_m * numpy.arange(1, cell_count + 1)
-    assert run_river(tmp_path, elevations, 0) == DISCHARGE
+    assert (run_river if rise_m * cell_count > 0.3 else run_river_with_outlets)(tmp_path, elevations, 0) == DISCHARGE
 
 
-def run_undulating_river(directory, seed):
+@pytest.mark.parametrize("cell_count", [3, 7])
+def test_each_line_of_the_refusal_of_a_short_side_channel_has_its_effect(tmp_path, cell_count):
+    elevations = make_plain(0.0005)[:, : 24 + cell_count]
+    elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.003 * numpy.arange(1, cell_count + 1)
+    elevations += numpy.random.RandomState(7).normal(0, 0.02, elevations.shape)
+    _, open_line, _, closed_line, _ = run_river(tmp_path, elevations, 0).split("`")
+    assert run_river(tmp_path, elevations, 0, closed_line) == DISCHARGE
+    assert read_outflow_shares(tmp_path) == {"west": 0, "east": 0, "north": 0, "south": 1, "stages": 0}
+    assert 1 < run_river(tmp_path, elevations, 0, open_line) < 19
+    assert read_outflow_shares(tmp_path)["east"] > 0.05
+
+
+def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
+    elevations = make_plain()
+    elevations[:45, CHANNEL] -= 0.8
+    assert run_river(tmp_path, elevations, 3) == DISCHARGE
+
+
+def test_only_inflow_beside_the_outlet_does_not_reverse_a_river(tmp_path):
+    assert judge_river(tmp_path, GENERATORS["straight"](54)) == "refused, resolved"
+
+
+@pytest.mark.parametrize(
+    "value, expected_text",
+    [("[[205, 455]]", "not within 8 cells of an edge"), ("[205, 5]", "such as [[x, y]]"), ("[[205, -50]]", "outside")],
+)
+def test_invalid_river_outlets_are_refused(tmp_path, value, expected_text):
+    assert expected_text in run_river(tmp_path, make_plain(), 45, f"river_outlets = {value}")
+
+
+@pytest.mark.parametrize("turn_count, edge", enumerate(["south", "east", "north", "west"]))
+def test_outflow_shares_name_the_edge_of_the_outlet(tmp_path, turn_count, edge):
+    elevations = numpy.rot90(make_plain(0.001), turn_count)
+    point = [5 * length for length in elevations.shape[::-1]]
+    assert run_terrain(tmp_path, elevations, f"inflow = [{{point = {point}, file = 'series.csv'}}]") is None
+    assert {name: share for name, share in read_outflow_shares(tmp_path).items() if share} == {edge: 1}
+    assert f"{edge} 100.0%" in (tmp_path / "output/report.html").read_text()
+
+
+def run_undulating_river(directory, seed, settings):
     """Returns the final discharge for each of two inflows in the river's last third, or the error."""
     elevations = make_plain(0.0003)
     undulations = numpy.convolve(numpy.random.RandomState(seed).normal(size=114), numpy.hanning(25), "valid")
     elevations += 0.1 * undulations[:, None] / undulations.std()
     lines = [[[x, 895 - 10 * row] for x in (185, 255)] for row in (63, 72)]
-    settings = "".join(f"[[inflow]]\nline = {line}\nfile = 'series.csv'\n" for line in lines)
+    settings += "".join(f"\n[[inflow]]\nline = {line}\nfile = 'series.csv'\n" for line in lines)
     error = run_terrain(directory, elevations, settings + "[[gauge]]\nname = 'a'\nline = [[250, 100], [190, 100]]")
     return error or float(read_last_row(directory / "output/gauges.csv")["discharge_m3_per_s"]) / 2
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 33])
 def test_position_of_inflows_does_not_overrule_a_weak_slope(tmp_path, seed):
-    result = run_undulating_river(tmp_path, seed)
-    assert "which end is upstream" in str(result) or result == DISCHARGE
+    assert run_with_outlets(lambda line: run_undulating_river(tmp_path, seed, line), make_plain()) == DISCHARGE
 
 
 def test_inflow_in_the_middle_of_a_level_channel_needs_a_closed_edge(tmp_path):
     error = str(run_river(tmp_path, make_plain(0), 45))
-    assert "which end is upstream" in error and "(row 1, column 21)" in error
+    assert UNDETERMINED in error and "(row 1, column 21)" in error
     assert run_river(tmp_path, make_plain(0), 45, "closed_edges = ['north']") == DISCHARGE
+    assert run_river_with_outlets(tmp_path, make_plain(0), 45) == DISCHARGE
 
 
 @pytest.mark.parametrize("wedge_slope", [0.02, 0.05, 0.15])
@@ -145,9 +206,9 @@ def test_closed_edge_applies_behind_a_nodata_border(tmp_path, edges, wedge_slope
     assert (outflow == 0) == ("south" in edges)
 
 
-def run_inflows(directory, elevations, rows):
+def run_inflows(directory, elevations, rows, settings=""):
     """Returns the final discharge in the channel's southern reach with an inflow in each row, or the error."""
-    settings = "gauge = [{name = 'section', line = [[250, 100], [190, 100]]}]\n"
+    settings += "\ngauge = [{name = 'section', line = [[250, 100], [190, 100]]}]\n"
     for row in rows:
         settings += f"[[inflow]]\nline = {[[x, 895 - 10 * row] for x in (185, 255)]}\nfile = 'series.csv'\n"
     error = run_terrain(directory, elevations, settings)
@@ -158,7 +219,10 @@ def run_inflows(directory, elevations, rows):
 def test_lateral_inflow_leaves_a_distributary_open(tmp_path, fall_per_cell_m):
     elevations = make_plain()
     elevations[25:29, :20] -= 3 + fall_per_cell_m * numpy.arange(20, 0, -1)
-    assert 0 < run_inflows(tmp_path, elevations, [0, 55]) < 30
+    result = run_with_outlets(
+        lambda line: run_inflows(tmp_path, elevations, [0, 55], line), elevations, {"south", "west"}
+    )
+    assert 0 < result < 30
 
 
 def make_fork(slope, branch_row, branch_slope):
@@ -180,12 +244,13 @@ def test_both_arms_of_a_fork_above_the_inflow_drain(tmp_path):
     assert 5 < run_river(tmp_path, make_fork(0.001, 45, 0.001), 58) < 19
 
 
-def test_short_arm_with_a_slight_fall_needs_a_stage(tmp_path):
+def test_short_arm_with_a_slight_fall_drains_with_or_without_a_stage(tmp_path):
     elevations = make_fork(0.0002, 60, 0.0007)
-    error = str(run_river(tmp_path, elevations, 72))
-    assert "add a stage there" in error and "(row 90, column" in error
+    assert 5 < run_river(tmp_path, elevations, 72) < 19
     (tmp_path / "tide.csv").write_text("time_s,level_m\n0,46\n12000,47\n")
     assert 5 < run_river(tmp_path, elevations, 72, "stage = [{edge = 'south', file = 'tide.csv'}]") < 19
+    shares = read_outflow_shares(tmp_path)
+    assert min(shares["east"], shares["stages"]) > 0.1 and shares["east"] + shares["stages"] == pytest.approx(1)
 
 
 def test_tributary_that_is_flatter_than_its_river_leaves_the_upstream_edge_closed(tmp_path):
@@ -221,7 +286,11 @@ def test_inflows_of_a_random_river_and_its_tributary_arrive_downstream(tmp_path,
     elevations = make_confluence(random.choice([0.0003, 0.0005, 0.002]), tributary_row, random.uniform(0.01, 0.08))
     elevations += random.normal(0, 0.01, elevations.shape)
     cells = [(random.randint(0, 70), 22), (tributary_row, random.randint(44, 64))]
-    assert run_point_inflows(tmp_path, elevations, cells[:: 1 - 2 * (seed % 2)], "manning_n = 0.02") == DISCHARGE
+    cells = cells[:: 1 - 2 * (seed % 2)]
+    result = run_with_outlets(
+        lambda line: run_point_inflows(tmp_path, elevations, cells, f"manning_n = 0.02\n{line}"), elevations
+    )
+    assert result == DISCHARGE
 
 
 def test_tributary_of_a_river_with_a_stage_leaves_the_upstream_edge_closed(tmp_path):
@@ -235,7 +304,7 @@ def test_level_reach_above_a_tributary_needs_a_closed_edge(tmp_path):
     elevations[:19] = elevations[19]
     cells = [(50, 22), (21, 63)]
     error = str(run_point_inflows(tmp_path, elevations, cells))
-    assert "whether a river enters or leaves" in error and "(row 1, column 21)" in error
+    assert UNDETERMINED in error and "(row 1, column 21)" in error
     assert run_point_inflows(tmp_path, elevations, cells, "closed_edges = ['north']") == DISCHARGE
 
 
@@ -248,7 +317,7 @@ def test_distributary_in_line_with_the_lower_reach_stays_open(tmp_path):
 
 @pytest.mark.parametrize("rows", [[10, 70], [70, 10]])
 def test_inflows_near_both_ends_of_a_level_channel_are_refused(tmp_path, rows):
-    assert "which end is upstream" in str(run_inflows(tmp_path, make_plain(0), rows))
+    assert UNDETERMINED in str(run_inflows(tmp_path, make_plain(0), rows))
 
 
 @pytest.mark.parametrize("seed", range(16))
@@ -259,7 +328,9 @@ def test_lateral_inflow_on_a_nearly_level_reach_leaves_the_outlet_open(tmp_path,
     elevations[:, CHANNEL] += 0.1 * undulations[:, None] / undulations.std()
     elevations[:3, 2:5] -= 4 * (seed % 4 // 2)  # A lower point of the outline, outside the channel.
     rows = [0, random.randint(50, 75)]
-    assert run_inflows(tmp_path, elevations, rows[:: 1 - 2 * (seed % 2)]) == pytest.approx(40, rel=0.1)
+    rows = rows[:: 1 - 2 * (seed % 2)]
+    result = run_with_outlets(lambda line: run_inflows(tmp_path, elevations, rows, line), elevations)
+    assert result == pytest.approx(40, rel=0.1)
 
 
 def test_stage_edge_that_omits_a_low_coast_is_refused(tmp_path):
@@ -277,19 +348,18 @@ def test_pool_and_dry_side_channel_do_not_reverse_a_river(tmp_path):
     distances = numpy.maximum(abs(columns - 21.5) - 1.5, 0)
     elevations = make_plain() + 0.05 * distances - 0.4 * (distances == 0) * numpy.exp(-(((rows - 7) / 7) ** 2))
     elevations[68:71, 24:] -= 3
-    assert "which end is upstream" in str(run_river(tmp_path, elevations, 63))
+    assert UNDETERMINED in str(run_river(tmp_path, elevations, 63))
 
 
 def test_pool_and_mound_do_not_reverse_a_river(tmp_path):
     elevations = make_plain()
     elevations[:, CHANNEL] -= numpy.linspace(0.5, 0, 90)[:, None]
     elevations[43:46, 27:30] += 1
-    assert "which end is upstream" in str(run_river(tmp_path, elevations, 12))
+    assert UNDETERMINED in str(run_river(tmp_path, elevations, 12))
 
 
 @pytest.mark.parametrize("seed", range(24))
 def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_path, seed):
-    """Only a river with long pools and rough banks may be refused."""
     random = numpy.random.RandomState(seed)
     rows, columns = numpy.mgrid[:90, :70]
     inflow_row, half_width = random.randint(5, 50), random.choice([2, 6, 16])
@@ -298,7 +368,7 @@ def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_
     # The thalweg moves from one bank to the other.
     depths_m = 4 + 0.2 * offsets * numpy.cos((rows - inflow_row) / 15)
     banks_m = numpy.zeros(rows.shape)
-    if has_pools := seed % 2:
+    if seed % 2:
         depths_m += 0.4 * numpy.sin(rows / 30 + random.uniform(0, 7))
         banks_m = numpy.kron(random.normal(0, 0.15, (9, 7)), numpy.ones((10, 10)))
     elevations = 50 - 0.002 * rows + numpy.where(abs(offsets) < 1, -depths_m, banks_m)
@@ -308,11 +378,9 @@ def test_inflow_in_a_wide_or_winding_river_arrives_downstream_or_is_refused(tmp_
     )
     assert run_terrain(tmp_path, elevations, f"{settings}\nclosed_edges = ['north']") is None
     expected = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
-    if error := run_terrain(tmp_path, elevations, settings):
-        assert has_pools and "which end is upstream" in error
-    else:
-        actual = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
-        assert actual == pytest.approx(expected, rel=0.01)
+    assert run_with_outlets(lambda line: run_terrain(tmp_path, elevations, f"{settings}\n{line}"), elevations) is None
+    actual = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
+    assert actual == pytest.approx(expected, rel=0.01)
 
 
 def test_edge_inflow_across_a_valley_with_a_ditch_is_refused(tmp_path):

@@ -9,7 +9,7 @@ from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
-from test_flood_river_course import CHANNEL, DISCHARGE, make_plain, run_river, run_terrain, run_undulating_river
+from test_flood_river_course import run_terrain
 
 
 @mark_known_bug("known-n18-unknown-later-run")
@@ -94,31 +94,6 @@ def test_slow_wave_over_a_rough_plane_has_its_front_within_30_m(tmp_path):
     )
     assert front_m >= 1770
     verify_promise(front_m <= 1830, f"the front is at {front_m} m instead of 1800 m")
-
-
-@mark_known_bug("plain-river-refused")
-def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
-    elevations = make_plain()
-    elevations[:45, CHANNEL] -= 0.8
-    result = run_river(tmp_path, elevations, 3)
-    verify_promise("closed_edges" not in str(result), f"the river was refused: {result}")
-    assert result == DISCHARGE
-
-
-@mark_known_bug("short-side-channel-drains-river")
-def test_short_side_channel_that_rises_to_the_edge_drains_nothing(tmp_path):
-    elevations = make_plain(0.0005)[:, :31]
-    elevations[30:33, 24:] = elevations[30:33, 22:23] + 0.003 * numpy.arange(1, 8)
-    elevations += numpy.random.RandomState(7).normal(0, 0.02, elevations.shape)
-    result = run_river(tmp_path, elevations, 0)
-    assert isinstance(result, float)
-    verify_promise(result == DISCHARGE, f"{result} of 20 m3/s arrive")
-
-
-@mark_known_bug("level-river-loses-water")
-def test_nearly_level_noisy_river_with_two_inflows_runs_downstream(tmp_path):
-    result = run_undulating_river(tmp_path, 33)
-    verify_promise("which end is upstream" in str(result) or result == DISCHARGE, f"{result} of each 20 m3/s arrive")
 
 
 @mark_known_bug("inflow-below-fork-closes-outlet")

@@ -4,6 +4,7 @@
 
 #include "tool/inflow_channel.h"
 #include "tool/location.h"
+#include "tool/river_course.h"
 #include "tool/series_file.h"
 #include "tool/stage_water.h"
 #include "tool/terrain_voids.h"
@@ -203,8 +204,8 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
   std::vector<Inflow> inflows;
   for (const toml::table* table : reader.list_tables("inflow", kMaxBoundaryCount)) {
     const auto index = static_cast<uint32_t>(boundaries.size());
-    inflows.push_back({index, add_boundary(*table, false, axis, outline, scenario, extended_series).front(),
-                       TomlReader::describe_source(table->source())});
+    const Cell lowest_cell = add_boundary(*table, false, axis, outline, scenario, extended_series).front();
+    inflows.push_back({index, lowest_cell, boundaries[index].box, TomlReader::describe_source(table->source())});
   }
   std::vector<Stage> stages;
   for (const toml::table* table : reader.list_tables("stage", kMaxBoundaryCount)) {
@@ -212,7 +213,7 @@ void read_boundaries(const TomlReader& reader, TimeAxis& axis, Scenario& scenari
     stages.push_back({index, add_boundary(*table, true, axis, outline, scenario, extended_series),
                       TomlReader::describe_source(table->source())});
   }
-  close_river_entries(scenario.terrain, inflows, boundaries, stages, outline);
+  close_river_entries(scenario, inflows, stages, read_points(reader, "river_outlets", scenario.terrain), outline);
   add_stage_water(stages, !reader.get_table().contains("initial_state"), outline, scenario);
   for (const Inflow& inflow : inflows) {
     if (const OutlineFace* face = find_adjacent_outlet(boundaries[inflow.boundary_index], outline)) {

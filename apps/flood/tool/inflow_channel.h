@@ -1,9 +1,16 @@
-// Where an inflow's water enters, and what keeps it from leaving upstream.
+// Where an inflow's water enters, and the outline beside it.
 #pragma once
 
-#include "tool/river_course.h"
+#include "tool/outline.h"
 
 namespace flood {
+
+/// A depression of a cross-section is a channel if both of its banks are this high.
+inline constexpr float kMinBankHeightM = 2 * kBedNoiseM;
+/// A river does not reach terrain that is higher above its bed.
+inline constexpr float kMaxFloodHeightM = 5;
+/// In cells.
+inline constexpr int kAdjacentDistance = 8;
 
 /// Returns the cells of `path` that receive water, in the order of Boundary::min_discharges_m3_per_s, which it sets.
 /// The channel around the lowest cell fills as if the flow were critical, which is the lowest level that it can have.
@@ -14,13 +21,17 @@ std::vector<Cell> select_inflow_cells(const Terrain& terrain, std::span<const Ce
 struct Inflow {
   uint32_t boundary_index = 0;
   Cell lowest_cell;
+  Box box;             ///< Contains its cells.
   std::string source;  ///< The file and line of its table.
 };
 
-/// Closes the low points of the outline through which the rivers of `inflows` enter. `boundaries` has all stages.
-/// Throws if the terrain does not determine the direction of a river.
-void close_river_entries(const Terrain& terrain, std::span<const Inflow> inflows, std::span<const Boundary> boundaries,
-                         std::span<const Stage> stages, Outline& outline);
+/// A slope this small may be the noise of a bed that is level or rises.
+inline bool is_falling_clearly(const OutlineFace& face) { return face.terrain_slope > kAssumedOutletSlope; }
+
+/// Closes the level and rising faces beside `inflow` if its water has a distant way out, as on a plain with no channel.
+/// `is_outlet` has an element for each face, and keeps it open.
+void close_adjacent_faces(const Terrain& terrain, const Inflow& inflow, const std::vector<bool>& is_outlet,
+                          Outline& outline);
 
 /// Returns an open face beside the inflow that its water can reach, or null.
 const OutlineFace* find_adjacent_outlet(const Boundary& inflow, Outline& outline);

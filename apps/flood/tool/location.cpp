@@ -41,6 +41,11 @@ Vertex read_vertex(const toml::node& node, const Terrain& terrain) {
   return vertex;
 }
 
+Cell get_containing_cell(Vertex vertex, const Grid& grid) {
+  return {std::min(static_cast<int>(vertex.column), grid.column_count - 1),
+          std::min(static_cast<int>(vertex.row), grid.row_count - 1)};
+}
+
 /// Joins `vertices` by steps of one column or one row.
 std::vector<Cell> trace_path(std::span<const Cell> vertices) {
   std::vector<Cell> path = {vertices.front()};
@@ -85,8 +90,7 @@ Location locate_vertices(const TomlReader& reader, const Terrain& terrain) {
   std::vector<Cell> corners;
   const auto add_vertex = [&](const toml::node& node) {
     const Vertex vertex = read_vertex(node, terrain);
-    cells.push_back({std::min(static_cast<int>(vertex.column), terrain.grid.column_count - 1),
-                     std::min(static_cast<int>(vertex.row), terrain.grid.row_count - 1)});
+    cells.push_back(get_containing_cell(vertex, terrain.grid));
     corners.push_back({static_cast<int>(std::lround(vertex.column)), static_cast<int>(std::lround(vertex.row))});
   };
   if (const toml::node* point = reader.get_table().get("point")) {
@@ -130,10 +134,30 @@ Location read_location(const TomlReader& reader, const Terrain& terrain) {
   return location;
 }
 
-std::string describe_cell(const Terrain& terrain, Cell cell) {
+std::optional<std::vector<Cell>> read_points(const TomlReader& reader, std::string_view key, const Terrain& terrain) {
+  if (!reader.get_table().contains(key)) {
+    return std::nullopt;
+  }
+  const toml::array* points = reader.get_table().get_as<toml::array>(key);
+  if (points == nullptr || points->size() > kMaxVertexCount ||
+      !std::all_of(points->begin(), points->end(), [](const toml::node& node) { return node.is_array(); })) {
+    reader.reject_value(key, fmt::format("an array of at most {} points, such as [[x, y]]", kMaxVertexCount));
+  }
+  std::vector<Cell> cells;
+  for (const toml::node& point : *points) {
+    cells.push_back(get_containing_cell(read_vertex(point, terrain), terrain.grid));
+  }
+  return cells;
+}
+
+std::string format_point(const Terrain& terrain, Cell cell) {
   const std::array<double, 6>& transform = terrain.georeference.transform;
-  return fmt::format("[{:.10g}, {:.10g}] (row {}, column {})", transform[0] + (cell.column + 0.5) * transform[1],
-                     transform[3] + (cell.row + 0.5) * transform[5], cell.row + 1, cell.column + 1);
+  return fmt::format("[{:.10g}, {:.10g}]", transform[0] + (cell.column + 0.5) * transform[1],
+                     transform[3] + (cell.row + 0.5) * transform[5]);
+}
+
+std::string describe_cell(const Terrain& terrain, Cell cell) {
+  return fmt::format("{} (row {}, column {})", format_point(terrain, cell), cell.row + 1, cell.column + 1);
 }
 
 std::optional<Box> find_edge(const Terrain& terrain, std::string_view name, int distance) {

@@ -23,6 +23,11 @@ struct Location {
 /// Reads whichever of the keys `point`, `line` and `edge` the table has.
 Location read_location(const TomlReader& reader, const Terrain& terrain);
 
+/// Returns the cells of the array of points `key`, or nothing if the key is absent.
+std::optional<std::vector<Cell>> read_points(const TomlReader& reader, std::string_view key, const Terrain& terrain);
+
+/// Returns the centre of a cell as a point of a scenario.
+std::string format_point(const Terrain& terrain, Cell cell);
 /// Returns the coordinates, the row and the column of a cell, for a message.
 std::string describe_cell(const Terrain& terrain, Cell cell);
 

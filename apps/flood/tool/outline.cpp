@@ -189,7 +189,7 @@ float sample_bed_m(const Terrain& terrain, Cell cell) {
 }
 
 Outline::Outline(const Terrain& terrain) : terrain_(terrain), faces_(list_faces(terrain)) {
-  for (const std::vector<size_t>& section : divide_into_sections()) {
+  for (const std::vector<size_t>& section : divide_into_sections(kBedNoiseM)) {
     assign_slopes(section);
   }
 }
@@ -206,7 +206,7 @@ std::vector<size_t> Outline::find_faces(Cell cell, int distance) const {
   return indexes;
 }
 
-std::vector<std::vector<size_t>> Outline::divide_into_sections() const {
+std::vector<std::vector<size_t>> Outline::divide_into_sections(float min_depth_m) const {
   std::vector<size_t> order(faces_.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return faces_[index].bed_m; });
@@ -226,7 +226,7 @@ std::vector<std::vector<size_t>> Outline::divide_into_sections() const {
     std::erase_if(roots, [&](size_t index) { return ranks[index] > rank; });
     std::ranges::transform(roots, roots.begin(), [&](size_t index) { return find_root(ranks[index]); });
     for (const size_t root : roots) {
-      if (face.bed_m < faces_[order[root]].bed_m + kBedNoiseM) {
+      if (face.bed_m < faces_[order[root]].bed_m + min_depth_m) {
         parents[root] = std::ranges::min(roots);
       }
     }

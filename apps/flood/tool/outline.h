@@ -52,10 +52,11 @@ class Outline {
   [[nodiscard]] std::vector<size_t> find_faces(Cell cell, int distance) const;
   /// Returns an outlet for each face, in row-major order.
   [[nodiscard]] std::vector<Outlet> list_outlets() const;
+  /// Returns the indexes of each section's faces, from the lowest to the highest. A low point has a section of its own
+  /// if the outline rises by `min_depth_m` between it and every lower one.
+  [[nodiscard]] std::vector<std::vector<size_t>> divide_into_sections(float min_depth_m) const;
 
  private:
-  /// Returns the indexes of each section's faces, from the lowest to the highest.
-  [[nodiscard]] std::vector<std::vector<size_t>> divide_into_sections() const;
   void assign_slopes(std::span<const size_t> section);
 
   const Terrain& terrain_;

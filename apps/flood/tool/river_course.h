@@ -1,54 +1,25 @@
-// Where the channel of an inflow leads, and in which direction its river runs.
+// Decides at which ends of its channel a river enters the terrain, and closes those.
+//
+// The outline drains at every low point, so a river would also leave through its upstream end. For each inflow:
+//
+//   1. Its *ends* are the low points of the outline that its water can reach, and that lie between banks.
+//   2. An end's *reach* is the lowest line from it to the first junction, or to the other end if there is none.
+//   3. An end is an outlet if its reach clearly falls towards it, and an entry if that clearly rises or an inflow is at
+//      the end. "Clearly" means by more than the noise and the pools of the bed can explain.
+//   4. If the river has no other way out, its only remaining end is an outlet.
+//
+// Any other end is an error, unless the scenario lists its outlets, or a stage's water closes it throughout. The
+// decision does not depend on the discharge, so the night of a large flood brings no new refusal.
 #pragma once
 
-#include "tool/outline.h"
+#include "tool/inflow_channel.h"
 #include "tool/stage_water.h"
 
 namespace flood {
 
-/// Each end is the OutlineFace::low_point_index of a section. The lowest of a side is first.
-struct RiverEnds {
-  std::vector<size_t> upstream;
-  std::vector<size_t> downstream;
-  /// The upstream ends of the channels that join this one downstream of the inflow.
-  std::vector<size_t> confluent;
-  /// The upstream ends that are lower than an inflow on a tributary.
-  std::vector<size_t> below_tributary;
-  /// Each is either such an end or the outlet of a distributary.
-  std::vector<size_t> undetermined;
-};
-
-/// Returns no ends unless `inflow_cell` lies between banks, and its channel has an open face or a stage on both sides
-/// of it. Throws if the terrain does not determine which side is upstream. `source` starts the message.
-RiverEnds find_river_ends(const Terrain& terrain, Cell inflow_cell, std::span<const Cell> all_inflow_cells,
-                          std::span<const Stage> stages, Outline& outline, const std::string& source);
-
-/// Returns the section through which the channel of an inflow on the outline drains, if it has only one open end beyond
-/// the inflow's vicinity.
-std::optional<size_t> find_only_outlet(const Terrain& terrain, Cell inflow_cell, std::span<const Stage> stages,
-                                       Outline& outline);
-
-/// The reach of a channel from its last junction to the outline.
-struct TerminalReach {
-  enum class Slope : uint8_t {
-    kSteadilyRising,
-    kRising,
-    kPossiblyFalling,
-    kSteadilyFalling,  ///< But so short and shallow that it may be one side of an undulation.
-    kCertainlyFalling
-  };
-
-  size_t low_point_index = 0;
-  Slope slope = Slope::kRising;  ///< Towards the outline.
-};
-
-/// Returns the terminal reaches of the channel of `inflow_cell` that have a trend, except for that of its main outlet.
-/// Returns none if the channel has no junction.
-std::vector<TerminalReach> list_terminal_reaches(const Terrain& terrain, Cell inflow_cell,
-                                                 std::span<const Stage> stages, std::span<const OutlineFace> faces);
-
-/// Returns whether water at `level_m` in `cell` is confined to the cell's vicinity, as in a pit and unlike in a
-/// channel.
-bool is_closed_depression(const Terrain& terrain, Cell cell, float level_m);
+/// `listed_outlets` has the cells of the key river_outlets. If there is one, the ends that neither it nor the terrain
+/// makes outlets are closed. Otherwise they are an error, which gives the values that the key may have.
+void close_river_entries(const Scenario& scenario, std::span<const Inflow> inflows, std::span<const Stage> stages,
+                         const std::optional<std::vector<Cell>>& listed_outlets, Outline& outline);
 
 }  // namespace flood

@@ -199,6 +199,12 @@ void close_sides(StageLevel level, std::span<const Cell> inland_directions, Outl
   }
 }
 
+void close_stage_faces(const Scenario& scenario, StageLevel level, Outline& outline) {
+  const Box& box = scenario.forecast.boundaries[level.stage->boundary_index].box;
+  close_sides(level, list_inland_directions(scenario.terrain, *level.stage, box), outline);
+  close_rising_faces(scenario.terrain, level, outline);
+}
+
 /// Throws unless the last of `scenario.stage_water` is at rest.
 void check_initial_water(std::span<const StageLevel> levels, Outline& outline, const Scenario& scenario) {
   const Terrain& terrain = scenario.terrain;
@@ -275,6 +281,19 @@ void remove_reached_cells(const Terrain& terrain, const Stage& stage, double lev
   std::erase_if(cells, [&](Cell cell) { return water.contains(cell); });
 }
 
+std::vector<bool> list_stage_walls(std::span<const Stage> stages, Outline outline, const Scenario& scenario) {
+  const Forecast& forecast = scenario.forecast;
+  for (const Stage& stage : stages) {
+    const double level_m = find_level_range_m(forecast.boundaries[stage.boundary_index], forecast.duration_s).first;
+    close_stage_faces(scenario, {&stage, level_m}, outline);
+  }
+  std::vector<bool> is_wall;
+  for (const OutlineFace& face : outline.get_faces()) {
+    is_wall.push_back(face.closure.stage_flags != 0);
+  }
+  return is_wall;
+}
+
 void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline& outline, Scenario& scenario) {
   if (stages.empty()) {
     return;
@@ -282,14 +301,11 @@ void add_stage_water(std::span<const Stage> stages, bool starts_at_rest, Outline
   const Terrain& terrain = scenario.terrain;
   Forecast& forecast = scenario.forecast;
   std::vector<StageLevel> min_levels;
-  std::vector<StageLevel> max_levels;
   for (const Stage& stage : stages) {
-    const Boundary& boundary = forecast.boundaries[stage.boundary_index];
-    const auto [lowest_m, highest_m] = find_level_range_m(boundary, forecast.duration_s);
+    const auto [lowest_m, highest_m] =
+        find_level_range_m(forecast.boundaries[stage.boundary_index], forecast.duration_s);
     min_levels.push_back({&stage, lowest_m});
-    max_levels.push_back({&stage, highest_m});
-    close_sides(max_levels.back(), list_inland_directions(terrain, stage, boundary.box), outline);
-    close_rising_faces(terrain, max_levels.back(), outline);
+    close_stage_faces(scenario, {&stage, highest_m}, outline);
   }
   forecast.permanent_water = fill_to_lowest_level(terrain, min_levels).list_sorted_runs();
   if (starts_at_rest) {

@@ -18,6 +18,9 @@ std::pair<double, double> find_level_range_m(const Boundary& stage, double durat
 /// Removes from `cells` those that the water of `stage` reaches at `level_m`.
 void remove_reached_cells(const Terrain& terrain, const Stage& stage, double level_m, std::vector<Cell>& cells);
 
+/// Returns for each face whether add_stage_water would close it even at the lowest level of a stage.
+std::vector<bool> list_stage_walls(std::span<const Stage> stages, Outline outline, const Scenario& scenario);
+
 /// Sets the scenario's permanent water, and its stage water if it `starts_at_rest`, and closes the faces beyond which a
 /// stage's water continues, while it reaches them. Throws if the initial water would drain through an open face or a
 /// lower stage.

@@ -56,6 +56,7 @@ class ChannelTest : public ModelTest {
     run_scenario(fmt::format(R"(
         duration_s = {}
         manning_n = {}
+        terrain_nodata = []
         closed_edges = ["west", "east", "north", "south"]
         inflow = [{{line = [[5, 95], [5, 115]], file = "river.csv"}}]
         stage = [{{line = [[995, {}], [995, {}]], file = "river.csv"}}, {{point = [995, 5], file = "shaft.csv"}}]

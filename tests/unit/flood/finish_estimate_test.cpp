@@ -146,6 +146,7 @@ INSTANTIATE_TEST_SUITE_P(Forecasts, FinishEstimateTest,
                                          Weather{"StormsAllNight", 14400, "0,80\n3600,130\n7200,70\n10800,110", 0.2},
                                          Weather{"TerrainDries", 21600, kThunderstorm, 0, "drainage_mm_per_h = 100\n"},
                                          Weather{"RiverAndTide", 7200, "0,0", 0,
+                                                 "river_outlets = [[7.5, 1342.5]]\n"
                                                  "inflow = [{point = [1500, 2900], file = 'river.csv'}]\n"
                                                  "stage = [{edge = 'south', file = 'river.csv'}]\n"},
                                          Weather{"UniformRain", 7200, kThunderstorm, 0},

@@ -28,8 +28,9 @@ class OutletTest : public ModelTest {
                              location, settings));
   }
 
-  double measure_discharge_m3_per_s(double inflow_m3_per_s, const std::string& location) {
-    run_river(inflow_m3_per_s, location, "gauge = [{name = 'section', line = [[800, 210], [800, 0]]}]");
+  double measure_discharge_m3_per_s(double inflow_m3_per_s, const std::string& location,
+                                    const std::string& settings = "") {
+    run_river(inflow_m3_per_s, location, settings + "\ngauge = [{name = 'section', line = [[800, 210], [800, 0]]}]");
     return list_values(0, GaugeQuantity::kDischarge).back();
   }
 };
@@ -83,7 +84,14 @@ TEST_F(OutletTest, InflowDoesNotLeaveThroughTheUpstreamEdge) {
     for (const double margin_m : {0, 20}) {
       for (const double inflow_x_m : {35, 305}) {
         write_terrain([&](double x_m, double y_m) { return x_m < margin_m ? NAN : get_valley_m(x_m, y_m, slope); });
-        EXPECT_NEAR(measure_discharge_m3_per_s(30, fmt::format("line = [[{0}, 95], [{0}, 115]]", inflow_x_m)), 30, 0.1)
+        const std::string location = fmt::format("line = [[{0}, 95], [{0}, 115]]", inflow_x_m);
+        const bool is_undetermined = slope == 0 && inflow_x_m > margin_m + 20;
+        if (is_undetermined) {
+          expect_error([&] { run_river(30, location); },
+                       "`river_outlets = [[995, 115]]` if water leaves at [995, 115]");
+        }
+        EXPECT_NEAR(measure_discharge_m3_per_s(30, location, is_undetermined ? "river_outlets = [[995, 115]]" : ""), 30,
+                    0.1)
             << "slope " << slope << ", margin_m " << margin_m << ", inflow_x_m " << inflow_x_m;
       }
     }

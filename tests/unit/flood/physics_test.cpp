@@ -166,7 +166,10 @@ TEST(PhysicsTest, RotatedTerrainGivesExactlyTheRotatedResult) {
     const MemberRun expected = run_control(make_scenario(grid, get_elevation_m, 500, 900));
     const auto get_rotated_m = [&](int column, int row) { return get_elevation_m(row, size - 1 - column); };
     const MemberRun rotated = run_control(make_scenario(grid, get_rotated_m, 500, 900));
-    EXPECT_TRUE(rotated.totals == expected.totals);
+    MemberTotals expected_totals = expected.totals;
+    const std::vector<int64_t>& volumes = expected.totals.edge_outflow_volumes;
+    expected_totals.edge_outflow_volumes = {volumes[3], volumes[2], volumes[0], volumes[1]};
+    EXPECT_TRUE(rotated.totals == expected_totals);
     for (int cell = 0; cell < size * size; ++cell) {
       ASSERT_EQ(rotated.peak_depths[cell], expected.peak_depths[(size - 1 - cell % size) * size + cell / size]);
     }

@@ -46,7 +46,8 @@ class DividingExecutor final : public RoundExecutor {
 auto list_fields(const RoundResult& result) {
   const auto& [max_depth, rain_volume, inflow_volume, initial_volume, loss_volume, wet_box] = result.report;
   return std::tuple(max_depth, rain_volume, inflow_volume, initial_volume, loss_volume, wet_box.columns, wet_box.rows,
-                    result.update_counts.owned, result.update_counts.computed, result.step_outflows, result.probe_sums);
+                    result.update_counts.owned, result.update_counts.computed, result.step_outflows,
+                    result.edge_outflows, result.probe_sums);
 }
 
 /// The parameter is the number of steps in a round.
@@ -63,6 +64,7 @@ TEST_P(StripDivisionTest, GivesTheBitsOfAnUndividedRound) {
       terrain = "terrain.asc"
       rainfall = "rain.csv"
       accept_voids = true
+      river_outlets = [[8295, 565]]
       duration_s = 600
       storms = {count = 3, radius_m = 1700, speed_m_per_s = 20}
       inflow = [{edge = "west", file = "river.csv"}]
