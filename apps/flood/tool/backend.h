@@ -34,6 +34,8 @@ class Backend {
                                    const ProgressCallback& on_progress) = 0;
   /// Calls `write_files`, and only if that succeeds, deletes the backend's copy of the result.
   virtual void save_result(const ForecastRun& /*run*/, const std::function<void()>& write_files) { write_files(); }
+  /// Returns the sites that may compute forecasts.
+  virtual std::vector<neap::SiteStatus> list_sites() { return {}; }
   /// Makes a failure outside run_forecast known to the cluster's operators.
   virtual void report_failure(const std::string& /*name*/, const std::string& /*error*/) {}
 };

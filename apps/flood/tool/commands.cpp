@@ -16,6 +16,7 @@
 #include "tool/input_hashes.h"
 #include "tool/name_owner.h"
 #include "tool/output_directory.h"
+#include "tool/pool_size.h"
 #include "tool/result_files.h"
 #include "tool/standard_streams.h"
 
@@ -110,12 +111,17 @@ Json report_run(Batch& batch, const Scenario& scenario, const ForecastRun& run, 
 }
 
 /// For each scenario, calls `configure_job(job)`, loads it, and calls `run_scenario(batch, scenario, on_submitted)`.
-int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, const auto& run_scenario) {
+int run_scenario_jobs(const CommandOptions& options, const auto& configure_job, const auto& run_scenario,
+                      const auto& list_sites) {
+  const size_t scenario_count = options.arguments.size();
+  const TilingOptions tiling_options{.is_in_batch = scenario_count >= kMinBatchScenarioCount, .count_pool_tiles = [&] {
+                                       return count_pool_tiles(list_sites()) / static_cast<double>(scenario_count);
+                                     }};
   Batch batch(options.arguments.size(), options.prints_json, options.is_interrupted);
   std::vector<BatchJob> jobs;
   for (const std::string& path : options.arguments) {
     const auto execute = [&](const SubmissionSteps& steps) -> Json {
-      Scenario scenario = load_scenario(path, options.arguments.size() >= kMinBatchScenarioCount);
+      Scenario scenario = load_scenario(path, tiling_options);
       make_paths_relative(fs::path(path).parent_path(), scenario.warnings);
       scenario.deadline = scenario.deadline ? scenario.deadline : options.deadline;
       scenario.is_verified = options.is_verified;
@@ -383,7 +389,7 @@ int run_forecasts(const CommandOptions& options, Backend& backend) {
     }
     return report;
   };
-  return run_scenario_jobs(options, configure_job, run_scenario);
+  return run_scenario_jobs(options, configure_job, run_scenario, [&] { return backend.list_sites(); });
 }
 
 AttemptRecord start_attempts(const CommandOptions& options, const PendingAttempts& pending) {
@@ -426,7 +432,7 @@ int detach_forecasts(const CommandOptions& options, neap::Client client, const P
     };
   };
   try {
-    return run_scenario_jobs(options, record_failure, submit_scenario);
+    return run_scenario_jobs(options, record_failure, submit_scenario, [&] { return client.get_status().sites; });
   } catch (const std::exception& error) {  // No job has started.
     attempt.error = error.what();
     write_attempt_records(options, client, pending, attempt);

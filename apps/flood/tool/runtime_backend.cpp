@@ -44,6 +44,8 @@ class RuntimeBackend : public Backend {
     discard_program(client_, run.program_id);
   }
 
+  std::vector<neap::SiteStatus> list_sites() override { return client_.get_status().sites; }
+
   void report_failure(const std::string& name, const std::string& error) override {
     client_.report_failure(name, error);
   }

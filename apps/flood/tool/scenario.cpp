@@ -166,7 +166,7 @@ void check_water_volume(const std::filesystem::path& path, const Scenario& scena
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
+Scenario load_scenario(const std::filesystem::path& path, TilingOptions tiling_options) {
   const toml::table table = parse_toml(path);
   // clang-format off
   const TomlReader reader(table, {"terrain", "duration_s"}, {
@@ -184,7 +184,6 @@ Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch) {
                     reader, "start_time", [](const std::string& text) { return parse_timestamp(text); },
                     "an ISO 8601 timestamp such as 2024-05-31T18:00:00Z")};
   reader.read_number("max_gap_s", 1, 1e9, axis.max_gap_s);
-  TilingOptions tiling_options{.is_in_batch = is_in_batch};
   reader.read_number("task_ms", 0.01, 10'000, tiling_options.task_ms);
   reader.read_number("tile_size", kMinTileSize, kMaxTileSize, tiling_options.tile_size);
 

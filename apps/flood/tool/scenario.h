@@ -73,8 +73,8 @@ struct ForecastResult {
 };
 
 /// Reads a TOML scenario (docs/flood.md) and the files that it names. Throws std::runtime_error with the file, the
-/// line and the cause. For `is_in_batch`, see TilingOptions.
-Scenario load_scenario(const std::filesystem::path& path, bool is_in_batch = false);
+/// line and the cause. The file's settings override `tiling_options`.
+Scenario load_scenario(const std::filesystem::path& path, TilingOptions tiling_options = {});
 
 /// Returns the size of a scenario's terrain without reading it, or 0 if load_scenario will report an error.
 size_t estimate_cell_count(const std::filesystem::path& path);
