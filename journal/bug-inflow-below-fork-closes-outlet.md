@@ -18,8 +18,9 @@ A closed end to which the bed and the banks certainly fall is reopened. If they 
 
 **Limits.** A reach of under 16 cells is not judged. Only the eight lowest ends count, if they have banks of 1 m and are under 3 m above the inflow.
 
-**Status.** Open. The finder's case with the fork below the inflow now passes 7.9 of 30 m3/s through the outlet, and its check asks for 9. The cause was not traced.
-`test_main_arm_keeps_its_share_at_a_fork_below_the_inflow` in tests/cluster/test_known_flood.py is expected to fail.
+**Status.** Fixed. [One rule](flood-river-direction.md) has replaced the fix above. The finder's case with the fork below the inflow had another cause: the
+outlet's slope is measured over 36 cells, and that profile turned into the steeper arm. The main arm got 27% of the discharge with 29 cells below the fork, 53% with 21, and
+the correct 41% with 39. A falling reach that is shorter now supplies the slope (`test_main_arm_keeps_its_share_at_a_fork_below_the_inflow`).
 
 **Test.** `test_inflow_below_a_distributary_leaves_its_own_outlet_open`, `test_both_arms_of_a_fork_above_the_inflow_drain` and
 `test_short_arm_with_a_slight_fall_needs_a_stage` in tests/cluster/test_flood_river_course.py.

@@ -16,4 +16,4 @@ Demanding `closed_edges` for every inflow that is not on the outline was not tri
 
 **Test.** `test_nearly_level_noisy_river_with_two_inflows_runs_downstream` in tests/cluster/test_known_flood.py, expected to fail.
 
-**Status.** Open.
+**Status.** Fixed by [refusing where the fall is not clear](flood-river-direction.md). Its test is now seed 33 of `test_position_of_inflows_does_not_overrule_a_weak_slope`.

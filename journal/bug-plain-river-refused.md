@@ -26,4 +26,4 @@ Certain trends of the bed and of the banks' median confirm each other. Rivers wi
 **Test.** `test_inflows_of_a_random_river_and_its_tributary_arrive_downstream` in tests/cluster/test_flood_river_course.py, and
 `test_only_inflow_at_the_edge_decides_against_a_pool` in tests/cluster/test_known_flood.py, expected to fail.
 
-**Status.** Open.
+**Status.** Closed. Such refusals are now [intended](flood-river-direction.md), and give the line that resolves them. The expected failure passes, in tests/cluster/test_flood_river_course.py.

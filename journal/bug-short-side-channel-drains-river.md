@@ -11,7 +11,7 @@ edge, and such faces stay open.
 **Fix.** A thalweg ends at a bank if it has at least 12 cells, and its whole first third is above its last. Of 20 channels of 3 to 30 cells, with rises of
 3 or 20 mm a cell and with or without noise of 2 cm, 18 then delivered all their water.
 
-**Status.** Open.
+**Status.** Fixed by [refusing where the fall is not clear](flood-river-direction.md). The remaining case is now `test_each_line_of_the_refusal_of_a_short_side_channel_has_its_effect`.
 
 The other two have 3 and 7 cells, and rise by no more than the noise. Ending every thalweg at a bank was not tried: a real outlet with a few level
 cells below a step would lose its slope, and become a dam.

@@ -44,6 +44,7 @@ def write_period_scenario(directory, name, start_hour, hour_count, **settings):
         "inflow": "[{line = [[900, 1490], [1000, 1490]], file = 'series.csv'}]",
         "stage": "[{edge = 'south', file = 'series.csv'}]",
         "gauge": "[{name = 'valley', line = [[1500, 1100], [850, 1100]]}]",
+        "river_outlets": [],
         "tile_size": 40,
     }
     return write_scenario(directory, name, **(defaults | settings))

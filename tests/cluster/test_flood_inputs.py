@@ -59,6 +59,7 @@ def write_river_scenario(directory, seed):
         inflow_spread=0.5,
         outflow_interval_s=generator.choice([1, 7, 400]),
         closed_edges='["west"]',
+        river_outlets=[],
         inflow=f"[{{line = {[[x, y], [x + 40, y + 20]]}, file = 'river.csv'}}]",
         gauge=f"[{{name = '{GAUGE_NAME}', line = {[[x - 80, y - 30], [x + 40, y - 10]]}}}, "
         f"{{name = '0731', line = {[[0, y], draw_point(), [10 * size[0], 0]]}}}]",
@@ -121,7 +122,7 @@ def test_initial_water_and_reported_areas_do_not_depend_on_the_tiling(tmp_path, 
 def test_restarted_member_counts_its_inflow_and_gauge_samples_once(tmp_path):
     (tmp_path / "river.csv").write_text("time_s,discharge_m3_per_s\n0,2\n1200,2\n")
     scenario = write_shaft_scenario(tmp_path, 30)
-    tables = "[[inflow]]\npoint = [200, 200]\nfile = 'river.csv'\n[[gauge]]\nname = 'shaft'\npoint = [315, 205]"
+    tables = "river_outlets = []\n[[inflow]]\npoint = [200, 200]\nfile = 'river.csv'\n[[gauge]]\nname = 'shaft'\npoint = [315, 205]"
     scenario.write_text(f"{scenario.read_text()}\n{tables}")
     compare_local_with_sequential([scenario], tmp_path)
     members = read_members(tmp_path / "local")

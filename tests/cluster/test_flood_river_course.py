@@ -244,6 +244,20 @@ def test_both_arms_of_a_fork_above_the_inflow_drain(tmp_path):
     assert 5 < run_river(tmp_path, make_fork(0.001, 45, 0.001), 58) < 19
 
 
+@pytest.mark.parametrize("row_count", [92, 100, 130])
+def test_main_arm_keeps_its_share_at_a_fork_below_the_inflow(tmp_path, row_count):
+    """Uniform flow in arms with slopes of 1 to 2 gives the first 1 / (1 + sqrt(2)) of the discharge."""
+    rows, columns = numpy.mgrid[:row_count, :100]
+    distances = numpy.minimum(abs(columns - 30), numpy.hypot(rows - 70, numpy.minimum(columns - 30, 0)))
+    elevations = 20 - 0.003 * rows - 0.006 * numpy.maximum(columns - 30, 0)
+    elevations += numpy.where(distances <= 1, -3, 0.01 * distances)
+    settings = f"inflow = [{{point = [305, {10 * row_count - 605}], file = 'series.csv'}}]\n"
+    settings += "gauge = [{name = 'a', line = [[355, 20], [255, 20]]}]\n"
+    assert not run_with_outlets(lambda line: run_terrain(tmp_path, elevations, settings + line), elevations)
+    discharge = float(read_last_row(tmp_path / "output/gauges.csv")["discharge_m3_per_s"])
+    assert discharge == pytest.approx(20 / (1 + 2**0.5), rel=0.05)
+
+
 def test_short_arm_with_a_slight_fall_drains_with_or_without_a_stage(tmp_path):
     elevations = make_fork(0.0002, 60, 0.0007)
     assert 5 < run_river(tmp_path, elevations, 72) < 19

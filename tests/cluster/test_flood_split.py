@@ -141,7 +141,7 @@ def test_any_scenario_starts_with_the_water_of_a_state_within_a_step(tmp_path, n
     write_rapid_flood(tmp_path, 0)
     (tmp_path / "surge.csv").write_text("time_s,rain_mm_per_h,level_m\n0,36,30\n100,36,30\n")
     sources = "rainfall = 'series.csv'\nmax_gap_s = 1800\ninflow = [{point = [700, 100], file = 'series.csv'}]"
-    [first] = run_part(tmp_path, "first", 0, 647, f"save_state_at = 647\n{sources}")
+    [first] = run_part(tmp_path, "first", 0, 647, f"save_state_at = 647\nriver_outlets = []\n{sources}")
     settings = f"initial_state = 'first'\nsave_state_at = 1\ntile_size = 16\nrainfall = 'surge.csv'\n{next_settings}"
     [second] = run_part(tmp_path, "second", 647, 100, settings)
     assert second["initial_volume_m3"] == first["stored_volume_m3"]

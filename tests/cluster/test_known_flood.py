@@ -9,7 +9,6 @@ from test_flood_alerts import collect_after_recovery
 from test_flood_inputs import read_rows
 from test_flood_publication import detach_without_cluster, write_tiny_scenario
 from test_flood_results import collect_forecasts, detach_forecasts, read_raster
-from test_flood_river_course import run_terrain
 
 
 @mark_known_bug("known-n18-unknown-later-run")
@@ -94,17 +93,3 @@ def test_slow_wave_over_a_rough_plane_has_its_front_within_30_m(tmp_path):
     )
     assert front_m >= 1770
     verify_promise(front_m <= 1830, f"the front is at {front_m} m instead of 1800 m")
-
-
-@mark_known_bug("inflow-below-fork-closes-outlet")
-def test_main_arm_keeps_its_share_at_a_fork_below_the_inflow(tmp_path):
-    rows, columns = numpy.mgrid[:100, :100]
-    distances = numpy.minimum(abs(columns - 30), numpy.hypot(rows - 70, numpy.minimum(columns - 30, 0)))
-    elevations = 20 - 0.003 * rows - 0.006 * numpy.maximum(columns - 30, 0)
-    elevations += numpy.where(distances <= 1, -3, 0.01 * distances)
-    settings = "inflow = [{point = [305, 395], file = 'series.csv'}]\n"
-    assert not run_terrain(tmp_path, elevations, settings + "gauge = [{name = 'a', line = [[355, 20], [255, 20]]}]")
-    discharge = float(read_rows(tmp_path / "output/gauges.csv")[-1]["discharge_m3_per_s"])
-    assert discharge > 1
-    # Uniform flow in arms with slopes of 1 to 2 would give 41%.
-    verify_promise(discharge > 0.3 * 20, f"{discharge} of 20 m3/s take the main arm")

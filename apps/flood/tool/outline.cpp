@@ -10,7 +10,6 @@
 namespace flood {
 namespace {
 
-constexpr int kProfileLength = 36;
 /// By how many cells a thalweg may move sideways for each cell inwards.
 constexpr int kMaxThalwegShift = 3;
 /// The faces up to this height above a valley's low point may carry its river.

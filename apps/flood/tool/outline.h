@@ -17,6 +17,8 @@ namespace flood {
 inline constexpr double kMinTerrainSlope = 1e-5;
 /// Of a low point at which the terrain is level or rises. It has no normal depth, but must not be a dam.
 inline constexpr double kAssumedOutletSlope = 1e-4;
+/// The slope towards a face is measured over this many cells.
+inline constexpr int kProfileLength = 36;
 /// Smaller differences of the bed may be noise.
 inline constexpr float kBedNoiseM = 0.25;
 

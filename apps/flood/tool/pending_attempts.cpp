@@ -43,7 +43,7 @@ PendingAttempts::PendingAttempts(const neap::ConnectOptions& connection, const s
   for (const std::string& identity :
        {read_regular_file(key_path).value_or(""), fs::absolute(key_path, ignored_error).lexically_normal().string()}) {
     if (!identity.empty() && state_directory.is_absolute()) {
-      const std::string text = project.empty() ? identity : identity + '\0' + project;
+      const std::string text = project.empty() ? identity : fmt::format("{}\n{}", identity, project);
       directories_.push_back(state_directory / "neap-flood" /
                              fmt::format("{:016x}", XXH3_64bits(text.data(), text.size())));
     }

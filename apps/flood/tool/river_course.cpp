@@ -85,11 +85,9 @@ class RiverTracer {
       const std::vector<Cell>& reach = reaches[index++];
       const int direction = find_clear_direction(terrain_, reach, longest);
       Role& role = roles[branch.section];
-      if (branch.section != nullptr && !is_open(*branch.section)) {
-        role = Role::kEntry;
-      } else if (branch.section == nullptr || direction < 0) {
+      if (branch.section == nullptr || (direction < 0 && is_open(*branch.section))) {
         role = Role::kOutlet;
-      } else if (has_inflow(*branch.section, reach)) {
+      } else if (!is_open(*branch.section) || has_inflow(*branch.section, reach)) {
         role = Role::kEntry;
       } else if (direction > 0 || is_stage_wall_[branch.section->front()]) {
         role = Role::kRising;
@@ -97,6 +95,9 @@ class RiverTracer {
         role = is_falling_clearly(faces_[branch.section->front()]) ? Role::kFloodplain : Role::kRising;
       } else {
         role = Role::kUndetermined;
+      }
+      if (branch.section != nullptr && branches.size() > 2 && reach.size() < kProfileLength) {
+        correct_outlet_slope(*branch.section, reach);
       }
     }
     return roles;
@@ -123,6 +124,30 @@ class RiverTracer {
                measure_distance(faces_[index].cell, inflow.lowest_cell.get_box()) <= max_distance;
       });
     });
+  }
+
+  /// Below a fork, the outline's profile turns into the other arm, or climbs its bank, and would dam or drain this one.
+  void correct_outlet_slope(const Section& section, std::span<const Cell> reach) {
+    constexpr double kMinSlopeRatio = 1.5;
+    const Trend bed = fit_channel_trends(terrain_, reach).bed;
+    if (!supports_direction(bed, -1)) {
+      return;
+    }
+    const OutlineFace low_point = faces_[section.front()];
+    const double x_m = (reach.front().column - reach.back().column) * terrain_.grid.cell_width_m;
+    const double y_m = (reach.front().row - reach.back().row) * terrain_.grid.cell_height_m;
+    const double slope =
+        -bed.fall_m * (x_m * low_point.normal.column + y_m * low_point.normal.row) / (x_m * x_m + y_m * y_m);
+    if (slope < kMinTerrainSlope ||
+        std::max(slope, low_point.terrain_slope) < kMinSlopeRatio * std::min(slope, low_point.terrain_slope)) {
+      return;
+    }
+    for (const size_t index : section) {
+      if (OutlineFace& face = faces_[index];
+          face.normal == low_point.normal && face.outlet_slope > 0 && face.terrain_slope == low_point.terrain_slope) {
+        face.outlet_slope = slope;
+      }
+    }
   }
 
   /// Returns the junction of each of `branches` with `line`, which passes their inflow.
@@ -245,7 +270,7 @@ class RiverTracer {
   const Terrain& terrain_;
   std::span<const Inflow> inflows_;
   std::span<const Stage> stages_;
-  std::span<const OutlineFace> faces_;
+  std::span<OutlineFace> faces_;
   std::vector<bool> is_stage_wall_;  ///< From list_stage_walls.
   float bank_height_m_ = 0;
   std::vector<Section> sections_;

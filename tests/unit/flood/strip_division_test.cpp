@@ -64,7 +64,8 @@ TEST_P(StripDivisionTest, GivesTheBitsOfAnUndividedRound) {
       terrain = "terrain.asc"
       rainfall = "rain.csv"
       accept_voids = true
-      river_outlets = [[8295, 565]]
+      river_outlets = [[835, 5], [835, 1095], [1905, 5], [1905, 1095], [2965, 5], [2975, 1095], [4035, 5], [4045, 1095],
+                       [5105, 5], [5105, 1095], [6175, 5], [6175, 1095], [7245, 5], [7245, 1095], [8295, 565]]
       duration_s = 600
       storms = {count = 3, radius_m = 1700, speed_m_per_s = 20}
       inflow = [{edge = "west", file = "river.csv"}]
