@@ -174,11 +174,18 @@ Duration ShardAttempt::collect_changes(std::vector<Mutation>& mutations) {
   graph.collect_changes(mutations);
   required_audits.collect_changes(mutations);
   lineage.set_mode(context_.policy.lineage_mode);
+  const Membership& membership = context_.services.membership;
+  // A site with a wrong result takes no slack, so that its samples, which follow its flushes, come soon.
+  const bool has_wrong_result = count_wrong_results(membership.get_view(), membership.get_local_process().site) > 0;
   lineage.collect_changes(
       mutations, first_index,
-      {context_.shard.get_crash_rate(), graph.is_coupled() ? link_.get_peak_core_share() : 0,
-       context_.dispatcher.get_executor().get_worker_count(), context_.services.membership.get_view().sites.size(),
-       link_.get_peak_core_share(), compute_remaining_fraction(graph.get_placement().get_loads().get_total())});
+      {.crash_rate = context_.shard.get_crash_rate(),
+       .coupled_core_count = graph.is_coupled() ? link_.get_peak_core_share() : 0,
+       .worker_count = context_.dispatcher.get_executor().get_worker_count(),
+       .site_count = membership.get_view().sites.size(),
+       .attempt_core_count = link_.get_peak_core_share(),
+       .remaining_fraction =
+           has_wrong_result ? 1 : compute_remaining_fraction(graph.get_placement().get_loads().get_total())});
   const auto batch = std::span(mutations).subspan(first_index);
   batch_pacer.record_batch(batch);
   if (!execution_->has_short_task_backlog()) {

@@ -20,8 +20,8 @@ NEAP_PARAMETER(double, small_state_bytes, 1e6, 1e3, 1e7);
 NEAP_PARAMETER(double, max_flush_stall_weight, 3, 1, 12);
 /// A new attempt with a small share of the pool catches up a stall of this part of its remaining time.
 NEAP_PARAMETER(double, stall_slack_fraction, 0.4, 0, 1);
-/// The share of an attempt's cores that idle during a stall within its slack. The others belong to collections that the
-/// crash has missed, or run other programs.
-NEAP_PARAMETER(double, slack_stall_weight, 0.1, 0, 1);
+/// A stall within an attempt's slack idles the cores of at most this many sites: those of the collection that the crash
+/// has hit. The attempt's other collections go on.
+NEAP_PARAMETER(double, slack_stall_site_count, 8, 0, 64);
 
 }  // namespace neap::parameters

@@ -11,6 +11,8 @@ NEAP_PARAMETER(size_t, max_queued_audit_count, 256, 16, 1024);
 NEAP_PARAMETER(Duration, max_audit_delay, 1s, 10ms, 2s);
 /// Bounds the inputs that samples send for each second of audited run time: 100 KB a core-second at a fraction of 1%.
 NEAP_PARAMETER(double, audit_budget_bytes_per_s, 10e6, 1e5, 1e8);
+/// Bounds the run time of the samples that wait for a flush, and so the burst of audits that follows it.
+NEAP_PARAMETER(Duration, max_audit_debt, 2s, 2s, 8s);
 /// A long audit is offered to the next site after this time.
 NEAP_PARAMETER(Duration, audit_offer_interval, 50ms, 10ms, 200ms);
 /// A failed or overdue task is offered to this many sites at once.

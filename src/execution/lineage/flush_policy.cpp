@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "parameters/lineage.h"
+#include "parameters/repetition.h"
 
 namespace neap {
 namespace {
@@ -29,9 +30,13 @@ double estimate_stalled_core_count(const CrashExposure& exposure) {
 
 /// The attempt catches up on the cores of other attempts, so one that fills the pool has no slack. Those that
 /// started with it also end with it, so the slack falls faster than the remaining time.
-double compute_slack_s(const CrashExposure& exposure, double remaining_time_s) {
+double compute_slack_s(const CrashExposure& exposure, double remaining_time_s, double audit_fraction) {
   const double other_share = std::max(1 - exposure.attempt_core_count / count_pool_cores(exposure), 0.0);
-  return parameters::stall_slack_fraction * other_share * exposure.remaining_fraction * remaining_time_s;
+  // The samples of logged tasks wait for a flush, and a longer log would lower their share.
+  const double max_audited_replay_s =
+      Seconds(parameters::max_audit_debt).count() / (audit_fraction * std::max(exposure.worker_count, 1U));
+  return std::min(parameters::stall_slack_fraction * other_share * exposure.remaining_fraction * remaining_time_s,
+                  std::max(max_audited_replay_s - parameters::max_replay_time_s, 0.0));
 }
 
 }  // namespace
@@ -62,7 +67,8 @@ bool FlushPolicy::is_flush_due(const LoggedWork& work, uint64_t state_bytes, con
       std::max(run_time_s / std::max(exposure.worker_count, 1U), Seconds(work.critical_path_time).count());
   // A longer log retains more inputs.
   const bool uses_slack = !platform_.trade_offs.flushes_frequently && !platform_.is_under_memory_pressure();
-  const double slack_s = uses_slack ? compute_slack_s(exposure, remaining_time_s.value_or(0)) : 0;
+  const double slack_s =
+      uses_slack ? compute_slack_s(exposure, remaining_time_s.value_or(0), platform_.limits->audit_fraction) : 0;
   const double stall_s = std::max(replay_time_s - slack_s, 0.0);
   const double tolerance_s = kReplayBoundTolerance * parameters::max_replay_time_s;
   if (stall_s >= parameters::max_replay_time_s + (checkpoint_delay_s < tolerance_s ? tolerance_s : 0) ||
@@ -76,8 +82,10 @@ bool FlushPolicy::is_flush_due(const LoggedWork& work, uint64_t state_bytes, con
   if (platform_.trade_offs.flushes_frequently) {
     return run_time_s >= min_run_time_s / kFrequentRateFactor;
   }
-  const double loss_s = run_time_s + estimate_stalled_core_count(exposure) * stall_s +
-                        parameters::slack_stall_weight * exposure.coupled_core_count * (replay_time_s - stall_s);
+  const double collection_core_count =
+      std::min(exposure.coupled_core_count, parameters::slack_stall_site_count * exposure.worker_count);
+  const double loss_s =
+      run_time_s + estimate_stalled_core_count(exposure) * stall_s + collection_core_count * (replay_time_s - stall_s);
   const double exposed_time_s =
       std::min({Seconds(work.age).count() / 2, checkpoint_delay_s, remaining_time_s.value_or(HUGE_VAL)});
   const bool is_worth_cost =

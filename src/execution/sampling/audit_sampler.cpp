@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "parameters/repetition.h"
+
 namespace neap {
 namespace {
 
@@ -9,8 +11,6 @@ using namespace std::chrono_literals;
 
 /// An offer encodes the inputs, so tasks that are refused repeat it only after this much run time.
 constexpr Duration kMinOfferInterval = 200us;
-/// Bounds the burst of audits after a long time without an affordable task.
-constexpr Duration kMaxDebt = 2s;
 constexpr size_t kMaxAuditedOutputCount = 1024;
 constexpr int kSpeedSampleTaskCount = 100;
 constexpr Duration kMinSpeedSampleInterval = 1s;
@@ -37,7 +37,7 @@ bool AuditSampler::count_task(uint32_t microthread, Duration run_time) {
   is_speed_sample_ = sender_.get_speed_sampler().draw_task(run_time);
   if (sender_.draw_task(run_time) || is_speed_sample_) {
     Debt& debt = debts_[microthread];
-    debt = {std::min(debt.run_time, kMaxDebt) + std::max(run_time, 1ns), kMinOfferInterval};
+    debt = {std::min(debt.run_time, parameters::max_audit_debt) + std::max(run_time, 1ns), kMinOfferInterval};
   }
   const auto debt = debts_.find(microthread);
   if (debt == debts_.end() || (debt->second.run_time <= Duration() && !is_speed_sample_)) {

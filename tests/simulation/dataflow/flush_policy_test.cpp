@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "parameters/repetition.h"
 #include "platform/simulation/simulator.h"
 #include "replication/crash_rate_estimator.h"
 
@@ -58,6 +59,15 @@ TEST(FlushPolicy, SlackNeedsRemainingTimeAndOtherAttempts) {
   EXPECT_GT(find_interval_s(240, 180s), 3 * unreported_s);
   EXPECT_LT(find_interval_s(240, 20s), 1.5 * unreported_s);
   EXPECT_EQ(find_interval_s(50, 180s), find_interval_s(50, Duration::max())) << "the attempt fills the pool";
+}
+
+TEST(FlushPolicy, SlackDoesNotLowerTheAuditedShare) {
+  for (const uint32_t worker_count : {7, 16}) {
+    const double interval_s =
+        find_flush_interval_s({0, 0, worker_count, 240}, static_cast<int>(worker_count), kStateBytes, {1h});
+    EXPECT_GT(interval_s, 10);
+    EXPECT_LT((interval_s - 0.02) * worker_count * SiteLimits().audit_fraction * 1s, parameters::max_audit_debt);
+  }
 }
 
 TEST(FlushPolicy, AnImminentCheckpointReplacesAFlush) {
