@@ -76,6 +76,13 @@ def test_executable_travels_with_its_libraries_and_large_files():
     assert Path("out/0/copy").read_bytes() == content
 
 
+def test_static_executable_runs_only_in_the_sandbox():
+    source = b'#include <stdio.h>\nint main(void) { return fclose(fopen("marker", "w")); }'
+    run_command("gcc", "-static", "-xc", "-", "-o", "static", stdin=source)
+    run_locally("--output", "marker", "--", "./static")
+    assert Path("out/0/marker").exists() and not Path("marker").exists()
+
+
 def test_image_provides_programs_links_and_variables():
     write_files(
         "image", {"bin/model": '#!/usr/bin/env sh\nread line < "$DATA/table"; tool "$line"\n', "share/table": "7\n"}

@@ -93,18 +93,18 @@ std::vector<std::string> read_interpreter(const fs::path& script) {
 }
 
 /// Returns the lines "NAME => PATH (ADDRESS)", as ldd does, or nothing for a file that is not linked dynamically.
-std::string run_loader(const fs::path& file) {
+std::string run_loader(const fs::path& file, const std::string& search_path) {
   const FileDescriptor output(::memfd_create("neap-libraries", MFD_CLOEXEC), "memfd_create");
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   const absl::Cleanup destroy_actions = [&actions] { ::posix_spawn_file_actions_destroy(&actions); };
   ::posix_spawn_file_actions_adddup2(&actions, output.get_number(), STDOUT_FILENO);
   ::posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
-  const char* search_path = std::getenv("LD_LIBRARY_PATH");
   std::string path = fs::canonical(file);
-  std::string path_variable = fmt::format("LD_LIBRARY_PATH={}", search_path != nullptr ? search_path : "");
-  const std::array<char*, 4> arguments{const_cast<char*>(kLoaderPath), const_cast<char*>("--list"), path.data()};
-  const std::array<char*, 2> environment{path_variable.data()};
+  std::string path_variable = "LD_LIBRARY_PATH=" + search_path;
+  const std::array<char*, 3> arguments{const_cast<char*>(kLoaderPath), path.data()};
+  // Unlike the option --list, this continues after a missing library.
+  const std::array<char*, 3> environment{const_cast<char*>("LD_TRACE_LOADED_OBJECTS=1"), path_variable.data()};
   pid_t process = 0;
   if (const int error = ::posix_spawn(&process, kLoaderPath, &actions, nullptr, arguments.data(), environment.data())) {
     throw fmt::system_error(error, "cannot run {}", kLoaderPath);
@@ -128,15 +128,23 @@ ResolvedExecutable resolve_executable(const CommandOptions& options) {
   return resolved;
 }
 
-std::map<std::string, fs::path> list_linked_libraries(const std::vector<fs::path>& files) {
+std::map<std::string, fs::path> list_linked_libraries(const fs::path& executable,
+                                                      const std::vector<fs::path>& plugins) {
+  const char* variable = std::getenv("LD_LIBRARY_PATH");
+  const std::string search_path = variable != nullptr ? variable : "";
+  std::string listing = run_loader(executable, search_path);
+  // A plugin can rely on the search path of its executable, as conda's Python extensions do.
+  const std::string own_directory = fs::canonical(executable).parent_path().parent_path() / "lib";
+  for (const fs::path& plugin : plugins) {
+    listing +=
+        run_loader(plugin, search_path.empty() ? own_directory : fmt::format("{}:{}", search_path, own_directory));
+  }
   std::map<std::string, fs::path> libraries;
-  for (const fs::path& file : files) {
-    for (const std::string& line : std::vector<std::string>(absl::StrSplit(run_loader(file), '\n'))) {
-      const std::pair<std::string, std::string> fields = absl::StrSplit(line.substr(0, line.rfind(" (0x")), " => ");
-      const std::string name = fs::path(std::string(absl::StripAsciiWhitespace(fields.first))).filename();
-      if (fields.second.find('/') != std::string::npos && std::ranges::count(kSiteLibraries, name) == 0) {
-        libraries.try_emplace(name, fields.second);
-      }
+  for (const std::string& line : std::vector<std::string>(absl::StrSplit(listing, '\n'))) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(line.substr(0, line.rfind(" (0x")), " => ");
+    const std::string name = fs::path(std::string(absl::StripAsciiWhitespace(fields.first))).filename();
+    if (fields.second.find('/') != std::string::npos && std::ranges::count(kSiteLibraries, name) == 0) {
+      libraries.try_emplace(name, fields.second);
     }
   }
   return libraries;

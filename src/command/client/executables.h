@@ -14,8 +14,9 @@ struct ResolvedExecutable {
 
 ResolvedExecutable resolve_executable(const CommandOptions& options);
 
-/// Returns the paths of the direct and indirect libraries of `files` by name, except kSiteLibraries. It omits a library
-/// that this machine lacks too.
-std::map<std::string, std::filesystem::path> list_linked_libraries(const std::vector<std::filesystem::path>& files);
+/// Returns the paths of the direct and indirect libraries of `executable` and `plugins` by name, except kSiteLibraries.
+/// It omits a library that this machine lacks too.
+std::map<std::string, std::filesystem::path> list_linked_libraries(const std::filesystem::path& executable,
+                                                                   const std::vector<std::filesystem::path>& plugins);
 
 }  // namespace neap::command

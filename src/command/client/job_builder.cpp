@@ -117,9 +117,7 @@ PackedCommand pack_command(const CommandOptions& options) {
   for (const TreeSource& entry : executable.added_files) {
     image_walker.add_source(entry.source, entry.path);
   }
-  std::vector<fs::path> linked_files = options.linked_files;
-  linked_files.push_back(executable.binary);
-  for (const auto& [name, library] : list_linked_libraries(linked_files)) {
+  for (const auto& [name, library] : list_linked_libraries(executable.binary, options.linked_files)) {
     const fs::path file = fs::canonical(library);
     if (std::ranges::none_of(roots, [&file](const fs::path& root) { return is_inside(file, root); })) {
       image_walker.add_source(file, kAddedLibraryDirectory / fs::path(name));

@@ -19,7 +19,7 @@ struct CommandOptions {
   /// A name in the image's `bin` or in PATH, or a path in the inputs or on this machine. It may be a script.
   std::string executable;
   std::vector<TreeSource> image;
-  /// Executables and libraries whose shared libraries are added to the image, besides those of `executable`.
+  /// Plugins of `executable`, whose shared libraries are added to the image as its own are.
   std::vector<std::filesystem::path> linked_files;
   std::vector<std::filesystem::path> input_directories;
   std::vector<std::filesystem::path> excluded_directories;  ///< Of the image and the inputs.
