@@ -160,11 +160,8 @@ std::vector<CLI::Option*> add_site_options(CLI::App& command, Invocation& invoca
       command.add_flag("--offload-early", site.trade_offs.offloads_before_spilling,
                        "Move cold items to other sites instead of spilling them"),
       command.add_flag("--move-frames", site.trade_offs.moves_frames_to_items, "Run a frame where its written item is"),
-      command.add_flag("--balance-pairwise", site.trade_offs.balances_pairwise,
-                       "Move anchors between two sites at a time"),
       command.add_flag("--no-speculation", site.trade_offs.withholds_unsaved_tokens,
                        "Send a token only once it is saved"),
-      command.add_flag("--compress", site.trade_offs.compresses_bodies, "Compress the item bodies that the site sends"),
       command.add_option("--set", "Set tuning parameters for an experiment; see `neap parameters`")
           ->type_name("NAME=VALUE")
           ->delimiter(',')

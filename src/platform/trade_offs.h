@@ -13,9 +13,6 @@ struct TradeOffs {
   /// Frames that contend for one item and also write another run 9 times as fast. Off because it gathers work at the
   /// creator of a collection, and a night takes 31% longer. Turn it on for programs with such contention.
   bool moves_frames_to_items = false;
-  /// Compresses bulk traffic, which is mostly item bodies, with LZ4. Off because a night gains no time even at 100
-  /// Mbit/s, and its daemons use up to a fifth more CPU. Turn it on for compressible items on slow links.
-  bool compresses_bodies = false;
   /// Moves cold items to other sites as soon as this one spills, instead of once its disk is nearly full. Held data
   /// then spreads to sites that join, and 60 to 70% less stays on disk. Off because a night under a tight cap is no
   /// faster, and sends about a fifth more bytes (journal/memory-cap.md). Turn it on if disks are slower than links.
@@ -28,8 +25,6 @@ struct TradeOffs {
   /// data may then crash together with no rollback, unless one is the other's backup. Off because those bytes cross the
   /// links twice, and tokens wait behind them (journal/loans.md). Turn it on if links are idle and such crashes common.
   bool replicates_received_bodies = false;
-  /// Balances anchors between two sites at a time, instead of by one plan for all sites of a collection.
-  bool balances_pairwise = false;
   /// Sends a token only once it is saved, so that no task starts speculatively. That saves a message for each packet of
   /// tokens. Off because a stencil's rounds then take longer (journal/speculation.md). Turn it on if the daemons are
   /// the bottleneck.

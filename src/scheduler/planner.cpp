@@ -112,9 +112,7 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
     }
   }
   timer_.start({}, [this] { finish_plan(); });
-  if (!platform_.trade_offs.balances_pairwise || candidates.empty() || plan_id % 4 != 1) {
-    ask_peers(local.part.peer_shards);
-  }
+  ask_peers(local.part.peer_shards);
   for (const Participant& candidate : candidates) {
     ask_candidate(candidate.id);
   }
@@ -123,8 +121,7 @@ bool Planner::start_plan(uint64_t plan_id, const CollectionId& collection, const
 }
 
 bool Planner::send_request(SiteId site) {
-  if ((platform_.trade_offs.balances_pairwise && session_.asked_sites.size() > 1) ||
-      !membership_.get_view().is_site_live(site) || !session_.asked_sites.insert(site).second) {
+  if (!membership_.get_view().is_site_live(site) || !session_.asked_sites.insert(site).second) {
     return false;
   }
   session_.awaited_sites.insert(site);

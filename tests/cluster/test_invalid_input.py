@@ -9,7 +9,7 @@ from commands import NEAP, finish_command, get_module_path, run_command, wait_un
 from continuous_load import ContinuousLoad
 
 # The values of WireFrameKind and Port.
-CONTROL_DATA, VERSION, COMPRESSED_BULK_DATA = 0, 2, 5
+CONTROL_DATA, VERSION, PACKED_BULK_DATA = 0, 2, 6
 SITE_PORT, CLIENT_PORT = 0, 1
 HANDLE_USES = ["send", "read", "declare", "replace", "accumulate", "update", "anchor", "named"]
 
@@ -46,8 +46,8 @@ def test_invalid_message_closes_only_its_connection(start_cluster):
         (hello + encode_message(CLIENT_PORT, b"", declared_size=2**31), "2147483648 bytes exceeds the limit"),
         (hello + encode_message(CLIENT_PORT, struct.pack("<I", 1)), "message is truncated"),
         (hello + encode_message(SITE_PORT, bytes(1000)), "message has trailing data"),
-        (hello + encode_frame(COMPRESSED_BULK_DATA, b"\xff" * 8), "compressed frame is malformed"),
-        (hello + encode_frame(COMPRESSED_BULK_DATA, value=2**24 - 1), "frame of 16777215 bytes"),
+        (hello + encode_frame(PACKED_BULK_DATA, b"\xff" * 8), "invalid literal count"),
+        (hello + encode_frame(PACKED_BULK_DATA, value=2**24 - 1), "frame of 16777215 bytes"),
     ]:
         finish_command(connect_peer(cluster)[0], expected_exit_code=None, stdin=data)
         wait_until(lambda: expected_text in read_logs(cluster), f"the site logs '{expected_text}'")

@@ -54,7 +54,7 @@ def list_cases():
 
 @pytest.mark.parametrize(
     "site_options",
-    [[], ["--ship-each-write"], ["--move-frames"], ["--compress"], ["--balance-pairwise"], ["--no-speculation"]],
+    [[], ["--ship-each-write"], ["--move-frames"], ["--no-speculation"]],
     ids=str,
 )
 def test_outputs_equal_the_plain_loops(start_cluster, site_options):

@@ -5,19 +5,6 @@
 #include "execution/task_dispatcher.h"
 
 namespace neap {
-namespace {
-
-/// Returns LogKey::output_checksum as disk format 1 defines it.
-uint64_t compute_format_1_checksum(std::span<Buffer* const> outputs) {
-  uint64_t checksum = 0;
-  for (const Buffer* output : outputs) {
-    const uint64_t body_checksum = extend_checksum(0, output->as_span());
-    checksum = extend_checksum(checksum, std::as_bytes(std::span(&body_checksum, 1)));
-  }
-  return checksum;
-}
-
-}  // namespace
 
 AttemptReplay::AttemptReplay(TaskDispatcher& dispatcher, AttemptLink& link, ItemSpace& shared_items, ReplayPlan plan,
                              Callback on_complete)
@@ -98,8 +85,7 @@ void AttemptReplay::handle_task_result(TaskResult result) {
   const uint64_t checksum = plan_.get_checksum(run.step_index);
   if (!result.error.empty() && damage_handler_.handle_failure(run.task, result)) {
     plan_.return_ready_index(run.step_index);
-  } else if (!result.error.empty() || (dispatcher_.get_executor().compute_checksum(outputs) != checksum &&
-                                       compute_format_1_checksum(outputs) != checksum)) {
+  } else if (!result.error.empty() || dispatcher_.get_executor().compute_checksum(outputs) != checksum) {
     reject_run(run);
   } else {
     max_thread_count_ = std::max<size_t>(max_thread_count_, result.useful_thread_count);

@@ -1,33 +1,8 @@
 #include "execution/lineage/lineage_records.h"
 
 namespace neap {
-namespace {
-
-/// Disk format 1 has no range reads, so its ItemSnapshot ends with `body`.
-LoggedTask decode_format_1_task(const Message& record) {
-  Decoder decoder(record);
-  LoggedTask task;
-  decoder(task.frame, task.microthread, task.arguments, task.slots);
-  for (std::vector<ItemSnapshot>* items : {&task.declared_items, &task.requested_items}) {
-    items->resize(decoder.read_count());
-    for (ItemSnapshot& item : *items) {
-      decoder(item.access, item.exists, item.body);
-    }
-  }
-  decoder.expect_end();
-  return task;
-}
-
-}  // namespace
 
 static_assert(sizeof(BodyId) < kMinAttachmentBytes);
-
-// A record does not name its format. One of format 1 is 8 bytes too short for each item, or else has the same layout.
-LoggedTask decode_logged_task(const Message& record) try {
-  return decode<LoggedTask>(record);
-} catch (const DecodeError&) {
-  return decode_format_1_task(record);
-}
 
 std::vector<Buffer*> list_output_bodies(TaskResult& result) {
   std::vector<Buffer*> bodies;

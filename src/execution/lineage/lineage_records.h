@@ -40,9 +40,6 @@ struct LoggedTask {
   std::vector<ItemSnapshot> requested_items;  ///< In the order of the task's requests.
 };
 
-/// Also reads the layout of disk format 1. Throws DecodeError.
-LoggedTask decode_logged_task(const Message& record);
-
 /// Returns the buffers of `result` that records hold as attachments.
 std::vector<Buffer*> list_output_bodies(TaskResult& result);
 uint64_t count_body_bytes(std::span<Buffer* const> bodies);

@@ -98,7 +98,7 @@ std::optional<LoggedTask> ReplayPlan::load_task(size_t index) const {
   if (!is_decodable(steps_[index].record)) {
     return std::nullopt;
   }
-  return decode_logged_task(resolve_references(steps_[index].record));
+  return decode<LoggedTask>(resolve_references(steps_[index].record));
 }
 
 void ReplayPlan::complete_task(size_t index, std::span<Buffer* const> outputs) {

@@ -30,7 +30,7 @@ Connection::Connection(ConnectionContext& context, Address peer_name)
       peer_name_(std::move(peer_name)),
       socket_(context.loop.get_io_context()),
       reader_(context.ingress),
-      writer_(context.egress, context.options.compresses_bulk) {}
+      writer_(context.egress) {}
 
 void Connection::start_outbound() {
   is_outbound_ = true;
@@ -198,8 +198,7 @@ void Connection::read_input() {
   const TimePoint now = context_.loop.get_time();
   size_t budget_bytes = kReadBudgetBytes;
   // Once the buffered input is used up, the socket is nearly always empty too. If not, the wait below ends at once.
-  for (bool has_input = true; has_input && state_ != State::kClosed;
-       has_input = reader_.has_buffered_input() || tls_->has_buffered_input()) {
+  for (bool has_input = true; has_input && state_ != State::kClosed; has_input = tls_->has_buffered_input()) {
     FrameReader::Event event = reader_.read_event(*tls_, now, budget_bytes);
     last_activity_time_ = now;
     if (MessageCounters* counters = context_.options.counters) {

@@ -13,12 +13,10 @@ namespace neap {
 enum class WireFrameKind : uint8_t {
   kControlData = static_cast<uint8_t>(Priority::kControl),  ///< The value is the size of the payload that follows.
   kBulkData = static_cast<uint8_t>(Priority::kBulk),
-  kVersion,             ///< The first frame in every protocol version. The value is kWireProtocolVersion.
-  kClose,               ///< No data frame follows.
-  kCloseAck,            ///< All messages before the peer's kClose were handled.
-  kCompressedBulkData,  ///< As kBulkData; see frame_compression.h.
+  kVersion,   ///< The first frame in every protocol version. The value is kWireProtocolVersion.
+  kClose,     ///< No data frame follows.
+  kCloseAck,  ///< All messages before the peer's kClose were handled.
   kBackgroundData,
-  kCompressedBackgroundData,
   /// A byte with a count below 4, that many bytes, and the result of pack_words(). All belong to one Buffer.
   kPackedBulkData,
   kPackedBackgroundData,

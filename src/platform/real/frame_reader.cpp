@@ -2,10 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <cstring>
-
 #include "base/codec.h"
-#include "platform/real/frame_compression.h"
 #include "platform/real/word_packing.h"
 
 namespace neap {
@@ -17,11 +14,9 @@ std::optional<Priority> find_priority(WireFrameKind kind) {
     case WireFrameKind::kControlData:
       return Priority::kControl;
     case WireFrameKind::kBulkData:
-    case WireFrameKind::kCompressedBulkData:
     case WireFrameKind::kPackedBulkData:
       return Priority::kBulk;
     case WireFrameKind::kBackgroundData:
-    case WireFrameKind::kCompressedBackgroundData:
     case WireFrameKind::kPackedBackgroundData:
       return Priority::kBackground;
     default:
@@ -33,12 +28,6 @@ std::optional<Priority> find_priority(WireFrameKind kind) {
 
 FrameReader::Event FrameReader::read_event(TlsStream& tls, TimePoint now, size_t& budget_bytes) {
   while (budget_bytes > 0) {
-    if (!decompressed_bytes_.empty()) {
-      if (Event event = take_decompressed_bytes(); !std::holds_alternative<std::monostate>(event)) {
-        return event;
-      }
-      continue;
-    }
     const bool is_payload = remaining_payload_bytes_ > 0;
     auto destination = header_.as_span().subspan(header_offset_);
     if (is_payload) {
@@ -75,8 +64,7 @@ FrameReader::Event FrameReader::commit_header_bytes(size_t byte_count, TimePoint
   if (remaining_payload_bytes_ > kMaxFrameBytes) {
     throw DecodeError(fmt::format("frame of {} bytes exceeds the limit of {}", header_.get_value(), kMaxFrameBytes));
   }
-  payload_ =
-      std::vector<std::byte>(is_compressed() || is_packed() ? remaining_payload_bytes_ + kPackingPaddingBytes : 0);
+  payload_ = std::vector<std::byte>(is_packed() ? remaining_payload_bytes_ + kPackingPaddingBytes : 0);
   frame_arrival_ = ingress_.reserve_transmission(now, priority_, sizeof(WireFrameHeader) + remaining_payload_bytes_);
   return {};
 }
@@ -86,14 +74,7 @@ FrameReader::Event FrameReader::commit_payload_bytes(size_t byte_count) {
   if (payload_.empty()) {
     return commit_stream_bytes(byte_count);
   }
-  if (remaining_payload_bytes_ > 0) {
-    return {};
-  }
-  if (is_packed()) {
-    return unpack_payload();
-  }
-  decompressed_bytes_ = payload_ = decompress_payload(std::span(payload_).first(header_.get_value()));
-  return {};
+  return remaining_payload_bytes_ > 0 ? Event() : unpack_payload();
 }
 
 FrameReader::Event FrameReader::unpack_payload() {
@@ -106,14 +87,6 @@ FrameReader::Event FrameReader::unpack_payload() {
   std::copy_n(payload.begin() + 1, literal_count, destination.begin());
   return commit_stream_bytes(literal_count +
                              unpack_words(payload.subspan(1 + literal_count), destination.subspan(literal_count)));
-}
-
-FrameReader::Event FrameReader::take_decompressed_bytes() {
-  const auto destination = get_stream().get_destination();
-  const size_t byte_count = std::min(destination.size(), decompressed_bytes_.size());
-  std::memcpy(destination.data(), decompressed_bytes_.data(), byte_count);
-  decompressed_bytes_ = decompressed_bytes_.subspan(byte_count);
-  return commit_stream_bytes(byte_count);
 }
 
 FrameReader::Event FrameReader::commit_stream_bytes(size_t byte_count) {

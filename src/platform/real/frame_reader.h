@@ -28,8 +28,6 @@ class FrameReader {
   /// Reads until an event is complete, the socket is empty or `budget_bytes` has been reduced to 0. Throws DecodeError
   /// for a malformed stream.
   Event read_event(TlsStream& tls, TimePoint now, size_t& budget_bytes);
-  /// Returns whether read_event() has input besides that of the TlsStream.
-  bool has_buffered_input() const { return !decompressed_bytes_.empty(); }
   /// Returns the size of the frames read since the previous call.
   uint64_t take_read_byte_count() { return std::exchange(read_byte_count_, 0); }
 
@@ -37,12 +35,7 @@ class FrameReader {
   Event commit_header_bytes(size_t byte_count, TimePoint now);
   Event commit_payload_bytes(size_t byte_count);
   Event unpack_payload();
-  Event take_decompressed_bytes();
   Event commit_stream_bytes(size_t byte_count);
-  bool is_compressed() const {
-    return header_.get_kind() == WireFrameKind::kCompressedBulkData ||
-           header_.get_kind() == WireFrameKind::kCompressedBackgroundData;
-  }
   bool is_packed() const {
     return header_.get_kind() == WireFrameKind::kPackedBulkData ||
            header_.get_kind() == WireFrameKind::kPackedBackgroundData;
@@ -57,9 +50,7 @@ class FrameReader {
   uint64_t read_byte_count_ = 0;
   size_t header_offset_ = 0;
   size_t remaining_payload_bytes_ = 0;
-  /// The payload of a packed or compressed frame. The latter is replaced by its decompressed bytes.
-  std::vector<std::byte> payload_;
-  std::span<const std::byte> decompressed_bytes_;  ///< The part of `payload_` that the stream has yet to take.
+  std::vector<std::byte> payload_;  ///< Of a packed frame.
   TimePoint frame_arrival_;
 };
 

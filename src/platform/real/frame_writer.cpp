@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "platform/real/frame_compression.h"
 #include "platform/real/word_packing.h"
 
 namespace neap {
@@ -13,11 +12,8 @@ constexpr size_t kMinLargeBulkBytes = size_t{512} << 10U;
 /// Bounds the time that one frame takes at both ends.
 constexpr size_t kMaxPackedSourceBytes = size_t{128} << 10U;
 
-WireFrameKind get_data_kind(Priority priority, bool is_compressed) {
-  if (priority == Priority::kBackground) {
-    return is_compressed ? WireFrameKind::kCompressedBackgroundData : WireFrameKind::kBackgroundData;
-  }
-  return is_compressed ? WireFrameKind::kCompressedBulkData : static_cast<WireFrameKind>(priority);
+WireFrameKind get_data_kind(Priority priority) {
+  return priority == Priority::kBackground ? WireFrameKind::kBackgroundData : static_cast<WireFrameKind>(priority);
 }
 
 /// Returns the size of the payload, or 0 if the next bytes of `messages` are not worth packing.
@@ -54,7 +50,7 @@ bool FrameWriter::has_large_transfer(const Stream& stream) {
          (stream.priority == Priority::kBulk && stream.messages.get_pending_byte_count() >= kMinLargeBulkBytes);
 }
 
-WireFrameHeader FrameWriter::take_payload(Stream& stream, std::span<std::byte> payload) const {
+WireFrameHeader FrameWriter::take_payload(Stream& stream, std::span<std::byte> payload) {
   const bool is_control = stream.priority == Priority::kControl;
   if (const size_t size = is_control ? 0 : take_packed_payload(stream.messages, payload); size > 0) {
     return WireFrameHeader(
@@ -62,8 +58,7 @@ WireFrameHeader FrameWriter::take_payload(Stream& stream, std::span<std::byte> p
         size);
   }
   stream.messages.take_bytes(payload);
-  const size_t size = compresses_bulk_ && !is_control ? compress_payload(payload) : payload.size();
-  return WireFrameHeader(get_data_kind(stream.priority, size < payload.size()), size);
+  return WireFrameHeader(get_data_kind(stream.priority), payload.size());
 }
 
 size_t FrameWriter::write_frame(TlsStream& tls, TimePoint now, bool limits_transfers) {

@@ -13,8 +13,7 @@ namespace neap {
 /// A connection's send queue. It cuts messages into data frames, control before bulk, at the pace of the site's link.
 class FrameWriter {
  public:
-  explicit FrameWriter(LinkShaper& egress, bool compresses_bulk = false)
-      : egress_(egress), compresses_bulk_(compresses_bulk) {}
+  explicit FrameWriter(LinkShaper& egress) : egress_(egress) {}
 
   void append_message(Port port, Priority priority, Message message);
   size_t get_pending_byte_count() const;
@@ -36,12 +35,11 @@ class FrameWriter {
   };
 
   static bool has_large_transfer(const Stream& stream);
-  /// Moves the next bytes of `stream` to `payload`, in the shortest form that is enabled.
-  WireFrameHeader take_payload(Stream& stream, std::span<std::byte> payload) const;
+  /// Moves the next bytes of `stream` to `payload`, packed if that is shorter.
+  static WireFrameHeader take_payload(Stream& stream, std::span<std::byte> payload);
 
   TransferWindow window_;
   LinkShaper& egress_;
-  bool compresses_bulk_;
   std::array<Stream, kPriorityCount> streams_{Stream{Priority::kControl}, Stream{Priority::kBulk},
                                               Stream{Priority::kBackground}};
   /// The last two alternate, so that neither starves.

@@ -30,7 +30,6 @@ struct NetworkOptions {
   double link_rtt_ms = 0;
   /// Emulated bandwidth: the site's total, each way; 0 is unlimited.
   double link_mbit = 0;
-  bool compresses_bulk = false;  ///< See TradeOffs::compresses_bodies. Every peer can read compressed frames.
   /// If set, the network adds its messages to it. It must outlive the network.
   MessageCounters* counters = nullptr;
 

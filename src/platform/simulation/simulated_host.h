@@ -43,7 +43,7 @@ struct HostOptions {
   double clock_rate = 1;
 
   SiteLimits limits = parameters::site_limits;
-  TradeOffs trade_offs;      ///< Read when a process starts. The simulated network compresses nothing.
+  TradeOffs trade_offs;      ///< Read when a process starts.
   double time_dilation = 1;  ///< Read when a process starts. It slows nothing down: see Platform.
   bool is_under_memory_pressure = false;
   bool is_full = false;  ///< See MemoryUsage.

@@ -148,7 +148,6 @@ SiteExit run_site(const DaemonOptions& options) {
                                                                .advertised_address = options.advertise_address,
                                                                .link_rtt_ms = options.link_rtt_ms,
                                                                .link_mbit = options.link_mbit,
-                                                               .compresses_bulk = options.trade_offs.compresses_bodies,
                                                                .counters = &message_counters});
   require_way_to_join(options, !has_site_state(*storage));
 

@@ -83,7 +83,8 @@ SimulatedClusterOptions draw_cluster_options(RandomSource& random, HistoryRecord
     return faulty_site.select_error(index, task);
   };
   options.host.limits.max_progress_loss = RandomSource(options.seed + 2).draw_value<Duration>({300ms, 1200ms, 6s, 60s});
-  options.host.trade_offs.balances_pairwise = trade_off_random.draw_chance(0.15);
+  trade_off_random.draw_chance(
+      0.15);  // Unused; without this draw, the seeds that once failed would have other options.
   options.host.limits.placement =
       trade_off_random.draw_chance(0.7) ? &draw_placement_parameters(trade_off_random) : nullptr;
   options.host.trade_offs.withholds_unsaved_tokens = trade_off_random.draw_chance(0.1);

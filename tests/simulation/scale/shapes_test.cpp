@@ -15,13 +15,11 @@ Duration get_task_time(std::string_view microthread_name, Duration /*drawn_durat
   return microthread_name.ends_with("long_step") ? 400ms : microthread_name.ends_with("short_step") ? 4ms : 20ms;
 }
 
-/// The parameter is TradeOffs::balances_pairwise.
-class Shapes : public testing::TestWithParam<bool> {
+class Shapes : public testing::Test {
  protected:
   /// Returns the mean number of busy workers while the program runs.
   static double measure_speedup(std::string_view module, std::vector<std::string> arguments) {
-    SimulatedClusterOptions options{.site_count = kSiteCount, .executor = {.adjust_duration = get_task_time}};
-    options.host.trade_offs.balances_pairwise = GetParam();
+    const SimulatedClusterOptions options{.site_count = kSiteCount, .executor = {.adjust_duration = get_task_time}};
     ScaleFixture fixture(options);
     fixture.simulator.run_for(1s);
     const TimePoint start_time = fixture.simulator.get_time();
@@ -32,25 +30,21 @@ class Shapes : public testing::TestWithParam<bool> {
   }
 };
 
-TEST_P(Shapes, AFewChainsOfLongTasksSpreadAtOnce) {
+TEST_F(Shapes, AFewChainsOfLongTasksSpreadAtOnce) {
   EXPECT_GT(measure_speedup("keyed_shapes", {"chains", "4", "4", "1"}), 3.1);
 }
 
-TEST_P(Shapes, ChainsOfUnevenWorkEndTogether) {
+TEST_F(Shapes, ChainsOfUnevenWorkEndTogether) {
   EXPECT_GT(measure_speedup("keyed_shapes", {"chains", "2048", "4", "64"}), 13);
 }
 
-TEST_P(Shapes, AnchorsThatFireOnceAreShared) {
-  EXPECT_GT(measure_speedup("keyed_shapes", {"diamond", "64"}), GetParam() ? 4 : 9);
-}
+TEST_F(Shapes, AnchorsThatFireOnceAreShared) { EXPECT_GT(measure_speedup("keyed_shapes", {"diamond", "64"}), 9); }
 
-TEST_P(Shapes, AWavefrontUsesMostSites) { EXPECT_GT(measure_speedup("wavefront", {"64", "4"}), GetParam() ? 8 : 10); }
+TEST_F(Shapes, AWavefrontUsesMostSites) { EXPECT_GT(measure_speedup("wavefront", {"64", "4"}), 10); }
 
-TEST_P(Shapes, AShuffleUsesMostSites) { EXPECT_GT(measure_speedup("shuffle", {"64", "2000"}), 7); }
+TEST_F(Shapes, AShuffleUsesMostSites) { EXPECT_GT(measure_speedup("shuffle", {"64", "2000"}), 7); }
 
-TEST_P(Shapes, APipelineUsesMostSites) { EXPECT_GT(measure_speedup("pipeline", {"256", "1000", "8", "32"}), 9); }
-
-INSTANTIATE_TEST_SUITE_P(IsPairwise, Shapes, testing::Bool());
+TEST_F(Shapes, APipelineUsesMostSites) { EXPECT_GT(measure_speedup("pipeline", {"256", "1000", "8", "32"}), 9); }
 
 }  // namespace
 }  // namespace neap

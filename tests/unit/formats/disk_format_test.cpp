@@ -30,7 +30,6 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_decoded_type<LoggedTask>("LoggedTask");
-  types.decoders["LoggedTask"] = decode_logged_task;
   return types;
 }
 
@@ -68,25 +67,12 @@ std::string get_type_name(const std::string& sample_name) {
   return sample_name.starts_with(kPrefix) ? sample_name.substr(0, sample_name.find('.')).substr(kPrefix.size()) : "";
 }
 
-TEST(DiskFormat, LoggedTaskOfVersion1HasWholeItems) {
-  const LoggedTask task =
-      decode_logged_task({Buffer::copy_from(parse_hex(read_golden_file("wire", 1).at("type:LoggedTask")))});
-  EXPECT_EQ(task.declared_items.at(0).body.as_string_view(), std::string(4, 13));
-  EXPECT_EQ(task.requested_items.at(0).body.as_string_view(), std::string(4, 21));
-  EXPECT_EQ(task.declared_items.at(0).get_item_size(), 4);
-  EXPECT_EQ(task.requested_items.at(0).get_item_size(), 4);
-}
-
 TEST(DiskFormat, DecodesTheRecordsOfEveryReleasedVersion) {
   const auto decoders = build_record_samples().decoders;
   for (uint32_t version = kOldestDiskFormatVersion; version <= kReleasedVersion; ++version) {
-    // Up to version 3, some stored types are only in the wire protocol's file.
-    Samples wire_samples = read_golden_file("wire", version);
-    std::erase_if(wire_samples, [&](const auto& sample) { return !decoders.contains(get_type_name(sample.first)); });
-    Samples samples = read_golden_file("disk", version);
-    samples.merge(wire_samples);
-    for (const auto& [name, hex] : samples) {
-      if (const std::string type_name = get_type_name(name); !type_name.empty()) {
+    for (const auto& [name, hex] : read_golden_file("disk", version)) {
+      // An upgrade drops the lineage of unfinished programs unread.
+      if (const std::string type_name = get_type_name(name); !type_name.empty() && type_name != "LoggedTask") {
         EXPECT_NO_THROW(decoders.at(type_name)({Buffer::copy_from(parse_hex(hex))}))
             << name << " of version " << version << " is unreadable. Store new data under a new key, or keep the old "
             << "type for old records and register it as " << type_name << ".";

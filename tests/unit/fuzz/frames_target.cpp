@@ -53,7 +53,7 @@ StreamPair& get_empty_streams() {
 
 std::string generate_input(Random& random) {
   StreamPair& streams = get_empty_streams();
-  FrameWriter writer(streams.link, true);
+  FrameWriter writer(streams.link);
   for (int index = 0; index < 8; ++index) {
     writer.append_message(static_cast<Port>(index % 2), static_cast<Priority>(index / 2 % 2),
                           generate_message<std::vector<Message>>(random));

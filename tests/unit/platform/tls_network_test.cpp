@@ -312,23 +312,6 @@ TEST_F(TlsNetworkTest, EmulatedBandwidthLimitsTheTotalEachWay) {
   EXPECT_GE(loop.get_time() - start, 200ms);
 }
 
-TEST_F(TlsNetworkTest, CompressedAndIncompressibleMessagesArriveUnchanged) {
-  auto& receiver = start_site();
-  options.compresses_bulk = true;
-  options.link_mbit = 4;  // Without compression, the last message alone would take two minutes.
-  auto& sender = start_site();
-  std::string noise(50'001, ' ');
-  std::ranges::generate(noise, [this] { return static_cast<char>(loop.generate_random()); });
-  const std::vector<std::string> texts{"a", std::string(70'003, 'b'), noise, "c", std::string(size_t{60} << 20U, 'd')};
-  for (const std::string& text : texts) {
-    sender.send_bulk(receiver.get_address(), Buffer::copy_from(text));
-  }
-  ASSERT_TRUE(run_until([&] { return receiver.texts.size() == texts.size(); }));
-  for (size_t index = 0; index < texts.size(); ++index) {
-    EXPECT_TRUE(receiver.messages[index].attachments.at(0).as_string_view() == texts[index]) << index;
-  }
-}
-
 TEST_F(TlsNetworkTest, SmoothArraysArePackedAtAnyOffsetInTheStream) {
   auto& receiver = start_site();
   static MessageCounters counters;

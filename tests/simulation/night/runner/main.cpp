@@ -100,7 +100,6 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--task-threads", machine.max_thread_count, "Idle cores join a tile's task until it has this many")
       ->check(CLI::Range(1, 64));
   app.add_flag("--no-speculation", options.night.trade_offs.withholds_unsaved_tokens, "As for neap site");
-  app.add_flag("--balance-pairwise", options.night.trade_offs.balances_pairwise, "As for neap site");
   app.add_option("--timeline", options.timeline_patterns,
                  "Adds the counters whose names contain one of these to the timeline");
   app.add_option("--trace", options.night.trace_patterns, "Prints the fault points whose names contain one of these");
