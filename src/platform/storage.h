@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -46,6 +47,7 @@ struct Mutation {
 class Storage {
  public:
   using Visitor = std::function<void(std::string_view key, Message value)>;
+  using ReadHandler = absl::AnyInvocable<void(std::optional<Message> value)>;
 
   virtual ~Storage() = default;
 
@@ -54,9 +56,25 @@ class Storage {
   /// Applies `mutations` in order and atomically, after all earlier batches. `on_synced` runs on the event loop once
   /// they would survive a power loss. Concurrent batches share one fsync.
   virtual void write_batch(std::vector<Mutation> mutations, Callback on_synced) = 0;
+  /// Reads `key` without blocking. `on_read` runs on the event loop, after the callbacks of all earlier batches. Its
+  /// value is empty if there is no such record, and may be that of a later batch.
+  virtual void read_record(std::string key, ReadHandler on_read) = 0;
+  /// Counts the batches whose callbacks are due or have run, so that a long queue can be told from a stalled disk.
+  virtual uint64_t get_synced_batch_count() const { return 0; }
   /// Identifies the file of the records, so that a copy of that file has another id. It is 0 if there is no such file.
   virtual uint64_t get_file_id() const { return 0; }
   virtual FileStore& get_file_store() = 0;
 };
+
+/// Returns the value of `key` in `store`, by its blocking scan_prefix().
+std::optional<Message> find_record(auto& store, std::string_view key) {
+  std::optional<Message> record;
+  store.scan_prefix(key, [&](std::string_view found_key, Message value) {
+    if (found_key == key) {
+      record = std::move(value);
+    }
+  });
+  return record;
+}
 
 }  // namespace neap

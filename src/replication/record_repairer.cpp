@@ -56,12 +56,12 @@ void RecordRepairer::repair_records() {
     const auto& [key, damaged] = *damaged_records_.begin();
     const Record* record = find_first_record();
     if (record != nullptr && context_.get_config().kind != ShardKind::kRecomputable) {
-      if (store_.get_synced_count() < damaged.write_count) {
-        return;
+      if (!disk_read_token_ && store_.get_synced_count() >= damaged.write_count) {
+        read_first_record();
       }
-      const Message value = store_.read_disk_value(key);
-      finish_first_record(&value, "the disk");
-    } else if (record == nullptr || !context_.get_view().is_site_live(select_source(key, *record))) {
+      return;
+    }
+    if (record == nullptr || !context_.get_view().is_site_live(select_source(key, *record))) {
       finish_first_record(nullptr, kReplicaSource);
     } else {
       if (std::exchange(source_site_, select_source(key, *record)) != select_source(key, *record)) {
@@ -77,6 +77,28 @@ void RecordRepairer::repair_records() {
     }
   }
   on_idle_();
+}
+
+void RecordRepairer::read_first_record() {
+  const auto& [key, damaged] = *damaged_records_.begin();
+  disk_read_token_ = std::make_shared<bool>();
+  store_.read_disk_record(key, [this, token = std::weak_ptr(disk_read_token_), key = key,
+                                version = damaged.version](const std::optional<Record>& stored) {
+    if (token.expired()) {
+      return;
+    }
+    disk_read_token_.reset();
+    // Meanwhile a batch may have replaced the record, or another one may have become the first.
+    if (const Record* record = is_idle() ? nullptr : find_first_record();
+        record != nullptr && record->version == version && damaged_records_.begin()->first == key) {
+      if (!stored || stored->version != version) {
+        throw StorageError("a record is damaged in memory and missing on the disk");
+      }
+      finish_first_record(&stored->value, "the disk");
+      return repair_records();
+    }
+    schedule_repair();
+  });
 }
 
 void RecordRepairer::handle_reply(const ValueReply& reply) {

@@ -40,6 +40,7 @@ class RecordRepairer {
   void repair_records();
   /// Returns the first of `damaged_records_`, or null if a batch has replaced it.
   const Record* find_first_record() const;
+  void read_first_record();
   SiteId select_source(const std::string& key, const Record& record) const;
   /// Removes the first of `damaged_records_`. `value` is null if `source` has no intact copy.
   void finish_first_record(const Message* value, std::string_view source);
@@ -52,6 +53,7 @@ class RecordRepairer {
   /// Of the unanswered request for the first record; otherwise kNoSite.
   SiteId source_site_ = kNoSite;
   uint64_t request_id_ = 0;
+  std::shared_ptr<bool> disk_read_token_;  ///< Set while a record is being read from the disk.
   Timer repair_timer_{context_.get_platform().loop};
   RetryTimer probe_timer_;
 };

@@ -228,18 +228,12 @@ void ReplicaStore::install_snapshot(VersionedRecords&& records, const LogPositio
   apply_batch(std::move(changes), position);
 }
 
-Message ReplicaStore::read_disk_value(const std::string& key) const {
-  const std::string disk_key = key_prefix_ + kRecordTag + key;
-  std::optional<Record> record;
-  storage_.scan_prefix(disk_key, [&](std::string_view found_key, const Message& value) {
-    if (found_key == disk_key) {
-      record = decode_record(value);
-    }
-  });
-  if (!record || record->version != records_.at(key).version) {
-    throw StorageError("a record is damaged in memory and missing on the disk");
-  }
-  return record->value;
+void ReplicaStore::read_disk_record(const std::string& key,
+                                    absl::AnyInvocable<void(std::optional<Record>)> on_read) const {
+  storage_.read_record(key_prefix_ + kRecordTag + key,
+                       [on_read = std::move(on_read)](std::optional<Message> value) mutable {
+                         on_read(value ? std::optional(decode_record(*value)) : std::nullopt);
+                       });
 }
 
 void ReplicaStore::erase_from_disk() {

@@ -95,8 +95,8 @@ class ReplicaStore {
   void apply_batch(std::vector<Change> changes, const LogPosition& position);
   /// Replaces the copy. Only the records that differ are written.
   void install_snapshot(VersionedRecords&& records, const LogPosition& position);
-  /// Blocks to read the value of a current, synced record of a durable copy. Throws StorageError if that fails.
-  Message read_disk_value(const std::string& key) const;
+  /// Reads a record of a durable copy from the disk. `on_read` may run after the store is destroyed.
+  void read_disk_record(const std::string& key, absl::AnyInvocable<void(std::optional<Record>)> on_read) const;
   /// Replaces the damaged value of a current record by an intact copy.
   void replace_value(const std::string& key, Message value) { records_.at(key).value = std::move(value); }
   Buffer place_part(const ValuePart& part) { return part_assembler_.place_part(part); }

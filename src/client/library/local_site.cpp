@@ -74,6 +74,9 @@ class AbsentStorage final : public Storage {
   void write_batch(std::vector<Mutation> /*mutations*/, Callback /*on_synced*/) override {
     fail_assertion("the local runtime writes nothing to disk", __FILE__, __LINE__);
   }
+  void read_record(std::string /*key*/, ReadHandler /*on_read*/) override {
+    fail_assertion("the local runtime repairs nothing from disk", __FILE__, __LINE__);
+  }
   FileStore& get_file_store() override { fail_assertion("the local runtime has no files", __FILE__, __LINE__); }
 };
 

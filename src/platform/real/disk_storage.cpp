@@ -1,5 +1,6 @@
 #include "platform/real/disk_storage.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <optional>
@@ -36,12 +37,16 @@ class DiskStorage final : public Storage {
       NEAP_ASSERT(mutation.is_within_limits());
       byte_count += sizeof(Mutation) + mutation.key.size() + mutation.value.get_byte_count();
     }
-    callbacks_->push_back(std::move(on_synced));
-    std::unique_lock lock(mutex_);
-    queue_.push_back({std::move(mutations), byte_count});
-    lock.unlock();
-    queue_changed_.notify_all();
+    add_batch({std::move(mutations), byte_count}, std::move(on_synced));
   }
+
+  void read_record(std::string key, ReadHandler on_read) override {
+    const auto read = std::make_shared<Read>(Read{std::move(key)});
+    add_batch({.byte_count = sizeof(Batch), .read = read},
+              [read, on_read = std::move(on_read)]() mutable { on_read(std::move(read->value)); });
+  }
+
+  uint64_t get_synced_batch_count() const override { return synced_batch_count_; }
 
   uint64_t get_file_id() const override { return file_id_; }
   FileStore& get_file_store() override { return *files_; }
@@ -49,14 +54,28 @@ class DiskStorage final : public Storage {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Read {
+    std::string key;
+    std::optional<Message> value;
+  };
   struct Batch {
     std::vector<Mutation> mutations;
     size_t byte_count = 0;
+    std::shared_ptr<Read> read;
   };
   struct Group {
     std::vector<Mutation> mutations;
+    std::vector<std::shared_ptr<Read>> reads;
     size_t batch_count = 0;
   };
+
+  void add_batch(Batch batch, Callback on_synced) {
+    callbacks_->push_back(std::move(on_synced));
+    std::unique_lock lock(mutex_);
+    queue_.push_back(std::move(batch));
+    lock.unlock();
+    queue_changed_.notify_all();
+  }
 
   void run_writer(const std::stop_token& stop) {
     try {
@@ -65,6 +84,10 @@ class DiskStorage final : public Storage {
           if (store_.commit_mutations(group->mutations, Clock::now() - write_time_ >= probe_interval_)) {
             write_time_ = Clock::now();
           }
+          for (const std::shared_ptr<Read>& read : group->reads) {
+            read->value = find_record(store_, read->key);
+          }
+          synced_batch_count_ += group->batch_count;
           post_completions(group->batch_count);
         }
         if (Clock::now() >= scrub_time_) {
@@ -89,6 +112,9 @@ class DiskStorage final : public Storage {
     size_t byte_count = 0;
     for (; !queue_.empty() && byte_count < kMaxGroupBytes; queue_.pop_front()) {
       std::ranges::move(queue_.front().mutations, std::back_inserter(group.mutations));
+      if (queue_.front().read) {
+        group.reads.push_back(std::move(queue_.front().read));
+      }
       byte_count += queue_.front().byte_count;
       ++group.batch_count;
     }
@@ -119,6 +145,7 @@ class DiskStorage final : public Storage {
   /// One for each unsynced batch. Only the loop's thread runs or destroys them.
   const std::shared_ptr<std::deque<Callback>> callbacks_ = std::make_shared<std::deque<Callback>>();
 
+  std::atomic<uint64_t> synced_batch_count_ = 0;
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::deque<Batch> queue_;

@@ -19,6 +19,11 @@ void SimulatedStorage::scan_prefix(std::string_view prefix, const Visitor& visit
   }
 }
 
+void SimulatedStorage::read_record(std::string key, ReadHandler on_read) {
+  write_batch(
+      {}, [this, key = std::move(key), on_read = std::move(on_read)]() mutable { on_read(find_record(*this, key)); });
+}
+
 void SimulatedStorage::write_batch(std::vector<Mutation> mutations, Callback on_synced) {
   NEAP_ASSERT(std::ranges::all_of(mutations, &Mutation::is_within_limits));
   unsynced_.push_back({std::move(mutations), std::move(on_synced)});

@@ -14,6 +14,7 @@ class SimulatedStorage final : public Storage {
 
   void scan_prefix(std::string_view prefix, const Visitor& visitor) override;
   void write_batch(std::vector<Mutation> mutations, Callback on_synced) override;
+  void read_record(std::string key, ReadHandler on_read) override;
   uint64_t get_file_id() const override { return host_.get_disk().file_id; }
   FileStore& get_file_store() override { return files_; }
   /// Applies a random prefix of the unsynced batches, as the end of the process does.
