@@ -45,6 +45,9 @@ std::string format_summary(const ClusterStatus& status) {
       summary += fmt::format("{} is suspended, and runs no tasks for {} s: {}\n", escape_text(site.address),
                              site.suspension_period_s, escape_text(site.suspension_reason));
     }
+    if (get_counter(site, "is_disk_stalled") > 0) {
+      summary += fmt::format("The disk of {} has stalled. Repair it, or stop that site.\n", escape_text(site.address));
+    }
     if (const auto count = site.counters.find("full_successor_count");
         count != site.counters.end() && count->second > 0) {
       summary += fmt::format("The leave of {} waits for free memory or disk space on {} of its successors.\n",

@@ -104,6 +104,14 @@ class MembershipService::Components final : public Membership {
     }
   }
 
+  void set_disk_stalled(bool is_stalled) {
+    sender_.set_disk_stalled(is_stalled);
+    if (is_stalled && replica_.get_raft().is_leader() && may_withdraw(view_, get_local_process().site)) {
+      replica_.get_raft().step_down(platform_.loop.get_time());
+      replica_.process_raft_output();
+    }
+  }
+
   View build_last_logged_view() const { return replica_.build_last_logged_view(); }
   std::vector<ViewReceipt> list_view_receipts() const { return replica_.list_view_receipts(); }
   bool is_unproven_copy() const { return replica_.is_unproven_copy(); }
@@ -439,6 +447,8 @@ void MembershipService::announce_offline() { components_->get_departure().announ
 void MembershipService::exit_as_offline(Callback on_finished) {
   components_->get_departure().exit_as_offline(std::move(on_finished));
 }
+
+void MembershipService::set_disk_stalled(bool is_stalled) { components_->set_disk_stalled(is_stalled); }
 
 View MembershipService::build_last_logged_view() const { return components_->build_last_logged_view(); }
 

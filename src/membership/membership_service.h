@@ -72,6 +72,10 @@ class MembershipService {
   /// after a short timeout without a quorum. `on_left` is dropped.
   void exit_as_offline(Callback on_finished);
 
+  /// A site with a stalled disk has its shards and its vote fail over: see disk_withdrawal.h. Repeat the call while the
+  /// stall lasts.
+  void set_disk_stalled(bool is_stalled);
+
   /// Returns what a join or a leave waits for, as a sentence for the operator, or an empty string.
   std::string describe_wait() const;
 

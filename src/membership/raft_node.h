@@ -87,6 +87,8 @@ class RaftNode {
   void handle_timeout(TimePoint now);
   /// Skips the election timeout if `site`, whose process is known to be dead, is the leader.
   void handle_site_death(SiteId site, TimePoint now);
+  /// Ends the leadership of this node, so that the other voters elect one of themselves.
+  void step_down(TimePoint now) { become_follower(now); }
   /// Notes that the state machine advanced to `position`, which is committed, by other means than this log.
   void install_snapshot(const LogPosition& position, const std::vector<SiteId>& voters, TimePoint now);
   /// Forgets the log, which is of another history than the next snapshot.

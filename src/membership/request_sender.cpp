@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "membership/disk_withdrawal.h"
 #include "membership/view_disseminator.h"
 #include "membership/view_editing.h"
 
@@ -53,6 +54,13 @@ void RequestSender::announce_state(SiteState state) {
 void RequestSender::set_announcement_postponed(bool is_postponed) {
   is_announcement_postponed_ = is_postponed;
   if (!is_postponed) {
+    schedule_send();
+  }
+}
+
+void RequestSender::set_disk_stalled(bool is_stalled) {
+  if (std::exchange(is_disk_stalled_, is_stalled) != is_stalled) {
+    is_announcement_sent_ = false;
     schedule_send();
   }
 }
@@ -109,6 +117,9 @@ bool RequestSender::needs_announcement() const {
   if (!is_announcing_) {
     return false;
   }
+  if (is_withdrawing()) {
+    return view_.has_process(announcement_.process) && may_withdraw(view_, announcement_.process.site);
+  }
   const SiteInfo* info = view_.find_site(announcement_.process.site);
   if (info == nullptr) {
     return announcement_.state == SiteState::kActive;
@@ -142,6 +153,7 @@ void RequestSender::send_requests() {
   if (needs_announcement() && replica_.is_id_synced() && !is_announcement_postponed_ &&
       !std::exchange(is_announcement_sent_, true)) {
     request.announcement = announcement_;
+    request.announcement->state = is_withdrawing() ? SiteState::kSuspect : announcement_.state;
   }
   const bool has_changes = request.announcement || !request.proposals.empty();
   if (!request.failures.empty() || (has_changes && should_bypass_tree())) {

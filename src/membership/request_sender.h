@@ -27,6 +27,8 @@ class RequestSender {
   /// Sends no further announcement. One that is under way may still take effect.
   void stop_announcements() { is_announcing_ = false; }
   void set_announcement_postponed(bool is_postponed);
+  /// While it is set, an active site announces kSuspect instead: see disk_withdrawal.h.
+  void set_disk_stalled(bool is_stalled);
   void propose_change(const ViewProposal& proposal);
   void synchronize_view(Callback on_current);
   /// Sends the unsent requests and the detector's reports after the pending events.
@@ -43,6 +45,7 @@ class RequestSender {
     std::vector<Callback> callbacks;
   };
 
+  bool is_withdrawing() const { return is_disk_stalled_ && announcement_.state == SiteState::kActive; }
   bool needs_announcement() const;
   bool has_pending_requests() const;
   Duration get_overdue_time() const;
@@ -65,6 +68,7 @@ class RequestSender {
 
   bool is_announcing_ = true;
   bool is_announcement_postponed_ = false;
+  bool is_disk_stalled_ = false;
   bool is_announcement_sent_ = false;
   std::vector<ViewProposal> unsent_proposals_;
   std::vector<ViewProposal> sent_proposals_;

@@ -184,6 +184,8 @@ struct View {
   AppendedField<std::map<Uid, ProgramHome>> program_homes;
   AppendedField<std::map<SiteId, Suspension>> suspensions;
   AppendedField<std::vector<HistoryBranch>> branches;
+  /// The view in which each site was last made suspect at its own request: see disk_withdrawal.h.
+  AppendedField<std::map<SiteId, uint64_t>> withdrawal_view_numbers;
 
   /// Returns null if `site` is not a member.
   const SiteInfo* find_site(SiteId site) const {

@@ -65,6 +65,10 @@ void ViewCoordinator::handle_change_request(uint64_t sender_view_number, ChangeR
   for (const FailureReport& report : request.failures) {
     handle_failure_report(report);
   }
+  if (request.announcement && request.announcement->state == SiteState::kSuspect &&
+      !withdrawal_filter_.confirm_stall()) {
+    request.announcement.reset();
+  }
   if (request.announcement) {
     verify_voters_on_departure(*request.announcement);
   }

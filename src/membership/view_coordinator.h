@@ -15,6 +15,7 @@
 #include <map>
 #include <set>
 
+#include "membership/disk_withdrawal.h"
 #include "membership/failure_detector.h"
 #include "membership/recovery_order.h"
 #include "membership/view_replica.h"
@@ -81,6 +82,7 @@ class ViewCoordinator {
   FailureDetector& detector_;
   SiteId site_;
 
+  WithdrawalFilter withdrawal_filter_{platform_.loop, replica_};
   std::vector<QueuedRequest> requests_;
   std::set<ProcessId> failures_;
   std::optional<RecoveryOrder> recovery_order_;

@@ -54,7 +54,9 @@ ViewDelta compute_delta(const View& previous, const View& next) {
           .audit_records = AppendedField(compute_edits(*previous.audit_records, *next.audit_records)),
           .program_homes = AppendedField(compute_edits(*previous.program_homes, *next.program_homes)),
           .suspensions = AppendedField(compute_edits(*previous.suspensions, *next.suspensions)),
-          .branches = previous.branches == next.branches ? decltype(View::branches)() : next.branches};
+          .branches = previous.branches == next.branches ? decltype(View::branches)() : next.branches,
+          .withdrawal_view_numbers =
+              AppendedField(compute_edits(*previous.withdrawal_view_numbers, *next.withdrawal_view_numbers))};
 }
 
 void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
@@ -66,6 +68,8 @@ void apply_delta(const ViewDelta& delta, View& view, ViewChange& change) {
   apply_edits(*delta.program_homes, *view.program_homes, programs);
   std::vector<SiteId> suspended_sites;
   apply_edits(*delta.suspensions, *view.suspensions, suspended_sites);
+  std::vector<SiteId> withdrawn_sites;
+  apply_edits(*delta.withdrawal_view_numbers, *view.withdrawal_view_numbers, withdrawn_sites);
   view.next_shard_id = delta.next_shard_id;
   view.history_id = delta.history_id;
   if (!delta.branches->empty()) {

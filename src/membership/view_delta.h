@@ -18,6 +18,7 @@ struct ViewDelta {
   AppendedField<std::map<Uid, std::optional<ProgramHome>>> program_homes;
   AppendedField<std::map<SiteId, std::optional<Suspension>>> suspensions;
   AppendedField<std::vector<HistoryBranch>> branches;  ///< All of them, or none if they are unchanged.
+  AppendedField<std::map<SiteId, std::optional<uint64_t>>> withdrawal_view_numbers;
 
   bool is_empty() const {
     return sites.empty() && shards.empty() && !recovery && audit_records->empty() && program_homes->empty() &&

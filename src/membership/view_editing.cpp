@@ -5,6 +5,7 @@
 
 #include "base/injected_defect.h"
 #include "base/overloaded.h"
+#include "membership/disk_withdrawal.h"
 #include "membership/program_homes.h"
 #include "membership/working_sites.h"
 
@@ -40,6 +41,15 @@ void admit_process(View& draft, const SiteInfo& announcement, uint64_t sender_vi
   SiteInfo& info = draft.sites[site] = announcement;
   info.join_view_number = draft.number;
   info.state_view_number = draft.number;
+}
+
+void apply_withdrawal(View& draft, const ProcessId& process) {
+  if (draft.has_process(process) && may_withdraw(draft, process.site)) {
+    apply_failure(draft, process);
+    std::erase_if(*draft.withdrawal_view_numbers,
+                  [&draft](const auto& entry) { return !has_withdrawn(draft, entry.first); });
+    (*draft.withdrawal_view_numbers)[process.site] = draft.number;
+  }
 }
 
 /// The abandonment of a dead incarnation outlives the epoch; a running one may be a replica again with a new copy.
@@ -101,6 +111,9 @@ bool has_site_state(const View& view, SiteId site, SiteState state) {
 void apply_announcement(View& draft, const SiteInfo& announcement, uint64_t sender_view_number) {
   if (draft.recovery.excluded_sites.contains(announcement.process.site)) {
     return;
+  }
+  if (announcement.state == SiteState::kSuspect) {
+    return apply_withdrawal(draft, announcement.process);
   }
   if (!draft.has_process(announcement.process)) {
     admit_process(draft, announcement, sender_view_number);

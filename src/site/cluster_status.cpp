@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/disk_withdrawal.h"
 #include "membership/working_sites.h"
 #include "replication/shard_health.h"
 
@@ -74,6 +75,8 @@ std::vector<SiteStatus> list_sites(const View& view, const StatusEvidence& evide
     }
     if (has_process_reported(site->process, evidence.reports)) {
       sites.back().counters = name_counters(evidence.reports.at(id));
+    } else if (has_withdrawn(view, id)) {
+      sites.back().counters = {{"is_disk_stalled", 1}};  // A suspect site is not asked for a report.
     }
   }
   for (const auto& [id, record] : *view.audit_records) {
@@ -230,6 +233,7 @@ std::map<std::string, uint64_t> name_counters(const SiteReport& report) {
                                            {"spilled_bytes", report.memory.spilled_bytes},
                                            {"evicted_bytes", report.memory.evicted_bytes},
                                            {"is_full", report.memory.is_full ? 1 : 0},
+                                           {"is_disk_stalled", report.is_disk_stalled ? 1 : 0},
                                            {"full_successor_count", report.full_successor_count},
                                            {"saved_batch_count", replication.saved_batch_count},
                                            {"sent_batch_bytes", replication.sent_batch_bytes},

@@ -89,9 +89,12 @@ SiteReport Site::get_report() {
 }
 
 void Site::set_disk_stalled(bool is_stalled) {
-  if (!std::exchange(is_disk_stalled_, is_stalled) && is_stalled) {
-    platform_.logger.warn("the disk has stalled, so the durable shards of this site acknowledge no write");
+  if (std::exchange(is_disk_stalled_, is_stalled) != is_stalled) {
+    platform_.logger.warn(
+        is_stalled ? "the disk has stalled, so the shards of this site fail over if other sites can take them"
+                   : "the disk works again");
   }
+  membership_service_.set_disk_stalled(is_stalled);
 }
 
 void Site::poll_leave() {

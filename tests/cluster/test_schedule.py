@@ -284,10 +284,8 @@ def test_resume_ends_a_leave_that_waits_for_a_stalled_disk(office):
     assert leaver.send_request("resume") == "the site runs frames now\n"
     start_message = f"site {leaver.address} started with 1 workers"
     wait_until(lambda: leaver.list_messages().count(start_message) == 2, "the leaver restarts with its worker")
-    wait_until(
-        lambda: json.loads(office.run_neap("status", "--json"))["awaited_addresses"] == [successor.address],
-        "status names the site with the stalled disk",
-    )
+    stall_message = f"The disk of {successor.address} has stalled"
+    wait_until(lambda: stall_message in str(office.run_neap("status")), "status names the site with the stalled disk")
     successor.stall_path.unlink()
     office.wait_for_workers([1, 1, 1])
 

@@ -39,6 +39,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monito
   }
 }
 
+void FaultInjector::enable_disk_withdrawals() {
+  kinds_.insert(kinds_.end(), kinds_.size(),
+                {"stalled_disk", ProcessEffect::kNone, &FaultInjector::report_stalled_disk});
+}
+
 void FaultInjector::inject_random_fault() { inject_fault(draw_site()); }
 
 void FaultInjector::handle_fault_point(const SimulatedHost& host, std::string_view name) {
@@ -119,6 +124,9 @@ void FaultInjector::heal_cluster() {
     host.resume_process();
     host.set_options(healthy_options_);
     host.get_disk().is_full = false;
+    if (cluster_.is_running(index)) {
+      cluster_.get_site(index).set_disk_stalled(false);
+    }
   }
   supervisor_.restart_all_sites();
 }

@@ -13,6 +13,8 @@ class FaultInjector {
   FaultInjector(SimulatedCluster& cluster, InvariantMonitor& monitor, Counters& counters, Counters& aimed_counts,
                 uint64_t seed, bool is_disk_loss_unlimited);
 
+  /// Makes about half of the faults reports of a stalled disk.
+  void enable_disk_withdrawals();
   void inject_random_fault();
   /// Cuts off both replicas of a recomputable shard that holds a copy of a named item. Returns false if there is none.
   bool isolate_reader(Duration duration);
@@ -86,6 +88,7 @@ class FaultInjector {
   void slow_link(size_t index);
   void skew_clock(size_t index);
   void slow_disk(size_t index);
+  void report_stalled_disk(size_t index);
   void exhaust_memory(size_t index);
   void break_workers(size_t index, WorkerFault fault);
   void kill_workers(size_t index) { break_workers(index, {WorkerFault::Kind::kKill}); }

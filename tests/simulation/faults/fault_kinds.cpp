@@ -288,6 +288,18 @@ void FaultInjector::slow_disk(size_t index) {
   degrade_host(index, options);
 }
 
+// The disk is only slow, since a simulated sync cannot end early when the fault does.
+void FaultInjector::report_stalled_disk(size_t index) {
+  const auto set_stalled = [this, index](bool is_stalled) {
+    if (cluster_.is_running(index)) {
+      cluster_.get_site(index).set_disk_stalled(is_stalled);
+    }
+  };
+  slow_disk(index);
+  set_stalled(true);
+  schedule_undo(std::bind_front(set_stalled, false));
+}
+
 void FaultInjector::exhaust_memory(size_t index) {
   HostOptions options = cluster_.get_host(index).get_options();
   options.limits.max_channel_bytes = 0;

@@ -180,6 +180,9 @@ class Scenario {
                     return faulty_site_.is_valid_refusal(program, reason, monitor_.get_newest_view());
                   }),
         items_{cluster_, recorder_, random_.draw_bits(), random_.draw_count(0, 4), key_count_} {
+    if (is_in_range(seed, SeedRange::kDiskWithdrawals)) {
+      injector_.enable_disk_withdrawals();
+    }
     // Items move only if some sites are under memory pressure and others are not.
     for (size_t index = 0; index < cluster_.get_site_count(); index += 3) {
       HostOptions options = cluster_.get_host(index).get_options();

@@ -17,6 +17,7 @@ enum class SeedRange : uint8_t {
   kRecalls = 21,             ///< Executors offer queued tasks back; see RecallingExecutor.
   kParameters = 22,          ///< The tuning parameters are random; see random_parameters.h.
   kVerifiedParameters = 23,  ///< Both kVerification and kParameters.
+  kDiskWithdrawals = 34,     ///< Sites also report stalled disks; see membership/disk_withdrawal.h.
 };
 
 inline constexpr uint64_t kSeedRangeSize = 1'000'000'000;

@@ -22,6 +22,7 @@ add_test(NAME FaultSimulation.RecallSeeds COMMAND simulate_faults --first-seed 2
 set_tests_properties(FaultSimulation.RecallSeeds PROPERTIES FAIL_REGULAR_EXPRESSION "scenario.recalled_tasks.:0")
 add_test(NAME FaultSimulation.ParameterSeeds COMMAND simulate_faults --first-seed 22000000000 --seed-count 250)
 add_test(NAME FaultSimulation.VerifiedParameterSeeds COMMAND simulate_faults --first-seed 23000000000 --seed-count 250)
+add_test(NAME FaultSimulation.DiskWithdrawalSeeds COMMAND simulate_faults --first-seed 34000000000 --seed-count 150)
 
 # A seed's run changes with the code, so each bug also has a test in ../directed/regression_test.cpp.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS failed_seeds.txt)

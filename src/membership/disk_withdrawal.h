@@ -1,0 +1,40 @@
+// A site whose disk has stalled *withdraws*: it asks to be listed as suspect, so that its shards and its vote fail
+// over.
+//
+// 1. The site announces kSuspect, again and again. If it is the leader, it steps down first.
+// 2. The leader syncs its own disk, and accepts an announcement that arrives well after that. So a stall that all sites
+//    share, as on one host, moves nothing.
+// 3. The view lists the site as suspect only if may_withdraw() holds. The leader decides that for one site at a time,
+// so
+//    two replicas of a shard never both withdraw.
+// 4. The other sites treat it like any suspect site. It keeps each copy until the shard has two others, and still
+//    forwards the requests of its clients.
+// 5. Once a sync completes, it refutes the suspicion.
+#pragma once
+
+#include "membership/view_replica.h"
+
+namespace neap {
+
+/// Returns whether `site` is active, and the voters and all its shards can continue without it.
+bool may_withdraw(const View& view, SiteId site);
+
+/// Returns whether `site` is suspect because it has withdrawn.
+bool has_withdrawn(const View& view, SiteId site);
+
+/// Step 2, on the leader.
+class WithdrawalFilter {
+ public:
+  WithdrawalFilter(EventLoop& loop, ViewReplica& replica) : loop_(loop), replica_(replica) {}
+
+  /// Returns whether a site that announces a stall now has had it while the local disk worked. Starts a sync if needed.
+  bool confirm_stall();
+
+ private:
+  EventLoop& loop_;
+  ViewReplica& replica_;
+  /// When the last sync ended. It is null before the first, and empty during one.
+  std::shared_ptr<std::optional<TimePoint>> sync_time_;
+};
+
+}  // namespace neap
