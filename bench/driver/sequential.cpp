@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "driver/aligned_vector.h"
 #include "driver/timing.h"
 #include "model/hot_items_answer.h"
 #include "model/padding.h"
@@ -153,7 +154,7 @@ std::array<double, kKernelCount> time_kernels() {
   constexpr uint64_t kTreeTasks = 100'000;
   constexpr uint32_t kUpdateCount = 1000;
   const auto block = std::make_unique<Block>(0);
-  std::vector<HotArray> arrays(2 * kHotArrayCount);
+  AlignedVector<HotArray> arrays(2 * kHotArrayCount);
   const auto sweep_block = [&] {
     advance_block(*block);
     return block->parity;

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "cholesky/cholesky.h"
+#include "driver/aligned_vector.h"
 #include "kmeans/kmeans.h"
 #include "pipeline/pipeline.h"
 #include "river/river.h"
@@ -66,8 +67,8 @@ std::string run_shuffle(const ExampleArguments& arguments) {
 }
 
 std::string run_pipeline(const ExampleArguments& arguments) {
-  std::vector<uint64_t> input(arguments[1]);
-  std::vector<uint64_t> output(input.size());
+  AlignedVector<uint64_t> input(arguments[1]);
+  AlignedVector<uint64_t> output(input.size());
   uint64_t checksum = 0;
   for (unsigned chunk = 0; chunk < arguments[0]; ++chunk) {
     std::iota(input.begin(), input.end(), chunk * input.size());
@@ -81,14 +82,14 @@ std::string run_pipeline(const ExampleArguments& arguments) {
 }
 
 std::string run_kmeans(const ExampleArguments& arguments) {
-  std::vector<Point> points(size_t{arguments[0]} * arguments[1]);
-  std::vector<Point> centres(arguments[2]);
+  AlignedVector<Point> points(size_t{arguments[0]} * arguments[1]);
+  AlignedVector<Point> centres(arguments[2]);
   generate_points(points, 0);
   generate_points(centres, 0);
   for (unsigned round = 0; round < arguments[3]; ++round) {
     std::vector<PointSum> sums(centres.size());
     run_kernel<add_to_nearest>(points, centres, sums);
-    centres = compute_centres(sums);
+    std::ranges::copy(compute_centres(sums), centres.begin());
   }
   return fmt::format("checksum: {}\n", hash_centres(centres));
 }
@@ -96,10 +97,10 @@ std::string run_kmeans(const ExampleArguments& arguments) {
 std::string run_cholesky(const ExampleArguments& arguments) {
   const size_t tiles_per_side = arguments[0];
   const size_t side = arguments[1];
-  std::vector<std::vector<std::vector<double>>> tiles(tiles_per_side);
+  std::vector<std::vector<AlignedVector<double>>> tiles(tiles_per_side);
   for (size_t row = 0; row < tiles_per_side; ++row) {
     for (size_t column = 0; column <= row; ++column) {
-      std::vector<double>& tile = tiles[row].emplace_back(side * side);
+      AlignedVector<double>& tile = tiles[row].emplace_back(side * side);
       generate_tile(tile, side, row, column, tiles_per_side);
       for (size_t step = 0; step < column; ++step) {
         run_kernel<subtract_product>(tile, tiles[row][step], tiles[column][step], side);
@@ -111,7 +112,7 @@ std::string run_cholesky(const ExampleArguments& arguments) {
 }
 
 std::string run_river(const ExampleArguments& arguments) {
-  std::vector<std::vector<double>> storages(2 * arguments[0] + 1);
+  std::vector<AlignedVector<double>> storages(2 * arguments[0] + 1);
   std::vector<std::vector<double>> flows;
   for (unsigned period = 0; period < arguments[3]; ++period) {
     flows.assign(storages.size(), std::vector<double>(arguments[2]));
