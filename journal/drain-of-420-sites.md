@@ -1,6 +1,6 @@
 # The drain of 420 real sites
 
-The full drain had never been run with gigabytes of state. [docs/performance.md](../docs/performance.md#a-full-drain) has the method and the figures.
+The full drain had never been run with gigabytes of state. [figures-before-0.8.0.md](figures-before-0.8.0.md#a-full-drain) has the method and the figures.
 Checkpoint files limited the state to 2 GB: the runs took up to 12.7 GB of disk and 21 GB of memory in the daemons.
 
 - The first run, with 1.8 GB, had only exit codes of 0, but [84 leavers had given up](bug-leavers-give-up-on-overloaded-voters.md). The script now also checks the final view.

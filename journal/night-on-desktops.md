@@ -1,7 +1,7 @@
 # The eighth of the night on 52 separate machines
 
 Each machine had seven workers and the daemon on seven of its eight cores, and the tunnel on the eighth. The tuning runs used seed 2,
-one run for each variant. They had no expected outputs, so their files were not checked. [docs/performance.md](../docs/performance.md)
+one run for each variant. They had no expected outputs, so their files were not checked. [figures-before-0.8.0.md](figures-before-0.8.0.md)
 has the final runs.
 
 ## With churn

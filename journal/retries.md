@@ -138,7 +138,7 @@ measured on real processes.
 
 ## Faulty machines in a real night
 
-docs/performance.md has the figures. The logs show:
+[figures-before-0.8.0.md](figures-before-0.8.0.md) has the figures. The logs show:
 
 - The sites that killed and stopped their workers were each suspended six times, for 15 to 480 s.
 - The plans had measured each of the three slow sites at 0.14 or less within 25 s of its join. Their estimates later jumped back for a while, to

@@ -1,7 +1,7 @@
 # Runs at 420 to 1,000 sites
 
 All runs are single runs on **separate machines**: 105 virtual machines of eight cores, joined by tunnels that gave one site
-about 60 MB/s. [performance.md](../docs/performance.md) has the current figures; this entry has what went wrong.
+about 60 MB/s. [figures-before-0.8.0.md](figures-before-0.8.0.md) has the figures; this entry has what went wrong.
 
 ## Hot items fell as writers were added
 

@@ -1,7 +1,7 @@
 # 1,000 sites on 128 cores
 
 **Problem.** With 62 one-worker sites on each of 16 eight-core machines, throughput fell as sites joined, and nearly all leaves were
-late. [performance.md](../docs/performance.md#1000-sites-on-16-machines) has the commands and the present figures.
+late. [figures-before-0.8.0.md](figures-before-0.8.0.md#1000-sites-on-16-machines) has the commands and the figures.
 
 All figures are single runs. *Separate machines* are those 16. *One host* is 100 sites on 12 cores that other work also used, so
 only its counts mean much. A temporary patch counted the messages, bytes and first connections of each message type.
