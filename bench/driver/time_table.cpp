@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "driver/statistics.h"
-#include "monitor/time_account.h"
+#include "platform/time_account.h"
 
 namespace neap::bench {
 namespace {

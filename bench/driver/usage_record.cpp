@@ -4,7 +4,7 @@
 #include <cmath>
 #include <set>
 
-#include "monitor/time_account.h"
+#include "platform/time_account.h"
 
 namespace neap::bench {
 namespace {

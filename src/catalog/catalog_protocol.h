@@ -10,6 +10,7 @@
 
 #include "base/appended_field.h"
 #include "base/buffer.h"
+#include "catalog/usage_protocol.h"
 #include "replication/value_parts.h"
 #include "task/item_id.h"
 #include "task/log_tail.h"
@@ -174,7 +175,7 @@ struct ReportSiteFailure {  // -> Done
 
 using Request = std::variant<PutItem, DeleteItem, GetItem, ListItems, CreateProgram, PutInput, StartProgram, GetProgram,
                              CancelProgram, RemoveProgram, ExplainProgram, GetOutput, ListPrograms, OpenUpload, PutPart,
-                             GetModule, ReportAudit, GetHistory, ReportFailure, ReportSiteFailure>;
+                             GetModule, ReportAudit, GetHistory, ReportFailure, ReportSiteFailure, ReportUsage>;
 
 struct Done {};
 
@@ -324,6 +325,8 @@ struct History {
   std::vector<OpenProgram> open_programs;
   AppendedField<std::map<ProgramUid, UnitDeclaration>> unit_declarations;
   AppendedField<Relocations> relocations;
+  AppendedField<std::map<ProgramUid, ProgramTiming>> program_timings;
+  AppendedField<Usage> usage;  ///< Only the shard with the events of sites has any.
 };
 
 using Reply = std::variant<Done, Failure, WriteReply, ItemReply, ItemList, ProgramStatus, Explanation, OutputPage,

@@ -330,6 +330,10 @@ void CatalogShard::handle_request(catalog::Request request, absl::AnyInvocable<v
                           history_.correct_site_failure(report);
                           responder(catalog::Done{});
                         },
+                        [&](catalog::ReportUsage& report) {
+                          history_.add_usage(report);
+                          responder(catalog::Done{});
+                        },
                         [](catalog::GetHistory& /*answered*/) {},
                         [&](auto& other) { handle_program_request(other, std::move(responder)); }},
              request);

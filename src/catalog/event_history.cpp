@@ -15,6 +15,7 @@ constexpr const char* kProgressKeyPrefix = "hp";
 constexpr const char* kUnitKeyPrefix = "hu";
 constexpr const char* kSubmitTimeKeyPrefix = "ht";
 constexpr const char* kJoinKeyPrefix = "hj";
+constexpr const char* kTimingKeyPrefix = "hw";
 constexpr const char* kRecoveryKey = "hr";
 constexpr const char* kLostShardsDetail = "shards were lost, so earlier programs and events may be missing";
 constexpr const char* kRestartDetail = "its process restarted";
@@ -22,6 +23,8 @@ constexpr const char* kRestartDetail = "its process restarted";
 constexpr int64_t kMaxDetectionDelayMs = 4000;
 constexpr int64_t kMaxClockErrorMs = 60'000;
 constexpr int64_t kMinSampleIntervalMs = 1000;
+/// Twice the longest interval of a shard's progress reports. A shorter time without one does not show a stall.
+constexpr int64_t kMinStallMs = 6000;
 /// Samples are further apart than this fraction of the run time, so that the retained ones cover most of it.
 constexpr uint64_t kSampleSpacingDivisor = 24;
 
@@ -59,7 +62,7 @@ bool is_failure(const NumberedEvent* event) { return event != nullptr && event->
 }  // namespace
 
 EventHistory::EventHistory(EventLoop& loop, RecordJournal& journal, const RecordMap& records)
-    : loop_(loop), journal_(journal) {
+    : loop_(loop), journal_(journal), usage_(loop, journal, records) {
   for (EventLog* log : {&program_events_, &site_events_}) {
     for (const auto& [key, value] : select_records(records, log->key_prefix)) {
       log->events[read_key_part<uint64_t>(key, kKeyPrefixLength)] = decode<catalog::Event>(value);
@@ -80,6 +83,9 @@ EventHistory::EventHistory(EventLoop& loop, RecordJournal& journal, const Record
   }
   for (const auto& [key, value] : select_records(records, kSubmitTimeKeyPrefix)) {
     submit_times_unix_ms_[read_key_part<ProgramUid>(key, kKeyPrefixLength)] = decode<int64_t>(value);
+  }
+  for (const auto& [key, value] : select_records(records, kTimingKeyPrefix)) {
+    timings_[read_key_part<ProgramUid>(key, kKeyPrefixLength)] = decode<catalog::ProgramTiming>(value);
   }
   for (const auto& [key, value] : select_records(records, kJoinKeyPrefix)) {
     join_incarnations_[read_key_part<uint64_t>(key, kKeyPrefixLength)] = decode<uint64_t>(value);
@@ -138,12 +144,36 @@ int64_t EventHistory::get_event_unix_ms(const catalog::Event& event) const {
 
 void EventHistory::forget_program(const ProgramUid& program) {
   forget_progress(program);
-  if (!has_end_event(program) && submit_times_unix_ms_.erase(program) > 0) {
-    journal_.erase_record(make_record_key(kSubmitTimeKeyPrefix, program));
+  if (has_end_event(program)) {
+    return;
   }
-  if (!has_end_event(program) && unit_declarations_.erase(program) > 0) {
-    journal_.erase_record(make_record_key(kUnitKeyPrefix, program));
+  const auto erase_entry = [&](auto& entries, const char* key_prefix) {
+    if (entries.erase(program) > 0) {
+      journal_.erase_record(make_record_key(key_prefix, program));
+    }
+  };
+  erase_entry(submit_times_unix_ms_, kSubmitTimeKeyPrefix);
+  erase_entry(unit_declarations_, kUnitKeyPrefix);
+  erase_entry(timings_, kTimingKeyPrefix);
+}
+
+void EventHistory::update_timing(const ProgramUid& program, uint64_t run_time_ns) {
+  const int64_t unix_ms = loop_.get_unix_time_ms();
+  const auto progress = progress_.find(program);
+  const catalog::ProgressSample last = progress == progress_.end() || progress->second.samples.empty()
+                                           ? catalog::ProgressSample{unix_ms}
+                                           : progress->second.latest;
+  // A task reports only when it ends, so the time since the last report is a stall only beyond the added run time.
+  const auto added_ms = static_cast<int64_t>((std::max(run_time_ns, last.run_time_ns) - last.run_time_ns) / 1'000'000);
+  const int64_t stall_ms = unix_ms - last.unix_ms - added_ms;
+  if (!timings_.contains(program) && run_time_ns > 0) {
+    timings_[program] = {unix_ms - added_ms};
+  } else if (timings_.contains(program) && stall_ms >= kMinStallMs) {
+    timings_[program].stall_ms += stall_ms;
+  } else {
+    return;
   }
+  journal_.put_record(make_record_key(kTimingKeyPrefix, program), encode(timings_[program]));
 }
 
 void EventHistory::forget_progress(const ProgramUid& program) {
@@ -153,6 +183,7 @@ void EventHistory::forget_progress(const ProgramUid& program) {
 }
 
 void EventHistory::add_program_event(EventKind kind, catalog::ProgramStatus status, std::string detail) {
+  update_timing(status.program, status.run_time_ns);
   forget_progress(status.program);
   if (const auto declaration = unit_declarations_.find(status.program);
       kind == EventKind::kProgramEnded && declaration != unit_declarations_.end()) {
@@ -173,6 +204,7 @@ void EventHistory::record_progress(const ProgramUid& program, uint64_t run_time_
   if (!samples.empty() && run_time_ns <= latest.run_time_ns) {
     return;
   }
+  update_timing(program, run_time_ns);
   latest = {loop_.get_unix_time_ms(), run_time_ns, completed_units};
   if (samples.empty() || (latest.unix_ms - samples.back().unix_ms >= kMinSampleIntervalMs &&
                           run_time_ns - samples.back().run_time_ns >= run_time_ns / kSampleSpacingDivisor)) {
@@ -232,6 +264,11 @@ void EventHistory::record_recovery(const View& view) {
 void EventHistory::record_site_changes(const View& view) {
   const bool has_lost_records = sites_.empty() && view.recovery.emptied_catalog_shards.contains(kSiteEventShard);
   record_recovery(view);
+  uint32_t core_count = 0;
+  for (const auto& [site, info] : view.sites) {
+    core_count += is_working_site(view, site) ? info.worker_count : 0;
+  }
+  usage_.record_pool_size(view.sites.size(), core_count);
   for (const auto& [site, record] : *view.audit_records) {
     if (record.is_quarantined && !view.sites.contains(site) && !sites_.contains(site)) {
       sites_[site].is_quarantined = has_lost_records;  // It then preceded the recovery, and gets no event.
@@ -325,7 +362,10 @@ void EventHistory::correct_site_failure(const catalog::ReportSiteFailure& report
 
 catalog::History EventHistory::get_history(int64_t since_unix_ms,
                                            std::vector<catalog::ProgramStatus> open_programs) const {
-  catalog::History history{.unix_ms = loop_.get_unix_time_ms(), .unit_declarations = AppendedField(unit_declarations_)};
+  catalog::History history{.unix_ms = loop_.get_unix_time_ms(),
+                           .unit_declarations = AppendedField(unit_declarations_),
+                           .program_timings = AppendedField(timings_),
+                           .usage = AppendedField(usage_.get_usage(since_unix_ms))};
   for (const EventLog* log : {&program_events_, &site_events_}) {
     for (const catalog::Event& event : log->events | std::views::values) {
       if (const int64_t unix_ms = get_event_unix_ms(event); unix_ms >= since_unix_ms) {

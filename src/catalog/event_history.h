@@ -9,6 +9,7 @@
 #include <map>
 
 #include "catalog/catalog_protocol.h"
+#include "catalog/usage_history.h"
 #include "membership/view.h"
 #include "platform/event_loop.h"
 #include "program/record_journal.h"
@@ -56,6 +57,7 @@ class EventHistory {
   void record_site_changes(const View& view);
   /// Backdates or adds the event of the failure or leave. A repeated `report` changes nothing.
   void correct_site_failure(const catalog::ReportSiteFailure& report);
+  void add_usage(const catalog::ReportUsage& report) { usage_.add_report(report); }
 
   /// `open_programs` are those of the shard that have not ended.
   catalog::History get_history(int64_t since_unix_ms, std::vector<catalog::ProgramStatus> open_programs) const;
@@ -73,6 +75,8 @@ class EventHistory {
   };
 
   bool has_end_event(const ProgramUid& program) const;
+  /// Notes that the run time of `program` is `run_time_ns` now, before `progress_` has that.
+  void update_timing(const ProgramUid& program, uint64_t run_time_ns);
   void forget_progress(const ProgramUid& program);
   /// An `event` with no time happens now.
   void add_event(EventLog& log, catalog::Event event);
@@ -85,14 +89,16 @@ class EventHistory {
 
   EventLoop& loop_;
   RecordJournal& journal_;
+  UsageHistory usage_;
   EventLog program_events_{"he", kMaxProgramEventCount};
   EventLog site_events_{"hf", kMaxSiteEventCount};
   std::map<SiteId, SiteRecord> sites_;  ///< The members, and the absent sites that are quarantined.
   std::optional<RecoveryRecord> recovery_;
   std::map<ProgramUid, Progress> progress_;
   std::map<ProgramUid, catalog::UnitDeclaration> unit_declarations_;
-  std::map<ProgramUid, int64_t> submit_times_unix_ms_;  ///< Only those that were far ahead of the shard's clock.
-  std::map<uint64_t, uint64_t> join_incarnations_;      ///< By the sequence number of the event.
+  std::map<ProgramUid, catalog::ProgramTiming> timings_;  ///< Each lasts as long as the unit declarations do.
+  std::map<ProgramUid, int64_t> submit_times_unix_ms_;    ///< Only those that were far ahead of the shard's clock.
+  std::map<uint64_t, uint64_t> join_incarnations_;        ///< By the sequence number of the event.
 };
 
 }  // namespace neap

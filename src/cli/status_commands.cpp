@@ -126,6 +126,44 @@ std::string format_programs(const StatusReport& report, bool shows_ended_program
   return text + (report.is_history_complete ? "" : "\nPrograms and events may be missing: some sites do not answer.\n");
 }
 
+std::string format_seconds(double duration_s) { return fmt::format("{:.1f} s", duration_s); }
+
+std::string format_program_times(const StatusReport& report) {
+  std::vector<const ProgramProgress*> programs;
+  for (const ProgramProgress& progress : report.programs) {
+    if (progress.start_unix_ms != 0) {
+      programs.push_back(&progress);
+    }
+  }
+  std::ranges::sort(programs, {}, &ProgramProgress::start_unix_ms);
+  std::vector<TableRow> rows = {{"START", "QUEUED", "DURATION", "STALLED", "CORE TIME", "NAME"}};
+  for (const ProgramProgress* progress : programs) {
+    rows.push_back({format_time(progress->start_unix_ms), format_seconds(progress->queue_ms / 1e3),
+                    format_seconds(progress->duration_ms / 1e3), format_seconds(progress->stall_ms / 1e3),
+                    format_seconds(progress->program.run_time_ns / 1e9), progress->program.name});
+  }
+  return programs.empty() ? "" : '\n' + format_table(std::move(rows));
+}
+
+std::string format_site_times(std::vector<SiteTime> sites) {
+  if (sites.empty()) {
+    return "";
+  }
+  sites.push_back({"all sites", sum_site_times(sites)});
+  std::vector<TableRow> rows = {{"SITE", "WORK", "IDLE", "IDLE BY CAUSE"}};
+  for (const auto& [address, time] : sites) {
+    std::vector<std::string> causes;
+    for (size_t cause = 0; cause < kIdleCauses.size(); ++cause) {
+      if (const double percent = 100 * time.idle_s[cause] / time.sum_idle_s(); percent >= 1) {
+        causes.push_back(fmt::format("{:.0f}% {}", percent, kIdleCauses[cause].description));
+      }
+    }
+    rows.push_back({address, format_seconds(time.busy_s), format_seconds(time.sum_idle_s()),
+                    fmt::to_string(fmt::join(causes, ", "))});
+  }
+  return '\n' + format_table(std::move(rows));
+}
+
 std::string format_hot_items(const std::vector<HotItem>& items) {
   std::vector<TableRow> rows = {{"REQUESTS/S", "HOT ITEM"}};
   for (const HotItem& item : items) {
@@ -164,7 +202,8 @@ void print_history(const ClientOptions& options, uint32_t hour_count) {
   for (const ClusterEvent& event : report.events) {
     rows.push_back({format_time(event.unix_ms), format_event(event)});
   }
-  std::cout << format_table(std::move(rows)) << format_programs(report, /*shows_ended_programs=*/true);
+  std::cout << format_table(std::move(rows)) << format_programs(report, /*shows_ended_programs=*/true)
+            << format_program_times(report) << format_site_times(report.site_times);
 }
 
 void request_leave(const ClientOptions& options, const std::string& address) {

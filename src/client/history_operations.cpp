@@ -4,6 +4,7 @@
 
 #include "client/program_operations.h"
 #include "client/shard_listing.h"
+#include "platform/time_account.h"
 
 namespace neap {
 namespace {
@@ -24,12 +25,33 @@ ProgramInfo describe_program(const catalog::History& part, const catalog::Progra
   return program;
 }
 
+ClusterUsage describe_usage(const catalog::Usage& usage) {
+  ClusterUsage description{usage.interval_ms, usage.report_interval_ms};
+  for (const catalog::UsageInterval& interval : usage.intervals) {
+    description.intervals.push_back(
+        {interval.start_unix_ms, interval.core_count, 1.0 * interval.busy_ms / usage.interval_ms});
+  }
+  for (const catalog::SiteUsage& site : usage.sites) {
+    SiteWork& work = description.sites.emplace_back(SiteWork{site.address, site.worker_count, site.busy_ms / 1e3});
+    for (size_t cause = 0; cause < kWithoutFramesCause; ++cause) {
+      work.wait_s[kIdleCauses[cause].name] = std::max(0.0, site.idle_ms[cause] / 1e3);
+    }
+  }
+  return description;
+}
+
 void add_shard_history(const catalog::History& part, ClusterHistory& history) {
   static_assert(static_cast<int>(ClusterEvent::Kind::kClusterRecovered) ==
                 static_cast<int>(catalog::EventKind::kClusterRecovered));
   for (const catalog::Event& event : part.events) {
     history.events.push_back({static_cast<ClusterEvent::Kind>(event.kind), event.unix_ms, event.address, event.detail,
                               event.program ? std::optional(describe_program(part, *event.program)) : std::nullopt});
+  }
+  for (const auto& [program, timing] : *part.program_timings) {
+    history.program_timings[format_uid(program)] = {timing.start_unix_ms, timing.stall_ms};
+  }
+  if (!part.usage->intervals.empty()) {
+    history.usage = describe_usage(*part.usage);
   }
   for (const auto& [status, samples] : part.open_programs) {
     OpenProgram& program = history.open_programs.emplace_back(OpenProgram{describe_program(part, status)});
@@ -68,6 +90,12 @@ void convert_times(catalog::History& part, int64_t offset_ms, int64_t unix_ms, i
   std::erase_if(part.events, [&](const catalog::Event& event) { return event.unix_ms < since_unix_ms; });
   for (catalog::OpenProgram& open : part.open_programs) {
     convert_status(open.status);
+  }
+  for (auto& [program, timing] : *part.program_timings) {
+    convert_time(timing.start_unix_ms);
+  }
+  for (catalog::UsageInterval& interval : part.usage->intervals) {
+    interval.start_unix_ms += offset_ms;
   }
 }
 

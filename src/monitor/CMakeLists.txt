@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
 neap_add_layer(monitor
-  USES Neap::client nlohmann_json::nlohmann_json
+  USES Neap::client neap_platform nlohmann_json::nlohmann_json
   PRIVATE_USES neap_platform_real absl::strings absl::time OpenSSL::Crypto PkgConfig::httplib)
 
 foreach(extension IN ITEMS html css js)

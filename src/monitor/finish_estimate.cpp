@@ -286,8 +286,43 @@ void widen_shared_ranges(std::span<const SimulatedProgram> group, std::span<cons
     const auto [run_time_ms, uncertainty] = work[program.index];
     const double alone_ms = core_count > 0 ? run_time_ms / (1 + uncertainty) / core_count : 0;
     estimate.earliest_remaining_ms =
-        std::clamp(alone_ms, estimate.min_remaining_ms / kMaxShareFactor, estimate.min_remaining_ms);
+        std::min(estimate.earliest_remaining_ms, std::max(alone_ms, estimate.min_remaining_ms / kMaxShareFactor));
     estimate.latest_remaining_ms = std::max(estimate.latest_remaining_ms, compute_latest_ms(group_end_ms));
+  }
+}
+
+/// Widens the ranges for the programs with earlier deadlines. A program that has cores beside them may still lose all
+/// to them, and one that has few may gain theirs and the idle ones, whatever the pool's use is now.
+void widen_for_predecessors(std::span<const std::span<SimulatedProgram>> groups, std::span<const RemainingWork> work,
+                            double idle_core_count, std::span<FinishEstimate> estimates) {
+  double min_run_time_ms = 0;
+  double max_run_time_ms = 0;
+  double core_count = 0;
+  for (const std::span<SimulatedProgram> group : groups) {
+    const double predecessor_core_count = core_count;
+    const double predecessor_run_time_ms = min_run_time_ms;
+    core_count += sum_cores(group);
+    for (const SimulatedProgram& program : group) {
+      if (const auto [run_time_ms, uncertainty] = work[program.index]; run_time_ms != kUnknown) {
+        min_run_time_ms += run_time_ms / (1 + uncertainty);
+        max_run_time_ms += run_time_ms * (1 + std::min(uncertainty, kMaxUncertainty));
+      }
+    }
+    for (const SimulatedProgram& program : group) {
+      const auto [run_time_ms, uncertainty] = work[program.index];
+      if (predecessor_core_count == 0 || run_time_ms == kUnknown) {
+        continue;
+      }
+      FinishEstimate& estimate = estimates[program.index];
+      estimate.earliest_remaining_ms =
+          std::min(estimate.earliest_remaining_ms,
+                   (predecessor_run_time_ms + run_time_ms / (1 + uncertainty)) / (core_count + idle_core_count));
+      // With many idle cores, the predecessors have no use for those of this program.
+      if (core_count >= idle_core_count / 2) {
+        estimate.latest_remaining_ms =
+            std::max(estimate.latest_remaining_ms, compute_latest_ms(max_run_time_ms / core_count));
+      }
+    }
   }
 }
 
@@ -341,7 +376,12 @@ std::vector<FinishEstimate> estimate_finishes(std::span<const OpenProgram> progr
                         measured[index].core_count};
     estimates[index].earliest_remaining_ms = estimates[index].min_remaining_ms;
     estimates[index].latest_remaining_ms = compute_latest_ms(max_ms[index]);
+    if (const auto [run_time_ms, uncertainty] = work[index]; run_time_ms != kUnknown) {
+      estimates[index].min_run_time_ms = run_time_ms / (1 + uncertainty) / kMaxCostFactor;
+    }
   }
+  widen_for_predecessors(group_by_deadline(simulated), work, std::max(pool.core_count - used_core_count, 0.0),
+                         estimates);
   for (const std::span<SimulatedProgram> group : group_by_deadline(simulated)) {
     if (is_pool_busy && group.size() > 1) {
       widen_shared_ranges(group, work, estimates);

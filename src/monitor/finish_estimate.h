@@ -29,6 +29,7 @@ struct FinishEstimate {
   // The range that is shown. It also allows for a cost or a share of the cores that differs from the prediction.
   double earliest_remaining_ms = 0;
   double latest_remaining_ms = 0;
+  double min_run_time_ms = 0;  ///< A lower bound on the remaining run time of its tasks, whatever cores it gets.
 };
 
 /// Returns an estimate for each of `programs`, which are in order of priority.

@@ -64,6 +64,15 @@ void add_program_samples(MetricSet& metrics, const ProgramProgress& progress) {
   const ProgramInfo& program = progress.program;
   const std::string labels = format_label("id", program.id) + ',' + format_label("name", program.name);
   metrics.add_sample("program_tasks_total", "Tasks of the current attempt", program.task_count, labels);
+  metrics.add_sample("program_run_seconds_total", "Run time of its tasks", program.run_time_ns / 1e9, labels);
+  metrics.add_sample("program_queue_seconds_total", "Time from its submission to its first task",
+                     progress.queue_ms / 1e3, labels);
+  metrics.add_sample("program_stall_seconds_total", "Ended periods without a task, after the first",
+                     progress.stall_ms / 1e3, labels);
+  if (progress.start_unix_ms != 0) {
+    metrics.add_sample("program_start_timestamp_seconds", "Start of its first task", progress.start_unix_ms / 1e3,
+                       labels);
+  }
   metrics.add_sample("program_late", "1 if the deadline is missed or is expected to be", progress.is_late, labels);
   metrics.add_sample("program_stalled", "1 if the program makes no progress", progress.outlook == Outlook::kStalled,
                      labels);
@@ -83,6 +92,17 @@ void add_program_samples(MetricSet& metrics, const ProgramProgress& progress) {
   if (progress.expected_finish_unix_ms != 0) {
     metrics.add_sample("program_expected_finish_timestamp_seconds", "Expected finish",
                        progress.expected_finish_unix_ms / 1e3, labels);
+  }
+}
+
+void add_worker_samples(MetricSet& metrics, const SiteStatus& site, const std::string& site_label) {
+  const WorkerTime time = get_worker_time(site);
+  metrics.add_sample("site_busy_seconds_total", "Time of workers with a task or a parallel loop", time.busy_s,
+                     site_label);
+  // A parallel loop turns idle time into busy time when its task ends, so these can fall and are no counters.
+  for (size_t cause = 0; cause < kIdleCauses.size(); ++cause) {
+    metrics.add_sample("site_idle_seconds", "Time of workers without a task since the site started, by cause",
+                       time.idle_s[cause], site_label + ',' + format_label("cause", kIdleCauses[cause].name));
   }
 }
 
@@ -108,6 +128,9 @@ std::string format_metrics(const StatusReport& report) {
                        site.suspension_period_s > 0, label);
     metrics.add_sample("site_wrong_results", "Wrong results that audits have found since the last readmission",
                        site.wrong_result_count, label);
+    if (!site.counters.empty()) {
+      add_worker_samples(metrics, site, label);
+    }
     for (const SiteMetric& metric : kSiteMetrics) {
       if (const auto counter = site.counters.find(metric.counter_name); counter != site.counters.end()) {
         metrics.add_sample(metric.metric_name, metric.description, counter->second * metric.scale, label);
@@ -119,8 +142,11 @@ std::string format_metrics(const StatusReport& report) {
       add_program_samples(metrics, progress);
     }
   }
-  metrics.add_sample("failed_programs", "Programs that failed in the last 24 hours",
-                     std::ranges::count(report.programs, Outlook::kFailed, &ProgramProgress::outlook));
+  metrics.add_sample("failed_programs", "Failures of programs in the last 24 hours, also repeated and corrected ones",
+                     std::ranges::count_if(report.events, [](const ClusterEvent& event) {
+                       return event.kind == ClusterEvent::Kind::kProgramEnded && event.program &&
+                              event.program->state == ProgramInfo::State::kFailed;
+                     }));
   return metrics.format_text();
 }
 

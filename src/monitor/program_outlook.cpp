@@ -155,6 +155,7 @@ struct Predecessors {
   double core_count = 0;
   double min_remaining_ms = 0;  ///< Until the last of them ends.
   const ProgramProgress* last_to_end = nullptr;
+  double min_run_time_ms = 0;
 };
 
 Predecessors find_predecessors(const ProgramInfo& program, std::span<const ProgramProgress> assessed,
@@ -163,6 +164,7 @@ Predecessors find_predecessors(const ProgramInfo& program, std::span<const Progr
   for (size_t index = 0;
        index < assessed.size() && assessed[index].program.deadline_unix_ms != program.deadline_unix_ms; ++index) {
     predecessors.core_count += estimates[index].core_count;
+    predecessors.min_run_time_ms += estimates[index].min_run_time_ms;
     if (estimates[index].core_count > 0 && estimates[index].min_remaining_ms >= predecessors.min_remaining_ms) {
       predecessors.min_remaining_ms = estimates[index].min_remaining_ms;
       predecessors.last_to_end = &assessed[index];
@@ -182,7 +184,9 @@ std::string explain_stall(const OpenProgram& open, const ProgramProgress* predec
     return "the pool has 0 cores";
   }
   if (predecessor != nullptr) {
-    return predecessor->is_late ? fmt::format("waits for {}, which is late", predecessor->program.name) : "";
+    return predecessor->outlook == Outlook::kLate || (predecessor->outlook == Outlook::kStalled && predecessor->is_late)
+               ? fmt::format("waits for {}, which is late", predecessor->program.name)
+               : "";
   }
   if (const int64_t silence_ms = unix_ms - get_last_advance_unix_ms(open, unix_ms);
       exceeds_stall_limit(program, silence_ms)) {
@@ -221,10 +225,19 @@ ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimat
     progress.latest_finish_unix_ms = get_finish_unix_ms(estimate.latest_remaining_ms);
   }
   progress.is_late = misses_deadline(open.program, std::max(earliest_unix_ms, progress.expected_finish_unix_ms));
+  // The work with earlier deadlines delays the program only while it leaves no core free.
+  const bool has_no_free_core = is_queued && predecessors.core_count >= kFullPoolFraction * pool.core_count;
+  if (pool.core_count > 0) {
+    progress.min_finish_unix_ms = get_finish_unix_ms(
+        (estimate.min_run_time_ms + (has_no_free_core ? predecessors.min_run_time_ms : 0)) / pool.core_count);
+  }
   if (is_stalled) {
     progress.outlook = Outlook::kStalled;
-  } else if (misses_deadline(open.program, earliest_unix_ms)) {
+  } else if (misses_deadline(open.program, progress.min_finish_unix_ms)) {
     progress.outlook = Outlook::kLate;
+    progress.is_late = true;
+  } else if (progress.is_late) {
+    progress.outlook = Outlook::kAtRisk;
   } else {
     progress.outlook = is_queued ? Outlook::kQueued : compare_with_deadline(progress);
   }
@@ -234,11 +247,46 @@ ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimat
   return progress;
 }
 
+bool is_reported_failure(const ProgramInfo& program) {
+  return program.state == ProgramInfo::State::kFailed && program.attempt_number == 0;
+}
+
+/// Erases each reported failure whose name has been refused or submitted again. `ended` is in order of the ends.
+void erase_superseded_failures(std::span<const OpenProgram> open_programs, std::vector<ProgramInfo>& ended) {
+  std::map<std::string, std::pair<int64_t, std::string>> last_submissions;
+  const auto add_submission = [&](const ProgramInfo& program) {
+    // A cancelled program has corrected nothing.
+    if (auto& last = last_submissions[program.name];
+        program.state != ProgramInfo::State::kCancelled && program.submit_unix_ms >= last.first) {
+      last = {program.submit_unix_ms, program.id};
+    }
+  };
+  std::ranges::for_each(ended, add_submission);
+  std::ranges::for_each(open_programs, add_submission, &OpenProgram::program);
+  std::erase_if(ended, [&](const ProgramInfo& program) {
+    return is_reported_failure(program) && last_submissions.at(program.name).second != program.id;
+  });
+}
+
+void add_timing(const std::map<std::string, ProgramTiming>& timings, int64_t unix_ms, ProgramProgress& progress) {
+  const ProgramInfo& program = progress.program;
+  const int64_t end_unix_ms = std::max(program.has_ended() ? program.end_unix_ms : unix_ms, program.submit_unix_ms);
+  const auto timing = timings.find(program.id);
+  if (timing != timings.end()) {
+    progress.start_unix_ms = std::clamp(timing->second.start_unix_ms, program.submit_unix_ms, end_unix_ms);
+    progress.duration_ms = end_unix_ms - progress.start_unix_ms;
+    progress.queue_ms = progress.start_unix_ms - program.submit_unix_ms;
+    progress.stall_ms = std::min(timing->second.stall_ms, progress.duration_ms);
+  } else if (program.run_time_ns == 0) {  // Otherwise an earlier release ran it, and the start is unknown.
+    progress.queue_ms = end_unix_ms - program.submit_unix_ms;
+  }
+}
+
 /// Leaves one row for a job that failed after its program had succeeded, if the reported error has the program's id.
 void erase_superseded_programs(std::vector<ProgramInfo>& ended) {
   std::string reported_errors;
   for (const ProgramInfo& program : ended) {
-    if (program.state == ProgramInfo::State::kFailed && program.attempt_number == 0) {
+    if (is_reported_failure(program)) {
       reported_errors += program.error + '\n';
     }
   }
@@ -291,9 +339,11 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
     programs.push_back(assess_open_program(open, estimates[programs.size()], predecessors, pool, status, unix_ms));
   }
   erase_superseded_programs(ended);
+  erase_superseded_failures(history.open_programs, ended);
   std::transform(ended.rbegin(), ended.rend(), std::back_inserter(programs), assess_ended_program);
   for (ProgramProgress& progress : programs) {
     add_restart_note(history.events, progress);
+    add_timing(history.program_timings, unix_ms, progress);
   }
   std::ranges::stable_sort(programs, {}, &ProgramProgress::outlook);
   return programs;
@@ -328,9 +378,13 @@ std::string format_event(const ClusterEvent& event) {
                            event.detail);
   }
   const ProgramInfo& program = *event.program;
-  return event.kind == Kind::kProgramRestarted
-             ? format_sentence(program.name, describe_restart(program, event.detail), "")
-             : format_sentence(program.name, get_state_name(program.state), assess_ended_program(program).note);
+  if (event.kind == Kind::kProgramRestarted) {
+    return format_sentence(program.name, describe_restart(program, event.detail), "");
+  }
+  const ProgramProgress progress = assess_ended_program(program);
+  return format_sentence(program.name,
+                         progress.outlook == Outlook::kLate ? "succeeded late" : get_state_name(program.state),
+                         progress.note);
 }
 
 }  // namespace neap

@@ -8,26 +8,9 @@
 
 namespace neap {
 
-/// The core counts of the last day, in a bounded number of evenly spread samples.
-class CoreHistory {
- public:
-  static constexpr size_t kMaxSampleCount = 720;
-
-  struct Sample {
-    int64_t unix_ms = 0;
-    uint64_t busy_core_count = 0;
-    uint64_t core_count = 0;
-  };
-
-  void add_sample(const Sample& sample);
-  const std::vector<Sample>& get_samples() const { return samples_; }
-
- private:
-  std::vector<Sample> samples_;
-};
-
 /// Reads the cluster's status on its own thread, at a rate that does not depend on the number of viewers. It reads
-/// nothing before the first request, and samples slowly, for the history, until a day after the last.
+/// nothing before the first request, and samples slowly until a day after the last, so that it has a recent
+/// report to fall back on during an outage.
 class StatusCache {
  public:
   struct Documents {
@@ -48,7 +31,6 @@ class StatusCache {
   Documents build_documents();
 
   std::function<StatusReport()> read_report_;
-  CoreHistory history_;
   std::mutex mutex_;  ///< Guards the fields below.
   std::condition_variable_any state_changed_;
   std::shared_ptr<const Documents> documents_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
 namespace neap {
@@ -42,6 +43,32 @@ void add_unsaved_failures(const ClusterStatus& status, std::vector<ClusterEvent>
   std::ranges::stable_sort(events, {}, &ClusterEvent::unix_ms);
 }
 
+double round_to_thousandths(double value) { return std::round(value * 1e3) / 1e3; }
+
+Json describe_worker_time(const WorkerTime& time) {
+  Json idle_s;
+  for (size_t cause = 0; cause < kIdleCauses.size(); ++cause) {
+    idle_s[kIdleCauses[cause].name] = round_to_thousandths(time.idle_s[cause]);
+  }
+  return {{"busy_s", round_to_thousandths(time.busy_s)}, {"idle_s", std::move(idle_s)}};
+}
+
+Json describe_usage(const StatusReport& report) {
+  Json samples = Json::array();
+  for (const CoreSample& sample : report.core_samples) {
+    samples.push_back({{"unix_ms", sample.unix_ms},
+                       {"busy_core_count", round_to_thousandths(sample.busy_core_count)},
+                       {"core_count", round_to_thousandths(sample.core_count)}});
+  }
+  Json sites = Json::array();
+  for (const SiteTime& site : report.site_times) {
+    sites.emplace_back(Json{{"address", site.address}}).update(describe_worker_time(site.time));
+  }
+  return {{"history", std::move(samples)},
+          {"pool_time", describe_worker_time(sum_site_times(report.site_times))},
+          {"site_times", std::move(sites)}};
+}
+
 }  // namespace
 
 StatusReader::StatusReader(const ConnectOptions& options)
@@ -65,6 +92,12 @@ StatusReport StatusReader::read_report(std::chrono::hours history_duration) {
   report.programs = assess_programs(history, report.status, report.unix_ms);
   report.events = std::move(history.events);
   add_unsaved_failures(report.status, report.events);
+  if (history.is_complete || !history.usage.intervals.empty()) {
+    last_usage_ = std::move(history.usage);
+  }
+  report.core_samples = list_core_samples(
+      last_usage_, report.unix_ms - std::chrono::milliseconds(history_duration).count(), report.unix_ms);
+  report.site_times = list_site_times(last_usage_, report.events, report.status, report.unix_ms);
   report.is_history_complete = history.is_complete;
   if (!history.is_complete) {
     add_unavailable_programs(last_programs_, report.programs);
@@ -76,6 +109,10 @@ StatusReport StatusReader::read_report(std::chrono::hours history_duration) {
 uint64_t get_counter(const SiteStatus& site, const std::string& name) {
   const auto counter = site.counters.find(name);
   return counter == site.counters.end() ? 0 : counter->second;
+}
+
+WorkerTime get_worker_time(const SiteStatus& site) {
+  return compute_worker_time([&site](const std::string& name) { return static_cast<double>(get_counter(site, name)); });
 }
 
 uint64_t count_cores(const ClusterStatus& status) {
@@ -152,7 +189,12 @@ Json describe_history(const StatusReport& report) {
                      {"earliest_finish_unix_ms", progress.earliest_finish_unix_ms},
                      {"expected_finish_unix_ms", progress.expected_finish_unix_ms},
                      {"latest_finish_unix_ms", progress.latest_finish_unix_ms},
-                     {"is_late", progress.is_late}});
+                     {"min_finish_unix_ms", progress.min_finish_unix_ms},
+                     {"is_late", progress.is_late},
+                     {"start_unix_ms", progress.start_unix_ms},
+                     {"duration_ms", progress.duration_ms},
+                     {"queue_ms", progress.queue_ms},
+                     {"stall_ms", progress.stall_ms}});
   }
   Json events = Json::array();
   for (const ClusterEvent& event : report.events) {
@@ -162,10 +204,12 @@ Json describe_history(const StatusReport& report) {
                       {"program_id", event.program ? event.program->id : ""},
                       {"text", format_event(event)}});
   }
-  return {{"unix_ms", report.unix_ms},
-          {"is_history_complete", report.is_history_complete},
-          {"programs", programs},
-          {"events", events}};
+  Json history = {{"unix_ms", report.unix_ms},
+                  {"is_history_complete", report.is_history_complete},
+                  {"programs", programs},
+                  {"events", events}};
+  history.update(describe_usage(report));
+  return history;
 }
 
 Json describe_cluster(const ClusterStatus& status) {

@@ -4,6 +4,7 @@
 #include <neap/client.h>
 #include <nlohmann/json.hpp>
 
+#include "monitor/pool_usage.h"
 #include "monitor/program_outlook.h"
 
 namespace neap {
@@ -16,6 +17,8 @@ struct StatusReport {
   std::vector<ProgramProgress> programs;  ///< From assess_programs().
   std::vector<ClusterEvent> events;
   bool is_history_complete = true;  ///< Otherwise a catalog shard did not answer in time.
+  std::vector<CoreSample> core_samples = {};
+  std::vector<SiteTime> site_times = {};
 };
 
 /// Keeps its connections between reports.
@@ -31,10 +34,13 @@ class StatusReader {
   Client program_client_;  ///< Has a short timeout, since a status must be available during an outage.
   std::vector<ProgramProgress> last_programs_;
   std::vector<ClusterEvent> last_events_;
+  ClusterUsage last_usage_;
 };
 
 /// Returns 0 if the site did not report.
 uint64_t get_counter(const SiteStatus& site, const std::string& name);
+/// Returns the totals of the site's present process.
+WorkerTime get_worker_time(const SiteStatus& site);
 /// Counts the workers that may run frames, which only an active site has.
 uint64_t count_cores(const ClusterStatus& status);
 /// Counts the workers that had a task when their site reported.

@@ -16,6 +16,7 @@ constexpr auto kNames = std::to_array<std::string_view>({
     "idle_throttled_ns",
     "idle_too_few_tasks_ns",
     "idle_without_frames_ns",
+    "occupied_worker_ns",
     "parallel_helper_time_ns",
     // The stages of a token.
     "message_batching_ns",

@@ -213,6 +213,7 @@ void Dispatcher::stop_workers() {
 }
 
 void Dispatcher::fill_counters(EngineCounters& counters) const {
+  idle_account_.update_counters();
   counters.committed_frame_count = committed_frame_count_;
   counters.run_time_ns = total_run_time_.count();
   counters.program_count = programs_.size();

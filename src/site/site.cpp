@@ -48,6 +48,9 @@ void Site::begin_leave() {
   platform_.logger.info("leaving the cluster");
   platform_.reach_fault_point("site.leave_begun");
   leave_reporter_.start_leave();
+  if (usage_reporter_) {
+    usage_reporter_->send_report();
+  }
   on_leave_();
   engine_->stop_workers();
   client_service_.announce_leave();

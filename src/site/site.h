@@ -11,6 +11,7 @@
 #include "site/client_service.h"
 #include "site/failure_reporter.h"
 #include "site/leave_reporter.h"
+#include "site/usage_reporter.h"
 
 namespace neap {
 
@@ -39,6 +40,8 @@ class Site final : public SiteLifeCycle {
   /// Unlike get_view(), it is not empty before this process is admitted.
   const View& get_last_known_view() const { return membership_service_.get_last_known_view(); }
   SiteReport get_report();
+  /// The daemon calls it. A simulation need not, and then has no traffic besides its own.
+  void start_usage_reports() { usage_reporter_.emplace(platform_, membership_service_.get_membership(), *engine_); }
   void set_disk_stalled(bool is_stalled);
   const ReplicaManager& get_replica_manager() const { return replica_manager_; }
   size_t get_open_call_count() const { return client_service_.get_open_call_count(); }
@@ -61,6 +64,7 @@ class Site final : public SiteLifeCycle {
   ReplicaManager replica_manager_;
   FailureReporter failure_reporter_{platform_, membership_service_, *engine_};
   LeaveReporter leave_reporter_{platform_, membership_service_, *engine_};
+  std::optional<UsageReporter> usage_reporter_;
   StatusService status_service_;
   RecoveryService recovery_service_;
   ReadmissionService readmission_service_{membership_service_.get_membership()};

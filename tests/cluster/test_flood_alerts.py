@@ -48,7 +48,10 @@ def test_forecast_that_collect_cannot_write_or_refuses_is_counted_as_failed(star
     assert "Not a directory" in collect_forecasts(cluster, scenario / "output", expected_exit_code=1).stderr
     wait_until(lambda: b"1 failed" in cluster.run_neap("status").stdout, "status counts the failure")
     collect_forecasts(cluster, tmp_path / "output", "--max-age-hours", 1e-9, expected_exit_code=1)
-    wait_until(lambda: b"2 failed" in cluster.run_neap("status").stdout, "status counts the refusal")
+    history = cluster.run_json("history")
+    failures = [event["text"] for event in history["events"] if "not collected" in event["text"]]
+    assert len(failures) == 2 and b"1 failed" in cluster.run_neap("status").stdout
+    assert [program["note"] in failures[1] for program in history["programs"] if program["state"] == "failed"] == [True]
 
 
 @pytest.mark.parametrize("names", [[], ["river"], ["river", "hills"]])

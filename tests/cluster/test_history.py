@@ -65,7 +65,8 @@ def test_every_forecast_of_a_night_is_listed_with_problems_first(start_cluster, 
         )
     assert ["early" in row[-1] for row in rows] == [False] * 10 + [True] * 13
     assert all(re.fullmatch(r"\w+ \d+, \d\d:\d\d:\d\d", row[3]) for row in rows)
-    assert get_text(browser, "health") == "Programs: 2 failed, 7 late"
+    expected_health = "Programs: 2 failed, 7 late · Data is safe: any one site may fail"
+    wait_until(lambda: get_text(browser, "health") == expected_health, "the header counts the problems")
     assert b"2 failed, 7 late, 1 cancelled, 13 succeeded" in cluster.run_neap("status").stdout
     assert b"invalid failed: " in cluster.run_neap("history").stdout
 
@@ -298,7 +299,8 @@ def test_outage_lists_the_machines_to_start_and_the_programs_and_then_the_restar
 def test_pool_without_cores_is_stalled_and_its_sites_need_no_mouse(start_cluster, browser):
     cluster = start_dashboard(start_cluster, browser, 3, "--workers", 0)
     submit_blocked_program(cluster, "night")
-    wait_until(lambda: get_text(browser, "health") == "Programs: 1 stalled · The pool has 0 cores", "it is stalled")
+    expected_health = "Programs: 1 stalled · The pool has 0 cores · Data is safe: any one site may fail"
+    wait_until(lambda: get_text(browser, "health") == expected_health, "it is stalled")
     assert "No always-on sites" in get_text(browser, "warnings")
 
     selected_addresses = set()

@@ -2,7 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15000;
-const STALE_TIMEOUT_MS = 4000;
+const SLOW_RESPONSE_MS = 4000;
 // These would reorder the text that follows a name.
 const LAYOUT_CONTROLS = /[\u2028-\u202e\u2066-\u2069]/g;
 const MAP_ASPECT_RATIO = 2.6;
@@ -19,11 +19,15 @@ const EVENT_CLASSES = {
   site_failed: "error", site_quarantined: "error", cluster_recovered: "error", program_restarted: "warning",
 };
 
+const SITE_CLASSES = ["busy", "idle", "suspended", "quarantined", "joining", "leaving", "suspect", "offline"];
+
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => Math.round(count).toLocaleString("en");
 
 let sites = [];
 let events = [];
+let siteTimes = [];
+let hasOutage = false;
 let selectedAddress = null;
 
 function createElement(tag, className, ...children) {
@@ -58,17 +62,45 @@ function formatBytes(byteCount) {
   return byteCount === null ? "unknown" : `${(byteCount / 2 ** 20).toFixed(1)} MiB`;
 }
 
+// A row is an array of cells. With a `key` property, it keeps its element when other rows come, go or move.
 function renderTable(id, headings, rows, emptyText) {
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const createRow = (tag, cells) => {
+    const row = createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+    if (cells.key) row.dataset.key = cells.key;
+    return row;
+  };
   const table = createElement("table", "", createRow("th", headings), ...rows.map((row) => createRow("td", row)));
   table.querySelectorAll("td").forEach((cell) => (cell.dataset.heading = headings[cell.cellIndex]));
   renderContent(id, rows.length ? table : createElement("p", "muted", emptyText));
 }
 
-// Unchanged content is kept, and with it the user's selection.
+const addKey = (key, cells) => Object.assign(cells, { key });
+
+// Replaces only the nodes that differ, so that the user's selection in the others stays.
+function updateChildren(parent, children) {
+  const getKey = (node, index) => node.dataset?.key ?? index;
+  const oldNodes = new Map([...parent.childNodes].map((node, index) => [getKey(node, index), node]));
+  const nodes = children.map((child, index) => {
+    const oldNode = oldNodes.get(getKey(child, index));
+    oldNodes.delete(getKey(child, index));
+    if (oldNode?.isEqualNode(child)) return oldNode;
+    if (!oldNode?.cloneNode().isEqualNode(child.cloneNode())) return child;
+    updateChildren(oldNode, [...child.childNodes]);
+    return oldNode;
+  });
+  // Moving a node deselects it, so the others move around the one that has the selection.
+  const selectedNode = nodes.find((node) => node.contains(getSelection().anchorNode));
+  const keptNodes = new Set(nodes);
+  [...parent.childNodes].filter((node) => !keptNodes.has(node)).forEach((node) => node.remove());
+  let position = parent.firstChild;
+  for (const node of nodes) {
+    if (node === position || node === selectedNode) position = node.nextSibling;
+    else parent.insertBefore(node, position);
+  }
+}
+
 function renderContent(id, content) {
-  const node = typeof content === "string" ? document.createTextNode(content) : content;
-  if (!node.isEqualNode(getElement(id).firstChild)) getElement(id).replaceChildren(node);
+  updateChildren(getElement(id), [typeof content === "string" ? document.createTextNode(content) : content]);
 }
 
 function renderHealth(className, text) {
@@ -89,10 +121,18 @@ function describeHealth(status) {
     !status.core_count && "The pool has 0 cores",
     sites.some((site) => site.is_quarantined) && "A site is quarantined",
     sites.some((site) => site.suspension_period_s) && "A site is suspended",
-    status.under_replicated_shard_count && "Under-replicated: a crash could stall work",
   ].filter(Boolean);
-  if (problems.length) return [OUTLOOK_CLASSES[outlooks[0]] ?? "warning", problems.join(" · ")];
+  const safety = status.under_replicated_shard_count ? "Under-replicated: a crash could stall work"
+    : "Data is safe: any one site may fail";
+  if (problems.length || status.under_replicated_shard_count) {
+    return [OUTLOOK_CLASSES[outlooks[0]] ?? "warning", [...problems, safety].join(" · ")];
+  }
   return ["good", "Healthy: any one site may fail"];
+}
+
+function getSiteState(site) {
+  if (site.state !== "active") return site.state;
+  return (site.is_quarantined && "quarantined") || (site.suspension_period_s && "suspended") || "active";
 }
 
 function renderTotals(status) {
@@ -103,11 +143,11 @@ function renderTotals(status) {
   const shardCount = status.under_replicated_shard_count;
   const running = status.programs.filter((program) => program.state === "running");
   const lateCount = running.filter((program) => program.is_late).length;
-  renderRatio("site-total", sites.filter((site) => site.state === "active").length, sites.length);
+  renderRatio("site-total", sites.filter((site) => getSiteState(site) === "active").length, sites.length);
   renderRatio("core-total", status.busy_core_count, status.core_count);
   renderRatio("shard-total", shardCount, status.shard_count, shardCount ? "warning" : "");
   const runningText = status.is_history_complete ? running.length : running.length ? `${running.length}+` : "unknown";
-  renderTotal("program-total", runningText, lateCount ? `${lateCount} late` : "", lateCount ? "error" : "");
+  renderTotal("program-total", runningText, lateCount ? `${lateCount} expected late` : "", lateCount ? "error" : "");
 }
 
 function renderSiteDetail() {
@@ -125,8 +165,7 @@ function matchesFilter(site) {
 }
 
 function renderSiteList() {
-  const getState = (site) =>
-    (site.is_quarantined && "quarantined") || (site.suspension_period_s && "suspended") || site.state;
+  const getState = (site) => (site.is_quarantined ? "quarantined" : getSiteState(site));
   const listed = getElement("site-disclosure").open ? sites.filter(matchesFilter) : [];
   const rows = listed.sort((first, second) => (getState(first) === "active") - (getState(second) === "active"))
     .map((site) => [site.address, getState(site), `${site.busy_core_count} of ${site.worker_count}`, site.zone]);
@@ -144,9 +183,10 @@ function moveSelection(event) {
 }
 
 function renderMap() {
-  const counts = { busy: 0, idle: 0, joining: 0, leaving: 0, suspect: 0, offline: 0 };
+  const counts = Object.fromEntries(SITE_CLASSES.map((name) => [name, 0]));
   const cells = sites.map((site) => {
-    const cell = createElement("div", site.state);
+    const state = getSiteState(site);
+    const cell = createElement("div", state);
     cell.classList.toggle("filtered", !matchesFilter(site));
     cell.classList.toggle("selected", site.address === selectedAddress);
     cell.style.setProperty("--load", `${(100 * site.busy_core_count) / Math.max(site.worker_count, 1)}%`);
@@ -154,7 +194,7 @@ function renderMap() {
       selectedAddress = site.address;
       renderSiteDetail();
     };
-    counts[site.state !== "active" ? site.state : site.busy_core_count ? "busy" : "idle"]++;
+    counts[state !== "active" ? state : site.busy_core_count ? "busy" : "idle"]++;
     return cell;
   });
   const columnCount = Math.max(MIN_MAP_COLUMN_COUNT, Math.ceil(Math.sqrt(sites.length * MAP_ASPECT_RATIO)));
@@ -170,7 +210,8 @@ function renderChart(samples) {
   const [left, right, top, bottom] = [44, 556, 10, 228];
   const startMs = samples[0].unix_ms;
   const spanMs = Math.max(samples.at(-1).unix_ms - startMs, 30000);
-  const maxCount = 4 * Math.ceil(Math.max(1, ...samples.map((sample) => sample.core_count)) / 4);
+  const counts = samples.flatMap((sample) => [sample.core_count, sample.busy_core_count]);
+  const maxCount = 4 * Math.ceil(Math.max(1, ...counts) / 4);
   const getX = (unixMs) => left + ((right - left) * (unixMs - startMs)) / spanMs;
   const getY = (count) => bottom - ((bottom - top) * count) / maxCount;
   const listPoints = (field) => samples.map((sample) => `${getX(sample.unix_ms)},${getY(sample[field])}`).join(" ");
@@ -192,12 +233,16 @@ function renderChart(samples) {
   );
 }
 
-function createProgressBar(program) {
-  if (!program.total_units) return program.task_count ? `Tasks: ${formatCount(program.task_count)}` : "";
-  const percentage = `${Math.floor((100 * program.completed_units) / program.total_units)}%`;
+function createBar(part, total) {
+  const percentage = `${Math.floor((100 * part) / total) || 0}%`;
   const bar = createElement("span", "progress", percentage);
   bar.style.setProperty("--fraction", percentage);
   return bar;
+}
+
+function createProgressBar(program) {
+  if (!program.total_units) return program.task_count ? `Tasks: ${formatCount(program.task_count)}` : "";
+  return createBar(program.completed_units, program.total_units);
 }
 
 function describeFinish(program) {
@@ -210,17 +255,21 @@ function describeFinish(program) {
 
 function describeMargin(program) {
   const [finishMs, qualifier] = program.end_unix_ms ? [program.end_unix_ms, ""]
-    : [program.outlook === "late" ? program.earliest_finish_unix_ms : program.latest_finish_unix_ms, "at least "];
+    : [program.outlook === "late" ? program.min_finish_unix_ms : program.latest_finish_unix_ms, "at least "];
+  if (program.outlook === "at risk" && program.is_late && program.expected_finish_unix_ms) {
+    return `expected ${formatDuration(Math.max(program.expected_finish_unix_ms - program.deadline_unix_ms, 1000))} late`;
+  }
   if (!finishMs || !program.deadline_unix_ms || !["late", "on track", "succeeded"].includes(program.outlook)) return "";
   const marginMs = Math.abs(program.deadline_unix_ms - finishMs);
   const margin = formatDuration(program.outlook === "late" ? Math.max(marginMs, 1000) : marginMs);
-  return `${qualifier}${margin} ${program.outlook === "late" ? "late" : "early"}`;
+  if (program.outlook !== "late") return `${qualifier}${margin} early`;
+  return `${qualifier}${margin} late${qualifier && " on the present sites"}`;
 }
 
 function createProgramRow(program) {
   const outlook = program.state === "uploading" && program.outlook === "running" ? program.state : program.outlook;
   const verdict = createElement("b", OUTLOOK_CLASSES[outlook] ?? "", outlook);
-  return [
+  return addKey(program.id, [
     program.name,
     createElement("div", "", verdict, createElement("small", "", program.note)),
     createProgressBar(program),
@@ -229,14 +278,55 @@ function createProgramRow(program) {
     String(program.rollback_count),
     formatTime(program.deadline_unix_ms),
     describeMargin(program),
-  ];
+  ]);
+}
+
+function renderProgramTimes(programs) {
+  const started = programs.filter((program) => program.start_unix_ms)
+    .sort((first, second) => first.start_unix_ms - second.start_unix_ms);
+  const rows = started.map((program) => addKey(program.id, [
+    program.name,
+    formatTime(program.start_unix_ms),
+    ...[program.queue_ms, program.duration_ms, program.stall_ms, program.run_time_ns / 1e6].map(formatDuration),
+    program.duration_ms ? (program.run_time_ns / 1e6 / program.duration_ms).toFixed(1) : "",
+  ]));
+  renderTable("program-times", ["Name", "Start", "Queued", "Duration", "Stalled", "Core time", "Mean cores"], rows,
+    "No program has run.");
+}
+
+const sumIdleS = (time) => Object.values(time.idle_s).reduce((sum, idleS) => sum + idleS, 0);
+
+function describeIdleCauses(time) {
+  return Object.entries(time.idle_s).map(([cause, idleS]) => [cause, (100 * idleS) / sumIdleS(time)])
+    .filter(([, percent]) => percent >= 1).sort((first, second) => second[1] - first[1])
+    .map(([cause, percent]) => `${Math.round(percent)}% ${cause.replaceAll("_", " ")}`).join(", ");
+}
+
+function renderSiteTimes() {
+  const filter = getElement("site-time-filter").value.toLowerCase();
+  const rows = siteTimes.filter((time) => time.address.toLowerCase().includes(filter)).map((time) => addKey(time.address, [
+    time.address,
+    createBar(time.busy_s, time.busy_s + sumIdleS(time)),
+    formatDuration(1000 * time.busy_s),
+    formatDuration(1000 * sumIdleS(time)),
+    describeIdleCauses(time),
+  ]));
+  renderTable("site-times", ["Site", "Busy", "Work", "Idle", "Idle by cause"], rows, "No site has worked.");
+}
+
+// Whole words take precedence, so that "late" does not find "latest", nor "desk1" the site desk10.
+function filterEvents(filter) {
+  const separateWords = (text) => ` ${text.toLowerCase().split(/[^\p{L}\p{N}]+/u).filter(Boolean).join(" ")} `;
+  const matches = events.filter((event) => event.text.toLowerCase().includes(filter.toLowerCase()));
+  const wordMatches = matches.filter((event) => separateWords(event.text).includes(separateWords(filter)));
+  return wordMatches.length ? wordMatches : matches;
 }
 
 function renderEvents() {
-  const filter = getElement("event-filter").value.toLowerCase();
-  const matches = events.filter((event) => event.text.toLowerCase().includes(filter));
+  const matches = filterEvents(getElement("event-filter").value);
   const rows = matches.slice(-MAX_EVENT_ROW_COUNT).reverse().map((event) =>
-    [formatTime(event.unix_ms), createElement("span", EVENT_CLASSES[event.kind] ?? "", event.text)]);
+    addKey(`${event.unix_ms} ${event.kind} ${event.address}${event.program_id}`,
+      [formatTime(event.unix_ms), createElement("span", EVENT_CLASSES[event.kind] ?? "", event.text)]));
   if (matches.length > rows.length) rows.push(["", `The filter also searches ${matches.length - rows.length} earlier events.`]);
   renderTable("events", ["Time", "Event"], rows, "No events.");
 }
@@ -246,6 +336,7 @@ function renderStatus(status) {
   sites = status.sites.sort((first, second) => compare(first.zone, second.zone) || compare(first.address, second.address));
   getElement("identity").textContent =
     `Cluster ${status.cluster_id.slice(0, 8)} · updated ${formatTime(status.unix_ms)}`;
+  hasOutage = !status.has_quorum || !status.is_history_complete;
   renderHealth(...describeHealth(status));
   renderTotals(status);
   renderMap();
@@ -256,6 +347,10 @@ function renderStatus(status) {
   getElement("incomplete").hidden = status.is_history_complete;
   renderTable("programs", ["Name", "Outlook", "Progress", "Finish", "Checkpoint", "Rollbacks", "Deadline", "Margin"],
     status.programs.map(createProgramRow), "No programs.");
+  renderProgramTimes(status.programs);
+  siteTimes = status.site_times.sort((first, second) => compare(first.address, second.address));
+  if (siteTimes.length) siteTimes.unshift({ address: "All sites", ...status.pool_time });
+  renderSiteTimes();
   events = status.events;
   renderEvents();
   const leaves = sites.filter((site) => site.state === "leaving").map((site) =>
@@ -265,13 +360,14 @@ function renderStatus(status) {
   renderTable("hot-items", ["Item", "Requests/s"], hotItems, "No item is requested repeatedly.");
 }
 
-function markStale() {
-  document.querySelector("main").className = "stale";
+function markResponseSlow() {
+  // During an outage every response is slow, since the site waits for the others.
+  if (!hasOutage) document.querySelector("main").className = "stale";
   if (getElement("health").className === "good") renderHealth("warning", "Waiting for this site's status");
 }
 
 async function refreshStatus() {
-  const staleTimer = setTimeout(markStale, STALE_TIMEOUT_MS);
+  const slowResponseTimer = setTimeout(markResponseSlow, SLOW_RESPONSE_MS);
   try {
     // fetch() refuses a URL that is relative to one with credentials.
     const url = new URL("status.json", location.origin + location.pathname);
@@ -281,9 +377,9 @@ async function refreshStatus() {
     document.querySelector("main").className = "";
   } catch (error) {
     renderHealth("error", `No status from this site: ${error.message}`);
-    markStale();
+    document.querySelector("main").className = "stale";
   }
-  clearTimeout(staleTimer);
+  clearTimeout(slowResponseTimer);
 }
 
 async function pollStatus() {
@@ -298,4 +394,5 @@ getElement("filter").oninput = () => {
 getElement("site-disclosure").ontoggle = renderSiteList;
 getElement("map").onkeydown = moveSelection;
 getElement("event-filter").oninput = renderEvents;
+getElement("site-time-filter").oninput = renderSiteTimes;
 pollStatus();

@@ -181,6 +181,7 @@ SiteExit run_site(const DaemonOptions& options) {
       options.on_leave(is_stopping);
     }
   });
+  site.start_usage_reports();
   DiskMonitor disk_monitor(loop, *storage, std::bind_front(&Site::set_disk_stalled, &site));
   std::optional<CounterFile> counter_file;
   if (!options.counter_file.empty()) {

@@ -27,6 +27,9 @@ TypeSamples build_record_samples() {
   types.add_decoded_type<DiskProvenance>("DiskProvenance");
   types.add_decoded_type<LeaveReporter::Leave>("SiteLeave");
   types.add_decoded_type<EventHistory::RecoveryRecord>("EventHistoryRecovery");
+  types.add_decoded_type<catalog::ProgramTiming>("EventHistoryTiming");
+  types.add_decoded_type<catalog::UsageInterval>("UsageInterval");
+  types.add_decoded_type<UsageHistory::SiteHour>("UsageSiteHour");
   types.add_decoded_type<EnvelopeStub>("EnvelopeStub");
   types.add_decoded_type<ParkedEnvelopes::Entry>("ParkedEnvelope");
   types.add_decoded_type<LoggedTask>("LoggedTask");

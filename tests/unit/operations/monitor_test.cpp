@@ -55,8 +55,8 @@ MATCHER_P3(HasEstimate, name, remaining_s, outlook, "") {
 TEST(ProgramOutlookTest, ProgramsAreExpectedToFinishInDeadlineOrderAndProblemsComeFirst) {
   EXPECT_THAT(
       assess_on_ten_cores({make_running_program("third", 92, 0, 300), make_running_program("second", 70, 0, 300),
-                           make_running_program("fourth", 100, 0, 300), make_running_program("first", 31, 10, 300)}),
-      testing::ElementsAre(HasEstimate("fourth", 120, Outlook::kLate), HasEstimate("first", 30, Outlook::kAtRisk),
+                           make_running_program("fourth", 100, 0, 900), make_running_program("first", 31, 10, 300)}),
+      testing::ElementsAre(HasEstimate("fourth", 180, Outlook::kLate), HasEstimate("first", 30, Outlook::kAtRisk),
                            HasEstimate("second", 60, Outlook::kQueued), HasEstimate("third", 90, Outlook::kQueued)));
 }
 
@@ -126,7 +126,7 @@ TEST(ProgramOutlookTest, ProgramsWithOneDeadlineAdvanceByEqualNumbersOfTheirDecl
 
 TEST(ProgramOutlookTest, ProgramIsOnTrackOnlyIfAllWithItsDeadlineCanEndInTime) {
   const auto programs =
-      assess_on_ten_cores({make_running_program("long", 60, 5, 900), make_running_program("short", 60, 5, 100)});
+      assess_on_ten_cores({make_running_program("long", 55, 5, 900), make_running_program("short", 55, 5, 100)});
   EXPECT_THAT(programs, testing::UnorderedElementsAre(HasEstimate("long", 100, Outlook::kLate),
                                                       HasEstimate("short", 20, Outlook::kAtRisk)));
 }
@@ -134,6 +134,50 @@ TEST(ProgramOutlookTest, ProgramIsOnTrackOnlyIfAllWithItsDeadlineCanEndInTime) {
 TEST(ProgramOutlookTest, ProgramWithLittleSlackIsAtRisk) {
   EXPECT_THAT(assess_on_ten_cores({make_running_program("only", 36, 10, 300)}),
               testing::ElementsAre(HasEstimate("only", 30, Outlook::kAtRisk)));
+}
+
+TEST(ProgramOutlookTest, ProgramThatIdleCoresCouldSaveIsAtRiskAndNotLate) {
+  for (const bool is_verified : {false, true}) {
+    std::vector programs{make_running_program("first", 100, 4, 80), make_running_program("second", 105, 1, 400)};
+    programs[0].program.verification_run_count = programs[1].program.verification_run_count = is_verified ? 2 : 0;
+    const ProgramProgress second = assess_on_ten_cores(programs).at(0);
+    EXPECT_EQ(second.program.name, "second");
+    EXPECT_EQ(second.outlook, Outlook::kAtRisk);
+    // With all ten cores, both end in 48 s.
+    EXPECT_LE(second.earliest_finish_unix_ms, kNowUnixMs + 48'000);
+    EXPECT_LE(second.min_finish_unix_ms, kNowUnixMs + 40'000);
+  }
+}
+
+TEST(ProgramOutlookTest, QueuedProgramThatIsOnlyExpectedToBeLateIsAtRisk) {
+  const ProgramProgress second =
+      assess_on_ten_cores({make_running_program("first", 50, 10, 150), make_running_program("second", 55, 0, 450)})
+          .at(0);
+  EXPECT_EQ(second.outlook, Outlook::kAtRisk);
+  EXPECT_TRUE(second.is_late);
+}
+
+TEST(ProgramOutlookTest, RangeAllowsForLosingAllCoresToAnEarlierDeadline) {
+  const auto programs =
+      assess_on_ten_cores({make_running_program("first", 900, 5, 1000), make_running_program("second", 999, 5, 100)});
+  EXPECT_GE(programs.at(1).latest_finish_unix_ms, kNowUnixMs + 110'000);
+}
+
+TEST(ProgramOutlookTest, OnlyTheLastUncorrectedFailureOfANameIsListed) {
+  ClusterHistory history{.open_programs = {make_running_program("corrected", 0, 10, 300)}};
+  const int64_t submit_unix_ms = history.open_programs[0].program.submit_unix_ms;
+  for (const auto& [name, offset_ms] : {std::pair("corrected", -2), {"refused", -1}, {"refused", 1}, {"refused", 2}}) {
+    history.events.push_back({.unix_ms = submit_unix_ms + offset_ms,
+                              .program = ProgramInfo{.id = std::to_string(offset_ms),
+                                                     .name = name,
+                                                     .state = ProgramInfo::State::kFailed,
+                                                     .submit_unix_ms = submit_unix_ms + offset_ms}});
+  }
+  std::vector<std::string> ids;
+  for (const ProgramProgress& progress : assess_programs(history, make_busy_cluster(5), kNowUnixMs)) {
+    ids.push_back(progress.program.id);
+  }
+  EXPECT_THAT(ids, testing::ElementsAre("2", "corrected"));
 }
 
 TEST(ProgramOutlookTest, LatenessIsRoundedAsOnTheDashboard) {
@@ -150,7 +194,7 @@ TEST(ProgramOutlookTest, QueuedProgramsAreExpectedToShareByRoundsToo) {
 }
 
 TEST(ProgramOutlookTest, EstimateFollowsALossOfSitesAtOnce) {
-  EXPECT_THAT(assess_on_ten_cores({make_running_program("only", 20, 100, 300)}),
+  EXPECT_THAT(assess_on_ten_cores({make_running_program("only", 18, 100, 300)}),
               testing::ElementsAre(HasEstimate("only", 30, Outlook::kLate)));
 }
 
@@ -165,7 +209,7 @@ TEST(ProgramOutlookTest, UnstartedProgramIsEstimatedFromPeersOfItsUnitTypeOnly) 
   OpenProgram first = make_running_program("first", 40, 10, 300);
   OpenProgram unstarted{{.name = "unstarted",
                          .state = ProgramInfo::State::kRunning,
-                         .deadline_unix_ms = kNowUnixMs + 60'000,
+                         .deadline_unix_ms = kNowUnixMs + 45'000,
                          .submit_unix_ms = kNowUnixMs,
                          .total_units = 500,
                          .unit_type_id = 7}};
@@ -268,17 +312,53 @@ TEST(StatusCacheTest, ReadCountDoesNotDependOnViewerCount) {
   EXPECT_LE(read_count, 1 + (std::chrono::steady_clock::now() - start_time) / std::chrono::seconds(2));
 }
 
-TEST(CoreHistoryTest, SamplesAreBoundedAndCoverTheLastDay) {
+TEST(PoolUsageTest, SamplesAreBoundedCoverTheLastDayAndKeepTheWork) {
   constexpr int64_t kDayMs = 86'400'000;
-  CoreHistory history;
-  for (int64_t unix_ms = 0; unix_ms <= 2 * kDayMs; unix_ms += 10'000) {
-    history.add_sample({unix_ms});
+  const int64_t since_unix_ms = kNowUnixMs - kDayMs;
+  ClusterUsage usage{10'000, 5000, {{since_unix_ms - kDayMs, 8, 5}}};
+  for (int64_t offset_ms = kDayMs / 2; offset_ms < kDayMs / 2 + 3'600'000; offset_ms += 10'000) {
+    usage.intervals.push_back({since_unix_ms + offset_ms, 40, 30});
   }
-  EXPECT_LE(history.get_samples().size(), CoreHistory::kMaxSampleCount);
-  int64_t previous_unix_ms = kDayMs;
-  for (const CoreHistory::Sample& sample : history.get_samples()) {
-    EXPECT_NEAR(sample.unix_ms, std::exchange(previous_unix_ms, sample.unix_ms), 600'000);
+  const std::vector<CoreSample> samples = list_core_samples(usage, since_unix_ms, kNowUnixMs);
+  ASSERT_THAT(samples.size(), testing::AllOf(testing::Gt(300), testing::Le(kMaxCoreSampleCount)));
+  EXPECT_NEAR(samples.front().unix_ms, since_unix_ms, 300'000);
+  EXPECT_NEAR(samples.back().unix_ms, kNowUnixMs, 300'000);
+  EXPECT_DOUBLE_EQ(samples.front().core_count, 8);
+  EXPECT_DOUBLE_EQ(samples.back().core_count, 40);
+  double busy_ms = 0;
+  for (const CoreSample& sample : samples) {
+    busy_ms += sample.busy_core_count * (samples[1].unix_ms - samples[0].unix_ms);
   }
+  EXPECT_NEAR(busy_ms, 30 * 3'600'000, 1);
+}
+
+TEST(PoolUsageTest, SiteIsWithoutFramesOnlyWhileItIsOnlineAndThePoolWorks) {
+  const int64_t start_unix_ms = kNowUnixMs - 3'600'000;
+  const ClusterUsage usage{10'000,
+                           5000,
+                           {{start_unix_ms, 6, 1}, {start_unix_ms + 10'000, 6, 1}, {start_unix_ms + 60'000, 4, 0}},
+                           {{"desk0:7400", 2, 11, {{"stalled", 4}}}, {"gone:7400", 2, 9}}};
+  const std::vector<ClusterEvent> events = {{ClusterEvent::Kind::kSiteJoined, start_unix_ms + 5000, "desk1:7400"},
+                                            {ClusterEvent::Kind::kSiteLeft, start_unix_ms + 12'000, "gone:7400"}};
+  std::vector<std::tuple<std::string, double, double>> times;
+  for (const auto& [address, time] : list_site_times(usage, events, make_busy_cluster(2), kNowUnixMs)) {
+    times.emplace_back(address, time.busy_s, time.idle_s[kWithoutFramesCause]);
+  }
+  EXPECT_THAT(times,
+              testing::ElementsAre(testing::FieldsAre("desk0:7400", 11, 25), testing::FieldsAre("desk1:7400", 0, 30),
+                                   testing::FieldsAre("gone:7400", 9, 15)));
+}
+
+TEST(TimeAccountTest, ParallelLoopsMoveIdleTimeToBusyTime) {
+  std::map<std::string, double> counters = {{"occupied_worker_ns", 10e9},
+                                            {"parallel_helper_time_ns", 5e9},
+                                            {"idle_too_few_tasks_ns", 4e9},
+                                            {"idle_awaiting_items_ns", 3e9},
+                                            {"idle_stalled_ns", 1e9}};
+  const WorkerTime time = compute_worker_time([&](const std::string& name) { return counters[name]; });
+  EXPECT_EQ(time.busy_s, 15);
+  EXPECT_EQ(time.sum_idle_s(), 3);
+  EXPECT_STREQ(time.get_main_idle_cause().name, "awaiting_items");
 }
 
 TEST(HotItemTrackerTest, FindsAHotItemAmongManyAndForgetsIt) {
