@@ -253,20 +253,19 @@ std::vector<double> simulate_pool(std::vector<SimulatedProgram> programs, bool i
 
 double compute_latest_ms(double remaining_ms) { return kMaxCostFactor * remaining_ms + kMaxTailMs; }
 
-/// Widens the range of a verified program, since its last run gets the other half of the pool. Early in that run, the
-/// measured cores are still those of the previous one.
+/// Widens the range of a verified program, since it ends with the run that has fewer cores.
 void widen_verified_range(const ProgramInfo& program, const PoolLoad& pool, FinishEstimate& estimate) {
-  const double remaining_unit_count = program.total_units - program.completed_units;
-  if (program.verification_run_count < 2 || remaining_unit_count == 0 || pool.min_half_core_count == 0) {
-    return;
+  if (program.verification_run_count >= 2 && program.total_units > program.completed_units &&
+      pool.min_half_core_count > 0) {
+    const double run_unit_count = 1.0 * program.total_units / program.verification_run_count;
+    // The two runs have done their work in proportion to their cores.
+    const double slower_share = std::min(pool.min_half_core_count / pool.core_count, 0.5);
+    const double remaining_unit_count = program.total_units - program.completed_units;
+    const double done_unit_count = std::max(2 * run_unit_count - remaining_unit_count, 0.0);
+    const double slower_fraction =
+        std::min((run_unit_count - slower_share * done_unit_count) / remaining_unit_count, 1.0);
+    estimate.latest_remaining_ms *= std::max(slower_fraction * estimate.core_count / pool.min_half_core_count, 1.0);
   }
-  const double last_run_fraction =
-      std::min(program.total_units / remaining_unit_count / program.verification_run_count, 1.0);
-  const double min_time_ratio =
-      pool.min_half_core_count / std::max(pool.core_count - pool.min_half_core_count, pool.min_half_core_count);
-  estimate.earliest_remaining_ms *= std::lerp(1.0, min_time_ratio, last_run_fraction < 1 ? last_run_fraction : 0);
-  estimate.latest_remaining_ms *=
-      std::lerp(1.0, std::max(estimate.core_count / pool.min_half_core_count, 1.0), last_run_fraction);
 }
 
 /// Widens the ranges of programs that compete for cores. Their shares are hard to predict, but the end of the last one

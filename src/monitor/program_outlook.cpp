@@ -126,7 +126,7 @@ bool has_stalled_with_free_cores(const OpenProgram& open, std::span<const BusyPe
   return false;
 }
 
-/// The halves of the pool differ by at most one site's cores: see catalog/verification.cpp.
+/// The halves of the pool differ by at most one site's cores: see catalog/site_partition.h.
 uint64_t count_min_half_cores(const ClusterStatus& status) {
   uint64_t max_count = 0;
   uint64_t divisor = 0;
@@ -137,11 +137,6 @@ uint64_t count_min_half_cores(const ClusterStatus& status) {
   }
   const uint64_t other_count = count_cores(status) - max_count;
   return other_count == 0 ? max_count : (other_count / divisor + 1) / 2 * divisor;
-}
-
-/// Returns the cores that other programs must occupy to keep `program` waiting.
-double count_usable_cores(const ProgramInfo& program, const PoolLoad& pool) {
-  return program.verification_run_count > 0 ? pool.min_half_core_count : pool.core_count;
 }
 
 double count_used_cores(const PoolLoad& pool, std::span<const FinishEstimate> estimates) {
@@ -211,7 +206,7 @@ ProgramProgress assess_open_program(const OpenProgram& open, const FinishEstimat
   const auto get_finish_unix_ms = [&](double remaining_ms) {
     return unix_ms + std::llround(std::min(remaining_ms, kMaxRemainingMs));
   };
-  const bool is_queued = 2 * predecessors.core_count > count_usable_cores(open.program, pool) &&
+  const bool is_queued = 2 * predecessors.core_count > pool.core_count &&
                          estimate.core_count < kMaxQueuedShare * predecessors.core_count &&
                          estimate.expected_remaining_ms >= predecessors.min_remaining_ms;
   const ProgramProgress* predecessor = is_queued ? predecessors.last_to_end : nullptr;
@@ -332,7 +327,7 @@ std::vector<ProgramProgress> assess_programs(ClusterHistory history, const Clust
   const double used_core_count = count_used_cores(pool, estimates);
   const std::vector<BusyPeriod> busy_periods = list_busy_periods(history, estimates, status, unix_ms);
   for (const OpenProgram& open : history.open_programs) {
-    const bool is_full = used_core_count >= kFullPoolFraction * count_usable_cores(open.program, pool);
+    const bool is_full = used_core_count >= kFullPoolFraction * pool.core_count;
     const Predecessors predecessors = is_full && !has_stalled_with_free_cores(open, busy_periods, unix_ms)
                                           ? find_predecessors(open.program, programs, estimates)
                                           : Predecessors{};

@@ -42,7 +42,7 @@ std::string describe_shared_item(const ItemId& id, std::string_view key, const M
   return state.marks.empty() ? "" : "depth marks of " + describe_item(id);
 }
 
-/// Returns the keys of the submit times and incarnations that belong to the events in `shard`.
+/// Returns the keys of the submit times, timings and incarnations that belong to the events in `shard`.
 std::set<std::string> list_event_detail_keys(const ReplicaManager& replicas, ShardId shard) {
   std::set<std::string> keys;
   replicas.scan_records(shard, "hf", [&](std::string_view key, const Message& value) {
@@ -51,20 +51,24 @@ std::set<std::string> list_event_detail_keys(const ReplicaManager& replicas, Sha
     }
   });
   replicas.scan_records(shard, "he", [&](std::string_view /*key*/, const Message& value) {
-    if (!value.is_intact()) {  // A damaged event may be that of any program.
-      replicas.scan_records(shard, "ht", [&keys](std::string_view key, const Message& /*value*/) {
-        keys.insert(fmt::format("ht{}", key));
-      });
-    } else if (const auto event = decode<catalog::Event>(value); event.kind == catalog::EventKind::kProgramEnded) {
-      keys.insert(make_record_key("ht", event.program.value().program));
+    for (const char* prefix : {"ht", "hw"}) {
+      if (!value.is_intact()) {  // A damaged event may be that of any program.
+        replicas.scan_records(shard, prefix, [&](std::string_view key, const Message& /*value*/) {
+          keys.insert(fmt::format("{}{}", prefix, key));
+        });
+      } else if (const auto event = decode<catalog::Event>(value); event.kind == catalog::EventKind::kProgramEnded) {
+        keys.insert(make_record_key(prefix, event.program.value().program));
+      }
     }
   });
   return keys;
 }
 
 std::string describe_leak(std::string_view key, const Message& value) {
-  // Channel counters, tombstones, the write history, the name table, and the event history without its progress.
-  for (const std::string_view prefix : {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hr", "hs"}) {
+  // Channel counters, tombstones, the write history, the name table, the usage, and the event history without its
+  // progress.
+  for (const std::string_view prefix :
+       {"\xffr", "\xffs", "\xffv", "t", "w", "f", "n", "he", "hf", "hh", "hi", "hr", "hs"}) {
     if (key.starts_with(prefix)) {
       return "";
     }

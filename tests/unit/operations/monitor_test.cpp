@@ -65,29 +65,16 @@ OpenProgram make_verified(OpenProgram open) {
   return open;
 }
 
-TEST(ProgramOutlookTest, VerifiedProgramIsQueuedIfAnEarlierOneFillsItsHalf) {
-  ClusterStatus status = make_busy_cluster(4);
-  status.sites[0].counters = status.sites[1].counters = {};
-  OpenProgram later = make_verified(make_running_program("later", 9000, 0, 300));
-  later.samples.back().age_ms = 90'000;
-  const auto programs = assess_programs(
-      {.open_programs = {make_verified(make_running_program("early", 8000, 4, 900)), later}}, status, kNowUnixMs);
-  EXPECT_EQ(programs.at(0).outlook, Outlook::kQueued);
-}
-
-TEST(ProgramOutlookTest, RangeOfAVerifiedProgramAllowsForTheCoresOfItsSecondRun) {
+TEST(ProgramOutlookTest, RangeOfAVerifiedProgramAllowsForItsRunWithFewerCores) {
   ClusterStatus status = make_busy_cluster(2);
   status.sites[0].worker_count = 6;
   status.sites[1].worker_count = 1;
-  for (const int64_t core_count : {1, 6}) {
-    // The first run ends in 10 s.
-    const int64_t run_time_s = 100 + 110 * core_count;
-    const int64_t end_unix_ms = kNowUnixMs + 1000 * (10 + run_time_s / (7 - core_count));
-    const OpenProgram open = make_verified(make_running_program("river", 0, core_count, 10 * core_count + run_time_s));
-    const ProgramProgress progress = assess_programs({.open_programs = {open}}, status, kNowUnixMs).at(0);
-    EXPECT_LE(progress.earliest_finish_unix_ms, end_unix_ms);
-    EXPECT_GE(progress.latest_finish_unix_ms, end_unix_ms);
-  }
+  // Each run has 1,000 s of work. The program has done 100 s, and 110 s on each core.
+  const OpenProgram open = make_verified(make_running_program("river", 0, 7, 2000 - 100 - 7 * 110));
+  const ProgramProgress progress = assess_programs({.open_programs = {open}}, status, kNowUnixMs).at(0);
+  const int64_t end_unix_ms = kNowUnixMs + 1000 * (1000 - 870 / 7);
+  EXPECT_LE(progress.earliest_finish_unix_ms, end_unix_ms);
+  EXPECT_GE(progress.latest_finish_unix_ms, end_unix_ms);
 }
 
 TEST(ProgramOutlookTest, ProgramsWithNoDeadlineAreExpectedToFinishLastAndShareTheCores) {
