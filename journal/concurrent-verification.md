@@ -59,3 +59,12 @@ and leave a third of the pool idle.
 
 The idle time is gone, and what remains is the cost of each task. Two figures got worse. All runs of all forecasts now hold their state at once, which doubles it. And
 forecasts with one deadline share the cores evenly, so they all end late. Starting no more members than fill the pool addresses both.
+
+One forecast that can fill the pool:
+
+| | Unverified | In sequence | At the same time |
+|---|---|---|---|
+| **Simulated**, `simulate_night member --sites 8 --no-churn --round-stride 3`, one run each | 63.0 s before; 61.3 s after | 228 s, or 3.6 times | 118 s, or **1.9 times** |
+| **One host**, shared and noisy, `neap bench member --sites 4 --workers 1 --data-mib 60 --length 1200 --link-mbit 1000 --link-rtt-ms 2`, twice alternately with 0.7.0, all outputs correct | 9.9 and 9.9 s before; 11.0 and 8.4 s after | 30.8 and 26.6 s, or 3.1 and 2.7 times | 16.7 and 15.8 s, or **1.5 and 1.9 times** |
+
+The ratio is under 2 because a run on half of the sites sends fewer halos, and the upload is shared. The newer build on one host also had fewer required audits and flushes.
