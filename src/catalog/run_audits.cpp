@@ -42,11 +42,8 @@ void RunCoordinator::handle_audit(const catalog::ReportAudit& report) {
       return has_wrong_origin ? discard_site_results(report.origin, report.description)
                               : discard_results(report.description);
     case AuditFinding::kDisputed:
-      // The comparison covers a finished run. If it is published unverified, the verdict is a late one.
-      if (!has_finished()) {
-        record_.disputes.emplace(report.dispute_id,
-                                 Dispute{report.verdict_timeout_ns, {report.arbiter_site, report.arbiter_incarnation}});
-      }
+      record_.disputes.emplace(report.dispute_id,
+                               Dispute{report.verdict_timeout_ns, {report.arbiter_site, report.arbiter_incarnation}});
       break;
     case AuditFinding::kConfirmed:
       record_.disputes.erase(report.dispute_id);

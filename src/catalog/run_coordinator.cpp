@@ -75,7 +75,7 @@ void RunCoordinator::save_record() {
   const RunState state = record_.state;
   NEAP_ASSERT(record_.participants.empty() == (state == RunState::kWaiting || state == RunState::kFinished));
   NEAP_ASSERT(state != RunState::kStopping || program_.spec.is_durable);
-  NEAP_ASSERT(state < RunState::kStopping || record_.disputes.empty());
+  NEAP_ASSERT(state != RunState::kStopping || record_.disputes.empty());
   NEAP_ASSERT(state == RunState::kFinished || program_.state == ProgramState::kRunning);
   host_.save_record();
 }
@@ -175,12 +175,11 @@ void RunCoordinator::end_attempt() {
 }
 
 void RunCoordinator::end_run() {
-  if (has_finished()) {
-    return;
+  if (!has_finished()) {
+    freeze_totals();
+    end_attempt();
+    record_.state = RunState::kFinished;
   }
-  freeze_totals();
-  end_attempt();
-  record_.state = RunState::kFinished;
   record_.disputes.clear();
   dispute_tracker_.restart_timers();
 }

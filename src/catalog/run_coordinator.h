@@ -1,18 +1,15 @@
 // One run of a program: a sequence of attempts, of which the last gives an outcome.
 //
-//   kWaiting     No shard takes part. The next attempt needs a working site, a loadable checkpoint or a third site. It
-//                starts by sending the entry frame to some work shard, or by loading the checkpoint.
-//   kRunning     The coordinator schedules nothing. It collects output and reports until the attempt terminates or
-//   fails. kConfirming  The outcome may still be void. A wrong result can cause a failure or a deadlock, so these wait
-//   for the
-//                same audits as an output: each participant is halted by a probe, and reports when its required audits
-//                have ended. And a lost shard may still run behind a partition, with copies of named items that are no
-//                longer invalidated, so a current view must show that no participant was lost. A success with no
-//                dispute and no named item skips this state.
-//   kStopping    Tasks of a durable program write named items, so it fails or is cancelled only once none can commit.
-//                Each participant is stopped, and answers with the shards that it has sent to, which are stopped in
-//                turn.
-//   kFinished    The host has the outcome, and no shard takes part.
+// - kWaiting: no shard takes part. The next attempt needs a working site, a loadable checkpoint or a third site. It
+//   starts by sending the entry frame to some work shard, or by loading the checkpoint.
+// - kRunning: the coordinator schedules nothing. It collects output and reports until the attempt terminates or fails.
+// - kConfirming: the outcome may still be void. A wrong result can cause a failure or a deadlock, so these wait for the
+//   same audits as an output: each participant is halted by a probe, and reports when its required audits have ended.
+//   And a lost shard may still run behind a partition, with copies of named items that are no longer invalidated, so a
+//   current view must show that no participant was lost. A success with no dispute and no named item skips this state.
+// - kStopping: tasks of a durable program write named items, so it fails or is cancelled only once none can commit.
+//   Each participant is stopped, and answers with the shards that it has sent to, which are stopped in turn.
+// - kFinished: the host has the outcome, and no shard takes part.
 //
 // restart_attempt() leads from any state to kWaiting. Its causes are a lost shard, a wrong result, a relocation, an
 // upgrade and a failed comparison. A durable program restarts only from kStopping, if it has changed no named item.

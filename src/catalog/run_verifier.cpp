@@ -105,6 +105,11 @@ void RunVerifier::compare_results() {
       return host_.close_program(run.outcome, true);
     }
   }
+  if (std::ranges::any_of(program_.runs, [](const RunRecord& run) {
+        return run.state == RunState::kFinished && !run.disputes.empty();
+      })) {
+    return;  // Only a confirmation outweighs an audit mismatch that has no verdict yet.
+  }
   if (std::ranges::all_of(runs_, &RunCoordinator::has_finished)) {
     return handle_unconfirmed_pair();
   }

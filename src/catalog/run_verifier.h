@@ -5,16 +5,12 @@
 // published once two results from disjoint sets of sites agree on it. The partition only steers the runs: what counts
 // are the sites that did run their tasks.
 //
-//   Both runs have finished, with no agreement   A new pair follows, which avoids the sites that may be faulty. Its
-//   runs
-//                                                are compared with the earlier ones too.
-//   A run has no working site                    It takes sites that the other has not used. If there are none, it
-//   waits
-//                                                briefly, then takes half of the sites, and the other run restarts.
-//   Only one site works                          The output run has it first. Once one run has finished, the other
-//   waits
-//                                                briefly and then shares the site, if an unconfirmed outcome may be
-//                                                published or the second site is suspended.
+// - If both runs have finished with no agreement, a new pair follows, which avoids the sites that may be faulty. Its
+//   runs are compared with the earlier ones too.
+// - If a run has no working site, it takes sites that the other has not used. If there are none, it waits briefly and
+//   then takes half of the sites, and the other run restarts.
+// - If only one site works, the output run has it first. Once one run has finished, the other waits briefly and then
+//   shares the site, provided that an unconfirmed outcome may be published or that the second site is suspended.
 #pragma once
 
 #include <deque>

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "audit_fixture.h"
+#include "program/run_role.h"
 
 namespace neap {
 namespace {
@@ -108,6 +109,25 @@ TEST(Verification, WaitsForACrashedSecondSiteEvenIfItIsOptional) {
     EXPECT_EQ(fixture.wait_for_output(program), AuditFixture::compute_expected_output(ring));
     EXPECT_EQ(get_program(fixture.client, program).is_verified, does_return);
   }
+}
+
+TEST(Verification, PublishesNoUnverifiedOutputOfAFinishedRunDuringADispute) {
+  DataflowFixture fixture(make_options(3, 2, 1));
+  Simulator& simulator = fixture.cluster.get_simulator();
+  fixture.cluster.kill_site(0);
+  ASSERT_TRUE(fixture.cluster.wait_until_stable());
+  Submission ring = make_verified_ring();
+  ring.is_verification_optional = true;
+  const ProgramUid program = fixture.client.submit_program(ring);
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_fault_point_count("run.finished") > 0; }, 1h));
+  catalog::ReportAudit report{program, make_attempt_number(0, RunRole::kOutput, 1), 1};
+  report.verdict_timeout_ns = Duration(1h).count();
+  fixture.client.run_request<catalog::Done>(report);
+  simulator.run_for(2min);
+  EXPECT_FALSE(get_program(fixture.client, program).has_ended());
+  report.finding = catalog::AuditFinding::kConfirmed;
+  fixture.client.run_request<catalog::Done>(report);
+  EXPECT_EQ(fixture.wait_for_output(program), AuditFixture::compute_expected_output(ring));
 }
 
 TEST(Verification, NeedsNoThirdRunAfterAllDesktopsHaveLeft) {
