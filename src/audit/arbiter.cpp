@@ -86,20 +86,23 @@ void Arbiter::end_round() {
 }
 
 void Arbiter::handle_request(SiteId sender, const RepeatRequest& request) {
-  const auto reply = std::make_shared<RepeatReply>(RepeatReply{request.dispute_id});
+  const auto reply = std::make_shared<std::optional<RepeatReply>>(RepeatReply{request.dispute_id});
   const ProgramUid program = decode<TaskInputs>(request.task.inputs).task.program;
+  // A very slow site replies with the runs that it has, since a late reply would leave the dispute undecided.
+  const Duration max_run_time = compute_reply_timeout(request.task) / count_runs(request.task);
   for (uint8_t remaining_count = count_runs(request.task); remaining_count > 0; --remaining_count) {
-    const auto on_result = [this, sender, reply, remaining_count](std::optional<uint64_t> digest,
-                                                                  const TaskResult& /*result*/) {
-      if (digest) {
-        reply->result_digests.push_back(*digest);
+    const auto on_result = [this, sender, reply, remaining_count, max_run_time](std::optional<uint64_t> digest,
+                                                                                const TaskResult& result) {
+      if (*reply && digest) {
+        (*reply)->result_digests.push_back(*digest);
       }
-      if (remaining_count == 1) {
-        context_.sender.send_message(sender, *reply);
+      if (*reply && (remaining_count == 1 || (digest && Duration(result.run_time_ns) > max_run_time))) {
+        context_.sender.send_message(sender, *std::exchange(*reply, std::nullopt));
       }
     };
-    context_.executor.add_repetition(
-        {program, request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result});
+    Repetition repetition{program, request.task, kPerturbations.at(remaining_count % kPerturbations.size()), on_result};
+    repetition.is_obsolete = [reply] { return !*reply; };
+    context_.executor.add_repetition(std::move(repetition));
   }
 }
 

@@ -79,6 +79,8 @@ void RepeatingExecutor::visit_runs(absl::FunctionRef<void(Run&)> visitor) {
 }
 
 void RepeatingExecutor::begin_queued_runs() {
+  std::erase_if(queue_,
+                [](const Repetition& repetition) { return repetition.is_obsolete && repetition.is_obsolete(); });
   const auto may_begin = [this](const Repetition& repetition) {
     return may_begin_run(repetition.program, repetition.task.run_time_ns, repetition.is_awaited());
   };

@@ -37,6 +37,8 @@ struct Repetition {
   uint64_t required_id = 0;
   /// If set, the run gives up its worker when a frame of the site needs it, and calls only this.
   Callback on_preemption;
+  /// If it is set and returns true, a repetition that has not begun is dropped, with no call of `on_result`.
+  std::function<bool()> is_obsolete = nullptr;
 
   bool is_awaited() const { return (required_id != 0 && !on_preemption) || perturbation; }
 };
