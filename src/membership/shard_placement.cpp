@@ -9,15 +9,22 @@
 namespace neap {
 namespace {
 
+/// A site that holds the backups of only one other site may hold this many, however low the average is. So a site that
+/// inherits the shards of leavers keeps one partner, unless it inherits most of the pool's.
+constexpr size_t kMaxPartnerBackupCount = 8;
+
 /// A site that may be a target, with its load in the kind of shard being placed.
 struct Candidate {
   SiteId site = kNoSite;
   size_t host_index = 0;
   size_t zone_index = 0;
   bool is_always_on = false;
+  bool has_workers = false;
   SiteId partner = kNoSite;  ///< Its latest backup, of any kind. Fewer distinct pairs make a double crash less harmful.
   std::vector<ShardConfig*> primaries;
   size_t backup_count = 0;
+  /// For each other site with workers, the number of its recomputable shards whose backup is here.
+  absl::flat_hash_map<SiteId, size_t> backed_sites;
   // Of all kinds of shard for which it is a target or the standby.
   uint64_t incoming_bytes = 0;
   uint64_t byte_count = 0;
@@ -51,7 +58,8 @@ std::vector<Candidate> list_candidates(const View& view) {
     candidates.push_back({.site = info->process.site,
                           .host_index = hosts.try_emplace(info->get_host(), hosts.size()).first->second,
                           .zone_index = zones.try_emplace(info->zone, zones.size()).first->second,
-                          .is_always_on = info->is_always_on});
+                          .is_always_on = info->is_always_on,
+                          .has_workers = info->worker_count > 0});
   }
   return candidates;
 }
@@ -76,6 +84,7 @@ class KindPlanner {
     for (Candidate& candidate : candidates_) {
       candidate.primaries.clear();
       candidate.backup_count = 0;
+      candidate.backed_sites.clear();
       candidate.incoming_bytes = candidate.byte_count = 0;
       candidates_by_site_[candidate.site] = &candidate;
     }
@@ -220,16 +229,34 @@ class KindPlanner {
   void set_backup(ShardConfig& config, Candidate& candidate) {
     set_target(config, &ShardConfig::target_backup, candidate.site);
     ++candidate.backup_count;
-    get_candidate(config.target_primary).partner = candidate.site;
+    Candidate& primary = get_candidate(config.target_primary);
+    primary.partner = candidate.site;
+    if (has_task_log(primary)) {
+      ++candidate.backed_sites[primary.site];
+    }
+  }
+
+  /// Returns whether the backups of the shards of `primary` receive tasks, which they may have to run.
+  bool has_task_log(const Candidate& primary) const { return kind_ == ShardKind::kRecomputable && primary.has_workers; }
+
+  /// Returns how many backups `candidate` may hold if one of them is for `primary`.
+  size_t get_backup_limit(const Candidate& candidate, const Candidate& primary) const {
+    const bool is_sole_partner = candidate.backed_sites.size() == 1 && candidate.backed_sites.contains(primary.site);
+    return is_sole_partner ? std::max(backup_limit_, kMaxPartnerBackupCount) : backup_limit_;
   }
 
   /// Requires two candidates.
   Candidate& find_best_backup(const ShardConfig& config) const {
     const Candidate& primary = get_candidate(config.target_primary);
     return *std::ranges::min_element(candidates_, {}, [&](const Candidate& candidate) {
-      return std::tuple(candidate.site == primary.site, candidate.backup_count >= backup_limit_,
-                        candidate.compare_domains(primary), candidate.rank_by_bytes(config),
-                        candidate.site != primary.partner, candidate.backup_count);
+      const auto [incoming_bytes, byte_count] = candidate.rank_by_bytes(config);
+      // If the primary sends the copy, its own link is the limit, so further receivers would not end a repair sooner.
+      const bool is_partner = candidate.backed_sites.contains(primary.site) && config.has_holder(primary.site);
+      const size_t backed_site_count = has_task_log(primary) ? candidate.backed_sites.size() : 0;
+      return std::tuple(candidate.site == primary.site, candidate.backup_count >= get_backup_limit(candidate, primary),
+                        candidate.compare_domains(primary), has_task_log(primary) && !candidate.has_workers,
+                        !is_partner, incoming_bytes, backed_site_count, byte_count, candidate.site != primary.partner,
+                        candidate.backup_count);
     });
   }
 
@@ -264,7 +291,7 @@ class KindPlanner {
     for (ShardConfig* config : shards_) {
       const Candidate& primary = get_candidate(config->target_primary);
       Candidate& backup = get_candidate(config->target_backup);
-      const bool is_overloaded = backup.backup_count > backup_limit_;
+      const bool is_overloaded = backup.backup_count > get_backup_limit(backup, primary);
       const auto [shares_host, shares_zone] = backup.compare_domains(primary);
       const std::pair domains(shares_host ? primary.host_index : kUnshared,
                               shares_zone ? primary.zone_index : kUnshared);
@@ -272,7 +299,7 @@ class KindPlanner {
         continue;
       }
       Candidate& best = find_best_backup(*config);
-      if (best.backup_count < backup_limit_ &&
+      if (best.backup_count < get_backup_limit(best, primary) &&
           (is_overloaded || best.compare_domains(primary) < backup.compare_domains(primary))) {
         move_backup(*config, best);
         has_moved = true;
@@ -286,7 +313,12 @@ class KindPlanner {
   }
 
   void move_backup(ShardConfig& config, Candidate& destination) {
-    --get_candidate(config.target_backup).backup_count;
+    Candidate& source = get_candidate(config.target_backup);
+    --source.backup_count;
+    if (const auto entry = source.backed_sites.find(config.target_primary);
+        entry != source.backed_sites.end() && --entry->second == 0) {
+      source.backed_sites.erase(entry);
+    }
     set_backup(config, destination);
   }
 
@@ -296,7 +328,9 @@ class KindPlanner {
     Candidate& backup = get_candidate(config.target_backup);
     for (ShardConfig* other : shards_) {
       Candidate& other_backup = get_candidate(other->target_backup);
-      if (other_backup.compare_domains(primary) >= backup.compare_domains(primary)) {
+      // A partner above the usual limit would be overloaded by a second site's shard.
+      if (std::max(backup.backup_count, other_backup.backup_count) > backup_limit_ ||
+          other_backup.compare_domains(primary) >= backup.compare_domains(primary)) {
         continue;
       }
       const Candidate& other_primary = get_candidate(other->target_primary);

@@ -7,7 +7,10 @@
 //     sites' counts differ by at most one.
 //  3. A backup moves only off a site that has over one more than the average, or off its primary's host or zone.
 //  4. Among equal sites, a large shard goes to the one that awaits, and then holds, the fewest bytes.
-//  5. A large durable or catalog shard gets a standby, which is the first choice to replace a replica.
+//  5. A new backup of a recomputable shard goes to a site with workers: to the primary's *partner*, which has its other
+//     backups, or else to the site that is the partner of the fewest. So the sites form a chain, which closes around a
+//     site that leaves or fails (journal/active-backups-model.md).
+//  6. A large durable or catalog shard gets a standby, which is the first choice to replace a replica.
 // A shard with no live replica cannot move, so it has no targets and counts for no site. Until a new cluster has its
 // second voter, all shards stay on the first site, in epoch 0.
 #pragma once

@@ -71,9 +71,9 @@ TEST(SilentVoters, LeaversOfALargePoolWaitAndHandEverythingOver) {
 }
 
 // Each voter has the CPU time per site of one with 5% of a core in a pool of 420, at 120 us a message.
-TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
+void drain_with_overloaded_voters(uint64_t seed, size_t& unreleased_count) {
   constexpr size_t kSiteCount = 100;
-  CheckpointFixture fixture(make_options(kSiteCount, 1));
+  CheckpointFixture fixture(make_options(kSiteCount, seed));
   const auto set_voter_options = [&](const HostOptions& options) {
     for (size_t index = 0; index < kVoterCount; ++index) {
       fixture.cluster.get_host(index).set_options(options);
@@ -88,7 +88,15 @@ TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
   }
   set_voter_options({});
   fixture.run_for(30s);
-  const size_t unreleased_count = fixture.get_view().sites.size() - fixture.list_running_sites().size();
+  unreleased_count += fixture.get_view().sites.size() - fixture.list_running_sites().size();
+}
+
+TEST(OverloadedVotersKnownBug, ReleaseEachLeaverOfADrain) {
+  // Whether one seed shows the bug changes with any change of timing.
+  size_t unreleased_count = 0;
+  for (uint64_t seed = 1; seed <= 4 && unreleased_count == 0; ++seed) {
+    drain_with_overloaded_voters(seed, unreleased_count);
+  }
   // An expected failure: journal/bug-drain-to-few-servers-is-late.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreleased_count, 0), "unreleased_count");
 }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "view_builder.h"
@@ -74,6 +75,51 @@ TEST(ShardPlacement, LargeShardsOfLeaversMoveToDistinctSites) {
     }
   }
   EXPECT_EQ(targets.size(), 16);
+}
+
+/// Returns the view after sites 1 to `site_count` have joined one by one. Every `idle_stride`-th has no workers.
+View build_working_view(SiteId site_count, SiteId idle_stride = UINT64_MAX) {
+  View view = build_view(0);
+  for (SiteId site = 1; site <= site_count; ++site) {
+    SiteInfo info = make_site(site);
+    info.worker_count = site % idle_stride == 0 ? 0 : 4;
+    announce_site(view, info);
+    converge_shards(view);
+  }
+  return view;
+}
+
+TEST(ShardPlacement, AfterADrainASiteIsTheBackupOfOneOther) {
+  View view = build_working_view(100);
+  for (auto& [shard, config] : view.shards) {
+    config.byte_count = config.kind == ShardKind::kRecomputable ? (64 + shard) << 20U : 0;
+  }
+  std::vector<SiteId> leavers(100);
+  std::iota(leavers.begin(), leavers.end(), 1);
+  std::ranges::shuffle(leavers, std::mt19937_64(1));
+  leavers.resize(50);
+  for (const SiteId site : leavers) {
+    announce_site(view, view.sites.at(site), SiteState::kLeaving);
+    converge_shards(view);
+  }
+  std::set<std::pair<SiteId, SiteId>> pairs;
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind == ShardKind::kRecomputable) {
+      pairs.emplace(config.primary.site, config.backup.site);
+    }
+  }
+  // The chain has two ends: one site has no backups, and one has those of two sites, which may each need a second.
+  EXPECT_LE(pairs.size(), 50 + 2);
+  EXPECT_GE(count_targets(view, ShardKind::kRecomputable, &ShardConfig::target_backup).size(), 49);
+}
+
+TEST(ShardPlacement, TheBackupOfASiteWithWorkersHasWorkers) {
+  const View view = build_working_view(30, /*idle_stride=*/5);
+  for (const auto& [shard, config] : view.shards) {
+    if (config.kind == ShardKind::kRecomputable && view.sites.at(config.primary.site).worker_count > 0) {
+      EXPECT_GT(view.sites.at(config.backup.site).worker_count, 0) << "shard " << shard;
+    }
+  }
 }
 
 TEST(ShardPlacement, CatalogMovesToTwoAlwaysOnSites) {
@@ -161,13 +207,14 @@ TEST(ShardPlacement, SitesOfOneHostAreSeparatedByZone) {
   }
 }
 
-void check_random_churn(bool has_zones) {
+void check_random_churn(bool has_zones, bool has_workers) {
   std::mt19937_64 random(1);
   View view = build_view(0);
   for (uint64_t step = 1; step <= 3000; ++step) {
     SiteInfo info = make_site(1 + random() % 24, step);
     info.address = fmt::format("host{}:{}", random() % 3, info.process.site);
     info.is_always_on = random() % 6 == 0;
+    info.worker_count = has_workers ? info.process.site % 4 : 0;
     info.zone = !has_zones ? "" : info.process.site % 3 == 0 ? "east" : "west";
     announce_site(view, info, static_cast<SiteState>(random() % 5 % 4));
     plan_placement(view);
@@ -187,8 +234,10 @@ void check_random_churn(bool has_zones) {
 }
 
 TEST(ShardPlacement, RandomChurnReachesFixedPointThatServesEveryActiveSite) {
-  check_random_churn(/*has_zones=*/false);
-  check_random_churn(/*has_zones=*/true);
+  for (const bool has_workers : {false, true}) {
+    check_random_churn(/*has_zones=*/false, has_workers);
+    check_random_churn(/*has_zones=*/true, has_workers);
+  }
 }
 
 }  // namespace
