@@ -33,3 +33,7 @@ add_mutation_tests(incomplete_backup)
 
 add_model_test(ownership_transfer OneFailover)
 add_mutation_tests(ownership_transfer)
+
+add_model_test(active_backup OneChange)
+add_model_test(active_backup TwoChanges -DMAX_CHANGE_COUNT=2)
+add_mutation_tests(active_backup)
