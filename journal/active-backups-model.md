@@ -42,7 +42,7 @@ In the engine, with seed 41 and, after the semicolon, seed 1:
 |---|---|---|---|---|
 | **Two concurrent runs**, with the flushes and audits of 0.7.0 | 409; 402 | 27.0; 27.5 | 4; 4 | 393; 404 |
 | The same, with a flush about as rare as the parameters allow | 389 | 28.3 | 3 | 285 |
-| Active, 0.7.0's assignment; plans count the partner | 429 | 26.0 | 16 | 189 |
+| Active, 0.7.0's assignment; plans count the partner | 429; 399 | 26.0; 27.7 | 16; 13 | 189; 185 |
 | Active, chain; plans count the partner | 403; 386 | 27.5; 28.5 | 13; 11 | 181; 192 |
 | Active, strict ring; plans count the partner | 380 | 28.9 | 9 | 179 |
 | Active, pairs by speed; plans count the partner | 382 | 28.7 | 9 | 195 |
@@ -52,7 +52,7 @@ In the engine, with seed 41 and, after the semicolon, seed 1:
 | The same; overdue repetitions may take all workers | 382 | 28.8 | 10 | 176 |
 
 Each cell is one run. Two builds of one design differed by up to 3%, so smaller differences mean nothing. Speeds came from an oracle, at the join.
-The two runs are the real implementation. The 28 sites that stay do most of the work, so one point of efficiency is about 12 s.
+The two runs are the real implementation. The 28 sites that stay do most of the work, so one point of efficiency is about 15 s.
 
 ## The choice
 
@@ -63,8 +63,9 @@ idle cores, 6% against 4%, since primaries pause for their backups 16% of the ti
 - **Use a ring sorted by speed.** Sorting is worth about 4%, and costs 53 GB in the storm. A real site learns its speed only after it has worked, so expect less.
 - **Mutual pairs gain nothing here.** The emulation leaves out their one advantage, that a halo inside a pair crosses the link once. That applies only to a member whose
   neighbouring parts are on the two sites, and no plan prefers that.
-- **Plans need not count the partner** once the ring is sorted: 366 against 367 s. With the assignment of 0.7.0, it lowered the idle share from 22% in an earlier build to 17%.
+- **Plans need not count the partner** once the ring is sorted: 366 against 367 s. With the assignment of 0.7.0, it lowered the idle share from 22% in an earlier build to 16%.
 - **A longer lag is worse.** A primary then runs ahead and pauses for longer, and its neighbours wait for tokens.
+- **Repetitions must not take all workers.** The backup's own parts of large members then stall.
 
 **The prediction for the full night** is about 365 s against 390 to 410 s, and 1.5 TB before packing against 2.3 to 3.1 TB. That is 6.4 MB for each sequential second and
 execution, where the target is 2 MB after packing. Of the eighth's 184 GB, 58 are channels, 39 the log (mostly halos that loans had kept out of it), 41 moved tiles and catch-ups, and 38 checkpoints.

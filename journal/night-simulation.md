@@ -53,3 +53,59 @@ runtime's timers do not scale, which is the likely reason that it overrates a po
 | 8 | 24.3% | 2.0 | | |
 
 Those times still include the hashing.
+
+## The full night
+
+The full night was then measured three times at 47c9845, on 420 sites of four workers. The simulation had one member a
+forecast, no verification and a free kernel. It now has ensembles with their own storms and the final statistics, `--verify`, and CPU time outside the daemon
+for each message and byte. `kFullNightMachine` holds the new constants. The tests keep the old ones, so that their timing is as it was.
+
+| Constant | Value | Source |
+|---|---|---|
+| Sequential time; task time | 1.47 and 1.39 times those above | Fitted to the third run's 115,300 s, and to its workers' 1.29 s for each of those |
+| Daemon | 60 us a message, 2.6 us a KiB, 500 us a task | 4.5 ns for a flushed byte was measured on one host. The rest is fitted to 0.14 s |
+| Kernel and tunnel | 100 us a message, 6.5 us a KiB | The sum is fitted to 0.22 s. **The split is a guess**, which no measurement separates |
+| Hypervisor and idle kernel | 3.5% of each core | 2.5% and 1% were measured |
+| Halo bytes | 0.8 times those above | Fitted towards 342 GB of channels |
+| Links; speeds | 1 Gbit/s before packing, and 3.5 ms; a ratio of 1.4 | Assumed |
+
+The constants were set from the unverified runs before the last default run was simulated, so that column is a prediction. Simulated runs use the engine of
+47c9845, seed 41 and `--round-stride 4`. The eighth has 52 sites and one member, and its bytes are multiplied by 8. Its shares of core time cover the whole run, and the measured ones end at 90%.
+
+| | `--no-verify`, measured | Eighth, simulated | 420 sites, simulated† | Default, measured | Eighth, simulated |
+|---|---|---|---|---|---|
+| **Makespan** | **194** and 241 s | **188 s** | **184 s** | **463 s** | **464 s** (481 s†) |
+| Efficiency | 48.8 and 40% | 51.5% | 50.0% | 24.7% | 24.3% |
+| Sequential work | 52.0% | 51.5% | 50.0% | 50.5% | 48.6% |
+| Further time of workers | 14.9% | 15.4% | 16.1% | 13.3% | 15.1% |
+| Daemons | 7.1% | 7.1% | 6.8% | 6.9% | 6.9% |
+| Kernel, tunnel and hypervisor | 13.8% | 14.3% | 13.0% | 13.6% | 14.2% |
+| Idle | 12.2% | 11.7% | 14.1% | 15.7% | 15.1% |
+| Workers awaiting tokens | 8.6% | 5.3% | 4.2% | 9.7% | 4.7% |
+| Task time in parallel loops | 31% | 21% | 21% | | 24% |
+| Messages for each sequential second and execution | 390 | 352 | 347 | 380 | 357 |
+| GB of flushes; channels | 460; 342 | 474; 394 | 501; 421 | | 1,056; 808 |
+| GB of checkpoints; log; audits | 164; 136; 62 | 159; 73; 47 | 12; 60; 47 | | 374; 140; 89 |
+| The largest forecast is saved; the last file | 191; 194 s | 179; 188 s | 174; 184 s | 459; 463 s | 460; 464 s |
+
+† Before the correction of checkpoints below, and with task times 2% lower. The 420 sites took 35 minutes and 18 GB. The eighth of that build gave 183 s and 51.2%, so
+the eighth stands for the whole. A verified night on 420 sites was stopped unfinished after 28 minutes.
+
+**It reproduces** the shares of core time, most of which were fitted, and without fitting the 8.2 million tasks, the flushes, the checkpoints, and the reason for the default's tail:
+the largest forecast ends last, 164 s after the median one, in the measurement and in the simulation. The agreement of 464 with 463 s is luck, as the 481 s show.
+
+**It does not reproduce:**
+
+- The run of 241 s. That had twice the stolen time, and one result that took 24 s to save.
+- Half of the waiting for tokens, and a third of the parallel loops. With a stride of 1 these are 6.4% and 23%. Modelled tasks have no jitter, and a busy host delays no daemon.
+- Half of the log, partly through the stride: a stride of 1 gives 103 GB.
+- The uploads, which end after about 10 s instead of 13 to 24 s, since the client generates no terrain. Nor does it pack bytes, or model memory or workers' start.
+
+### Wrong guesses
+
+- **All modelled bodies had equal bytes.** Checkpoint blocks are named by their hash, so checkpoints cost a sixth of the measured bytes. The total still matched, since halos were
+  too large. Bodies now have distinct contents, which depend only on the task, so that audits and second runs agree.
+- **A stride multiplied the round trip and the cost of every message.** But most messages at a stride of 8 follow the time or the bytes. That gave 268 s, with daemons at
+  0.26 s. Now only tasks, halos and the runtime's delays for a round are scaled, and each task is charged three messages for each skipped round. Strides of 1 and 4 then gave 50.9 and 51.2%.
+- **The simulator has no hot spot.** Its largest symbol has 6% of the samples. Huge pages gained 7% in one pair of runs. A stride of 4 takes 150 to 200 s against 450 s, and a stride of 8
+  about 135 s, since views, flushes and heartbeats remain. The large saving is the eighth.
