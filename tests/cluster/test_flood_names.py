@@ -72,6 +72,22 @@ def test_same_catchment_from_another_directory_supersedes_the_forecast(tmp_path,
     assert report["program_id"] == program_id and report["scenario_source"].endswith("tuesday/gully.toml")
 
 
+def test_collect_cancels_the_earlier_forecasts_of_its_name_and_terrain(tmp_path, cluster):
+    def detach_endless_forecast(*options):
+        scenario = write_team_scenario(tmp_path, 2000, rain_rows="0,20", duration_s=30 * 86400)
+        return detach_forecasts(cluster, scenario, "--no-verify", *options)[0]
+
+    superseded_id, other_id = detach_endless_forecast(), detach_endless_forecast("--project", "other")
+    invalid = write_team_scenario(tmp_path, 2000, rain_rows="0,-5")
+    cluster.run_command(NEAP_FLOOD, "run", "--detach", invalid, expected_exit_code=1)
+    scenario = write_team_scenario(tmp_path, 2000, duration_s=60)
+    [latest_id] = detach_forecasts(cluster, scenario, "--no-verify", "--deadline", "2100-01-01T00:00:00Z")
+    collect_forecasts(cluster, tmp_path / "output")
+    states = {program["id"]: program["state"] for program in cluster.run_json("programs")["programs"]}
+    assert states == {superseded_id: "cancelled", other_id: "running", latest_id: "succeeded"}
+    cluster.run_neap("cancel", other_id)
+
+
 def test_killed_submitter_from_another_directory_is_an_unfinished_attempt(tmp_path, cluster):
     scenario = write_team_scenario(tmp_path / "monday", 20)
     detach_forecasts(cluster, scenario)

@@ -15,7 +15,8 @@ constexpr std::string_view kProvisionalPrefix = "flood/pending/";
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AttemptRecord, start_time, program_id, error, terrain_hash, source)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AttemptRecord, start_time, program_id, error, terrain_hash, source,
+                                                superseded_program_ids)
 
 namespace {
 
@@ -107,11 +108,25 @@ void withdraw_provisional_attempt(neap::Client& client, const std::string& name,
   }
 }
 
-void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record) {
+void update_attempt_record(neap::Client& client, const std::string& name, AttemptRecord record) {
+  constexpr size_t kMaxSupersededCount = 4;
   if (const auto stored = read_record(client, std::string(kItemPrefix) + name);
-      stored && stored->start_time == record.start_time) {
-    write_record(client, std::string(kOutcomePrefix) + name, record);
+      !stored || stored->start_time != record.start_time) {
+    return;
   }
+  const std::string item_name = std::string(kOutcomePrefix) + name;
+  if (const std::optional<AttemptRecord> previous = read_surviving_record(client, item_name)) {
+    if (record.terrain_hash.empty()) {  // The scenario is invalid.
+      record.terrain_hash = previous->terrain_hash;
+    }
+    if (record.terrain_hash == previous->terrain_hash) {
+      std::vector<std::string>& ids = record.superseded_program_ids = previous->superseded_program_ids;
+      ids.insert(ids.begin(), previous->program_id);
+      std::erase(ids, "");
+      ids.resize(std::min(ids.size(), kMaxSupersededCount));
+    }
+  }
+  write_record(client, item_name, record);
 }
 
 std::optional<neap::ProgramInfo> find_latest_program(neap::Client& client, const std::string& name) {

@@ -29,6 +29,8 @@ struct AttemptRecord {
   std::string error;
   std::string terrain_hash;  ///< This and the next are set with `program_id`, from release 0.8.0 on.
   std::string source;
+  /// The latest programs of earlier attempts with this terrain. update_attempt_record sets them.
+  std::vector<std::string> superseded_program_ids;
 };
 
 /// Returns "<project>/<scenario name>", or the scenario name if `project` is empty.
@@ -45,7 +47,7 @@ void confirm_provisional_attempt(neap::Client& client, const std::string& name, 
                                  const std::string& previous_start_time);
 void withdraw_provisional_attempt(neap::Client& client, const std::string& name, const AttemptRecord& record);
 /// Adds the outcome. It has no effect if another attempt has replaced the record.
-void update_attempt_record(neap::Client& client, const std::string& name, const AttemptRecord& record);
+void update_attempt_record(neap::Client& client, const std::string& name, AttemptRecord record);
 std::optional<neap::ProgramInfo> find_latest_program(neap::Client& client, const std::string& name);
 /// Throws, with the id of the latest program, if a recovery has lost the attempt.
 std::optional<AttemptRecord> read_attempt_record(neap::Client& client, const std::string& name);

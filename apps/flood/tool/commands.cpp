@@ -237,6 +237,21 @@ class DetachedAttempt {
   std::optional<std::string> previous_start_time_;  ///< Set while the attempt is provisional.
 };
 
+/// A program that has ended stays as it is.
+void cancel_superseded_programs(neap::Client& client, Batch& batch, const SelectedForecast& selected) {
+  for (const std::string& program_id : selected.superseded_program_ids) {
+    try {
+      client.cancel_program(program_id);
+    } catch (const neap::ClientError& error) {
+      using enum neap::ClientError::Code;
+      if (error.get_code() != kNotFound && error.get_code() != kLost) {
+        return batch.print_warning(
+            selected.name, fmt::format("cannot cancel the superseded program {}: {}", program_id, error.what()));
+      }
+    }
+  }
+}
+
 Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch& batch,
                       const SelectedForecast& selected) {
   const fs::path output_path = get_output_path(options, selected.name);
@@ -262,6 +277,7 @@ Json collect_forecast(const CommandOptions& options, neap::Client& client, Batch
     output.record_collection(selected.name, program.id);
   }
   output.publish_files();
+  cancel_superseded_programs(client, batch, selected);
   if (options.removes_programs) {
     discard_program(client, program.id);
   }

@@ -96,6 +96,7 @@ SelectedForecast select_latest_attempt(neap::Client& client, const PendingAttemp
   if (find_program(client, attempt->program_id)) {
     SelectedForecast forecast = select_recent_program(name, attempt->program_id, start.time, max_age_hours);
     forecast.source = attempt->source;
+    forecast.superseded_program_ids = attempt->superseded_program_ids;
     return forecast;
   }
   check_age(start.time, max_age_hours, "");

@@ -19,6 +19,7 @@ struct SelectedForecast {
   bool is_removed = false;  ///< The latest attempt is recent, but its program has been removed. `error` says so.
   std::optional<absl::Time> submit_time;  ///< By the submitter's clock, if it was selected by name.
   std::string source;  ///< Likewise, from describe_scenario_source. It is empty for a release before 0.8.0.
+  std::vector<std::string> superseded_program_ids;  ///< Likewise.
 };
 
 /// An argument is a program id, or a name, which selects its latest attempt unless that failed or is older than

@@ -37,7 +37,8 @@ figcaption { font-weight: 600; margin-bottom: 6px }
 .map img { position: absolute; width: 100%; height: 100%; image-rendering: pixelated }
 .marker { display: inline-block; width: 18px; font: 600 11px/18px sans-serif; text-align: center; color: #1c2733;
   background: #fff; border: 1px solid; border-radius: 50%; white-space: nowrap }
-.map .marker { position: absolute; transform: translate(-50%, -50%); width: 14px; height: 14px; background: none }
+.map .marker { position: absolute; transform: translate(-50%, -50%); width: 14px; height: 14px; background: none;
+  box-shadow: 0 0 0 1.5px #fff }
 .map .marker span { position: absolute; left: 15px; bottom: 8px; line-height: 1; text-shadow: 0 0 2px #fff }
 .coordinate, .coordinate span { position: absolute; font-size: 11px; color: #4a5866; white-space: nowrap }
 .from-left { left: var(--position); height: 100%; border-left: 1px solid #0002 }
