@@ -9,7 +9,7 @@ import csv
 import json
 import re
 import tempfile
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy
@@ -27,7 +27,6 @@ class River:
     inflow_cells: list[tuple[int, int]]  # Each is a row and a column.
     outlet_edges: set[str]
     discharge_m3_per_s: float = 20
-    dry_edges: set[str] = field(default_factory=set)  # Outlets above the inflows, which may get no water.
 
 
 def make_undulations(random: numpy.random.RandomState, count: int, length: int) -> numpy.ndarray:
@@ -57,7 +56,6 @@ def generate_straight_river(seed: int) -> River:
             side_m[row : row + 3] = elevations_m[row + 1, west_count] + rises_m
             if rises_m[0] < 0:
                 river.outlet_edges.add(edge)
-                river.dry_edges |= {edge} if row < min(inflow_rows) else set()
             elif random.rand() < 0.3:
                 river.inflow_cells.append((row + 1, 0 if edge == "west" else elevations_m.shape[1] - 1))
     elevations_m += random.normal(0, random.choice([0, 0.01, 0.03]), elevations_m.shape)
@@ -89,7 +87,7 @@ def generate_winding_river(seed: int) -> River:
     main_line = trace_line(*(numpy.array([row, size * random.uniform(0.3, 0.7)]) for row in (0, size - 1)))
     elevations_m = carve_valley(main_line, 50, slope, random.uniform(2.5, 7))
     inflow_index = random.choice([0, random.randint(40), random.randint(290)])
-    points, outlet_edges, dry_edges = [main_line[inflow_index]], {"south"}, set()
+    points, outlet_edges = [main_line[inflow_index]], {"south"}
     for edge, column in [("west", 0), ("east", size - 1)]:
         if random.rand() < 0.35:
             index, is_outlet = random.randint(60, 240), random.rand() < 0.4
@@ -99,7 +97,6 @@ def generate_winding_river(seed: int) -> River:
             fall = slope * (random.uniform(0.7, 1.5) if is_outlet else -random.uniform(0.7, 4))
             elevations_m = numpy.minimum(elevations_m, carve_valley(line, bed_m, fall, random.uniform(2, 4)))
             outlet_edges |= {edge} if is_outlet else set()
-            dry_edges |= {edge} if is_outlet and index < inflow_index else set()
             points += [line[random.randint(150, 300)]] if not is_outlet and random.rand() < 0.5 else []
     for block_size in (1, 4, 12):
         noise_m = random.normal(0, random.choice([0.005, 0.02, 0.05]), (size, size))
@@ -108,8 +105,8 @@ def generate_winding_river(seed: int) -> River:
     for _ in range(random.randint(4)):
         elevations_m, cells = numpy.rot90(elevations_m), [(size - 1 - column, row) for row, column in cells]
         rotation = {"north": "west", "west": "south", "south": "east", "east": "north"}
-        outlet_edges, dry_edges = ({rotation[edge] for edge in edges} for edges in (outlet_edges, dry_edges))
-    return River(elevations_m, cells, outlet_edges, 4 * depth_m, dry_edges)
+        outlet_edges = {rotation[edge] for edge in outlet_edges}
+    return River(elevations_m, cells, outlet_edges, 4 * depth_m)
 
 
 GENERATORS = {"straight": generate_straight_river, "winding": generate_winding_river}
@@ -145,15 +142,24 @@ def run_river(
     [report] = json.loads(run_command(binary, *arguments, expected_exit_code=None).stdout)["forecasts"]
     if "error" in report:
         return str(report["error"])
-    samples = csv.DictReader((directory / "output/gauges.csv").read_text(encoding="utf-8-sig").splitlines())
+    samples = read_final_samples(directory).values()
     total_m3_per_s = river.discharge_m3_per_s * len(river.inflow_cells)
     return {sample["gauge"]: float(sample["discharge_m3_per_s"]) / total_m3_per_s for sample in samples}
 
 
-def is_right(river: River, shares: dict[str, float]) -> bool:
-    """An outlet may carry little, but not nothing."""
-    return all(shares[edge] > 0.001 for edge in river.outlet_edges - river.dry_edges) and all(
-        shares[edge] < 0.01 for edge in set(EDGES) - river.outlet_edges
+def read_final_samples(directory: Path) -> dict[str, dict[str, str]]:
+    lines = (directory / "output/gauges.csv").read_text(encoding="utf-8-sig").splitlines()
+    return {sample["gauge"]: sample for sample in csv.DictReader(lines)}
+
+
+def is_right(directory: Path, river: River, shares: dict[str, float]) -> bool:
+    """An outlet may be dry, as above the inflows or behind a sill, but must not hold water back."""
+    samples = read_final_samples(directory)
+    return all(
+        shares[edge] > 0.001 or float(samples[edge]["depth_m"]) < 0.1
+        if edge in river.outlet_edges
+        else shares[edge] < 0.01
+        for edge in EDGES
     )
 
 
@@ -169,11 +175,15 @@ def judge_river(directory: Path, river: River, binary: Path = NEAP_FLOOD) -> str
     """Returns "right" or "wrong", or for a refusal whether the line that it gives resolves it."""
     result = run_river(directory, river, binary=binary)
     if not isinstance(result, str):
-        return "right" if is_right(river, result) else "wrong"
+        return "right" if is_right(directory, river, result) else "wrong"
     if "river_outlets" not in result:
         return "refused"
     result = run_river(directory, river, select_outlets(river.elevations_m.shape, river.outlet_edges, result), binary)
-    return "refused, resolved" if not isinstance(result, str) and is_right(river, result) else "refused, unresolved"
+    return (
+        "refused, resolved"
+        if not isinstance(result, str) and is_right(directory, river, result)
+        else "refused, unresolved"
+    )
 
 
 def main() -> None:

@@ -109,6 +109,10 @@ def test_only_inflow_at_the_edge_decides_against_a_pool(tmp_path):
     assert run_river(tmp_path, elevations, 3) == DISCHARGE
 
 
+def test_short_side_channel_does_not_take_the_slope_of_its_river(tmp_path):
+    assert judge_river(tmp_path, GENERATORS["straight"](1100)) == "refused, resolved"
+
+
 def test_only_inflow_beside_the_outlet_does_not_reverse_a_river(tmp_path):
     assert judge_river(tmp_path, GENERATORS["straight"](54)) == "refused, resolved"
 

@@ -35,6 +35,11 @@ struct Junction {
   size_t line_index = 0;
 };
 
+struct Reach {
+  std::vector<Cell> cells;    ///< From the end. They continue beyond a junction that is too near.
+  size_t junction_index = 0;  ///< In `cells`, or beyond them.
+};
+
 enum class Role : uint8_t {
   kUndetermined,
   kEntry,      ///< By an inflow or a closed edge.
@@ -74,22 +79,25 @@ class RiverTracer {
   Roles assign_roles(const Inflow& inflow) {
     Roles roles;
     const std::vector<Branch> branches = select_channel_branches(trace_branches(inflow.lowest_cell), roles);
-    std::vector<std::vector<Cell>> reaches;
+    std::vector<Reach> reaches;
     ChannelTrends longest;
     for (const Branch& branch : branches) {
-      if (reaches.emplace_back(trace_reach(branch, branches)).size() > longest.length && !branch.is_perched) {
-        longest = fit_channel_trends(terrain_, reaches.back());
+      if (reaches.emplace_back(trace_reach(branch, branches)).cells.size() > longest.length && !branch.is_perched) {
+        longest = fit_channel_trends(terrain_, reaches.back().cells);
       }
     }
     for (size_t index = 0; const Branch& branch : branches) {
-      const std::vector<Cell>& reach = reaches[index++];
-      const int direction = find_clear_direction(terrain_, reach, longest);
+      const int direction = find_direction(reaches[index], longest);
+      const std::vector<Cell>& reach = reaches[index++].cells;
       Role& role = roles[branch.section];
       if (branch.section == nullptr || (direction < 0 && is_open(*branch.section))) {
         role = Role::kOutlet;
-      } else if (!is_open(*branch.section) || has_inflow(*branch.section, reach)) {
+      } else if (!is_open(*branch.section) || has_inflow(*branch.section, 1)) {
         role = Role::kEntry;
-      } else if (direction > 0 || is_stage_wall_[branch.section->front()]) {
+      } else if (direction > 0 || is_stage_wall_[branch.section->front()] ||
+                 // An inflow that is only near the end may be a lateral one above the outlet.
+                 (has_inflow(*branch.section, kAdjacentDistance) &&
+                  supports_direction(fit_channel_trends(terrain_, reach).banks, 1))) {
         role = Role::kRising;
       } else if (branch.is_perched) {
         role = is_falling_clearly(faces_[branch.section->front()]) ? Role::kFloodplain : Role::kRising;
@@ -115,12 +123,25 @@ class RiverTracer {
     return has_banks(course.front()) || 2 * std::ranges::count_if(course, has_banks) > std::ssize(course);
   }
 
-  /// An inflow that is only near the end may be a lateral one above the outlet, so the banks must confirm it.
-  [[nodiscard]] bool has_inflow(const Section& section, std::span<const Cell> reach) const {
-    const int max_distance = supports_direction(fit_channel_trends(terrain_, reach).banks, 1) ? kAdjacentDistance : 1;
+  /// The cells beyond a near junction have the other channel's slope, so those before it must have their share.
+  [[nodiscard]] int find_direction(const Reach& reach, const ChannelTrends& longest) const {
+    const auto& [cells, junction_index] = reach;
+    const int direction = find_clear_direction(terrain_, cells, longest);
+    if (junction_index < 2 || junction_index >= cells.size()) {
+      return direction;
+    }
+    const Trend bed = fit_channel_trends(terrain_, cells).bed;
+    const Trend own{terrain_.get_bed_m(cells[0]) - terrain_.get_bed_m(cells[junction_index - 1]), bed.noise_m};
+    const double share = static_cast<double>(junction_index) / static_cast<double>(cells.size());
+    return supports_direction(own, direction) && 2 * own.fall_m / bed.fall_m > share ? direction : 0;
+  }
+
+  /// Returns whether an inflow is within `max_distance` cells of the section's bed, and not above it.
+  [[nodiscard]] bool has_inflow(const Section& section, int max_distance) const {
     return std::ranges::any_of(inflows_, [&](const Inflow& inflow) {
       return std::ranges::any_of(section, [&](size_t index) {
         return faces_[index].bed_m < faces_[section.front()].bed_m + kMinBankHeightM &&
+               terrain_.get_bed_m(inflow.lowest_cell) < faces_[index].bed_m + kMinBankHeightM &&
                measure_distance(faces_[index].cell, inflow.lowest_cell.get_box()) <= max_distance;
       });
     });
@@ -254,17 +275,17 @@ class RiverTracer {
     return course;
   }
 
-  std::vector<Cell> trace_reach(const Branch& branch, std::span<const Branch> branches) {
-    std::vector<Cell> course = extend_course(branch, branches);
-    size_t length = course.size();
-    for (const auto [branch_index, line_index] : list_junctions(branches, course)) {
-      // The cells at a junction have the bed of the other channel, and a gap in a bank.
+  Reach trace_reach(const Branch& branch, std::span<const Branch> branches) {
+    Reach reach{extend_course(branch, branches), SIZE_MAX};
+    for (const auto [branch_index, line_index] : list_junctions(branches, reach.cells)) {
       if (branch_index > 0) {
-        length = std::min(length, line_index - std::min<size_t>(line_index / 4, kAdjacentDistance));
+        reach.junction_index = std::min(reach.junction_index, line_index);
       }
     }
-    course.resize(std::min(course.size(), std::max(length, kMinReachLength)));
-    return course;
+    // The cells at a junction have the bed of the other channel, and a gap in a bank.
+    const size_t length = reach.junction_index - std::min<size_t>(reach.junction_index / 4, kAdjacentDistance);
+    reach.cells.resize(std::min(reach.cells.size(), std::max(length, kMinReachLength)));
+    return reach;
   }
 
   const Terrain& terrain_;
