@@ -113,6 +113,13 @@ def test_short_side_channel_does_not_take_the_slope_of_its_river(tmp_path):
     assert judge_river(tmp_path, GENERATORS["straight"](1100)) == "refused, resolved"
 
 
+def test_low_land_between_a_levee_and_a_wall_is_no_end_of_the_river(tmp_path):
+    elevations = make_plain(0.001) - 2.5
+    elevations[:, CHANNEL] += 2
+    elevations[:, [19, 24]] += 3.5
+    assert run_river(tmp_path, elevations[:, :32], 0, "closed_edges = ['north', 'west', 'east']") == DISCHARGE
+
+
 def test_only_inflow_beside_the_outlet_does_not_reverse_a_river(tmp_path):
     assert judge_river(tmp_path, GENERATORS["straight"](54)) == "refused, resolved"
 

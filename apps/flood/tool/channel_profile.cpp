@@ -178,10 +178,13 @@ std::vector<Cell> shorten_path(const Terrain& terrain, std::span<const Cell> pat
   std::vector<Cell> cells;
   for (size_t index = 0; index + 1 < path.size(); ++index) {
     cells.push_back(path[index]);
+    // A path that crosses a bank keeps its crest.
+    const float level_m = terrain.get_bed_m(path[index]) + depth_m;
     const auto [columns, rows] = find_cross_section(terrain, path[index], depth_m).value_or(Box{});
     for (int row = rows.begin; row < rows.end; ++row) {
       for (int column = columns.begin; column < columns.end; ++column) {
-        if (const auto entry = indexes.find({column, row}); entry != indexes.end()) {
+        if (const auto entry = indexes.find({column, row});
+            entry != indexes.end() && terrain.get_bed_m({column, row}) < level_m) {
           index = std::max(index, entry->second);
         }
       }
