@@ -68,3 +68,6 @@ One forecast that can fill the pool:
 | **One host**, shared and noisy, `neap bench member --sites 4 --workers 1 --data-mib 60 --length 1200 --link-mbit 1000 --link-rtt-ms 2`, twice alternately with 0.7.0, all outputs correct | 9.9 and 9.9 s before; 11.0 and 8.4 s after | 30.8 and 26.6 s, or 3.1 and 2.7 times | 16.7 and 15.8 s, or **1.5 and 1.9 times** |
 
 The ratio is under 2 because a run on half of the sites sends fewer halos, and the upload is shared. The newer build on one host also had fewer required audits and flushes.
+
+A simulated night on 105 sites (`--seed 7 --sites 105 --members 1 --round-stride 8 --verify`) grows past the 64 sites from which ids decide. Through its joins, crashes and drain,
+its 60 forecasts started 120 attempts, so no two runs shared a site. It has not run on 420 sites.
